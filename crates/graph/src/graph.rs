@@ -1,0 +1,130 @@
+//! A checked program: stages joined by streams, with consistent rates and no deadlock.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, Op, Shape};
+
+macro_rules! index {
+    ($id:ident, $item:ident, $field:ident) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $id(pub usize);
+
+        impl std::ops::Index<$id> for Graph {
+            type Output = $item;
+            fn index(&self, id: $id) -> &$item {
+                &self.$field[id.0]
+            }
+        }
+    };
+}
+
+index!(StageId, Stage, stages);
+index!(StreamId, Stream, streams);
+index!(TableId, Table, tables);
+
+#[derive(Clone, Debug)]
+pub struct Graph {
+    /// Producers come before their readers, except around a loop, whose stages are adjacent.
+    pub stages: Vec<Stage>,
+    pub streams: Vec<Stream>,
+    pub tables: Vec<Table>,
+    pub inputs: Vec<Endpoint>,
+    /// Each is written by a stage.
+    pub outputs: Vec<Endpoint>,
+    /// How many positions one block of input spans. It has no effect on the bits.
+    pub frame: u64,
+}
+
+/// An input or output of the program.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    pub name: String,
+    pub stream: StreamId,
+}
+
+/// The tokens that one writer makes, for any number of readers.
+#[derive(Clone, Debug)]
+pub struct Stream {
+    pub name: String,
+    pub shape: Shape,
+    pub writer: Writer,
+    /// Tokens for each position.
+    pub rate: Rate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Writer {
+    /// An index into [`Graph::inputs`].
+    Input(usize),
+    Stage(StageId),
+    /// Token k is the stage's state before firing k. Token 0 is all zero bytes.
+    State(StageId),
+}
+
+/// A fraction in lowest terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rate {
+    pub count: u64,
+    pub per: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Stage {
+    pub name: String,
+    pub op: Arc<dyn Op>,
+    /// Never empty: every stage lies downstream of an input.
+    pub reads: Vec<Read>,
+    pub writes: Vec<Write>,
+    pub state: Option<StreamId>,
+    pub tables: Vec<TableId>,
+    /// Axes along which a slice of the results needs only that slice of whichever reads, state and tables
+    /// have the axis. Every written stream, and the state, has each of them.
+    pub independent: Vec<String>,
+    /// Firings for each position.
+    pub rate: Rate,
+    /// The loop that this stage is on, named by its first stage.
+    pub on_loop: Option<StageId>,
+}
+
+/// Firing k sees items `k·pop .. k·pop + peek` of `delay` initial tokens followed by the stream.
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub stream: StreamId,
+    pub pop: u64,
+    pub peek: u64,
+    pub delay: u64,
+    /// One element, which fills every initial token.
+    pub initial: Vec<u8>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub stream: StreamId,
+    pub push: u64,
+}
+
+/// Only a table's shape belongs to the graph. Its contents are input.
+#[derive(Clone, Debug)]
+pub struct Table {
+    pub name: String,
+    pub shape: Shape,
+}
+
+impl Stage {
+    /// Whether a firing depends on all earlier ones, so that it cannot simply be done again.
+    pub fn is_sequential(&self) -> bool {
+        self.state.is_some() || self.on_loop.is_some()
+    }
+}
+
+impl Graph {
+    pub fn bytes(&self, name: &Name) -> usize {
+        name.elements() * self[name.stream].shape.elem.bytes()
+    }
+
+    pub fn is_sequential(&self) -> bool {
+        self.stages.iter().any(Stage::is_sequential)
+    }
+}

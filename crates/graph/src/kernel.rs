@@ -1,0 +1,62 @@
+//! Kernels: code that does many firings of one or several stages at once, to the plain definition's bits.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{Fault, Graph, Name, Part, Slice, StageId};
+
+/// Stages in a row within one piece. Each but the last has one write, which only the next stage reads,
+/// with no delay, as its only read. So nothing outside sees the streams between them.
+pub struct Chain<'a> {
+    pub graph: &'a Graph,
+    pub stages: &'a [StageId],
+    pub slice: &'a Slice,
+}
+
+/// An offer of a kernel. Making one is cheap, so the cost model can ask for many.
+pub trait Recipe: Send + Sync {
+    /// How many stages of the chain it covers. A recipe for several covers none that is sequential.
+    fn stages(&self) -> usize;
+
+    /// A rough guess at the seconds on one core for each firing of the last stage covered.
+    fn seconds(&self) -> f64;
+
+    /// The number of firings of the last stage in one batch below which the kernel loses speed.
+    fn best_batch(&self) -> u64;
+
+    fn scratch_bytes(&self, firings: u64) -> usize;
+
+    /// The memory that the kernel keeps, mostly its own arrangement of the tables.
+    fn resident_bytes(&self) -> usize;
+
+    /// `tables` are those of the covered stages, in order and already sliced.
+    fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel>;
+}
+
+pub trait Kernel: Send + Sync {
+    fn run(&self, batch: Batch<'_>) -> Result<(), Fault>;
+}
+
+/// All that a batch reads on one port, possibly scattered, so that input is used where it arrived.
+/// Initial tokens appear as ordinary parts: token numbers here count the port's delay in.
+pub struct Window<'a> {
+    pub name: Name,
+    /// They cover `name` exactly once, and may reach beyond it.
+    pub parts: &'a [Part],
+}
+
+pub struct Batch<'a> {
+    /// Firings of the last stage covered. Any count from one up must work.
+    pub firings: Range<u64>,
+    /// The reads of the first stage.
+    pub reads: &'a [Window<'a>],
+    /// The writes of the last stage: dense, aligned for their elements, and holding rubbish.
+    pub writes: &'a mut [&'a mut [u8]],
+    /// Empty if the stage has none.
+    pub state: &'a mut [u8],
+    /// Aligned to 64 bytes, and holding rubbish.
+    pub scratch: &'a mut [u8],
+    /// Polled every few milliseconds. Once it is true the results are unwanted, and the kernel may return.
+    pub abandoned: &'a (dyn Fn() -> bool + Sync),
+}

@@ -1,0 +1,54 @@
+//! What a stage does when it fires.
+
+use std::any::Any;
+use std::fmt::Debug;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Chain, Recipe, Shape};
+
+pub trait Op: Any + Debug + Send + Sync {
+    /// The plain definition, which alone says what the bits are. Lengths of independent axes must come
+    /// from the shapes in `firing`, because a plan may hand over any slice of them.
+    fn fire(&self, firing: Firing<'_>) -> Result<(), Fault>;
+
+    /// A rough guess at the seconds that one whole firing takes on one core, alone in its best kernel.
+    fn seconds(&self) -> f64;
+
+    /// A faster way to the same bits for `chain`, whose first stage is this one. It may cover any prefix.
+    fn recipe(&self, _chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        None
+    }
+}
+
+/// Tokens, aligned for their element type.
+#[derive(Clone, Copy)]
+pub struct Tokens<'a> {
+    pub shape: &'a Shape,
+    pub bytes: &'a [u8],
+}
+
+pub struct TokensMut<'a> {
+    pub shape: &'a Shape,
+    pub bytes: &'a mut [u8],
+}
+
+pub struct Firing<'a> {
+    pub index: u64,
+    /// `peek` tokens of each read.
+    pub reads: &'a [Tokens<'a>],
+    /// `push` tokens of each write. They hold rubbish, so every byte must be set.
+    pub writes: &'a mut [TokensMut<'a>],
+    pub state: Option<TokensMut<'a>>,
+    pub tables: &'a [Tokens<'a>],
+}
+
+/// A stage could not fire. The same firing fails the same way everywhere.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("stage `{stage}` failed in firing {firing}: {what}")]
+pub struct Fault {
+    /// An op may leave this empty, for whoever fired it to fill in.
+    pub stage: String,
+    pub firing: u64,
+    pub what: String,
+}

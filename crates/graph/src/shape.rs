@@ -1,0 +1,92 @@
+//! The type of a token: a dense array in C order, little-endian, with named axes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Region;
+
+/// An element type. A complex element is its real part followed by its imaginary part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Elem {
+    I8,
+    I16,
+    I32,
+    I64,
+    U8,
+    U16,
+    U32,
+    U64,
+    F32,
+    F64,
+    Ci8,
+    Ci16,
+    Ci32,
+    Cf32,
+    Cf64,
+}
+
+impl Elem {
+    pub fn bytes(self) -> usize {
+        use Elem::*;
+        match self {
+            I8 | U8 => 1,
+            I16 | U16 | Ci8 => 2,
+            I32 | U32 | F32 | Ci16 => 4,
+            I64 | U64 | F64 | Ci32 | Cf32 => 8,
+            Cf64 => 16,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Axis {
+    pub name: String,
+    pub len: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shape {
+    pub elem: Elem,
+    pub axes: Vec<Axis>,
+}
+
+/// Ranges of some axes, by name. An axis that is not mentioned is taken whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Slice(pub BTreeMap<String, Range<usize>>);
+
+impl Shape {
+    pub fn new(elem: Elem, axes: &[(&str, usize)]) -> Shape {
+        Shape { elem, axes: axes.iter().map(|&(name, len)| Axis { name: name.into(), len }).collect() }
+    }
+
+    pub fn elements(&self) -> usize {
+        self.axes.iter().map(|axis| axis.len).product()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.elements() * self.elem.bytes()
+    }
+
+    pub fn axis(&self, name: &str) -> Option<usize> {
+        self.axes.iter().position(|axis| axis.name == name)
+    }
+
+    pub fn whole(&self) -> Region {
+        self.region(&Slice::default())
+    }
+
+    /// The part of a token that `slice` selects. Axes that this shape lacks are ignored.
+    pub fn region(&self, slice: &Slice) -> Region {
+        Region(self.axes.iter().map(|axis| slice.0.get(&axis.name).cloned().unwrap_or(0..axis.len)).collect())
+    }
+
+    /// The shape of [`Shape::region`].
+    pub fn sliced(&self, slice: &Slice) -> Shape {
+        let axes = self.axes.iter().zip(self.region(slice).0);
+        let axes = axes.map(|(axis, range)| Axis { name: axis.name.clone(), len: range.len() });
+        Shape { elem: self.elem, axes: axes.collect() }
+    }
+}
