@@ -1,0 +1,174 @@
+//! The process's regions, and the rule for how much idle memory they keep.
+//!
+//! Resident memory may exceed the most that was lent out in the last few seconds by a sixteenth and a little
+//! more. That slack absorbs the gaps between buffers, without which a steady load would fault for ever.
+
+use std::ptr::NonNull;
+use std::sync::{Mutex, MutexGuard};
+use std::thread;
+use std::time::Duration;
+
+use crate::PAGE;
+use crate::region::{CHUNK, Region};
+
+const REGION: usize = 1 << 30;
+const SLACK: usize = 4 * CHUNK;
+/// How many seconds a peak of demand is remembered.
+const REMEMBERED: usize = 4;
+
+static POOL: Mutex<Pool> = Mutex::new(Pool::new());
+
+/// The pool's memory, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    /// In buffers that are alive.
+    pub lent: usize,
+    /// That, and the idle pages kept for the next buffers.
+    pub resident: usize,
+}
+
+pub fn usage() -> Usage {
+    let pool = lock();
+    Usage { lent: pool.lent, resident: pool.resident() }
+}
+
+pub fn take(pages: usize) -> NonNull<u8> {
+    let mut pool = lock();
+    let start = pool.take(pages);
+    if !pool.swept && pool.resident() > SLACK {
+        pool.swept = thread::Builder::new().name("buffer-sweep".into()).spawn(sweep).is_ok();
+    }
+    start
+}
+
+pub fn give_back(start: NonNull<u8>, pages: usize) {
+    lock().give_back(start, pages);
+}
+
+fn lock() -> MutexGuard<'static, Pool> {
+    POOL.lock().expect("the buffer pool is consistent")
+}
+
+/// Shrinks the pool even when nobody calls it any more, and ends once there is nothing to shrink.
+fn sweep() {
+    loop {
+        thread::sleep(Duration::from_secs(1));
+        let mut pool = lock();
+        pool.forget_a_second();
+        if pool.resident() <= SLACK {
+            pool.swept = false;
+            return;
+        }
+    }
+}
+
+struct Pool {
+    regions: Vec<Region>,
+    lent: usize,
+    /// The most that was lent in each of the last seconds, the newest first.
+    peaks: [usize; REMEMBERED],
+    /// Whether a thread is running [`sweep`].
+    swept: bool,
+}
+
+impl Pool {
+    const fn new() -> Pool {
+        Pool { regions: Vec::new(), lent: 0, peaks: [0; REMEMBERED], swept: false }
+    }
+
+    fn resident(&self) -> usize {
+        self.regions.iter().map(Region::resident).sum()
+    }
+
+    fn take(&mut self, pages: usize) -> NonNull<u8> {
+        let before = self.resident();
+        let start = self.regions.iter_mut().find_map(|region| region.take(pages)).unwrap_or_else(|| {
+            let region = self.regions.push_mut(Region::reserve(REGION.max(pages * PAGE)));
+            region.take(pages).expect("a new region is large enough")
+        });
+        self.lent += pages * PAGE;
+        self.peaks[0] = self.peaks[0].max(self.lent);
+        if self.resident() > before {
+            self.shrink();
+        }
+        start
+    }
+
+    fn give_back(&mut self, start: NonNull<u8>, pages: usize) {
+        let region = self.regions.iter_mut().find(|region| region.contains(start));
+        region.expect("a buffer of this pool").give_back(start, pages);
+        self.lent -= pages * PAGE;
+    }
+
+    fn forget_a_second(&mut self) {
+        self.peaks.rotate_right(1);
+        self.peaks[0] = self.lent;
+        self.shrink();
+    }
+
+    fn shrink(&mut self) {
+        let peak = self.peaks.into_iter().fold(0, usize::max);
+        let mut excess = self.resident().saturating_sub(peak + peak / 16 + SLACK);
+        for region in self.regions.iter_mut().rev() {
+            excess = excess.saturating_sub(region.release(excess));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Buffer;
+
+    #[test]
+    fn idle_memory_is_kept_for_a_while_and_then_released() {
+        let mut pool = Pool::new();
+        let pages = (64 << 20) / PAGE;
+        let start = pool.take(pages);
+        pool.give_back(start, pages);
+        pool.forget_a_second();
+        assert_eq!(pool.resident(), 64 << 20);
+        (0..REMEMBERED).for_each(|_| pool.forget_a_second());
+        assert_eq!(pool.resident(), SLACK);
+    }
+
+    #[test]
+    fn small_buffers_leave_their_pages_to_a_large_one() {
+        let mut pool = Pool::new();
+        let small: Vec<_> = (0..1024).map(|_| pool.take(16)).collect();
+        small.iter().for_each(|&start| pool.give_back(start, 16));
+        assert_eq!(pool.take(16 * 1024), small[0]);
+        assert_eq!(pool.resident(), 64 << 20);
+    }
+
+    #[test]
+    fn a_buffer_may_be_larger_than_a_region() {
+        let mut buffer = Buffer::new(REGION + 1);
+        buffer[REGION] = 7;
+        assert_eq!(buffer.freeze()[REGION], 7);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        #[test]
+        fn live_buffers_keep_their_bytes(steps in prop::collection::vec((0..3usize << 20, 0..12usize), 1..60)) {
+            let mut live: Vec<(u8, Buffer)> = Vec::new();
+            for (step, (len, victim)) in steps.into_iter().enumerate() {
+                let mut buffer = Buffer::new(len >> victim);
+                prop_assert!(crate::is_aligned(&buffer));
+                buffer.padded_mut().fill(step as u8);
+                live.push((step as u8, buffer));
+                if victim < live.len() {
+                    live.swap_remove(victim);
+                }
+                lock().regions[0].release(usize::MAX / 2);
+            }
+            for (mark, buffer) in &live {
+                prop_assert!(buffer.iter().all(|byte| byte == mark));
+            }
+        }
+    }
+}
