@@ -1,0 +1,41 @@
+use std::collections::HashSet;
+
+use proptest::prelude::*;
+use retune_formats::Noise;
+use retune_graph::{Elem, Name, Part, Region, Shape, StreamId};
+
+proptest! {
+    #[test]
+    fn any_slice_is_that_part_of_the_whole(
+        elem in prop::sample::select(vec![Elem::Ci8, Elem::Ci8, Elem::U16, Elem::Cf32, Elem::F64]),
+        (row, column) in (0..3usize, 0..100usize),
+        (first, skip) in (16_000..16_400u64, 0..200u64),
+    ) {
+        let shape = Shape::new(elem, &[("row", 3), ("column", 100)]);
+        let noise = Noise::new(7, 0);
+        let whole = Name { stream: StreamId(0), tokens: first..first + 300, region: shape.whole() };
+        let region = Region([row..3, column..100].into_iter().collect());
+        let some = Name { stream: StreamId(0), tokens: first + skip..first + 250, region };
+        let make = |name: &Name| noise.make(&shape, name.tokens.clone(), &name.region);
+        let whole = Part { bytes: make(&whole).into(), name: whole };
+        prop_assert!(whole.extract(&some).bytes == make(&some));
+    }
+}
+
+#[test]
+fn voltages_are_white_and_do_not_repeat() {
+    let shape = Shape::new(Elem::Ci8, &[("antenna", 2)]);
+    let bytes = Noise::new(1, 0).make(&shape, 0..1 << 20, &shape.whole());
+    assert_eq!(bytes.chunks(256).collect::<HashSet<_>>().len(), bytes.len() / 256);
+    assert_ne!(bytes[..64], Noise::new(2, 0).make(&shape, 0..16, &shape.whole()));
+    assert_ne!(bytes[..64], Noise::new(1, 1).make(&shape, 0..16, &shape.whole()));
+
+    let values: Vec<f64> = bytes.iter().map(|&byte| f64::from(byte as i8)).collect();
+    let count = values.len() as f64;
+    let moment = |lag: usize| values.iter().zip(&values[lag..]).map(|(a, b)| a * b).sum::<f64>() / count;
+    assert!((values.iter().sum::<f64>() / count).abs() < 0.05);
+    assert!((18.0..19.0).contains(&moment(0).sqrt()));
+    for lag in [1, 2, 3, 4, 8, 4096] {
+        assert!((moment(lag) / moment(0)).abs() < 0.01, "correlated at lag {lag}");
+    }
+}
