@@ -2,5 +2,7 @@
 
 mod noise;
 pub mod npy;
+mod sky;
 
 pub use noise::Noise;
+pub use sky::Sky;

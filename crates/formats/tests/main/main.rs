@@ -1,2 +1,3 @@
 mod noise;
 mod npy;
+mod sky;
