@@ -1,0 +1,123 @@
+//! The task behind one link.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::meter::Meter;
+use crate::outbox::Outbox;
+use crate::reader::{Intake, Reader, Received};
+use crate::transport::Transport;
+use crate::{Limits, LinkError, Right, Security, handshake};
+
+/// How long a closed link may take to deliver what was sent before.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// What all the connections of one switchboard share.
+pub struct Exchange<L, M> {
+    pub security: Security,
+    pub version: u32,
+    pub limits: Limits,
+    pub intake: Intake,
+    pub total: Arc<Meter>,
+    pub reports: mpsc::Sender<(Arc<Connection<L>>, Report<M>)>,
+}
+
+pub enum Report<M> {
+    /// A caller has shaken hands. Its first message follows at once.
+    Answered,
+    Received(Received<M>),
+    Ended(LinkError),
+}
+
+pub struct Connection<L> {
+    pub link: L,
+    /// The peer's.
+    pub right: Right,
+    pub outbox: Outbox,
+    pub meter: Meter,
+}
+
+impl<L, M: DeserializeOwned> Exchange<L, M> {
+    pub fn connection(&self, link: L, right: Right) -> Arc<Connection<L>> {
+        Arc::new(Connection { link, right, outbox: Outbox::default(), meter: Meter::within(&self.total) })
+    }
+
+    pub async fn dial(self: Arc<Self>, connection: Arc<Connection<L>>, address: String) {
+        self.supervise(&connection, async {
+            // Boxed, so that an open connection does not keep the memory of its handshake.
+            let dial = Box::pin(handshake::dial(&address, &self.security, self.version));
+            let transport =
+                timeout(self.limits.handshake, dial).await.map_err(|_| LinkError::Slow("answer"))??;
+            let reader = Reader::new(&transport, &self.intake, &self.limits, &connection.meter);
+            self.converse(&connection, &transport, reader).await
+        })
+        .await;
+    }
+
+    /// The shell never hears of a caller that says nothing, so it is for us to hang up on it.
+    pub async fn serve(&self, connection: Arc<Connection<L>>, transport: Transport) -> Result<(), LinkError> {
+        let mut reader = Reader::new(&transport, &self.intake, &self.limits, &connection.meter);
+        let first = tokio::select! {
+            first = reader.next() => first?,
+            _ = sleep(self.limits.patience * 4) => return Err(LinkError::Slow("say anything")),
+            _ = self.reports.closed() => return Ok(()),
+        };
+        self.report(&connection, Report::Answered).await;
+        self.report(&connection, Report::Received(first)).await;
+        self.supervise(&connection, self.converse(&connection, &transport, reader)).await;
+        Ok(())
+    }
+
+    async fn supervise(
+        &self,
+        connection: &Arc<Connection<L>>,
+        life: impl Future<Output = Result<(), LinkError>>,
+    ) {
+        let lingered = async {
+            connection.outbox.until_closed().await;
+            sleep(LINGER).await;
+        };
+        tokio::select! {
+            biased;
+            result = life => self.report(connection, Report::Ended(result.err().unwrap_or(LinkError::Closed))).await,
+            _ = lingered => {}
+        }
+    }
+
+    /// It is the reader that ends a conversation, because a peer that has hung up may have left last words.
+    async fn converse(
+        &self,
+        connection: &Arc<Connection<L>>,
+        transport: &Transport,
+        mut reader: Reader<'_>,
+    ) -> Result<(), LinkError> {
+        let read = async {
+            while !self.reports.is_closed() {
+                self.report(connection, Report::Received(reader.next().await?)).await;
+            }
+            // The switchboard is gone, but the writer may not have finished.
+            sleep(LINGER).await;
+            Ok(())
+        };
+        let write = async {
+            let result = connection.outbox.write_to(transport, &connection.meter, &self.limits).await;
+            if !matches!(result, Err(LinkError::Slow(_))) {
+                sleep(LINGER).await;
+            }
+            result
+        };
+        tokio::select! {
+            biased;
+            result = write => result,
+            result = read => result,
+        }
+    }
+
+    async fn report(&self, connection: &Arc<Connection<L>>, report: Report<M>) {
+        let _ = self.reports.send((connection.clone(), report)).await;
+    }
+}

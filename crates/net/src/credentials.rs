@@ -1,0 +1,131 @@
+//! Who may do what. A cluster has one authority, which signs a certificate for each right. The right is
+//! the certificate's subject name, so it is checked by the same library that checks the signature.
+
+use std::fmt;
+use std::sync::Arc;
+
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::SetupError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Right {
+    /// To see the cluster's status. Every other right includes it.
+    Watch,
+    /// To move data: to be a source or a consumer.
+    Feed,
+    /// To submit, switch, set, drain and stop.
+    Control,
+    /// To be a node or a controller. It includes every other right.
+    Member,
+}
+
+impl Right {
+    pub const ALL: [Right; 4] = [Right::Watch, Right::Feed, Right::Control, Right::Member];
+
+    pub fn allows(self, needed: Right) -> bool {
+        self == needed || self == Right::Member || needed == Right::Watch
+    }
+
+    pub(crate) fn subject(self) -> ServerName<'static> {
+        format!("{self}.retune").try_into().expect("a valid host name")
+    }
+
+    /// Says nothing of whether the certificate is to be trusted.
+    pub(crate) fn of(certificate: &CertificateDer) -> Option<Right> {
+        let parsed = ParsedCertificate::try_from(certificate).ok()?;
+        Right::ALL.into_iter().find(|it| rustls::client::verify_server_name(&parsed, &it.subject()).is_ok())
+    }
+}
+
+impl fmt::Display for Right {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(["watch", "feed", "control", "member"][*self as usize])
+    }
+}
+
+/// All in PEM.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credentials {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
+
+/// Its key is never stored, so nobody can make more credentials for a cluster afterwards.
+pub struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    pub fn generate() -> Result<Authority, SetupError> {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "retune authority");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        let key = KeyPair::generate().map_err(unusable)?;
+        CertifiedIssuer::self_signed(params, key).map(Authority).map_err(unusable)
+    }
+
+    pub fn issue(&self, right: Right) -> Result<Credentials, SetupError> {
+        let mut params = CertificateParams::new([right.subject().to_str().into()]).map_err(unusable)?;
+        params.distinguished_name.push(DnType::CommonName, format!("retune {right}"));
+        let key = KeyPair::generate().map_err(unusable)?;
+        let certificate = params.signed_by(&key, &self.0).map_err(unusable)?;
+        Ok(Credentials { authority: self.0.pem(), certificate: certificate.pem(), key: key.serialize_pem() })
+    }
+}
+
+/// Credentials, ready for use.
+#[derive(Clone)]
+pub(crate) struct Tls {
+    pub right: Right,
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn new(credentials: &Credentials) -> Result<Tls, SetupError> {
+        Tls::build(credentials).map_err(unusable)
+    }
+
+    fn build(credentials: &Credentials) -> Result<Tls, Box<dyn std::error::Error>> {
+        let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
+        let right = Right::of(&certificate).ok_or("the certificate names no right")?;
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
+        let roots = Arc::new(roots);
+
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+        // The cheapest for each byte.
+        provider.cipher_suites = vec![rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(provider);
+
+        let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(callers)
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+        server.send_tls13_tickets = 0;
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate], key)?;
+        Ok(Tls { right, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+}
+
+fn unusable(reason: impl fmt::Display) -> SetupError {
+    SetupError::Credentials(reason.to_string())
+}

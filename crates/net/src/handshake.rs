@@ -1,0 +1,103 @@
+//! How a connection opens.
+//!
+//! 1. Each end sends a greeting in the clear, so that a mismatch can be explained.
+//! 2. With credentials: mutual TLS. Within it the dialler and then the listener send one byte, which says
+//!    whether they would go on without encryption. If both would, they do.
+//!
+//! The dialler sends the first frame, so no plain byte can end up in the buffer of a TLS session.
+
+use std::net::SocketAddr;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+use crate::transport::Transport;
+use crate::{LinkError, Right, Security};
+
+const MAGIC: &[u8; 6] = b"retune";
+const FRAMING_VERSION: u8 = 1;
+
+pub fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
+pub async fn dial(address: &str, security: &Security, version: u32) -> Result<Transport, LinkError> {
+    let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    targets.retain(|&target| security.tls.is_some() || is_loopback(target));
+    if targets.is_empty() {
+        return Err(LinkError::Refused(format!(
+            "{address} is beyond loopback, which needs credentials; use a cluster file from `retune init`"
+        )));
+    }
+    let mut tcp = TcpStream::connect(targets.as_slice()).await?;
+    // With nothing listening on a port in the ephemeral range, TCP now and then connects a socket to itself.
+    if tcp.local_addr()? == tcp.peer_addr()? {
+        return Err(LinkError::Closed);
+    }
+    greet(&mut tcp, security, version).await?;
+    let Some(tls) = &security.tls else { return Ok(Transport::plain(tcp)) };
+    let mut stream = tls.connector.connect(Right::Member.subject(), tcp).await?;
+    // If our certificate was refused this write may fail, but it is the read that will say why.
+    let _ = stream.write_u8(security.plain_bulk.into()).await;
+    let _ = stream.flush().await;
+    let plain = stream.read_u8().await? == 1 && security.plain_bulk;
+    Ok(carry_on(stream.into(), plain))
+}
+
+pub async fn answer(
+    mut tcp: TcpStream,
+    security: &Security,
+    version: u32,
+) -> Result<(Transport, Right), LinkError> {
+    if security.tls.is_none() && !is_loopback(tcp.peer_addr()?) {
+        return Err(LinkError::Refused("the caller is beyond loopback, and there are no credentials".into()));
+    }
+    greet(&mut tcp, security, version).await?;
+    let Some(tls) = &security.tls else { return Ok((Transport::plain(tcp), Right::Member)) };
+    let mut stream = tls.acceptor.accept(tcp).await?;
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let right = certificate.and_then(Right::of).ok_or(LinkError::Malformed("a certificate with no right"))?;
+    let plain = stream.read_u8().await? == 1 && security.plain_bulk;
+    stream.write_u8(plain.into()).await?;
+    stream.flush().await?;
+    Ok((carry_on(stream.into(), plain), right))
+}
+
+fn carry_on(stream: TlsStream<TcpStream>, plain: bool) -> Transport {
+    match stream {
+        TlsStream::Client(stream) if plain => Transport::plain(stream.into_inner().0),
+        TlsStream::Server(stream) if plain => Transport::plain(stream.into_inner().0),
+        stream => Transport::encrypted(stream),
+    }
+}
+
+async fn greet(tcp: &mut TcpStream, security: &Security, version: u32) -> Result<(), LinkError> {
+    tcp.set_nodelay(true)?;
+    let flags = [FRAMING_VERSION, security.tls.is_some().into()];
+    let ours = [&MAGIC[..], &flags, &version.to_le_bytes(), &security.cluster.to_le_bytes()].concat();
+    tcp.write_all(&ours).await?;
+    let mut theirs = [0; 16];
+    tcp.read_exact(&mut theirs).await?;
+    if !theirs.starts_with(MAGIC) {
+        return Err(LinkError::Malformed("something other than retune's greeting"));
+    }
+    let word = |index: usize| u32::from_le_bytes(theirs.as_chunks().0[index]);
+    let (their_framing, their_tls, their_version, their_cluster) =
+        (theirs[6], theirs[7] == 1, word(2), word(3));
+    let mismatch = if (their_framing, their_version) != (FRAMING_VERSION, version) {
+        format!(
+            "the peer speaks version {their_framing}.{their_version} and this is {FRAMING_VERSION}.{version}; \
+             run matching releases of retune"
+        )
+    } else if their_tls && security.tls.is_none() {
+        "the peer demands credentials; use a cluster file from the cluster's `retune init`".into()
+    } else if !their_tls && security.tls.is_some() {
+        "the peer has no credentials, so it cannot be trusted".into()
+    } else if their_cluster != security.cluster && their_cluster != 0 && security.cluster != 0 {
+        "the peer belongs to another cluster; check the cluster file".into()
+    } else {
+        return Ok(());
+    };
+    Err(LinkError::Refused(mismatch))
+}

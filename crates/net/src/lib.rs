@@ -1,0 +1,27 @@
+//! Messages between processes, each with an optional bulk body. Nothing here knows what they mean.
+//!
+//! A shell owns one [`Switchboard`], which turns connections into *links*. Below it, each connection is
+//! one task that shakes hands and then reads and writes frames. Whatever a peer does, it costs that
+//! connection only.
+
+mod cluster_file;
+mod connection;
+mod credentials;
+mod error;
+mod frame;
+mod handshake;
+mod listener;
+mod meter;
+mod outbox;
+mod reader;
+mod settings;
+mod switchboard;
+mod transport;
+
+pub use cluster_file::ClusterFile;
+pub use credentials::{Authority, Credentials, Right};
+pub use error::{LinkError, SetupError};
+pub use listener::Listener;
+pub use meter::Traffic;
+pub use settings::{Limits, Security};
+pub use switchboard::{Event, Switchboard};

@@ -1,0 +1,197 @@
+//! Links: connections as a state machine wants to see them.
+//!
+//! A link delivers in order and without loss until it is lost, after which nothing more of that
+//! connection is delivered. Sending never waits. A link that its owner closes is not reported as lost.
+
+use std::collections::{HashMap, VecDeque};
+use std::hash::Hash;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::connection::{Connection, Exchange, Report};
+use crate::frame::{self, Kind};
+use crate::reader::Intake;
+use crate::{Limits, LinkError, Listener, Right, Security, Traffic};
+
+/// When this many messages wait for the shell, reading stops.
+const REPORTS: usize = 1024;
+
+#[derive(Debug)]
+pub enum Event<L, M> {
+    Message { link: L, message: M, body: Bytes },
+    Lost { link: L, why: LinkError },
+}
+
+/// `L` names links, and `M` is the type of message. It must be used within a tokio runtime.
+pub struct Switchboard<L, M> {
+    exchange: Arc<Exchange<L, M>>,
+    reports: mpsc::Receiver<(Arc<Connection<L>>, Report<M>)>,
+    open: HashMap<L, Open<L>>,
+    routes: HashMap<L, VecDeque<String>>,
+    needs: fn(&M) -> Right,
+    listeners: JoinSet<()>,
+    failed: VecDeque<(Arc<Connection<L>>, LinkError)>,
+    frame: Vec<u8>,
+}
+
+/// Dropping it hangs up.
+struct Open<L> {
+    connection: Arc<Connection<L>>,
+    /// A send has failed, so nothing may follow it.
+    failed: bool,
+}
+
+impl<L> Drop for Open<L> {
+    fn drop(&mut self) {
+        self.connection.outbox.close();
+    }
+}
+
+impl<L, M> Switchboard<L, M>
+where
+    L: Copy + Eq + Hash + Send + Sync + 'static,
+    M: Serialize + DeserializeOwned + Send + 'static,
+{
+    /// `version` is that of `M`. Peers with another are refused.
+    pub fn new(security: Security, version: u32, limits: Limits) -> Self {
+        // The customary allowance of 1,024 open files is less than a large cluster has nodes.
+        if let Ok((_, most)) = getrlimit(Resource::RLIMIT_NOFILE) {
+            let _ = setrlimit(Resource::RLIMIT_NOFILE, most, most);
+        }
+        let (sender, reports) = mpsc::channel(REPORTS);
+        let intake = Intake::new(limits.intake_bytes);
+        let exchange = Exchange { security, version, limits, intake, total: Arc::default(), reports: sender };
+        Switchboard {
+            exchange: Arc::new(exchange),
+            reports,
+            open: HashMap::new(),
+            routes: HashMap::new(),
+            needs: |_| Right::Member,
+            listeners: JoinSet::new(),
+            failed: VecDeque::new(),
+            frame: Vec::new(),
+        }
+    }
+
+    /// Takes calls, whose links `caller` names. A caller that sends a message for which it lacks the right
+    /// that `needs` gives is told so, and its link is lost.
+    pub fn listen(&mut self, listener: Listener, caller: fn(u64) -> L, needs: fn(&M) -> Right) {
+        assert!(self.listeners.is_empty(), "a second listener would reuse the names of links");
+        self.needs = needs;
+        self.listeners.spawn(listener.run(self.exchange.clone(), caller));
+    }
+
+    /// Says where to dial `link` from now on. Each dial tries the next of several addresses.
+    pub fn route(&mut self, link: L, addresses: impl IntoIterator<Item = String>) {
+        self.routes.insert(link, addresses.into_iter().collect());
+    }
+
+    pub fn is_open(&self, link: L) -> bool {
+        self.open.contains_key(&link)
+    }
+
+    /// Dials `link` if it is not open. If it has no route either, as when a caller has gone, nothing happens.
+    pub fn send(&mut self, link: L, message: &M, body: Bytes) {
+        if !self.is_open(link) {
+            self.dial(link);
+        }
+        self.enqueue(link, Kind::Message, message, body);
+    }
+
+    /// What was sent before is given a moment to arrive.
+    pub fn close(&mut self, link: L) {
+        self.open.remove(&link);
+    }
+
+    /// Loses nothing if cancelled.
+    pub async fn next(&mut self) -> Event<L, M> {
+        loop {
+            if let Some(event) = self.try_next() {
+                return event;
+            }
+            let (connection, report) = self.reports.recv().await.expect("the exchange holds a sender");
+            if let Some(event) = self.interpret(connection, report) {
+                return event;
+            }
+        }
+    }
+
+    /// An event that is ready now. Connections only run while their runtime does, so do not spin on this.
+    pub fn try_next(&mut self) -> Option<Event<L, M>> {
+        loop {
+            let (connection, report) = match self.failed.pop_front() {
+                Some((connection, why)) => (connection, Report::Ended(why)),
+                None => self.reports.try_recv().ok()?,
+            };
+            if let Some(event) = self.interpret(connection, report) {
+                return Some(event);
+            }
+        }
+    }
+
+    /// What the peer on an open link may do.
+    pub fn right(&self, link: L) -> Option<Right> {
+        self.open.get(&link).map(|open| open.connection.right)
+    }
+
+    /// Each open link, since it opened.
+    pub fn links(&self) -> impl Iterator<Item = (L, Traffic)> {
+        let connections = self.open.values().map(|open| &open.connection);
+        connections.map(|it| (it.link, it.meter.traffic(it.outbox.bytes())))
+    }
+
+    /// All links that there have been.
+    pub fn total(&self) -> Traffic {
+        self.exchange.total.traffic(self.open.values().map(|open| open.connection.outbox.bytes()).sum())
+    }
+
+    fn dial(&mut self, link: L) {
+        let Some(route) = self.routes.get_mut(&link).filter(|route| !route.is_empty()) else { return };
+        let address = route[0].clone();
+        route.rotate_left(1);
+        let connection = self.exchange.connection(link, Right::Member);
+        tokio::spawn(self.exchange.clone().dial(connection.clone(), address));
+        self.open.insert(link, Open { connection, failed: false });
+    }
+
+    fn enqueue(&mut self, link: L, kind: Kind, message: &impl Serialize, body: Bytes) {
+        let Some(open) = self.open.get_mut(&link).filter(|open| !open.failed) else { return };
+        let limits = &self.exchange.limits;
+        let encoded = frame::encode(&mut self.frame, kind, message, body.len(), limits);
+        if let Err(why) = encoded.and_then(|()| open.connection.outbox.push(&self.frame, body, limits)) {
+            open.failed = true;
+            self.failed.push_back((open.connection.clone(), why));
+        }
+    }
+
+    fn interpret(&mut self, connection: Arc<Connection<L>>, report: Report<M>) -> Option<Event<L, M>> {
+        let (link, right) = (connection.link, connection.right);
+        let current = self.open.get(&link).is_some_and(|open| Arc::ptr_eq(&open.connection, &connection));
+        let why = match report {
+            Report::Answered => {
+                self.open.insert(link, Open { connection, failed: false });
+                return None;
+            }
+            _ if !current => return None,
+            Report::Ended(why) => why,
+            Report::Received(received) => {
+                let needed = (self.needs)(&received.message);
+                if right.allows(needed) {
+                    return Some(Event::Message { link, message: received.message, body: received.body });
+                }
+                let reason =
+                    format!("that needs the right `{needed}`, and these credentials are for `{right}`");
+                self.enqueue(link, Kind::Refusal, &reason, Bytes::new());
+                LinkError::Refused(reason)
+            }
+        };
+        self.close(link);
+        Some(Event::Lost { link, why })
+    }
+}

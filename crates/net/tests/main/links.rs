@@ -1,0 +1,67 @@
+use super::*;
+
+#[tokio::test]
+async fn messages_of_every_size_arrive_in_order_with_aligned_bodies() {
+    let mut board = client(Security::default(), &echo(Security::default(), Limits::default()).await);
+    let sizes = || SIZES.iter().chain(SIZES.iter().rev()).chain([0; 3000].iter()).zip(10..);
+    for (&bytes, message) in sizes() {
+        board.send(Link::Server, &message, body(bytes));
+    }
+    for (&bytes, message) in sizes() {
+        let (_, got, got_body) = next(&mut board).await.unwrap();
+        assert!(got == message && got_body == body(bytes));
+        assert!(bytes < 4096 || got_body.as_ptr().addr() % 4096 == 0);
+    }
+    // One at a time, a small message follows a large one on a socket that has gone quiet.
+    for (&bytes, message) in sizes().take(2 * SIZES.len()) {
+        round_trip(&mut board, message, bytes).await.unwrap();
+    }
+    let total = board.total();
+    assert_eq!((total.sent_bytes, total.queued_bytes), (total.received_bytes, 0));
+}
+
+#[tokio::test]
+async fn each_dial_tries_the_next_address() {
+    let mut board = client(Security::default(), "");
+    board.route(Link::Server, ["127.0.0.1:1".into(), echo(Security::default(), Limits::default()).await]);
+    assert!(matches!(round_trip(&mut board, 10, 0).await, Err(LinkError::Io(_))));
+    round_trip(&mut board, 11, 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_closed_link_delivers_what_was_sent_and_hears_no_more() {
+    let (mut server, address) = server(Security::default(), Limits::default()).await;
+    let mut client = client(Security::default(), &address);
+    client.send(Link::Server, &10, Bytes::new());
+    let (old, ..) = next(&mut server).await.unwrap();
+    server.send(old, &11, Bytes::new());
+    client.send(Link::Server, &12, body(100_000));
+    client.close(Link::Server);
+    assert_eq!(next(&mut server).await.unwrap().1, 12);
+    assert!(next(&mut server).await.is_err());
+
+    client.send(Link::Server, &13, Bytes::new());
+    let (new, ..) = next(&mut server).await.unwrap();
+    assert_ne!(old, new);
+    server.send(old, &14, Bytes::new());
+    server.send(new, &15, Bytes::new());
+    assert_eq!(next(&mut client).await.unwrap().1, 15);
+}
+
+#[tokio::test]
+async fn a_message_larger_than_the_intake_arrives_alone() {
+    let limits = Limits { intake_bytes: 10_000, ..Limits::default() };
+    let address = echo(Security::default(), limits).await;
+    let mut clients: Vec<_> = (0..200).map(|_| client(Security::default(), &address)).collect();
+    clients.iter_mut().for_each(|client| client.send(Link::Server, &10, body(50_000)));
+    for client in &mut clients {
+        assert!(next(client).await.unwrap().2 == body(50_000));
+    }
+}
+
+#[tokio::test]
+async fn another_version_is_refused() {
+    let mut board = Board::new(Security::default(), VERSION + 1, Limits::default());
+    board.route(Link::Server, [echo(Security::default(), Limits::default()).await]);
+    assert!(round_trip(&mut board, 10, 0).await.unwrap_err().to_string().contains("version 1.7"));
+}
