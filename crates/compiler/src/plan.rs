@@ -19,6 +19,7 @@ pub struct Plan {
 /// Stages fused under one static schedule.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
+    /// In the graph's order.
     pub stages: Vec<StageId>,
     /// Unit u is all that lies between positions `u·span` and `(u + 1)·span`. In a sequential piece the
     /// span divides [`SNAPSHOT_FRAMES`] frames.
@@ -36,6 +37,16 @@ pub enum Crew {
     Teams(Vec<Team>),
 }
 
+impl Crew {
+    /// None for holders.
+    pub fn teams(&self) -> &[Team] {
+        match self {
+            Crew::Holders => &[],
+            Crew::Teams(teams) => teams,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Team {
     pub share: u32,
@@ -49,3 +60,8 @@ pub struct Shard {
     /// Whom to ask first, and whom next.
     pub nodes: Vec<NodeId>,
 }
+
+/// Why a plan cannot run, and how to mend it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct PlanError(pub String);

@@ -1,13 +1,11 @@
 //! Tasks: one unit of one shard of one piece, described wholly by the names that it needs and makes.
-#![allow(unused_variables)]
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use retune_graph::{Graph, Name, Position, Slice};
+use retune_graph::{Front, Graph, Name, Position, Slice, StreamId, Writer};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Plan};
+use crate::Compiled;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId {
@@ -48,60 +46,143 @@ pub struct Task {
     pub table_positions: Option<Range<Position>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct PlanError(pub String);
+/// No run gets this far, and stopping here keeps sums of positions from overflowing.
+const LAST_POSITION: u64 = 1 << 62;
 
-/// A plan that has been checked against its graph, with what is needed to name its tasks quickly.
-#[derive(Debug)]
-pub struct Compiled {
-    pub graph: Arc<Graph>,
-    pub plan: Plan,
+impl Bounds {
+    /// All of a run whose inputs have not ended.
+    pub fn open(graph: &Graph) -> Bounds {
+        Bounds { floor: Position(0), ends: vec![u64::MAX; graph.inputs.len()] }
+    }
+}
+
+/// What a unit does whatever its slice.
+pub(crate) struct Work {
+    pub firings: Vec<Range<u64>>,
+    pub needs: Vec<(StreamId, Range<u64>)>,
+    pub makes: Vec<(StreamId, Range<u64>)>,
 }
 
 impl Compiled {
-    /// Never panics, whatever the plan.
-    pub fn new(graph: Arc<Graph>, plan: Plan) -> Result<Compiled, PlanError> {
-        todo!()
-    }
-
     /// `None` if there is no such task, or if it is sequential and starts below the floor.
     pub fn task(&self, id: TaskId, bounds: &Bounds) -> Option<Task> {
-        todo!()
+        let graph = &*self.graph;
+        let slice = self.slice(id)?;
+        let positions = self.positions(id.piece, id.unit)?;
+        let sequential = self.is_sequential(id.piece);
+        if bounds.ends.len() != graph.inputs.len() || (sequential && positions.start < bounds.floor) {
+            return None;
+        }
+        let (from, to) =
+            (graph.front(positions.start, &bounds.ends), graph.front(positions.end, &bounds.ends));
+        let below_floor = positions.start < bounds.floor;
+        let kept = below_floor.then(|| graph.first_needed(&graph.front(bounds.floor, &bounds.ends)));
+        let Work { firings, needs, makes } = self.work(id.piece, &from, &to, kept.as_deref());
+
+        let name = |(stream, tokens): (StreamId, _)| Name {
+            stream,
+            tokens,
+            region: graph[stream].shape.region(slice),
+        };
+        let carry = |front: &Front| -> Vec<Name> {
+            let ours =
+                graph.carry(front).into_iter().filter(|all| self.piece_of(all.stream) == Some(id.piece));
+            ours.map(|all| name((all.stream, all.tokens))).collect()
+        };
+        let stages = self.plan.pieces[id.piece].stages.iter().zip(&firings);
+        let table_positions = stages
+            .filter(|(stage, firings)| !graph[**stage].tables.is_empty() && !firings.is_empty())
+            .map(|(stage, firings)| graph.table_positions(*stage, firings))
+            .reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        Some(Task {
+            id,
+            slice: slice.clone(),
+            needs: needs.into_iter().map(name).collect(),
+            makes: makes.into_iter().map(name).collect(),
+            carry_in: if sequential && id.unit > 0 { carry(&from) } else { Vec::new() },
+            carry_out: if sequential { carry(&to) } else { Vec::new() },
+            positions,
+            firings,
+            table_positions,
+        })
     }
 
-    /// Splits tokens that a stage writes among the tasks that make them, in order of unit.
-    pub fn makers(&self, name: &Name) -> Vec<(TaskId, Name)> {
-        todo!()
-    }
-
-    /// Splits a name of the carry at `position` among the tasks that end there.
-    /// `None` if this plan's units of that stage do not end there.
-    pub fn carriers(&self, name: &Name, position: Position) -> Option<Vec<(TaskId, Name)>> {
-        todo!()
-    }
-
-    /// Whom to ask for a task, in order. `None` if it goes to the holders of its input.
-    pub fn nodes(&self, id: TaskId) -> Option<&[NodeId]> {
-        todo!()
-    }
-
-    /// The frame that most of a task's input lies in, whatever the bounds.
+    /// The frame that most of a task's input lies in, whatever the bounds. Of two equals, the earlier.
     pub fn home_frame(&self, id: TaskId) -> u64 {
-        todo!()
+        let graph = &*self.graph;
+        let Some(positions) = self.positions(id.piece, id.unit) else { return 0 };
+        let needs = self.open_work(id.piece, &positions).needs;
+        let largest = needs.into_iter().max_by_key(|(stream, tokens)| {
+            let bytes = (tokens.end - tokens.start).saturating_mul(graph[*stream].shape.bytes() as u64);
+            (matches!(graph[*stream].writer, Writer::Input(_)), bytes)
+        });
+        let Some((stream, tokens)) = largest else { return positions.start.0 / graph.frame };
+        let rate = graph[stream].rate;
+        let at = |token| u128::from(token) * u128::from(rate.per) / u128::from(rate.count);
+        let (start, end, frame) = (at(tokens.start), at(tokens.end), u128::from(graph.frame));
+        let boundary = (start / frame + 1) * frame;
+        let mostly_beyond = end.saturating_sub(boundary).min(frame) > boundary - start;
+        (start / frame) as u64 + u64::from(mostly_beyond)
     }
 
-    /// The pieces and slices that `node` may be asked for, as first choice or later.
-    pub fn shards_on(&self, node: NodeId) -> Vec<(usize, Slice)> {
-        todo!()
+    /// The span of a unit, or `None` if there is no such unit.
+    pub fn positions(&self, piece: usize, unit: u64) -> Option<Range<Position>> {
+        let span = self.plan.pieces.get(piece)?.span;
+        let end = unit.checked_add(1)?.checked_mul(span).filter(|&end| end <= LAST_POSITION)?;
+        Some(Position(end - span)..Position(end))
     }
 
-    pub fn is_sequential(&self, piece: usize) -> bool {
-        todo!()
+    pub(crate) fn open_work(&self, piece: usize, positions: &Range<Position>) -> Work {
+        let ends = Bounds::open(&self.graph).ends;
+        self.work(
+            piece,
+            &self.graph.front(positions.start, &ends),
+            &self.graph.front(positions.end, &ends),
+            None,
+        )
     }
 
-    /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.
-    pub fn resident_bytes(&self, piece: usize, slice: &Slice) -> usize {
-        todo!()
+    /// Works back from what the unit must make. `kept` is the first token of each stream that is still wanted.
+    fn work(&self, piece: usize, from: &Front, to: &Front, kept: Option<&[u64]>) -> Work {
+        let graph = &*self.graph;
+        let stages = &self.plan.pieces[piece].stages;
+        let mut wanted = vec![0..0; graph.streams.len()];
+        let mut makes = Vec::new();
+        for &stream in self.exports(piece) {
+            let start = graph.written(from, stream).max(kept.map_or(0, |kept| kept[stream.0]));
+            let tokens = start..graph.written(to, stream);
+            if !tokens.is_empty() {
+                wanted[stream.0] = tokens.clone();
+                makes.push((stream, tokens));
+            }
+        }
+        let mut firings = vec![0..0; stages.len()];
+        for (&id, firings) in stages.iter().zip(&mut firings).rev() {
+            let stage = &graph[id];
+            if stage.is_sequential() {
+                *firings = from.firings[id.0]..to.firings[id.0];
+            } else {
+                for write in &stage.writes {
+                    let tokens = &wanted[write.stream.0];
+                    widen(firings, tokens.start / write.push..tokens.end.div_ceil(write.push));
+                }
+            }
+            for read in &stage.reads {
+                widen(&mut wanted[read.stream.0], read.tokens(firings));
+            }
+        }
+        let wanted = wanted.into_iter().enumerate().map(|(stream, tokens)| (StreamId(stream), tokens));
+        let needs =
+            wanted.filter(|(stream, tokens)| !tokens.is_empty() && self.piece_of(*stream) != Some(piece));
+        Work { firings, needs: needs.collect(), makes }
+    }
+}
+
+/// Makes `range` cover `more` too.
+fn widen(range: &mut Range<u64>, more: Range<u64>) {
+    if Range::is_empty(range) && !more.is_empty() {
+        *range = more;
+    } else if !more.is_empty() {
+        *range = range.start.min(more.start)..range.end.max(more.end);
     }
 }

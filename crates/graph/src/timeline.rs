@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Graph, Name, StageId, StreamId, Writer};
+use crate::{Graph, Name, Read, StageId, StreamId, Writer};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -20,6 +20,28 @@ pub struct Front {
     pub inputs: Vec<u64>,
     /// Firings of each stage.
     pub firings: Vec<u64>,
+}
+
+impl Read {
+    /// The items that these firings see: the initial tokens, and then the stream.
+    pub fn items(&self, firings: &Range<u64>) -> Range<u64> {
+        let start = firings.start.saturating_mul(self.pop);
+        if firings.is_empty() {
+            return start..start;
+        }
+        start..(firings.end - 1).saturating_mul(self.pop).saturating_add(self.peek)
+    }
+
+    /// The tokens of the stream that these firings see.
+    pub fn tokens(&self, firings: &Range<u64>) -> Range<u64> {
+        let items = self.items(firings);
+        items.start.saturating_sub(self.delay)..items.end.saturating_sub(self.delay)
+    }
+
+    /// How many firings this many tokens of the stream allow.
+    pub fn firings_given(&self, tokens: u64) -> u64 {
+        tokens.saturating_add(self.delay).checked_sub(self.peek).map_or(0, |spare| spare / self.pop + 1)
+    }
 }
 
 impl Graph {
@@ -39,8 +61,7 @@ impl Graph {
             for (index, stage) in self.stages.iter().enumerate() {
                 for read in &stage.reads {
                     let written = self.written(&front, read.stream);
-                    let items = written.saturating_add(read.delay);
-                    let firings = items.checked_sub(read.peek).map_or(0, |spare| spare / read.pop + 1);
+                    let firings = read.firings_given(written);
                     if written != u64::MAX && firings < front.firings[index] {
                         front.firings[index] = firings;
                         lowered = true;
@@ -116,19 +137,32 @@ impl Graph {
     /// The latest position that has at most `tokens` tokens of `stream` before it, were no input to end.
     /// So token number `tokens` lies in whichever span of positions contains the result.
     pub fn position_of(&self, stream: StreamId, tokens: u64) -> Position {
-        let open = vec![u64::MAX; self.inputs.len()];
-        let fits = |position| self.written(&self.front(Position(position), &open), stream) <= tokens;
-        let rate = self[stream].rate;
-        let guess = saturate(u128::from(tokens) * u128::from(rate.per) / u128::from(rate.count));
-        let mut within = 0..guess.saturating_add(self.frame);
-        while within.end < u64::MAX && fits(within.end) {
-            within = within.end..within.end.saturating_mul(2);
+        let mut wanted = vec![0; self.streams.len()];
+        wanted[stream.0] = tokens.saturating_add(1);
+        // Work back to the input that this token needs. Loops are live, so the wants stop rising.
+        let has_loop = self.stages.iter().any(|stage| stage.on_loop.is_some());
+        loop {
+            let mut raised = false;
+            for stage in self.stages.iter().rev() {
+                let for_writes = stage.writes.iter().map(|write| wanted[write.stream.0].div_ceil(write.push));
+                let firings = for_writes.chain(stage.state.map(|state| wanted[state.0])).max().unwrap_or(0);
+                for read in &stage.reads {
+                    let end = read.tokens(&(0..firings)).end;
+                    raised |= end > wanted[read.stream.0];
+                    wanted[read.stream.0] = wanted[read.stream.0].max(end);
+                }
+            }
+            if !(raised && has_loop) {
+                break;
+            }
         }
-        while within.end - within.start > 1 {
-            let middle = within.start.midpoint(within.end);
-            *(if fits(middle) { &mut within.start } else { &mut within.end }) = middle;
-        }
-        Position(within.start)
+        let reached = self.inputs.iter().map(|input| {
+            let rate = self[input.stream].rate;
+            saturate(
+                (u128::from(wanted[input.stream.0]) * u128::from(rate.per)).div_ceil(u128::from(rate.count)),
+            )
+        });
+        Position(reached.max().unwrap_or(0).saturating_sub(1))
     }
 
     /// The first firing of `stage` that uses a table version that takes effect at `position`.

@@ -1,0 +1,152 @@
+//! What makes a piece sound. Plans come from files and from the network, so nothing in one is trusted.
+
+use retune_graph::{Axis, Graph, Shape, StageId, StreamId, Writer};
+
+use crate::{Crew, Piece, Plan, PlanError, SNAPSHOT_FRAMES, Team};
+
+/// The axes along which these stages, fused, can be split.
+pub fn independent_axes(graph: &Graph, stages: &[StageId]) -> Vec<Axis> {
+    let axes_of = |id: &StageId| -> Vec<&Axis> {
+        let stage = &graph[*id];
+        let shape = stage.writes.first().map(|write| &graph[write.stream].shape);
+        let axes = shape.into_iter().flat_map(|shape| &shape.axes);
+        axes.filter(|axis| stage.independent.contains(&axis.name)).collect()
+    };
+    let shared = stages.iter().map(axes_of).reduce(|mut shared, axes| {
+        shared.retain(|axis| axes.contains(axis));
+        shared
+    });
+    shared.into_iter().flatten().cloned().collect()
+}
+
+/// The streams that `stages` write and that are outputs, or that other stages read.
+pub(crate) fn exports(graph: &Graph, stages: &[StageId]) -> Vec<StreamId> {
+    let written = stages.iter().flat_map(|&stage| &graph[stage].writes).map(|write| write.stream);
+    written
+        .filter(|&stream| is_output(graph, stream) || readers(graph, stream).any(|r| !stages.contains(&r)))
+        .collect()
+}
+
+pub(crate) fn is_output(graph: &Graph, stream: StreamId) -> bool {
+    graph.outputs.iter().any(|output| output.stream == stream)
+}
+
+/// The stages that read `stream`, once for each port.
+pub(crate) fn readers(graph: &Graph, stream: StreamId) -> impl Iterator<Item = StageId> {
+    let stages = graph.stages.iter().enumerate();
+    stages.flat_map(move |(id, stage)| {
+        stage.reads.iter().filter(move |read| read.stream == stream).map(move |_| StageId(id))
+    })
+}
+
+pub(crate) fn writer(graph: &Graph, stream: StreamId) -> Option<StageId> {
+    match graph[stream].writer {
+        Writer::Input(_) => None,
+        Writer::Stage(stage) | Writer::State(stage) => Some(stage),
+    }
+}
+
+/// What messages call a piece.
+pub(crate) fn title(graph: &Graph, stages: &[StageId]) -> String {
+    stages.iter().map(|&stage| graph[stage].name.as_str()).collect::<Vec<_>>().join(" + ")
+}
+
+/// Checks that every stage is in exactly one piece, and returns which.
+pub(crate) fn partition(graph: &Graph, plan: &Plan) -> Result<Vec<usize>, PlanError> {
+    let mut pieces = vec![None; graph.stages.len()];
+    for (index, piece) in plan.pieces.iter().enumerate() {
+        if piece.stages.is_empty() || !piece.stages.is_sorted() {
+            return Err(PlanError(format!(
+                "piece {index} must list one stage or more, in the program's order"
+            )));
+        }
+        for &stage in &piece.stages {
+            let Some(place) = pieces.get_mut(stage.0) else {
+                return Err(PlanError(format!(
+                    "there is no stage {}: is the plan for another program?",
+                    stage.0
+                )));
+            };
+            if place.replace(index).is_some() {
+                return Err(PlanError(format!("stage `{}` is listed twice: keep one", graph[stage].name)));
+            }
+        }
+    }
+    let missing = |name| PlanError(format!("stage `{name}` is in no piece: add it to one"));
+    pieces.iter().zip(&graph.stages).map(|(piece, stage)| piece.ok_or_else(|| missing(&stage.name))).collect()
+}
+
+pub(crate) fn piece(graph: &Graph, piece: &Piece) -> Result<(), PlanError> {
+    let fault = || {
+        if piece.span == 0 || piece.tile == 0 {
+            return Err("its span and tile must be at least 1".into());
+        }
+        if piece.stages.iter().any(|&stage| graph[stage].is_sequential()) {
+            sequential(graph, piece)?;
+        }
+        let Crew::Teams(teams) = &piece.crew else { return Ok(()) };
+        if teams.iter().all(|team| team.share == 0) {
+            return Err("it needs a team with a share above 0".into());
+        }
+        let axes = independent_axes(graph, &piece.stages);
+        let whole = Shape { elem: retune_graph::Elem::U8, axes };
+        teams.iter().try_for_each(|team| tiling(&whole, team))
+    };
+    fault().map_err(|what: String| PlanError(format!("piece `{}`: {what}", title(graph, &piece.stages))))
+}
+
+fn sequential(graph: &Graph, piece: &Piece) -> Result<(), String> {
+    if piece.crew.teams().len() != 1 {
+        return Err("it is sequential, so it cannot be dealt out by time: give it one team".into());
+    }
+    let between_snapshots = graph.frame.saturating_mul(SNAPSHOT_FRAMES);
+    if !between_snapshots.is_multiple_of(piece.span) {
+        return Err(format!(
+            "it is sequential, so its span must divide {between_snapshots}, where snapshots fall"
+        ));
+    }
+    match stranded(graph, &piece.stages) {
+        None => Ok(()),
+        Some(stage) => Err(format!(
+            "it is sequential, so it could not run `{}` again for another piece that reads it: \
+             move that stage out, or its readers in",
+            graph[stage].name
+        )),
+    }
+}
+
+/// A stage without state that other pieces read. Snapshots hold none of its tokens, so it must be able to run
+/// again below the floor, which it cannot if `stages` are a sequential piece.
+pub(crate) fn stranded(graph: &Graph, stages: &[StageId]) -> Option<StageId> {
+    let read_outside = |stream| readers(graph, stream).any(|reader| !stages.contains(&reader));
+    let mut stateless = stages.iter().copied().filter(|&stage| !graph[stage].is_sequential());
+    stateless.find(|&stage| graph[stage].writes.iter().any(|write| read_outside(write.stream)))
+}
+
+/// Checks that a team's slices cover `whole` exactly once.
+fn tiling(whole: &Shape, team: &Team) -> Result<(), String> {
+    let mut regions = Vec::with_capacity(team.shards.len());
+    for shard in &team.shards {
+        if shard.nodes.is_empty() {
+            return Err("every shard needs a node".into());
+        }
+        for (name, range) in &shard.slice.0 {
+            let Some(axis) = whole.axis(name) else {
+                let names: Vec<_> = whole.axes.iter().map(|axis| axis.name.as_str()).collect();
+                return Err(format!("it cannot be split along `{name}`, only along [{}]", names.join(", ")));
+            };
+            let len = whole.axes[axis].len;
+            if range.is_empty() || range.end > len {
+                return Err(format!("{range:?} of `{name}` must be a range within 0..{len}, and not empty"));
+            }
+        }
+        regions.push(whole.region(&shard.slice));
+    }
+    let disjoint =
+        || regions.iter().enumerate().all(|(i, a)| regions[..i].iter().all(|b| a.overlap(b).is_none()));
+    let covered = regions.iter().fold(0usize, |sum, region| sum.saturating_add(region.elements()));
+    if covered != whole.elements() || !disjoint() {
+        return Err("the slices of each team must cover the piece's axes exactly once".into());
+    }
+    Ok(())
+}

@@ -1,0 +1,169 @@
+//! A checked plan, and the way from a name to the tasks that make it and the nodes that run them.
+
+use std::sync::Arc;
+
+use retune_graph::{Graph, Name, Position, Slice, StreamId, Writer};
+
+use crate::{Crew, NodeId, Plan, PlanError, Shard, TaskId, check, links, waits};
+
+/// 2^64 over the golden ratio. Its multiples fall more evenly round the circle than any others.
+const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
+
+static WHOLE: Slice = Slice(std::collections::BTreeMap::new());
+
+/// A plan that has been checked against its graph, with what is needed to name its tasks quickly.
+#[derive(Debug)]
+pub struct Compiled {
+    pub graph: Arc<Graph>,
+    pub plan: Plan,
+    /// For each stream, the piece that writes it.
+    writers: Vec<Option<usize>>,
+    pieces: Vec<Facts>,
+    order: Vec<usize>,
+}
+
+#[derive(Debug)]
+struct Facts {
+    sequential: bool,
+    exports: Vec<StreamId>,
+    /// For each team, the sum of the shares up to and including its own.
+    shares_through: Vec<u64>,
+}
+
+impl Compiled {
+    /// Never panics, whatever the plan.
+    pub fn new(graph: Arc<Graph>, plan: Plan) -> Result<Compiled, PlanError> {
+        let piece_of_stage = check::partition(&graph, &plan)?;
+        plan.pieces.iter().try_for_each(|piece| check::piece(&graph, piece))?;
+        let order = waits::order(&graph, &plan, &piece_of_stage)?;
+
+        let writers = graph.streams.iter().map(|stream| match stream.writer {
+            Writer::Input(_) => None,
+            Writer::Stage(stage) | Writer::State(stage) => Some(piece_of_stage[stage.0]),
+        });
+        let pieces = plan.pieces.iter().map(|piece| {
+            let shares = piece.crew.teams().iter().scan(0, |sum, team| {
+                *sum += u64::from(team.share);
+                Some(*sum)
+            });
+            Facts {
+                sequential: piece.stages.iter().any(|&stage| graph[stage].is_sequential()),
+                exports: check::exports(&graph, &piece.stages),
+                shares_through: shares.collect(),
+            }
+        });
+        Ok(Compiled { writers: writers.collect(), pieces: pieces.collect(), order, graph, plan })
+    }
+
+    /// Splits tokens that a stage writes among the tasks that make them, in order of unit.
+    pub fn makers(&self, name: &Name) -> Vec<(TaskId, Name)> {
+        let mut makers = Vec::new();
+        let Some(piece) = self.piece_of(name.stream) else { return makers };
+        let open = vec![u64::MAX; self.graph.inputs.len()];
+        let mut next = name.tokens.start;
+        while next < name.tokens.end {
+            let unit = self.graph.position_of(name.stream, next).0 / self.plan.pieces[piece].span;
+            let Some(positions) = self.positions(piece, unit) else { break };
+            let end = self.graph.written(&self.graph.front(positions.end, &open), name.stream);
+            let tokens = next..end.clamp(next + 1, name.tokens.end);
+            next = tokens.end;
+            self.split(piece, unit, &Name { tokens, ..name.clone() }, &mut makers);
+        }
+        makers
+    }
+
+    /// Splits a name of the carry at `position` among the tasks that end there.
+    /// `None` if this plan's units of that stage do not end there.
+    pub fn carriers(&self, name: &Name, position: Position) -> Option<Vec<(TaskId, Name)>> {
+        let piece = self.piece_of(name.stream).filter(|&piece| self.is_sequential(piece))?;
+        let span = self.plan.pieces[piece].span;
+        let unit = (position.0 / span).checked_sub(1).filter(|_| position.0.is_multiple_of(span))?;
+        let mut carriers = Vec::new();
+        self.split(piece, unit, name, &mut carriers);
+        Some(carriers)
+    }
+
+    /// Whom to ask for a task, in order. `None` if it goes to the holders of its input.
+    pub fn nodes(&self, id: TaskId) -> Option<&[NodeId]> {
+        let shards = self.team(id.piece, id.unit)?;
+        Some(shards.get(id.shard).map_or(&[], |shard| &shard.nodes))
+    }
+
+    /// The pieces and slices that `node` may be asked for, as first choice or later.
+    pub fn shards_on(&self, node: NodeId) -> Vec<(usize, Slice)> {
+        let mut found = Vec::new();
+        for (index, piece) in self.plan.pieces.iter().enumerate() {
+            if piece.crew == Crew::Holders {
+                found.push((index, Slice::default()));
+            }
+            for shard in piece.crew.teams().iter().flat_map(|team| &team.shards) {
+                if shard.nodes.contains(&node)
+                    && !found.iter().any(|had| (had.0, &had.1) == (index, &shard.slice))
+                {
+                    found.push((index, shard.slice.clone()));
+                }
+            }
+        }
+        found
+    }
+
+    pub fn is_sequential(&self, piece: usize) -> bool {
+        self.pieces[piece].sequential
+    }
+
+    /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.
+    pub fn resident_bytes(&self, piece: usize, slice: &Slice) -> usize {
+        let (graph, piece) = (&*self.graph, &self.plan.pieces[piece]);
+        let links = links(graph, &piece.stages, slice, &[]);
+        links.iter().map(|link| link.table_bytes(graph, slice) + link.worker_bytes(graph, slice, piece)).sum()
+    }
+
+    /// The piece that writes `stream`. `None` for an input.
+    pub fn piece_of(&self, stream: StreamId) -> Option<usize> {
+        *self.writers.get(stream.0)?
+    }
+
+    /// The streams of a piece that are outputs, or that other pieces read.
+    pub fn exports(&self, piece: usize) -> &[StreamId] {
+        &self.pieces[piece].exports
+    }
+
+    /// How many tasks make up a unit.
+    pub fn shard_count(&self, piece: usize, unit: u64) -> usize {
+        self.team(piece, unit).map_or(1, <[Shard]>::len)
+    }
+
+    /// The pieces, each after those whose tasks of the same positions it waits for.
+    pub fn order(&self) -> &[usize] {
+        &self.order
+    }
+
+    pub(crate) fn slice(&self, id: TaskId) -> Option<&Slice> {
+        match self.team(id.piece, id.unit) {
+            Some(shards) => Some(&shards.get(id.shard)?.slice),
+            None => (id.shard == 0).then_some(&WHOLE),
+        }
+    }
+
+    /// The shards of the team that a unit is dealt to. Any run of units is dealt within a few of the shares.
+    fn team(&self, piece: usize, unit: u64) -> Option<&[Shard]> {
+        let shares_through = &self.pieces.get(piece)?.shares_through;
+        let point = (u128::from(unit.wrapping_mul(GOLDEN)) * u128::from(*shares_through.last()?)) >> 64;
+        let team = shares_through.partition_point(|&sum| u128::from(sum) <= point);
+        Some(&self.plan.pieces[piece].crew.teams()[team].shards)
+    }
+
+    fn split(&self, piece: usize, unit: u64, name: &Name, into: &mut Vec<(TaskId, Name)>) {
+        let Some(shards) = self.team(piece, unit) else {
+            return into.push((TaskId { piece, unit, shard: 0 }, name.clone()));
+        };
+        let shape = &self.graph[name.stream].shape;
+        into.extend(shards.iter().enumerate().filter_map(|(shard, Shard { slice, .. })| {
+            let region = shape.region(slice).overlap(&name.region)?;
+            Some((
+                TaskId { piece, unit, shard },
+                Name { stream: name.stream, tokens: name.tokens.clone(), region },
+            ))
+        }));
+    }
+}

@@ -1,0 +1,107 @@
+//! Links: the runs of a piece's stages that one kernel, or one plain definition, carries out.
+
+use std::ops::Range;
+
+use retune_graph::{Chain, Graph, Position, Recipe, Slice, StageId, StreamId};
+
+use crate::Piece;
+use crate::check::{is_output, readers};
+
+pub struct Link {
+    /// A [`Chain`]. Without a recipe there is one.
+    pub stages: Vec<StageId>,
+    pub recipe: Option<Box<dyn Recipe>>,
+}
+
+/// Covers a piece's stages with the longest kernels on offer, writers before readers. None goes on past
+/// a stage of `breaks`.
+pub fn links(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[StageId]) -> Vec<Link> {
+    let mut links: Vec<Link> = Vec::new();
+    for &first in stages {
+        if links.iter().any(|link| link.stages.contains(&first)) {
+            continue;
+        }
+        let next = |&stage: &StageId| {
+            follower(graph, stage).filter(|next| stages.contains(next) && !breaks.contains(&stage))
+        };
+        let mut chain: Vec<StageId> = std::iter::successors(Some(first), next).collect();
+        let recipe = graph[first].op.recipe(&Chain { graph, stages: &chain, slice });
+        chain.truncate(recipe.as_ref().map_or(1, |recipe| recipe.stages()));
+        links.push(Link { stages: chain, recipe });
+    }
+    links
+}
+
+/// The stage that can follow `id` in a chain.
+fn follower(graph: &Graph, id: StageId) -> Option<StageId> {
+    let [write] = &graph[id].writes[..] else { return None };
+    let mut readers = readers(graph, write.stream);
+    let (next, None) = (readers.next()?, readers.next()) else { return None };
+    let [read] = &graph[next].reads[..] else { return None };
+    let sequential = graph[id].is_sequential() || graph[next].is_sequential();
+    (read.delay == 0 && !sequential && !is_output(graph, write.stream)).then_some(next)
+}
+
+impl Link {
+    pub fn first(&self) -> StageId {
+        self.stages[0]
+    }
+
+    pub fn last(&self) -> StageId {
+        self.stages[self.stages.len() - 1]
+    }
+
+    /// The firings of `self.stages[index]` that these firings of the last stage need.
+    pub fn firings_at(&self, graph: &Graph, index: usize, last: Range<u64>) -> Range<u64> {
+        self.stages[index..].windows(2).rev().fold(last, |firings, pair| {
+            let (push, tokens) = (graph[pair[0]].writes[0].push, graph[pair[1]].reads[0].tokens(&firings));
+            tokens.start / push..tokens.end.div_ceil(push)
+        })
+    }
+
+    /// How many firings of the last stage this many firings of `self.stages[index]` allow.
+    pub fn firings_given(&self, graph: &Graph, index: usize, firings: u64) -> u64 {
+        self.stages[index..].windows(2).fold(firings, |firings, pair| {
+            graph[pair[1]].reads[0].firings_given(firings.saturating_mul(graph[pair[0]].writes[0].push))
+        })
+    }
+
+    /// The firings of the last stage in this many positions, rounded up.
+    pub fn firings_in(&self, graph: &Graph, positions: u64) -> u64 {
+        graph.first_firing_from(self.last(), Position(positions))
+    }
+
+    /// The memory that all workers share.
+    pub fn table_bytes(&self, graph: &Graph, slice: &Slice) -> usize {
+        match &self.recipe {
+            Some(recipe) => recipe.resident_bytes(),
+            None => {
+                graph[self.first()].tables.iter().map(|&table| graph[table].shape.sliced(slice).bytes()).sum()
+            }
+        }
+    }
+
+    /// The memory that each worker needs for one tile: scratch, and room for what the link writes.
+    pub fn worker_bytes(&self, graph: &Graph, slice: &Slice, piece: &Piece) -> usize {
+        let firings = self.firings_in(graph, piece.tile.min(piece.span));
+        let bytes = |stream: StreamId, tokens: u64| {
+            (tokens as usize).saturating_mul(graph[stream].shape.sliced(slice).bytes())
+        };
+        let scratch = match &self.recipe {
+            Some(recipe) => recipe.scratch_bytes(firings),
+            None => {
+                let reads = graph[self.first()].reads.iter();
+                reads.map(|read| bytes(read.stream, read.items(&(0..firings)).end)).sum()
+            }
+        };
+        let lanes = graph[self.last()].writes.iter().map(|write| {
+            let reads = piece.stages.iter().flat_map(|&stage| &graph[stage].reads);
+            let history =
+                reads.filter(|read| read.stream == write.stream).map(|read| read.peek + read.delay).max();
+            history.map_or(0, |history| {
+                bytes(write.stream, firings.saturating_mul(write.push).saturating_add(2 * history))
+            })
+        });
+        lanes.fold(scratch, usize::saturating_add)
+    }
+}

@@ -1,0 +1,96 @@
+//! Lanes: where the tokens of a stream lie between the link that writes them and those that read them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+use retune_graph::{Name, Part, gather};
+
+/// Consecutive tokens of one stream in one buffer. The oldest are dropped when room runs out.
+pub(crate) struct Lane {
+    /// What it holds now.
+    name: Name,
+    token_bytes: usize,
+    /// Shared only while a kernel reads it, and with the task's results.
+    buffer: Arc<Buffer>,
+    /// The first token that the task's results need.
+    results_from: u64,
+}
+
+/// Lends a lane's buffer out as [`Bytes`] without giving it up.
+struct Loan(Arc<Buffer>);
+
+impl AsRef<[u8]> for Loan {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Lane {
+    /// A lane that starts with the tokens of `name`, which are among `given`.
+    pub fn new(name: Name, token_bytes: usize, buffer: Buffer, results_from: u64, given: &[Part]) -> Lane {
+        let Range { start, end } = name.tokens;
+        let empty = Name { tokens: start..start, ..name.clone() };
+        let mut lane = Lane { name: empty, token_bytes, buffer: Arc::new(buffer), results_from };
+        lane.make_room(end - start, || start);
+        gather(given, &name, lane.extend(end - start));
+        lane
+    }
+
+    /// The number of the next token to be written.
+    pub fn end(&self) -> u64 {
+        self.name.tokens.end
+    }
+
+    /// Makes room for `tokens` more. `first_read` is the first token that any link has yet to read.
+    pub fn make_room(&mut self, tokens: u64, first_read: impl FnOnce() -> u64) {
+        let end = self.end();
+        if self.offset(end + tokens) <= self.buffer.len() {
+            return;
+        }
+        let first = first_read().min(self.results_from).clamp(self.name.tokens.start, end);
+        let kept = self.offset(first)..self.offset(end);
+        // With room for the history twice over, a token is moved at most once for each one written.
+        let wanted = 2 * kept.len() + tokens as usize * self.token_bytes;
+        if wanted <= self.buffer.len() {
+            self.bytes_mut().copy_within(kept, 0);
+        } else {
+            let mut larger = Buffer::new(wanted.next_multiple_of(retune_buffer::PAGE));
+            larger[..kept.len()].copy_from_slice(&self.buffer[kept]);
+            self.buffer = Arc::new(larger);
+        }
+        self.name.tokens.start = first;
+    }
+
+    /// Takes in `tokens` more, and returns their place, which holds rubbish.
+    pub fn extend(&mut self, tokens: u64) -> &mut [u8] {
+        let place = self.offset(self.end())..self.offset(self.end() + tokens);
+        self.name.tokens.end += tokens;
+        &mut self.bytes_mut()[place]
+    }
+
+    pub fn tokens(&self, tokens: &Range<u64>) -> &[u8] {
+        &self.buffer[self.offset(tokens.start)..self.offset(tokens.end)]
+    }
+
+    /// Some of the tokens, uncopied. The lane cannot be written until the part is dropped.
+    pub fn share(&self, tokens: Range<u64>) -> Part {
+        let place = self.offset(tokens.start)..self.offset(tokens.end);
+        let bytes = Bytes::from_owner(Loan(self.buffer.clone())).slice(place);
+        Part { name: Name { tokens, ..self.name.clone() }, bytes }
+    }
+
+    /// The buffer, unless results share it.
+    pub fn into_buffer(self) -> Option<Buffer> {
+        Arc::into_inner(self.buffer)
+    }
+
+    fn offset(&self, token: u64) -> usize {
+        (token - self.name.tokens.start) as usize * self.token_bytes
+    }
+
+    fn bytes_mut(&mut self) -> &mut [u8] {
+        Arc::get_mut(&mut self.buffer).expect("kernels keep none of the parts that they read")
+    }
+}

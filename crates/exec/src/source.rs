@@ -1,0 +1,112 @@
+//! What a batch sees on one port: initial tokens, and then either a lane or the parts that the task was given.
+
+use std::ops::Range;
+
+use retune_buffer::Buffer;
+use retune_compiler::Task;
+use retune_graph::{Graph, Name, Part, Read, Stage, gather};
+
+use crate::lane::Lane;
+use crate::plain::Ports;
+
+/// What feeds one read. Token numbers here count the port's delay in.
+pub(crate) struct Source {
+    /// Its tokens are those of the current batch.
+    pub window: Name,
+    token_bytes: usize,
+    /// Empty if the stream is written within the piece.
+    given: Vec<Part>,
+    /// Whether the link writes this stream too, so that it must read a copy.
+    own: bool,
+}
+
+impl Source {
+    pub fn new(graph: &Graph, stage: &Stage, read: &Read, task: &Task, given: &[Part]) -> Source {
+        let shape = &graph[read.stream].shape;
+        let need = task.needs.iter().find(|need| need.stream == read.stream);
+        let parts = given.iter().filter(|part| need.is_some_and(|need| need.overlap(&part.name).is_some()));
+        let window = Name { stream: read.stream, tokens: 0..0, region: shape.region(&task.slice) };
+        Source {
+            token_bytes: window.region.elements() * shape.elem.bytes(),
+            window,
+            given: parts.map(|part| delayed(part.clone(), read)).collect(),
+            own: stage.writes.iter().any(|write| write.stream == read.stream),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.window.token_count() as usize * self.token_bytes
+    }
+
+    /// The window's initial tokens, as a count, and then its tokens of the stream.
+    fn split(&self, read: &Read) -> (u64, Range<u64>) {
+        let Range { start, end } = self.window.tokens;
+        (
+            read.delay.clamp(start, end) - start,
+            start.saturating_sub(read.delay)..end.saturating_sub(read.delay),
+        )
+    }
+
+    /// The window, if it already lies dense and aligned somewhere.
+    pub fn in_place<'a>(&'a self, read: &Read, lanes: &'a [Option<Lane>]) -> Option<&'a [u8]> {
+        let (0, tokens) = self.split(read) else { return None };
+        if let Some(lane) = &lanes[read.stream.0] {
+            return (!self.own).then(|| lane.tokens(&tokens));
+        }
+        let part = self
+            .given
+            .iter()
+            .find(|part| part.name.region == self.window.region && part.name.contains(&self.window))?;
+        let bytes =
+            &part.bytes[(self.window.tokens.start - part.name.tokens.start) as usize * self.token_bytes..];
+        let element_bytes = self.token_bytes / self.window.region.elements();
+        bytes.as_ptr().addr().is_multiple_of(element_bytes).then(|| &bytes[..self.bytes()])
+    }
+
+    /// Puts the window together at the start of `place`.
+    pub fn copy<'a>(&self, read: &Read, lane: Option<&Lane>, place: &'a mut [u8]) -> &'a [u8] {
+        let (initial, tokens) = self.split(read);
+        let (head, rest) = place[..self.bytes()].split_at_mut(initial as usize * self.token_bytes);
+        fill(head, read);
+        match lane {
+            _ if tokens.is_empty() => {}
+            Some(lane) => rest.copy_from_slice(lane.tokens(&tokens)),
+            None => {
+                let tokens = self.window.tokens.start + initial..self.window.tokens.end;
+                gather(&self.given, &Name { tokens, ..self.window.clone() }, rest);
+            }
+        }
+        &place[..self.bytes()]
+    }
+
+    /// Lists parts that cover the window.
+    pub fn parts(&self, read: &Read, lane: Option<&Lane>) -> Ports<Part> {
+        let mut parts = Ports::new();
+        let (initial, tokens) = self.split(read);
+        if initial > 0 {
+            let mut buffer = Buffer::new(initial as usize * self.token_bytes);
+            fill(&mut buffer, read);
+            let tokens = self.window.tokens.start..self.window.tokens.start + initial;
+            parts.push(Part { name: Name { tokens, ..self.window.clone() }, bytes: buffer.freeze() });
+        }
+        if let Some(lane) = lane.filter(|_| !tokens.is_empty()) {
+            let Part { name, bytes } = delayed(lane.share(tokens), read);
+            parts.push(Part { name, bytes: if self.own { Buffer::copy_of(&bytes).freeze() } else { bytes } });
+        }
+        parts.extend(self.given.iter().filter(|part| part.name.overlap(&self.window).is_some()).cloned());
+        parts
+    }
+}
+
+fn delayed(mut part: Part, read: &Read) -> Part {
+    part.name.tokens = part.name.tokens.start + read.delay..part.name.tokens.end + read.delay;
+    part
+}
+
+fn fill(initial_tokens: &mut [u8], read: &Read) {
+    if !initial_tokens.is_empty() {
+        initial_tokens
+            .chunks_exact_mut(read.initial.len())
+            .for_each(|element| element.copy_from_slice(&read.initial));
+    }
+}

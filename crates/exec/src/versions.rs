@@ -1,0 +1,98 @@
+//! Which version of each table a firing uses.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use retune_compiler::Link;
+use retune_graph::{Graph, Position, StageId, TableId, TableVersion};
+
+pub(crate) type Hash = [u8; 32];
+
+/// Where a workshop gets tables. It asks for contents only when it builds a kernel that it does not have.
+pub trait Tables: Sync {
+    /// When each version takes effect, and its hash, in order. The first covers all before it.
+    fn versions(&self, table: TableId) -> Vec<(Position, [u8; 32])>;
+
+    /// `None` if it cannot be read just now.
+    fn contents(&self, hash: &[u8; 32]) -> Option<Bytes>;
+}
+
+/// The versions of each table, all in memory.
+impl Tables for Vec<Vec<TableVersion>> {
+    fn versions(&self, table: TableId) -> Vec<(Position, Hash)> {
+        self[table.0].iter().map(|version| (version.from, version.hash)).collect()
+    }
+
+    fn contents(&self, hash: &Hash) -> Option<Bytes> {
+        self.iter().flatten().find(|version| version.hash == *hash).map(|version| version.bytes.clone())
+    }
+}
+
+/// The versions of a piece's tables, read once so that they cannot change under a task.
+pub(crate) struct Versions<'a> {
+    graph: &'a Graph,
+    tables: BTreeMap<TableId, Vec<(Position, Hash)>>,
+}
+
+impl<'a> Versions<'a> {
+    pub fn new(graph: &'a Graph, stages: &[StageId], tables: &dyn Tables) -> Self {
+        let used = stages.iter().flat_map(|&stage| &graph[stage].tables);
+        Versions { graph, tables: used.map(|&table| (table, tables.versions(table))).collect() }
+    }
+
+    /// The hashes of a link's tables for one firing of its last stage. A table with no version has zeros.
+    pub fn hashes(&self, link: &Link, firing: u64) -> Vec<Hash> {
+        let mut hashes = Vec::new();
+        for (index, &stage) in link.stages.iter().enumerate() {
+            let firing = link.firings_at(self.graph, index, firing..firing + 1).start;
+            for table in &self.graph[stage].tables {
+                let versions = &self.tables[table];
+                let begun = versions
+                    .partition_point(|(from, _)| self.graph.first_firing_from(stage, *from) <= firing);
+                hashes.push(versions.get(begun.saturating_sub(1)).map_or([0; 32], |version| version.1));
+            }
+        }
+        hashes
+    }
+
+    /// Cuts firings of a link's last stage into stretches, each of which starts with other tables.
+    pub fn stretches(&self, link: &Link, firings: &Range<u64>) -> Vec<Range<u64>> {
+        let mut edges = vec![firings.start, firings.end];
+        for (index, change) in self.changes(link) {
+            let first_new = link.firings_given(self.graph, index, change);
+            edges.extend(firings.contains(&first_new).then_some(first_new));
+        }
+        edges.sort_unstable();
+        edges.dedup();
+        edges.windows(2).map(|pair| pair[0]..pair[1]).collect()
+    }
+
+    /// Firings of a link's last stage that between them use every set of tables that lasts for long.
+    pub fn samples(&self, link: &Link) -> Vec<u64> {
+        let after = self.changes(link).map(|(index, change)| {
+            let reach = link.firings_at(self.graph, index, 0..1).end;
+            link.firings_given(self.graph, index, change.saturating_add(reach)).min(u64::MAX - 1)
+        });
+        after.chain([0]).collect()
+    }
+
+    /// A stage whose tables change in the middle of one of these firings of the link's last stage.
+    pub fn torn(&self, link: &Link, firings: &Range<u64>) -> Option<StageId> {
+        let mut changes = self.changes(link);
+        let (index, _) = changes.find(|&(index, change)| {
+            let first_new = link.firings_given(self.graph, index, change).max(firings.start);
+            first_new < firings.end
+                && link.firings_at(self.graph, index, first_new..first_new + 1).start < change
+        })?;
+        Some(link.stages[index])
+    }
+
+    /// Each stage of a link, by its place there, with each firing at which one of its tables changes.
+    fn changes(&self, link: &Link) -> impl Iterator<Item = (usize, u64)> {
+        link.stages.iter().enumerate().flat_map(move |(index, &stage)| {
+            let later = self.graph[stage].tables.iter().flat_map(|table| self.tables[table].iter().skip(1));
+            later.map(move |(from, _)| (index, self.graph.first_firing_from(stage, *from)))
+        })
+    }
+}

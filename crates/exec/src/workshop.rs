@@ -1,0 +1,185 @@
+//! The kernels of one run, built once and shared by all workers and all plans.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+use retune_compiler::{Compiled, Link, Task, links};
+use retune_graph::{Fault, Graph, Kernel, Name, Part, Shape, Slice, StageId, StreamId};
+
+use crate::plain::Plain;
+use crate::schedule::{self, Scratch};
+use crate::step::Step;
+use crate::versions::{Hash, Tables, Versions};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Stopped {
+    #[error("the task was abandoned")]
+    Abandoned,
+    #[error("a version of a table is missing")]
+    NoTable([u8; 32]),
+    #[error(transparent)]
+    Fault(Fault),
+}
+
+/// A link, made ready for one slice and one version of each table.
+pub(crate) enum Tool {
+    Kernel(Box<dyn Kernel>),
+    Plain(Plain),
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    stages: Vec<StageId>,
+    slice: Slice,
+    tables: Vec<Hash>,
+}
+
+/// Locked while its tool is built, so that a second worker waits for that instead of building another.
+type Slot = Arc<Mutex<Option<Arc<Tool>>>>;
+
+/// The kernels that one process has built for one run, shared by its workers and by all plans.
+#[derive(Default)]
+pub struct Workshop {
+    tools: Mutex<HashMap<Key, Slot>>,
+}
+
+impl Workshop {
+    /// Builds a shard's kernels for every table version ahead of time. Otherwise the first task does.
+    pub fn prepare(
+        &self,
+        plan: &Compiled,
+        piece: usize,
+        slice: &Slice,
+        tables: &dyn Tables,
+    ) -> Result<(), Stopped> {
+        for (link, keys) in lasting_keys(plan, piece, slice, tables) {
+            for key in keys {
+                tool(&self.slot(&key), &plan.graph, &link, &key, tables)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops every kernel that none of these shards uses with any of the versions in `tables`.
+    pub fn keep_only(&self, shards: &[(&Compiled, usize, &Slice)], tables: &dyn Tables) {
+        let used = shards.iter().flat_map(|&(plan, piece, slice)| lasting_keys(plan, piece, slice, tables));
+        let used: HashSet<Key> = used.flat_map(|(_, keys)| keys).collect();
+        let dropped: Vec<_> = lock(&self.tools).extract_if(|key, _| !used.contains(key)).collect();
+        drop(dropped); // After the lock, because freeing large tables takes a while.
+    }
+
+    /// How many kernels are kept.
+    pub fn kernels(&self) -> usize {
+        lock(&self.tools).len()
+    }
+
+    /// `given` covers `task.needs` and `task.carry_in` exactly once, cut up in any way, and may reach
+    /// beyond them. Returns one part for each name of `task.makes` and then of `task.carry_out`.
+    pub fn run(
+        &self,
+        plan: &Compiled,
+        task: &Task,
+        given: &[Part],
+        tables: &dyn Tables,
+        scratch: &mut Scratch,
+        abandoned: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Vec<Part>, Stopped> {
+        let (graph, piece) = (&*plan.graph, &plan.plan.pieces[task.id.piece]);
+        let versions = Versions::new(graph, &piece.stages, tables);
+        let firings = |link: &Link| -> Range<u64> {
+            task.firings[piece.stages.binary_search(&link.last()).expect("a link lies in its piece")].clone()
+        };
+
+        // A kernel has one version of each table, so a chain is broken where a firing would need two.
+        let mut breaks = Vec::new();
+        let mut chosen = links(graph, &piece.stages, &task.slice, &breaks);
+        let usual: Vec<_> = chosen.iter().map(|link| link.stages.clone()).collect();
+        while let Some(stage) = chosen.iter().find_map(|link| versions.torn(link, &firings(link))) {
+            breaks.push(stage);
+            chosen = links(graph, &piece.stages, &task.slice, &breaks);
+        }
+
+        let mut steps = Vec::with_capacity(chosen.len());
+        for link in chosen {
+            let firings = firings(&link);
+            let mut tools = Vec::new();
+            for stretch in versions.stretches(&link, &firings) {
+                let key = Key::new(graph, &link, &task.slice, versions.hashes(&link, stretch.start));
+                // The shorter chains serve only this task, and are not worth their memory afterwards.
+                let slot = if usual.contains(&link.stages) { self.slot(&key) } else { Slot::default() };
+                tools.push((stretch.end, tool(&slot, graph, &link, &key, tables)?));
+            }
+            steps.push(Step::new(graph, link, firings, tools, task, given));
+        }
+        schedule::run(graph, piece.tile, task, given, &mut steps, scratch, abandoned)
+    }
+
+    fn slot(&self, key: &Key) -> Slot {
+        lock(&self.tools).entry(key.clone()).or_default().clone()
+    }
+}
+
+impl Key {
+    fn new(graph: &Graph, link: &Link, slice: &Slice, tables: Vec<Hash>) -> Key {
+        let mut slice = slice.clone();
+        for axis in graph[link.last()].writes.iter().flat_map(|write| &graph[write.stream].shape.axes) {
+            slice.0.retain(|name, range| *name != axis.name || range.len() < axis.len);
+        }
+        Key { stages: link.stages.clone(), slice, tables }
+    }
+}
+
+fn lasting_keys(plan: &Compiled, piece: usize, slice: &Slice, tables: &dyn Tables) -> Vec<(Link, Vec<Key>)> {
+    let (graph, stages) = (&*plan.graph, &plan.plan.pieces[piece].stages);
+    let versions = Versions::new(graph, stages, tables);
+    let keyed = links(graph, stages, slice, &[]).into_iter().map(|link| {
+        let key = |firing| Key::new(graph, &link, slice, versions.hashes(&link, firing));
+        let keys = versions.samples(&link).into_iter().map(key).collect();
+        (link, keys)
+    });
+    keyed.collect()
+}
+
+fn tool(
+    slot: &Slot,
+    graph: &Graph,
+    link: &Link,
+    key: &Key,
+    tables: &dyn Tables,
+) -> Result<Arc<Tool>, Stopped> {
+    let mut slot = lock(slot);
+    if let Some(tool) = &*slot {
+        return Ok(tool.clone());
+    }
+    let mut contents = Vec::new();
+    for (&table, hash) in link.stages.iter().flat_map(|&stage| &graph[stage].tables).zip(&key.tables) {
+        let shape = &graph[table].shape;
+        let whole = tables.contents(hash).filter(|bytes| bytes.len() == shape.bytes());
+        contents.push(sliced(whole.ok_or(Stopped::NoTable(*hash))?, shape, &key.slice));
+    }
+    let tool = match &link.recipe {
+        Some(recipe) => Tool::Kernel(recipe.build(&contents)),
+        None => Tool::Plain(Plain::new(graph, link.first(), &key.slice, contents)),
+    };
+    Ok(slot.insert(Arc::new(tool)).clone())
+}
+
+/// A table's slice, aligned for its elements. A part of one is copied, so that the whole can be freed.
+fn sliced(bytes: Bytes, shape: &Shape, slice: &Slice) -> Bytes {
+    let name = |region| Name { stream: StreamId(0), tokens: 0..1, region };
+    let (whole, wanted) = (name(shape.whole()), name(shape.region(slice)));
+    if wanted == whole && bytes.as_ptr().addr().is_multiple_of(shape.elem.bytes()) {
+        return bytes;
+    }
+    let mut buffer = Buffer::new(wanted.elements() * shape.elem.bytes());
+    Part { name: whole, bytes }.copy_into(&wanted, &mut buffer);
+    buffer.freeze()
+}
+
+/// What these locks guard is whole at every moment, so another worker's panic does not spoil it.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
