@@ -1,0 +1,91 @@
+//! Records on disk: checksummed, synced in groups, recovered after a power cut.
+//!
+//! A record is a payload under a label. What labels mean is the caller's business. One file holds the payloads,
+//! on whole pages, and a journal of where they lie. Three rules make it safe:
+//!
+//! 1. No page that a synced record or its journal entry depends on is ever written. Freed space is used again
+//!    only once the journal's note of that is synced.
+//! 2. A group's payloads and its journal entries share one sync, so either may survive without the other. But
+//!    a group is begun only after the one before it was synced, so only the last one has to be read back.
+//! 3. After a failure or a restart the journal's tail is in doubt, so a new journal is begun.
+//!
+//! ```
+//! use retune_store::{Record, Store, checksum};
+//! # let dir = tempfile::tempdir()?;
+//! let (mut store, found) = Store::open(dir.path(), 1 << 30)?;
+//! assert!(found.labels.is_empty());
+//! let payload = bytes::Bytes::from_static(b"samples");
+//! store.write(&[Record { label: b"first".into(), checksum: checksum(&payload), payload }])?;
+//! assert_eq!(store.read(b"first")?.payload, "samples");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod disk;
+mod journal;
+mod lock;
+mod memo;
+mod payload;
+mod recover;
+mod seal;
+mod space;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+
+pub use lock::Lock;
+pub use memo::Memo;
+pub use recover::Found;
+pub use store::{Reader, Store, Usage};
+
+pub const MAX_LABEL: usize = 128;
+
+/// Up to [`MAX_LABEL`] bytes.
+pub type Label = Vec<u8>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub label: Label,
+    /// It goes to the disk without a copy if it begins on a page, as a `retune_buffer::Buffer` does.
+    pub payload: Bytes,
+    /// The payload's [`checksum`]. Writing trusts it, and reading checks it.
+    pub checksum: u32,
+}
+
+/// CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the disk allowance is used up, or the file system is full")]
+    Full,
+    #[error("there is no such record")]
+    Missing,
+    #[error("what the disk returned does not match its checksum")]
+    Corrupt,
+    #[error("another process is using {0}; stop it, or choose another folder")]
+    Locked(PathBuf),
+    #[error(
+        "the data has format {found} and this retune reads {known}; use the version that wrote it, or an empty folder"
+    )]
+    Version { found: u16, known: u16 },
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Error::Full,
+            _ => Error::Io(error),
+        }
+    }
+}
+
+pub type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,88 @@
+//! Finds what the disk holds, whatever happened to it.
+
+use std::collections::BTreeMap;
+
+use crate::disk::Disk;
+use crate::journal::{Entry, FIRST_EXTENT, Head, Leaf};
+use crate::payload::Place;
+use crate::space::Extent;
+use crate::{Label, Result};
+
+/// What a store held when it was opened.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found {
+    /// Every record that is synced, with the length of its payload. Some may have been freed before.
+    pub labels: Vec<(Label, u64)>,
+    /// The file shows harm that no power cut explains, so synced records may be missing.
+    pub damaged: bool,
+}
+
+pub struct Recovered {
+    /// `None` for a new store, and for one of which nothing can be read.
+    pub head: Option<Head>,
+    pub places: BTreeMap<Label, Place>,
+    pub damaged: bool,
+}
+
+pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
+    let end = disk.pages()?;
+    let inside = |extents: &[Extent]| extents.iter().all(|extent| extent.end <= end);
+    let heads = Head::read_both(disk)?;
+    // A journal's pages are synced before its head is written, so no power cut leaves them past the end.
+    let truncated = heads.iter().any(|head| !inside(&head.extents));
+    let Some((head, leaves)) = newest_journal(disk, heads)? else {
+        return Ok(Recovered { head: None, places: BTreeMap::new(), damaged: end > FIRST_EXTENT.end });
+    };
+    let unproven = leaves.last().map_or(0, |leaf| leaf.group).max(head.first_group);
+    let has_holes = leaves.iter().filter(|leaf| leaf.index < unproven).count() as u64 != unproven - 1;
+
+    let mut places = BTreeMap::new();
+    for leaf in leaves {
+        for entry in leaf.entries {
+            match entry {
+                Entry::Written(_, place) if leaf.index >= unproven && place.read(disk).is_err() => None,
+                Entry::Written(label, place) => places.insert(label, place),
+                Entry::Freed(label) => places.remove(&label),
+            };
+        }
+    }
+
+    let listed = places.len();
+    places.retain(|_, place| inside(&place.extents));
+    // A lost leaf may have freed records whose pages now hold something else.
+    let lost_leaves = has_holes || truncated;
+    if lost_leaves {
+        places.retain(|_, place| place.read(disk).is_ok());
+    }
+    drop_overlaps(&head, &mut places);
+    Ok(Recovered { damaged: lost_leaves || places.len() < listed, head: Some(head), places })
+}
+
+/// A journal counts once its opening list is whole, or a later leaf shows that it once was.
+fn newest_journal(disk: &dyn Disk, heads: Vec<Head>) -> Result<Option<(Head, Vec<Leaf>)>> {
+    let mut best_effort = None;
+    for head in heads {
+        let leaves = head.read_leaves(disk)?;
+        let went_on = leaves.last().is_some_and(|leaf| leaf.index >= head.first_group);
+        if went_on || leaves.len() as u64 + 1 == head.first_group {
+            return Ok(Some((head, leaves)));
+        }
+        best_effort.get_or_insert((head, leaves));
+    }
+    Ok(best_effort)
+}
+
+/// After lost leaves, two records with equal bytes can claim one page. Freeing one would undermine the other.
+fn drop_overlaps(head: &Head, places: &mut BTreeMap<Label, Place>) {
+    let mut claimed: BTreeMap<u64, u64> =
+        head.extents.iter().map(|extent| (extent.start, extent.end)).collect();
+    places.retain(|_, place| {
+        let is_taken =
+            |new: &Extent| claimed.range(..new.end).next_back().is_some_and(|(_, &end)| end > new.start);
+        let alone = !place.extents.iter().any(is_taken);
+        if alone {
+            claimed.extend(place.extents.iter().map(|extent| (extent.start, extent.end)));
+        }
+        alone
+    });
+}

@@ -1,0 +1,291 @@
+//! Writing, freeing and reading records.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use retune_buffer::{Buffer, PAGE};
+
+use crate::disk::{self, Disk, Writes};
+use crate::journal::{Entry, FIRST_EXTENT, Head, PAGES_PER_LEAF, deal};
+use crate::lock::{Lock, sync_folder};
+use crate::payload::{Paged, Place, pages_for};
+use crate::recover::{Found, Recovered, recover};
+use crate::space::{Extent, Space, pages};
+use crate::{Error, Label, MAX_LABEL, Record, Result};
+
+/// The journal has a leaf for this many pages in use, so that a busy store seldom has to begin a new one.
+const PAGES_IN_USE_PER_LEAF: u64 = 512;
+/// How many extents that a write failed on are avoided, in case the fault lies in that part of the disk.
+const SHUNNED: usize = 64;
+
+/// The writing half of a store. Every call blocks.
+pub struct Store {
+    reader: Reader,
+    space: Space,
+    head: Head,
+    /// The next leaf of the journal, or `None` if its tail is in doubt.
+    next_leaf: Option<u64>,
+    /// Records that were freed since the last sync, and their pages, which the journal on disk still claims.
+    freed: Vec<(Label, Vec<Extent>)>,
+    shunned: VecDeque<Extent>,
+    live_pages: u64,
+    /// The end of the highest page written since the last [`Store::shrink`].
+    high_water: u64,
+    _lock: Option<Lock>,
+}
+
+/// Reads records from any thread, while the store goes on writing.
+#[derive(Clone)]
+pub struct Reader {
+    disk: Arc<dyn Disk>,
+    places: Arc<Mutex<BTreeMap<Label, Place>>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    pub records: usize,
+    /// What counts against the allowance: payloads in whole pages, and the journal.
+    pub bytes: u64,
+}
+
+impl Store {
+    /// Opens or creates the store in `dir`, which it locks. Its file never grows beyond `allowance` bytes, or
+    /// the 256 KiB of an empty one. The journal takes about 1% of that, and more if records are tiny.
+    pub fn open(dir: &Path, allowance: u64) -> Result<(Store, Found)> {
+        let lock = Lock::take(dir)?;
+        let file = disk::open(&dir.join("blocks"))?;
+        sync_folder(dir)?;
+        let (store, found) = Store::on(Arc::new(file), allowance)?;
+        Ok((Store { _lock: Some(lock), ..store }, found))
+    }
+
+    pub(crate) fn on(disk: Arc<dyn Disk>, allowance: u64) -> Result<(Store, Found)> {
+        let Recovered { head, places, damaged } = recover(&*disk)?;
+        let head = head.unwrap_or(Head { generation: 0, nonce: 0, first_group: 1, extents: Vec::new() });
+        let live: Vec<_> = places.values().flat_map(|place| place.extents.clone()).collect();
+        let labels = places.iter().map(|(label, place)| (label.clone(), place.len)).collect();
+        let store = Store {
+            reader: Reader { disk, places: Arc::new(Mutex::new(places)) },
+            live_pages: pages(&live),
+            space: Space::around(
+                [&live[..], &head.extents, &[FIRST_EXTENT]].concat(),
+                allowance / PAGE as u64,
+            ),
+            head,
+            next_leaf: None,
+            freed: Vec::new(),
+            shunned: VecDeque::new(),
+            high_water: 0,
+            _lock: None,
+        };
+        Ok((store, Found { labels, damaged }))
+    }
+
+    pub fn reader(&self) -> Reader {
+        self.reader.clone()
+    }
+
+    pub fn read(&self, label: &[u8]) -> Result<Record> {
+        self.reader.read(label)
+    }
+
+    pub fn usage(&self) -> Usage {
+        let bytes = (self.live_pages + pages(&self.head.extents)) * PAGE as u64;
+        Usage { records: self.reader.places().len(), bytes }
+    }
+
+    /// Writes a group of records, and returns once all are synced. A record replaces any with its label.
+    ///
+    /// After an error none of them is in the store, and writing them again starts from nothing.
+    pub fn write(&mut self, group: &[Record]) -> Result<()> {
+        assert!(group.iter().all(|record| record.label.len() <= MAX_LABEL), "a label is too long");
+        // Only the last record of a label counts. An earlier one must not outlive it in a torn group.
+        let mut seen = BTreeSet::new();
+        let mut group: Vec<_> = group.iter().rev().filter(|record| seen.insert(&record.label)).collect();
+        group.reverse();
+        let group = &group[..];
+        if self.next_leaf.is_none() {
+            self.begin_journal(0)?;
+        }
+        let places = self.find_room(group)?;
+        let result = self.commit(group, &places);
+        let extents = places.iter().flat_map(|place| place.extents.clone());
+        match result {
+            Ok(()) => group.iter().zip(places).for_each(|(record, place)| self.insert(&record.label, place)),
+            Err(Error::Full) => extents.for_each(|extent| self.space.give_back(extent)),
+            Err(_) => self.shun(extents),
+        }
+        result
+    }
+
+    /// Forgets a record, if it is there. That reaches the disk with the next write.
+    pub fn free(&mut self, label: &[u8]) {
+        if let Some((label, place)) = self.reader.places().remove_entry(label) {
+            self.live_pages -= pages(&place.extents);
+            self.freed.push((label, place.extents));
+        }
+    }
+
+    /// Hands free space that no write since the last call has come near back to the file system.
+    ///
+    /// Writing there again is slower, so call this only every so many seconds.
+    pub fn shrink(&mut self) -> Result<()> {
+        if !self.freed.is_empty() {
+            self.write(&[])?;
+        }
+        let (keep, end) = (2 * mem::take(&mut self.high_water), self.reader.disk.pages()?);
+        let spare = self.space.gaps().map(|gap| gap.start.max(keep)..gap.end.min(end));
+        spare.filter(|extent| !extent.is_empty()).for_each(|extent| self.reader.disk.discard(extent));
+        Ok(())
+    }
+
+    fn find_room(&mut self, group: &[&Record]) -> Result<Vec<Place>> {
+        if let Some(places) = self.take_places(group) {
+            return Ok(places);
+        }
+        if !self.freed.is_empty() {
+            self.commit(&[], &[])?;
+        }
+        self.shunned.drain(..).for_each(|extent| self.space.give_back(extent));
+        self.take_places(group).ok_or(Error::Full)
+    }
+
+    fn take_places(&mut self, group: &[&Record]) -> Option<Vec<Place>> {
+        let mut places = Vec::<Place>::new();
+        for Record { payload, checksum, .. } in group {
+            let extents =
+                if payload.is_empty() { Some(Vec::new()) } else { self.space.take(pages_for(payload)) };
+            let Some(extents) = extents else {
+                places
+                    .into_iter()
+                    .flat_map(|place| place.extents)
+                    .for_each(|extent| self.space.give_back(extent));
+                return None;
+            };
+            places.push(Place { extents, len: payload.len() as u64, checksum: *checksum });
+        }
+        Some(places)
+    }
+
+    /// One sync for the payloads, their entries, and the notes of what was freed.
+    fn commit(&mut self, group: &[&Record], places: &[Place]) -> Result<()> {
+        let written =
+            || group.iter().zip(places).map(|(new, place)| Entry::Written(new.label.clone(), place.clone()));
+        let mut leaves =
+            deal(self.freed.iter().map(|(label, _)| Entry::Freed(label.clone())).chain(written()));
+        if self.next_leaf.is_none_or(|next| next + leaves.len() as u64 > self.head.capacity()) {
+            leaves = deal(written());
+            self.begin_journal(leaves.len() as u64)?;
+        }
+        let first = self.next_leaf.take().expect("a journal was begun");
+        let leaves = self.head.seal_group(first, leaves);
+        let payloads: Vec<_> = group.iter().map(|record| Paged::of(&record.payload)).collect();
+
+        let mut writes = Writes::default();
+        payloads.iter().zip(places).for_each(|(payload, place)| writes.lay(&place.extents, payload.slices()));
+        leaves.iter().for_each(|leaf| leaf.add_to(&mut writes));
+        writes.write_and_sync(&*self.reader.disk)?;
+        self.synced(first + leaves.len() as u64);
+        Ok(())
+    }
+
+    /// Lists the live records in the other journal, with room for `spare` leaves after them.
+    fn begin_journal(&mut self, spare: u64) -> Result<()> {
+        self.next_leaf = None;
+        let places = self.reader.places().clone();
+        let leaves = deal(places.into_iter().map(|(label, place)| Entry::Written(label, place)));
+        let first_group = 1 + leaves.len() as u64;
+        self.grow_journal(first_group + spare)?;
+
+        let (generation, extents) = (self.head.generation + 1, self.head.extents.clone());
+        let head = Head { generation, nonce: rand::random(), first_group, extents };
+        let mut sealed = head.seal_group(1, leaves);
+        sealed.push(head.seal_head()?);
+        let mut writes = Writes::default();
+        sealed.iter().for_each(|leaf| leaf.add_to(&mut writes));
+        writes.write_and_sync(&*self.reader.disk)?;
+        self.head = head;
+        self.synced(first_group);
+        Ok(())
+    }
+
+    /// Makes room for `needed` leaves, and if it can for several times as many.
+    fn grow_journal(&mut self, needed: u64) -> Result<()> {
+        if self.head.extents.is_empty() {
+            self.extend_journal(vec![FIRST_EXTENT])?;
+        }
+        let capacity = self.head.capacity();
+        let wanted = (3 * needed).max(self.live_pages / PAGES_IN_USE_PER_LEAF);
+        if wanted <= capacity {
+            return Ok(());
+        }
+        let Some(extents) = self.space.take((wanted.max(2 * capacity) - capacity) * PAGES_PER_LEAF) else {
+            return if needed <= capacity { Ok(()) } else { Err(Error::Full) };
+        };
+        let result = self.extend_journal(extents.clone());
+        if result.is_err() {
+            extents.into_iter().for_each(|extent| self.space.give_back(extent));
+        }
+        if needed <= capacity && matches!(result, Err(Error::Full)) { Ok(()) } else { result }
+    }
+
+    /// The pages are written now, so that records can still be freed when the file system is full.
+    fn extend_journal(&mut self, extents: Vec<Extent>) -> Result<()> {
+        let head = Head { extents: [&self.head.extents[..], &extents].concat(), ..self.head };
+        head.seal_head()?;
+        let zeros = Buffer::zeroed(pages(&extents) as usize * PAGE);
+        let mut writes = Writes::default();
+        writes.lay(&extents, [&zeros[..]]);
+        writes.write_and_sync(&*self.reader.disk)?;
+        self.head = head;
+        Ok(())
+    }
+
+    fn synced(&mut self, next_leaf: u64) {
+        self.next_leaf = Some(next_leaf);
+        self.freed.drain(..).flat_map(|(_, extents)| extents).for_each(|extent| self.space.give_back(extent));
+    }
+
+    fn insert(&mut self, label: &Label, place: Place) {
+        self.live_pages += pages(&place.extents);
+        self.high_water = place.extents.iter().map(|extent| extent.end).fold(self.high_water, u64::max);
+        if let Some(replaced) = self.reader.places().insert(label.clone(), place) {
+            self.live_pages -= pages(&replaced.extents);
+            replaced.extents.into_iter().for_each(|extent| self.space.give_back(extent));
+        }
+    }
+
+    fn shun(&mut self, extents: impl Iterator<Item = Extent>) {
+        self.shunned.extend(extents);
+        let pardoned = self.shunned.len().saturating_sub(SHUNNED);
+        self.shunned.drain(..pardoned).for_each(|extent| self.space.give_back(extent));
+    }
+}
+
+impl Reader {
+    /// Reads from the disk and checks the payload. A corrupt record stays until it is freed or replaced.
+    pub fn read(&self, label: &[u8]) -> Result<Record> {
+        loop {
+            let place = self.places().get(label).cloned().ok_or(Error::Missing)?;
+            match place.read(&*self.disk) {
+                Ok(payload) => return Ok(Record { label: label.into(), payload, checksum: place.checksum }),
+                // It was freed or replaced while we read, and its pages have been used again.
+                Err(_) if self.places().get(label) != Some(&place) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// The next label in order, or the first of all. A scrub walks the store with this.
+    pub fn label_after(&self, label: &[u8]) -> Option<Label> {
+        let places = self.places();
+        let mut later = places.range(label.to_vec()..).map(|(next, _)| next).filter(|next| *next != label);
+        later.next().or(places.keys().next()).cloned()
+    }
+
+    fn places(&self) -> MutexGuard<'_, BTreeMap<Label, Place>> {
+        self.places.lock().expect("the index is consistent")
+    }
+}

@@ -1,0 +1,248 @@
+//! Random histories on a frail disk, judged against a map of what was acknowledged.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use super::frail_disk::FrailDisk;
+use super::record;
+use crate::disk::Disk;
+use crate::{Error, Found, Label, Record, Store};
+
+struct History {
+    random: StdRng,
+    disk: Arc<FrailDisk>,
+    store: Store,
+    allowance: u64,
+    synced: BTreeMap<Label, Record>,
+    /// Records that may come back: freed ones, and those whose write failed but may have arrived whole.
+    ghosts: Vec<Record>,
+}
+
+impl History {
+    fn new(seed: u64) -> History {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (disk, allowance) = (Arc::new(FrailDisk::default()), random.random_range(400_000..3_000_000));
+        let (store, _) = Store::on(disk.clone(), allowance).unwrap();
+        History { random, disk, store, allowance, synced: BTreeMap::new(), ghosts: Vec::new() }
+    }
+
+    /// A store with a past. Every version of every record counts as a ghost, as lost leaves can revive any.
+    fn before_harm(seed: u64) -> History {
+        let (mut history, mut versions) = (History::new(seed), Vec::new());
+        for _ in 0..40 {
+            history.work(1);
+            versions.extend(history.synced.values().cloned());
+        }
+        history.ghosts.extend(versions);
+        history
+    }
+
+    fn write(&mut self) {
+        let (count, longest) = if self.random.random_bool(0.2) { (60, 100) } else { (5, 60_000) };
+        let random = &mut self.random;
+        let group: Vec<_> = (0..random.random_range(1..count))
+            .map(|_| record(random.random_range(0..400), random.random_range(1..longest), random.random()))
+            .collect();
+        match self.store.write(&group) {
+            Ok(()) => {
+                for new in group {
+                    self.ghosts.retain(|ghost| ghost.label != new.label);
+                    self.synced.insert(new.label.clone(), new);
+                }
+            }
+            Err(_) => self.ghosts.extend(group),
+        }
+        assert!(self.disk.state().cache.len() as u64 <= self.allowance);
+    }
+
+    fn free(&mut self) {
+        for label in self.synced.keys().cloned().choose_multiple(&mut self.random, 12) {
+            self.store.free(&label);
+            self.ghosts.extend(self.synced.remove(&label));
+        }
+    }
+
+    fn work(&mut self, steps: usize) {
+        for _ in 0..steps {
+            match self.random.random_range(0..20) {
+                0 => drop(self.store.shrink()),
+                1..6 => self.free(),
+                _ => self.write(),
+            }
+        }
+    }
+
+    fn work_while_failing(&mut self) {
+        self.disk.state().calls_left = Some(self.random.random_range(0..12));
+        self.work(4);
+        self.disk.state().calls_left = None;
+    }
+
+    fn reopen(&mut self) -> Found {
+        let found;
+        (self.store, found) = Store::on(self.disk.clone(), self.allowance).unwrap();
+        found
+    }
+
+    fn was_written(&self, read: &Record) -> bool {
+        self.synced.get(&read.label) == Some(read) || self.ghosts.contains(read)
+    }
+
+    /// Nothing synced is missing, and all that is listed reads back as it was written.
+    fn reopen_and_check(&mut self) {
+        let found = self.reopen();
+        let read = found.labels.iter().map(|(label, _)| (label.clone(), self.store.read(label).unwrap()));
+        let read: BTreeMap<_, _> = read.collect();
+        assert!(!found.damaged);
+        assert!(read.values().all(|record| self.was_written(record)));
+        assert!(self.synced.keys().all(|label| read.contains_key(label)));
+        (self.synced, self.ghosts) = (read, Vec::new());
+    }
+
+    /// Whatever the harm, no read gives wrong bytes, and the store goes on working.
+    fn check_after_harm(&mut self, found: Found) {
+        let mut intact = BTreeMap::new();
+        for (label, _) in found.labels {
+            match self.store.read(&label) {
+                Ok(read) => drop(intact.insert(label, read)),
+                Err(Error::Corrupt) => self.store.free(&label),
+                Err(error) => panic!("{error}"),
+            }
+        }
+        assert!(intact.values().all(|record| self.was_written(record)));
+        self.synced = intact;
+        self.work(30);
+        assert!(self.synced.values().all(|record| self.store.read(&record.label).unwrap() == *record));
+    }
+
+    fn flip_a_bit(&mut self, below: usize) {
+        let cache = &mut self.disk.state().cache;
+        // Journal pages are mostly padding, so aim at the start of a page.
+        let page = self.random.random_range(0..below.min(cache.len()) / 4096);
+        cache[page * 4096 + self.random.random_range(0..40)] ^= 1 << self.random.random_range(0..8);
+    }
+}
+
+proptest! {
+    #[test]
+    fn power_cuts_crashes_and_failed_syncs_lose_nothing_that_was_synced(seed: u64) {
+        let mut history = History::new(seed);
+        for _ in 0..12 {
+            let steps = history.random.random_range(0..3usize).pow(4);
+            history.work(steps);
+            history.work_while_failing();
+            match history.random.random_range(0..3) {
+                0 => {
+                    history.disk.state().lose_unsynced(&mut history.random);
+                    continue;
+                }
+                1 => history.disk.state().cut_power(&mut history.random),
+                // Only the process died, and opening the file syncs what it left.
+                _ => {
+                    history.disk.sync().unwrap();
+                    history.disk.state().cut_power(&mut history.random);
+                }
+            }
+            history.reopen_and_check();
+        }
+    }
+
+    #[test]
+    fn one_flipped_bit_costs_at_most_one_record(seed: u64, in_journal: bool) {
+        let mut history = History::new(seed);
+        history.work(40);
+        history.flip_a_bit(if in_journal { 1 << 18 } else { usize::MAX });
+        history.reopen();
+        let reads_back = |record: &&Record| history.store.read(&record.label).is_ok_and(|read| read == **record);
+        let lost = history.synced.len() - history.synced.values().filter(reads_back).count();
+        prop_assert!(lost <= usize::from(!in_journal));
+    }
+
+    #[test]
+    fn many_flipped_bits_never_give_wrong_bytes(seed: u64, flips in 1..100, in_journal: bool) {
+        let mut history = History::before_harm(seed);
+        (0..flips).for_each(|_| history.flip_a_bit(if in_journal { 1 << 18 } else { usize::MAX }));
+        let found = history.reopen();
+        history.check_after_harm(found);
+    }
+
+    #[test]
+    fn a_truncated_file_lists_only_what_it_still_holds(seed: u64, kept in 0.0..1.0) {
+        let mut history = History::before_harm(seed);
+        let len = history.disk.state().cache.len();
+        history.disk.state().cache.truncate((len as f64 * kept) as usize);
+        let found = history.reopen();
+        prop_assert!(found.labels.iter().all(|(label, _)| history.store.read(label).is_ok()));
+        history.check_after_harm(found);
+    }
+}
+
+fn on_frail_disk(allowance: u64) -> (Store, Arc<FrailDisk>) {
+    let disk = Arc::new(FrailDisk::default());
+    (Store::on(disk.clone(), allowance).unwrap().0, disk)
+}
+
+#[test]
+fn a_group_takes_one_sync_and_opening_reads_only_the_last() {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    let group = |first| (first..first + 4).map(|label| record(label, 1 << 20, label)).collect::<Vec<_>>();
+    store.write(&group(0)).unwrap();
+    let before = disk.state().syncs;
+    (1..8).for_each(|index| store.write(&group(4 * index)).unwrap());
+    assert_eq!(disk.state().syncs - before, 7);
+    assert_eq!(Store::on(disk.clone(), 1 << 30).unwrap().1.labels.len(), 32);
+    assert!(disk.state().bytes_read < 5 << 20);
+}
+
+#[test]
+fn a_failed_group_is_absent_and_its_retry_lies_elsewhere() {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    store.write(&[]).unwrap();
+    let group = [record(1, 1 << 20, 2)];
+    disk.state().calls_left = Some(2);
+    assert!(matches!(store.write(&group), Err(Error::Io(_))));
+    assert!(matches!(store.read(&group[0].label), Err(Error::Missing)));
+    disk.state().calls_left = None;
+    store.write(&group).unwrap();
+    assert!(disk.state().cache.len() > 2 << 20);
+}
+
+#[test]
+fn a_full_file_system_is_survived_by_recycling() {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    disk.state().full_from = Some(1024);
+    let held = (0..).take_while(|&label| store.write(&[record(label, 100_000, 0)]).is_ok()).count() as u64;
+    for label in held..held + 200 {
+        let next = [record(label, 100_000, 0)];
+        assert!(matches!(store.write(&next), Err(Error::Full)));
+        store.free(&record(label - held, 1, 0).label);
+        store.write(&next).unwrap();
+    }
+}
+
+#[test]
+fn records_that_live_for_ever_do_not_block_a_large_one() {
+    let (mut store, _) = on_frail_disk(16 << 20);
+    let held = (0..).take_while(|&label| store.write(&[record(label, 65_536, 0)]).is_ok()).count() as u64;
+    assert!(held >= 240);
+    (0..held).filter(|label| label % 20 != 0).for_each(|label| store.free(&record(label, 1, 0).label));
+    let large = record(1000, 14 << 20, 0);
+    store.write(std::slice::from_ref(&large)).unwrap();
+    assert!(store.read(&large.label).unwrap() == large);
+}
+
+#[test]
+fn a_store_full_of_tiny_records_can_be_emptied() {
+    let (mut store, disk) = on_frail_disk(8 << 20);
+    let tiny = |index| record(16 * index + 15, 1, 0);
+    let held = (0..).take_while(|&index| store.write(&[tiny(index)]).is_ok()).count() as u64;
+    let (mut store, found) = Store::on(disk, 8 << 20).unwrap();
+    assert_eq!(found.labels.len() as u64, held);
+    (0..held).for_each(|index| store.free(&tiny(index).label));
+    store.write(&[record(0, 4 << 20, 0)]).unwrap();
+}

@@ -1,0 +1,91 @@
+//! The store, its lock and its memo on a real file system.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::record;
+use crate::{Error, Memo, Store, checksum};
+
+#[test]
+fn the_checksum_is_crc32c() {
+    assert_eq!(checksum(b"123456789"), 0xe306_9283);
+}
+
+#[test]
+fn records_of_every_size_outlive_the_process() {
+    let dir = tempfile::tempdir().unwrap();
+    let sizes = [0, 1, 4095, 4096, 4097, 65_536, 3_000_001].into_iter().flat_map(|len| [len, len]);
+    let sizes = sizes.chain([1; 1500]);
+    let group: Vec<_> = (0..).zip(sizes).map(|(label, len)| record(label, len, label)).collect();
+    Store::open(dir.path(), 1 << 30).unwrap().0.write(&group).unwrap();
+
+    let (store, found) = Store::open(dir.path(), 1 << 30).unwrap();
+    assert_eq!((found.labels.len(), found.damaged), (group.len(), false));
+    assert!(group.iter().all(|record| store.read(&record.label).unwrap() == *record));
+    assert_eq!(store.reader().label_after(&group[0].label).as_ref(), Some(&group[1].label));
+}
+
+#[test]
+fn a_folder_serves_one_store_at_a_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = Store::open(&dir.path().join("a/b"), 1 << 20).unwrap();
+    assert!(matches!(Store::open(&dir.path().join("a/b"), 1 << 20), Err(Error::Locked(_))));
+    drop(first);
+    Store::open(&dir.path().join("a/b"), 1 << 20).unwrap();
+}
+
+#[test]
+fn the_file_follows_the_backlog() {
+    let dir = tempfile::tempdir().unwrap();
+    let on_disk = || fs::metadata(dir.path().join("blocks")).unwrap().blocks() * 512;
+    let (mut store, _) = Store::open(dir.path(), 1 << 30).unwrap();
+    for label in 0..100 {
+        store.write(&[record(label + 4, 100_000 + 1000 * label as usize, 0)]).unwrap();
+        store.free(&record(label, 1, 0).label);
+    }
+    assert!(on_disk() < 3 << 20);
+    store.write(&[record(1000, 32 << 20, 0)]).unwrap();
+    store.free(&record(1000, 1, 0).label);
+    store.shrink().unwrap();
+    store.shrink().unwrap();
+    assert!(on_disk() < 3 << 20);
+}
+
+#[test]
+fn a_read_that_races_with_recycling_is_right_or_missing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, _) = Store::open(dir.path(), 1 << 20).unwrap();
+    let (reader, newest) = (store.reader(), AtomicU64::new(0));
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for label in 1..100 {
+                store.free(&record(label - 1, 1, 0).label);
+                store.write(&[record(label, 600_000, label)]).unwrap();
+                newest.store(label, Ordering::Relaxed);
+            }
+        });
+        while !writer.is_finished() {
+            let read = reader.read(&record(newest.load(Ordering::Relaxed), 1, 0).label);
+            assert!(matches!(read, Ok(_) | Err(Error::Missing)));
+        }
+    });
+}
+
+#[test]
+fn a_memo_survives_any_one_flipped_bit_and_never_lies() {
+    let dir = tempfile::tempdir().unwrap();
+    let (memo, path) = (Memo::in_folder(dir.path()), dir.path().join("memo"));
+    assert_eq!(memo.load().unwrap(), None);
+    memo.save(b"old").unwrap();
+    memo.save(b"newer").unwrap();
+    let saved = fs::read(&path).unwrap();
+    for at in 0..saved.len() {
+        let mut flipped = saved.clone();
+        flipped[at] ^= 4;
+        fs::write(&path, flipped).unwrap();
+        assert_eq!(memo.load().unwrap().unwrap(), b"newer");
+        fs::write(&path, &saved[..at]).unwrap();
+        assert!(memo.load().map_or(true, |loaded| loaded.unwrap() == b"newer"));
+    }
+}
