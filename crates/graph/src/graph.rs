@@ -1,5 +1,6 @@
 //! A checked program: stages joined by streams, with consistent rates and no deadlock.
 
+use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,12 @@ pub struct Rate {
     pub per: u64,
 }
 
+impl fmt::Display for Rate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.per == 1 { write!(f, "{}", self.count) } else { write!(f, "{}/{}", self.count, self.per) }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Stage {
     pub name: String,
@@ -89,6 +96,7 @@ pub struct Stage {
 }
 
 /// Firing k sees items `k·pop .. k·pop + peek` of `delay` initial tokens followed by the stream.
+/// Always `1 <= pop <= peek`.
 #[derive(Clone, Debug)]
 pub struct Read {
     pub stream: StreamId,
@@ -120,6 +128,31 @@ impl Stage {
 }
 
 impl Graph {
+    /// The index of the input with this name.
+    pub fn input(&self, name: &str) -> Option<usize> {
+        self.inputs.iter().position(|input| input.name == name)
+    }
+
+    /// The index of the output with this name.
+    pub fn output(&self, name: &str) -> Option<usize> {
+        self.outputs.iter().position(|output| output.name == name)
+    }
+
+    pub fn table(&self, name: &str) -> Option<TableId> {
+        self.tables.iter().position(|table| table.name == name).map(TableId)
+    }
+
+    /// The stage that pushes onto `stream`. Inputs and states have none.
+    pub fn writer(&self, stream: StreamId) -> Option<StageId> {
+        if let Writer::Stage(stage) = self[stream].writer { Some(stage) } else { None }
+    }
+
+    /// The tokens that one firing of its writer adds to `stream`; one for an input or a state.
+    pub fn push(&self, stream: StreamId) -> u64 {
+        let mut writes = self.writer(stream).into_iter().flat_map(|stage| &self[stage].writes);
+        writes.find(|write| write.stream == stream).map_or(1, |write| write.push)
+    }
+
     pub fn bytes(&self, name: &Name) -> usize {
         name.elements() * self[name.stream].shape.elem.bytes()
     }

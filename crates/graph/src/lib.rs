@@ -1,5 +1,11 @@
 //! Programs: what is computed, down to the bit. Nothing here knows of plans or nodes.
 
+mod bounds;
+mod builder;
+mod definition;
+mod describe;
+mod diagnostic;
+mod file;
 mod graph;
 mod kernel;
 mod name;
@@ -7,8 +13,14 @@ mod op;
 mod part;
 mod program;
 mod shape;
+mod site;
 mod timeline;
 
+pub use bounds::*;
+pub use builder::*;
+pub use definition::*;
+pub use diagnostic::*;
+pub use file::*;
 pub use graph::*;
 pub use kernel::*;
 pub use name::*;
@@ -16,4 +28,5 @@ pub use op::*;
 pub use part::*;
 pub use program::*;
 pub use shape::*;
+pub use site::*;
 pub use timeline::*;

@@ -26,3 +26,9 @@ pub struct TableVersion {
     pub hash: [u8; 32],
     pub bytes: Bytes,
 }
+
+impl TableVersion {
+    pub fn new(from: Position, bytes: Bytes) -> TableVersion {
+        TableVersion { from, hash: blake3::hash(&bytes).into(), bytes }
+    }
+}

@@ -1,6 +1,7 @@
 //! The type of a token: a dense array in C order, little-endian, with named axes.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,11 @@ pub enum Elem {
 }
 
 impl Elem {
+    pub const ALL: [Elem; 15] = {
+        use Elem::*;
+        [I8, I16, I32, I64, U8, U16, U32, U64, F32, F64, Ci8, Ci16, Ci32, Cf32, Cf64]
+    };
+
     pub fn bytes(self) -> usize {
         use Elem::*;
         match self {
@@ -38,6 +44,41 @@ impl Elem {
             I64 | U64 | F64 | Ci32 | Cf32 => 8,
             Cf64 => 16,
         }
+    }
+
+    /// The type of a complex element's parts. A real type is its own.
+    pub fn real(self) -> Elem {
+        use Elem::*;
+        match self {
+            Ci8 => I8,
+            Ci16 => I16,
+            Ci32 => I32,
+            Cf32 => F32,
+            Cf64 => F64,
+            real => real,
+        }
+    }
+
+    pub fn is_complex(self) -> bool {
+        self.real() != self
+    }
+
+    pub fn is_float(self) -> bool {
+        matches!(self.real(), Elem::F32 | Elem::F64)
+    }
+
+    /// As programs write it.
+    pub fn name(self) -> &'static str {
+        [
+            "i8", "i16", "i32", "i64", "u8", "u16", "u32", "u64", "f32", "f64", "ci8", "ci16", "ci32",
+            "cf32", "cf64",
+        ][self as usize]
+    }
+}
+
+impl fmt::Display for Elem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
     }
 }
 
@@ -88,5 +129,12 @@ impl Shape {
         let axes = self.axes.iter().zip(self.region(slice).0);
         let axes = axes.map(|(axis, range)| Axis { name: axis.name.clone(), len: range.len() });
         Shape { elem: self.elem, axes: axes.collect() }
+    }
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let axes: Vec<String> = self.axes.iter().map(|axis| format!("{}={}", axis.name, axis.len)).collect();
+        if axes.is_empty() { self.elem.fmt(f) } else { write!(f, "{}[{}]", self.elem, axes.join(", ")) }
     }
 }

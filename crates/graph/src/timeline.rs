@@ -90,10 +90,7 @@ impl Graph {
         match self[stream].writer {
             Writer::Input(input) => front.inputs[input],
             Writer::State(stage) => front.firings[stage.0],
-            Writer::Stage(stage) => {
-                let write = self[stage].writes.iter().find(|write| write.stream == stream);
-                front.firings[stage.0].saturating_mul(write.expect("a writer writes its stream").push)
-            }
+            Writer::Stage(stage) => front.firings[stage.0].saturating_mul(self.push(stream)),
         }
     }
 

@@ -1,0 +1,24 @@
+//! The `retune` command, as a library so that the Python package can embed it.
+
+mod commands;
+mod files;
+mod program;
+
+use std::ffi::OsString;
+
+use clap::Parser;
+
+/// Runs one command line, whose first word is the program's own name, and returns the exit status.
+pub fn main(words: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
+    match commands::Cli::try_parse_from(words).map(commands::Cli::run) {
+        Ok(Ok(())) => 0,
+        Ok(Err(report)) => {
+            eprintln!("{report:?}");
+            1
+        }
+        Err(usage) => {
+            let _ = usage.print();
+            usage.exit_code() as u8
+        }
+    }
+}

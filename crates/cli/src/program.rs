@@ -1,0 +1,26 @@
+//! The words by which every command names a program.
+
+use std::path::PathBuf;
+
+use retune_stages::Loaded;
+
+#[derive(clap::Args)]
+pub struct ProgramArgs {
+    /// The program file
+    pub program: PathBuf,
+    /// Set a parameter, or name a table's .npy file
+    #[arg(short = 'D', value_name = "NAME=VALUE", value_parser = assignment)]
+    pub defines: Vec<(String, String)>,
+}
+
+impl ProgramArgs {
+    pub fn load(&self) -> miette::Result<Loaded> {
+        Ok(retune_stages::load(&self.program, self.defines.iter().cloned())?)
+    }
+}
+
+/// Parses `name=value`.
+pub fn assignment(word: &str) -> Result<(String, String), String> {
+    let (name, value) = word.split_once('=').ok_or("expected a name, `=` and a value")?;
+    Ok((name.into(), value.into()))
+}

@@ -1,0 +1,107 @@
+//! Finds the loops, and an order in which writers come before their readers.
+
+use super::Builder;
+use crate::{Diagnostic, Graph, Read, StageId, Writer};
+
+/// For each stage, which stages have a path to it, given each stage's direct writers.
+pub(crate) fn ancestors(writers: &[Vec<usize>]) -> Vec<Vec<bool>> {
+    let search = |direct: &Vec<usize>| {
+        let (mut found, mut open) = (vec![false; writers.len()], direct.clone());
+        while let Some(stage) = open.pop() {
+            if !std::mem::replace(&mut found[stage], true) {
+                open.extend(&writers[stage]);
+            }
+        }
+        found
+    };
+    writers.iter().map(search).collect()
+}
+
+fn ancestors_through(graph: &Graph, follow: impl Fn(&Read) -> bool) -> Vec<Vec<bool>> {
+    let writers = graph.stages.iter().map(|stage| {
+        let reads = stage.reads.iter().filter(|read| follow(read));
+        reads.filter_map(|read| graph.writer(read.stream)).map(|stage| stage.0).collect()
+    });
+    ancestors(&writers.collect::<Vec<_>>())
+}
+
+/// Marks the loops, and lists the stages in order, keeping to the declared one where that will do.
+pub(super) fn find(graph: &mut Graph, builder: &Builder) -> Result<Vec<usize>, Diagnostic> {
+    let all = 0..graph.stages.len();
+    let above = ancestors_through(graph, |_| true);
+    let feeds = |stage: usize, other: usize| stage == other || above[other][stage];
+    check_use(graph, builder, feeds)?;
+    // Within a loop, a stage follows those without which it cannot fire at all.
+    let blockers = ancestors_through(graph, |read| read.delay < read.peek);
+    let mut ranks = vec![];
+    for stage in all.clone() {
+        let on_loop = all.clone().find(|&other| above[stage][other] && above[other][stage]).map(StageId);
+        graph.stages[stage].on_loop = on_loop;
+        let depth = all.clone().filter(|&other| feeds(other, stage)).count();
+        ranks.push((depth, on_loop, blockers[stage].iter().filter(|&&blocks| blocks).count()));
+    }
+    let (mut order, mut placed) = (vec![], vec![false; all.len()]);
+    for stage in all.clone() {
+        let mut due: Vec<usize> =
+            all.clone().filter(|&other| feeds(other, stage) && !placed[other]).collect();
+        due.sort_by_key(|&other| ranks[other]);
+        due.iter().for_each(|&other| placed[other] = true);
+        order.extend(due);
+    }
+    Ok(order)
+}
+
+/// Every stage must lie on a path from an input to an output.
+fn check_use(
+    graph: &Graph,
+    builder: &Builder,
+    feeds: impl Fn(usize, usize) -> bool,
+) -> Result<(), Diagnostic> {
+    if graph.outputs.is_empty() {
+        return Err(Diagnostic::new("the program has no output").help("name a stream under [outputs]"));
+    }
+    let reads = |stage: usize| graph.stages[stage].reads.iter().map(|read| graph[read.stream].writer);
+    let all = 0..graph.stages.len();
+    let entries: Vec<usize> =
+        all.clone().filter(|&s| reads(s).any(|w| matches!(w, Writer::Input(_)))).collect();
+    let exits: Vec<StageId> = graph.outputs.iter().filter_map(|output| graph.writer(output.stream)).collect();
+    for (stage, declared) in builder.stages.iter().enumerate().rev() {
+        let error = |message: String| Diagnostic::new(message).at(declared.span.clone(), "");
+        if !entries.iter().any(|&entry| feeds(entry, stage)) {
+            return Err(error(format!("no input reaches `{}`", declared.name))
+                .help("input is what drives a loop, so let one of its stages read from outside it"));
+        }
+        if !exits.iter().any(|exit| feeds(stage, exit.0)) {
+            return Err(error(format!("no output depends on `{}`", declared.name))
+                .help("read it in another stage, name it under [outputs], or remove it"));
+        }
+    }
+    for (input, (name, _, span)) in builder.inputs.iter().enumerate() {
+        if !all.clone().flat_map(reads).any(|writer| writer == Writer::Input(input)) {
+            return Err(Diagnostic::new(format!("no stage reads the input `{name}`"))
+                .at(span.clone(), "")
+                .help(format!("write `from = \"{name}\"` in a stage, or remove it")));
+        }
+    }
+    Ok(())
+}
+
+/// Renumbers the stages.
+pub(super) fn apply(mut graph: Graph, order: &[usize]) -> Graph {
+    let mut renumbered = vec![StageId(0); order.len()];
+    order.iter().enumerate().for_each(|(new, &old)| renumbered[old] = StageId(new));
+    for stream in &mut graph.streams {
+        if let Writer::Stage(stage) | Writer::State(stage) = &mut stream.writer {
+            *stage = renumbered[stage.0];
+        }
+    }
+    let mut stages: Vec<_> = order.iter().map(|&old| graph.stages[old].clone()).collect();
+    let mut first = 0;
+    for (new, &old) in order.iter().enumerate() {
+        if graph.stages[old].on_loop != graph.stages[order[first]].on_loop {
+            first = new;
+        }
+        stages[new].on_loop = graph.stages[old].on_loop.map(|_| StageId(first));
+    }
+    Graph { stages, ..graph }
+}

@@ -1,0 +1,47 @@
+//! Limits on one stage, within which no size or count overflows anywhere else.
+
+use crate::{Definition, Diagnostic, Shape};
+
+/// The most that a token, a table, or one firing's share of a stream may hold.
+pub const MAX_BYTES: u64 = 1 << 34;
+const MAX_AXES: usize = 8;
+
+pub(crate) fn check_size(shape: &Shape, tokens: u64, what: &str) -> Result<(), Diagnostic> {
+    if shape.axes.len() > MAX_AXES {
+        let message = format!("{shape} has more than {MAX_AXES} axes");
+        return Err(Diagnostic::new(message).help("merge some with `reshape`"));
+    }
+    let twice = shape.axes.iter().enumerate().find(|(index, axis)| shape.axis(&axis.name) != Some(*index));
+    if let Some((_, axis)) = twice {
+        let message = format!("{shape} has two axes called `{}`", axis.name);
+        return Err(Diagnostic::new(message).help("rename one"));
+    }
+    let lengths = shape.axes.iter().map(|axis| axis.len as u64);
+    match lengths.chain([tokens]).fold(shape.elem.bytes() as u64, u64::saturating_mul) {
+        0 => {
+            Err(Diagnostic::new(format!("{what} of {shape} would be empty")).help("use sizes of one or more"))
+        }
+        1..=MAX_BYTES => Ok(()),
+        _ => Err(Diagnostic::new(format!("{what} of {shape} would hold more than {} GiB", MAX_BYTES >> 30))
+            .help("use smaller sizes, or do the work in several steps")),
+    }
+}
+
+pub(crate) fn check_definition(definition: &Definition) -> Result<(), Diagnostic> {
+    if let Some(read) = definition.reads.iter().find(|read| read.pop == 0 || read.peek < read.pop) {
+        return Err(Diagnostic::new(format!("a stage cannot pop {} and peek at {}", read.pop, read.peek))
+            .help("pop one token or more, and peek at no fewer"));
+    }
+    definition.writes.iter().try_for_each(|write| check_size(&write.signal.shape, write.push, "a firing"))?;
+    definition.state.iter().try_for_each(|state| check_size(state, 1, "a state"))?;
+    definition.tables.iter().try_for_each(|table| check_size(&table.shape, 1, "a table"))?;
+    for shape in definition.writes.iter().map(|write| &write.signal.shape).chain(&definition.state) {
+        if let Some(axis) = definition.independent.iter().find(|axis| shape.axis(axis).is_none()) {
+            return Err(Diagnostic::new(format!(
+                "a stage that makes {shape} is not independent along `{axis}`"
+            ))
+            .help("its state and all that it writes must have each independent axis"));
+        }
+    }
+    Ok(())
+}

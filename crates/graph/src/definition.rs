@@ -1,0 +1,116 @@
+//! What a kind of stage makes of its arguments and its reads: all that a graph needs to know of one stage.
+
+use std::sync::Arc;
+
+use crate::{Bounds, Op, Shape};
+
+/// What is known of a stream's tokens before any exist.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signal {
+    pub shape: Shape,
+    pub bounds: Bounds,
+}
+
+impl From<Shape> for Signal {
+    fn from(shape: Shape) -> Signal {
+        Signal { bounds: Bounds::of(shape.elem), shape }
+    }
+}
+
+#[derive(Clone)]
+pub struct Definition {
+    pub op: Arc<dyn Op>,
+    pub reads: Vec<ReadPort>,
+    pub writes: Vec<WritePort>,
+    pub state: Option<Shape>,
+    pub tables: Vec<TablePort>,
+    /// See [`crate::Stage::independent`].
+    pub independent: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReadPort {
+    pub pop: u64,
+    pub peek: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct WritePort {
+    /// Readers call the stream `stage.name`, or `stage.0` and so on if it has none. A lone write is `stage`.
+    pub name: Option<String>,
+    pub push: u64,
+    pub signal: Signal,
+}
+
+/// Makes a table's contents. It is called only where they are needed, since they may be large.
+pub type Generator = Arc<dyn Fn() -> Vec<u8> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct TablePort {
+    /// The argument by which a program chooses the table.
+    pub argument: String,
+    pub shape: Shape,
+    pub default: Option<Generator>,
+}
+
+impl Definition {
+    pub fn new(op: impl Op) -> Definition {
+        let op = Arc::new(op);
+        Definition { op, reads: vec![], writes: vec![], state: None, tables: vec![], independent: vec![] }
+    }
+
+    /// Declares the next read.
+    pub fn read(mut self, pop: u64, peek: u64) -> Definition {
+        self.reads.push(ReadPort { pop, peek });
+        self
+    }
+
+    /// Declares the next write. Given only a shape, it may hold any value of its type.
+    pub fn write(mut self, push: u64, signal: impl Into<Signal>) -> Definition {
+        self.writes.push(WritePort { name: None, push, signal: signal.into() });
+        self
+    }
+
+    /// Names the last write.
+    pub fn named(mut self, name: &str) -> Definition {
+        self.writes.last_mut().expect("a write to name").name = Some(name.into());
+        self
+    }
+
+    /// Promises that the integers of the last write stay within `bounds`.
+    pub fn bounded(mut self, bounds: Bounds) -> Definition {
+        self.writes.last_mut().expect("a write to bound").signal.bounds = bounds;
+        self
+    }
+
+    pub fn state(mut self, shape: Shape) -> Definition {
+        self.state = Some(shape);
+        self
+    }
+
+    /// Declares the next table. Its contents can change during a run, so they have no bounds but their type's.
+    pub fn table(mut self, argument: &str, shape: Shape) -> Definition {
+        self.tables.push(TablePort { argument: argument.into(), shape, default: None });
+        self
+    }
+
+    /// Gives the last table contents for programs that name none.
+    pub fn default_contents(mut self, generate: impl Fn() -> Vec<u8> + Send + Sync + 'static) -> Definition {
+        self.tables.last_mut().expect("a table to fill").default = Some(Arc::new(generate));
+        self
+    }
+
+    /// What readers call each write of a stage.
+    pub fn stream_names(&self, stage: &str) -> impl Iterator<Item = String> {
+        self.writes.iter().enumerate().map(move |(index, write)| match &write.name {
+            _ if self.writes.len() == 1 => stage.to_owned(),
+            Some(name) => format!("{stage}.{name}"),
+            None => format!("{stage}.{index}"),
+        })
+    }
+
+    pub fn independent(mut self, axes: impl IntoIterator<Item = impl Into<String>>) -> Definition {
+        self.independent.extend(axes.into_iter().map(Into::into));
+        self
+    }
+}

@@ -1,0 +1,45 @@
+//! A graph in words, as `retune check` prints it.
+
+use std::fmt;
+
+use crate::{Graph, Stage};
+
+impl fmt::Display for Graph {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for input in &self.inputs {
+            let stream = &self[input.stream];
+            writeln!(f, "input {}: {}, rate {}", input.name, stream.shape, stream.rate)?;
+        }
+        self.stages.iter().try_for_each(|stage| self.describe(stage, f))?;
+        for output in &self.outputs {
+            let stream = &self[output.stream];
+            writeln!(f, "output {} = {}: {}, rate {}", output.name, stream.name, stream.shape, stream.rate)?;
+        }
+        writeln!(f, "frame {} positions", self.frame)
+    }
+}
+
+impl Graph {
+    fn describe(&self, stage: &Stage, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "stage {}: rate {}", stage.name, stage.rate)?;
+        if !stage.independent.is_empty() {
+            write!(f, ", splits by {}", stage.independent.join(" and "))?;
+        }
+        stage.on_loop.iter().try_for_each(|&first| write!(f, ", on the loop of {}", self[first].name))?;
+        writeln!(f)?;
+        for read in &stage.reads {
+            let peek = if read.peek == read.pop { String::new() } else { format!(", peek {}", read.peek) };
+            let delay = if read.delay == 0 { String::new() } else { format!(", delay {}", read.delay) };
+            writeln!(f, "    read  {}: pop {}{peek}{delay}", self[read.stream].name, read.pop)?;
+        }
+        stage
+            .tables
+            .iter()
+            .try_for_each(|&t| writeln!(f, "    table {}: {}", self[t].name, self[t].shape))?;
+        stage.state.iter().try_for_each(|&state| writeln!(f, "    state {}", self[state].shape))?;
+        stage.writes.iter().try_for_each(|write| {
+            let stream = &self[write.stream];
+            writeln!(f, "    write {}: push {} of {}", stream.name, write.push, stream.shape)
+        })
+    }
+}

@@ -1,0 +1,192 @@
+//! The types that a value in a program can be read as.
+
+use std::ops::RangeInclusive;
+
+use super::tree::{Data, check_name};
+use super::{Number, Parameters, Value};
+use crate::builder::check_size;
+use crate::{Axis, Bounds, Diagnostic, Elem, Shape, suggest};
+
+/// The greatest length, rate or delay.
+pub const MAX_COUNT: usize = 1 << 30;
+
+pub trait FromValue: Sized {
+    /// For help that shows what to write.
+    const EXAMPLE: &str;
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<Self, Diagnostic>;
+}
+
+fn whole(value: &Value, parameters: &Parameters, range: RangeInclusive<i128>) -> Result<i128, Diagnostic> {
+    let number = parameters.number(value)?;
+    number.whole().filter(|whole| range.contains(whole)).ok_or_else(|| {
+        let error =
+            Diagnostic::new(format!("expected a whole number from {} to {}", range.start(), range.end()))
+                .at(value.span.clone(), format!("this is {number}"));
+        let help = if number.whole().is_some() {
+            "choose one in that range"
+        } else {
+            "round it, or divide with `//`"
+        };
+        parameters.blame(error, value).help(help)
+    })
+}
+
+/// A count: one or more.
+impl FromValue for usize {
+    const EXAMPLE: &str = "8";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<usize, Diagnostic> {
+        Ok(whole(value, parameters, 1..=MAX_COUNT as i128)? as usize)
+    }
+}
+
+/// An index or a delay: zero or more.
+impl FromValue for u64 {
+    const EXAMPLE: &str = "0";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<u64, Diagnostic> {
+        Ok(whole(value, parameters, 0..=MAX_COUNT as i128)? as u64)
+    }
+}
+
+impl FromValue for i64 {
+    const EXAMPLE: &str = "1";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<i64, Diagnostic> {
+        Ok(whole(value, parameters, i64::MIN.into()..=i64::MAX.into())? as i64)
+    }
+}
+
+/// Always finite.
+impl FromValue for Number {
+    const EXAMPLE: &str = "2";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<Number, Diagnostic> {
+        parameters.number(value)
+    }
+}
+
+impl FromValue for f64 {
+    const EXAMPLE: &str = "0.5";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<f64, Diagnostic> {
+        Ok(parameters.number(value)?.real())
+    }
+}
+
+impl FromValue for bool {
+    const EXAMPLE: &str = "true";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<bool, Diagnostic> {
+        match parameters.resolve(value).data {
+            Data::Flag(flag) => Ok(flag),
+            _ => Err(value.expected("true or false", Self::EXAMPLE)),
+        }
+    }
+}
+
+impl FromValue for String {
+    const EXAMPLE: &str = "\"name\"";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<String, Diagnostic> {
+        let text = parameters.resolve(value).text().map(String::from);
+        text.ok_or_else(|| value.expected("a word in quotes", Self::EXAMPLE))
+    }
+}
+
+/// A single value counts as a list of one.
+impl<T: FromValue> FromValue for Vec<T> {
+    const EXAMPLE: &str = "[...]";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<Vec<T>, Diagnostic> {
+        parameters.resolve(value).items().iter().map(|item| T::from_value(item, parameters)).collect()
+    }
+}
+
+impl FromValue for Elem {
+    const EXAMPLE: &str = "\"f32\"";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<Elem, Diagnostic> {
+        let name = parameters.resolve(value).text().ok_or_else(|| value.expected("a type", Self::EXAMPLE))?;
+        Elem::ALL.into_iter().find(|elem| elem.name() == name).ok_or_else(|| {
+            Diagnostic::new(format!("there is no element type `{name}`"))
+                .at(value.span.clone(), "")
+                .help(suggest(name, Elem::ALL.map(Elem::name)))
+        })
+    }
+}
+
+/// `name=length`
+impl FromValue for Axis {
+    const EXAMPLE: &str = "\"channel=16\"";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<Axis, Diagnostic> {
+        let halves = value.text().and_then(|text| text.split_once('='));
+        let (name, len) = halves.ok_or_else(|| value.expected("an axis and its length", "channel=16"))?;
+        check_name(name.trim(), &value.span)?;
+        Ok(Axis { name: name.trim().into(), len: usize::from_value(&piece(value, len), parameters)? })
+    }
+}
+
+/// `type` or `type[axis=length, ...]`
+impl FromValue for Shape {
+    const EXAMPLE: &str = "\"f32[channel=16]\"";
+
+    fn from_value(value: &Value, parameters: &Parameters) -> Result<Shape, Diagnostic> {
+        let malformed = || value.expected("a token type", Self::EXAMPLE);
+        let text = parameters.resolve(value).text().ok_or_else(malformed)?.trim();
+        let (elem, axes) = text.split_once('[').unwrap_or((text, "]"));
+        let mut depth = 0;
+        let axes = axes.strip_suffix(']').ok_or_else(malformed)?.split(|c| {
+            depth += i32::from(c == '(') - i32::from(c == ')');
+            c == ',' && depth == 0
+        });
+        let axes = axes.filter(|axis| !axis.trim().is_empty());
+        let shape = Shape {
+            elem: Elem::from_value(&piece(value, elem), parameters)?,
+            axes: axes
+                .map(|axis| Axis::from_value(&piece(value, axis), parameters))
+                .collect::<Result<_, _>>()?,
+        };
+        check_size(&shape, 1, "a token")
+            .map_err(|error| parameters.blame(error.at(value.span.clone(), ""), value))?;
+        Ok(shape)
+    }
+}
+
+fn piece(value: &Value, text: &str) -> Value {
+    Value { span: value.span.clone(), data: Data::Text(text.trim().into()) }
+}
+
+/// One element, written as a number or as `[re, im]`.
+pub(crate) struct Element {
+    pub bytes: Vec<u8>,
+    pub bounds: Bounds,
+}
+
+pub(crate) fn element(value: &Value, elem: Elem, parameters: &Parameters) -> Result<Element, Diagnostic> {
+    let zero = Value { span: value.span.clone(), data: Data::Number(Number::Whole(0)) };
+    let parts = match (value.list(), elem.is_complex()) {
+        (Some([re, im]), true) => vec![re, im],
+        (Some(_), true) => return Err(value.expected("a complex number", "[1, 0]")),
+        (None, true) => vec![value, &zero],
+        (_, false) => vec![value],
+    };
+    let (room, mut bytes, mut bounds) = (Bounds::of(elem), vec![], vec![]);
+    for part in parts {
+        match elem.real() {
+            Elem::F64 => bytes.extend(f64::from_value(part, parameters)?.to_le_bytes()),
+            Elem::F32 => match f64::from_value(part, parameters)? as f32 {
+                real if real.is_finite() => bytes.extend(real.to_le_bytes()),
+                _ => return Err(part.expected("a number that f32 can hold", "3e38")),
+            },
+            real => {
+                let whole = whole(part, parameters, room.min..=room.max)?;
+                bytes.extend(&whole.to_le_bytes()[..real.bytes()]);
+                bounds.push(Bounds::exactly(whole));
+            }
+        }
+    }
+    Ok(Element { bytes, bounds: bounds.into_iter().reduce(Bounds::union).unwrap_or(room) })
+}

@@ -1,0 +1,213 @@
+//! Carries token types and integer bounds from the inputs through every stage.
+//!
+//! A loop's types depend on themselves. So its feedback is guessed, and the whole is worked out again
+//! with better guesses until they come true.
+
+use std::collections::BTreeMap;
+
+use super::Library;
+use super::convert::element;
+use super::layout::{Layout, ReadLayout, StageLayout};
+use super::tables::{self, Contents};
+use crate::builder::{ancestors, check_definition, unknown_stream};
+use crate::{Bounds, Definition, Diagnostic, Edge, Program, Signal, Site};
+
+/// Bounds that still grow after this many rounds are taken to fill their type.
+const EXACT_ROUNDS: usize = 3;
+const ROUNDS: usize = 12;
+
+pub(crate) struct Defined {
+    pub definition: Definition,
+    pub edges: Vec<Edge>,
+    pub tables: Vec<(String, Contents)>,
+}
+
+type Signals = BTreeMap<String, Signal>;
+
+struct Inference<'a> {
+    program: &'a Program,
+    layout: &'a Layout,
+    library: &'a Library,
+    /// For each read of each stage, the stage that writes it.
+    writers: Vec<Vec<Option<usize>>>,
+    ancestors: Vec<Vec<bool>>,
+    /// By stage and read.
+    guesses: BTreeMap<(usize, usize), Signal>,
+}
+
+pub(crate) fn define_all(
+    program: &Program,
+    layout: &Layout,
+    library: &Library,
+) -> Result<Vec<Defined>, Diagnostic> {
+    let numbers: BTreeMap<&str, usize> =
+        layout.stages.iter().map(|stage| stage.name.as_str()).zip(0..).collect();
+    let writer = |read: &ReadLayout| numbers.get(read.writer()).copied();
+    let writers: Vec<Vec<_>> =
+        layout.stages.iter().map(|stage| stage.reads.iter().map(writer).collect()).collect();
+    let ancestors =
+        ancestors(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
+    let mut inference = Inference { program, layout, library, writers, ancestors, guesses: BTreeMap::new() };
+    let mut round = 0;
+    loop {
+        round += 1;
+        let (defined, signals) = inference.round()?;
+        match inference.improve(&signals, round)? {
+            None => return Ok(defined),
+            Some(read) if round == ROUNDS => {
+                return Err(Diagnostic::new("the tokens of this loop change type each time round")
+                    .at(read.span.clone(), "")
+                    .help("end the loop with a stage that restores the type, such as `cast` or `select`"));
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+impl<'a> Inference<'a> {
+    fn round(&mut self) -> Result<(Vec<Defined>, Signals), Diagnostic> {
+        let inputs = self.layout.inputs.iter().map(|(name, shape, _)| (name.clone(), shape.clone().into()));
+        let mut signals: Signals = inputs.collect();
+        let mut defined: Vec<Option<Defined>> = self.layout.stages.iter().map(|_| None).collect();
+        while defined.iter().any(Option::is_none) {
+            let stage = self.next(&defined)?;
+            let known: Vec<bool> =
+                self.writers[stage].iter().map(|w| w.is_none_or(|w| defined[w].is_some())).collect();
+            let next = self.define(stage, &known, &signals)?;
+            let names = next.definition.stream_names(&self.layout.stages[stage].name);
+            signals.extend(names.zip(next.definition.writes.iter().map(|write| write.signal.clone())));
+            defined[stage] = Some(next);
+        }
+        Ok((defined.into_iter().flatten().collect(), signals))
+    }
+
+    /// A stage whose reads are all known; or else one whose unknown reads are feedback that can be guessed.
+    fn next(&self, defined: &[Option<Defined>]) -> Result<usize, Diagnostic> {
+        let open = || (0..defined.len()).filter(|&stage| defined[stage].is_none());
+        let unknown = |stage: usize| {
+            let reads = self.writers[stage].iter().zip(&self.layout.stages[stage].reads);
+            reads.filter_map(|(writer, read)| {
+                Some((writer.filter(|&writer| defined[writer].is_none())?, read))
+            })
+        };
+        let feedback = |stage: &usize| unknown(*stage).all(|(writer, _)| self.ancestors[writer][*stage]);
+        let stated = |stage: &usize| unknown(*stage).all(|(_, read)| read.token.is_some());
+        let entered = |stage: &usize| unknown(*stage).count() < self.writers[*stage].len();
+        let next = open()
+            .find(|&stage| unknown(stage).next().is_none())
+            .or_else(|| open().filter(feedback).find(stated))
+            .or_else(|| open().filter(feedback).find(entered));
+        next.ok_or_else(|| {
+            let stage =
+                &self.layout.stages[open().find(feedback).expect("a first loop has only feedback left")];
+            Diagnostic::new(format!("no input reaches `{}`", stage.name))
+                .at(stage.span.clone(), "")
+                .help("input is what drives a loop, so let one of its stages read from outside it")
+        })
+    }
+
+    fn define(&mut self, stage: usize, known: &[bool], signals: &Signals) -> Result<Defined, Diagnostic> {
+        let layout = &self.layout.stages[stage];
+        let reads = layout.reads.iter().zip(known);
+        let found = reads.map(|(read, known)| known.then(|| find(read, signals)).transpose());
+        let found = found.collect::<Result<Vec<_>, _>>()?;
+        let (mut reads, mut edges, mut guessed) = (vec![], vec![], None);
+        for (port, read) in layout.reads.iter().enumerate() {
+            let mut signal = found[port].cloned().unwrap_or_else(|| {
+                let sibling = found.iter().flatten().next().map(|signal| &signal.shape);
+                let shape = read.token.as_ref().or(sibling).expect("the read can be guessed").clone();
+                let first = Signal { bounds: Bounds::exactly(0), shape };
+                self.guesses.entry((stage, port)).or_insert(first).clone()
+            });
+            if found[port].is_none() && read.token.is_none() {
+                guessed = Some(read);
+            }
+            edges.push(self.edge(read, &mut signal)?);
+            reads.push(signal);
+        }
+        self.consult(layout, &reads, edges).map_err(|error| match guessed {
+            Some(read) if self.guesses.values().all(|guess| guess.bounds == Bounds::exactly(0)) => {
+                error.at(read.span.clone(), "its type was guessed; `token = \"...\"` here would state it")
+            }
+            _ => error,
+        })
+    }
+
+    /// Makes a read's edge, and widens `signal` to take in its initial tokens.
+    fn edge(&self, read: &ReadLayout, signal: &mut Signal) -> Result<Edge, Diagnostic> {
+        let initial =
+            read.initial.as_ref().map(|value| element(value, signal.shape.elem, &self.layout.parameters));
+        let (initial, bounds) =
+            initial.transpose()?.map_or((vec![], Bounds::exactly(0)), |e| (e.bytes, e.bounds));
+        if read.delay > 0 {
+            signal.bounds = signal.bounds.union(bounds);
+        }
+        if signal.shape.elem.is_float() {
+            signal.bounds = Bounds::ANY;
+        }
+        Ok(Edge { stream: read.stream.clone(), delay: read.delay, initial, span: read.span.clone() })
+    }
+
+    fn consult(
+        &self,
+        stage: &StageLayout,
+        reads: &[Signal],
+        edges: Vec<Edge>,
+    ) -> Result<Defined, Diagnostic> {
+        let site = Site {
+            name: &stage.name,
+            kind: &stage.kind,
+            reads,
+            kind_span: stage.kind_span.clone(),
+            read_spans: stage.reads.iter().map(|read| read.span.clone()).collect(),
+            arguments: &stage.arguments,
+            tables: &self.layout.tables,
+            parameters: &self.layout.parameters,
+            includes: &self.program.includes,
+            asked: Default::default(),
+        };
+        let definition = (self.library)(&site)?;
+        if definition.reads.len() != reads.len() {
+            return Err(site.wrong_read_count(definition.reads.len()));
+        }
+        check_definition(&definition).map_err(|error| error.at(stage.span.clone(), ""))?;
+        let tables = definition.tables.iter().map(|port| tables::choose(&site, port, self.program));
+        let tables = tables.collect::<Result<_, _>>()?;
+        site.reject_unasked()?;
+        Ok(Defined { definition, edges, tables })
+    }
+
+    /// Corrects the guesses by what came of them, and returns a read whose guess was wrong.
+    fn improve(&mut self, signals: &Signals, round: usize) -> Result<Option<&'a ReadLayout>, Diagnostic> {
+        let mut wrong = None;
+        for (&(stage, port), guess) in &mut self.guesses {
+            let read = &self.layout.stages[stage].reads[port];
+            let real = find(read, signals)?;
+            if real.shape != guess.shape {
+                *guess = real.clone();
+            } else if real.shape.elem.is_float() || guess.bounds.contains(real.bounds) {
+                continue;
+            } else {
+                guess.bounds = guess.bounds.union(real.bounds);
+            }
+            if round > EXACT_ROUNDS {
+                guess.bounds = Bounds::of(guess.shape.elem);
+            }
+            wrong = Some(read);
+        }
+        Ok(wrong)
+    }
+}
+
+fn find<'s>(read: &ReadLayout, signals: &'s Signals) -> Result<&'s Signal, Diagnostic> {
+    let unknown = || unknown_stream(&read.stream, &read.span, signals.keys().map(String::as_str));
+    let signal = signals.get(&read.stream).ok_or_else(unknown)?;
+    match &read.token {
+        Some(token) if *token != signal.shape => {
+            Err(Diagnostic::new(format!("`{}` is not {token}", read.stream))
+                .at(read.span.clone(), format!("it is {}", signal.shape))
+                .help("correct `token`, or the stage that writes the stream"))
+        }
+        _ => Ok(signal),
+    }
+}

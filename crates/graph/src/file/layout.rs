@@ -1,0 +1,154 @@
+//! The sections of a program file, checked as far as they can be before any kind of stage is consulted.
+
+use super::tree::{self, Data, Entry, Section};
+use super::{FromValue, Parameters, Value};
+use crate::builder::unknown_stream;
+use crate::{Diagnostic, Program, Shape, Span, suggest};
+
+const MOST_READS: usize = 256;
+
+pub(crate) struct Layout {
+    pub parameters: Parameters,
+    pub parameter_names: Section,
+    pub frame: Option<(usize, Span)>,
+    pub inputs: Vec<(String, Shape, Span)>,
+    pub stages: Vec<StageLayout>,
+    pub tables: Section,
+    pub outputs: Vec<(String, String, Span)>,
+}
+
+pub(crate) struct StageLayout {
+    pub name: String,
+    pub span: Span,
+    pub kind: String,
+    pub kind_span: Span,
+    pub reads: Vec<ReadLayout>,
+    pub arguments: Section,
+}
+
+pub(crate) struct ReadLayout {
+    pub stream: String,
+    pub span: Span,
+    pub delay: u64,
+    pub initial: Option<Value>,
+    /// What the program says that the stream carries.
+    pub token: Option<Shape>,
+}
+
+impl Layout {
+    pub fn parse(program: &Program) -> Result<Layout, Diagnostic> {
+        let file = tree::parse(&program.text)?;
+        file.allow(&["frame", "parameters", "inputs", "stages", "tables", "outputs"], "a program has no")?;
+        let parameter_names = file.names_under("parameters")?;
+        let parameters = Parameters::new(&parameter_names, &program.defines)?;
+        let frame =
+            file.get("frame").map(|value| Ok((usize::from_value(value, &parameters)?, value.span.clone())));
+        let inputs = required(&file, "inputs", "[inputs]\nsamples = \"f32[channel=16]\"", program)?;
+        let stages = required(&file, "stages", "[stages.magnitude]\nfrom = \"samples\"", program)?;
+        let outputs = required(&file, "outputs", "[outputs]\nlevels = \"magnitude\"", program)?;
+        if let Some((stage, input)) = stages.entries().iter().find_map(|s| Some((s, inputs.entry(&s.key)?))) {
+            return Err(Diagnostic::new(format!("a stage and an input are both called `{}`", stage.key))
+                .at(stage.span.clone(), "")
+                .at(input.span.clone(), "")
+                .help("rename one, since each gives its name to a stream"));
+        }
+        let layout = Layout {
+            frame: frame.transpose()?,
+            inputs: values(&inputs, &parameters)?,
+            stages: stages
+                .entries()
+                .iter()
+                .map(|entry| stage(entry, &parameters))
+                .collect::<Result<_, _>>()?,
+            tables: file.names_under("tables")?,
+            outputs: values(&outputs, &parameters)?,
+            parameters,
+            parameter_names,
+        };
+        let known = || inputs.keys().chain(stages.keys());
+        for read in layout.stages.iter().flat_map(|stage| &stage.reads) {
+            if !known().any(|name| name == read.writer()) {
+                return Err(unknown_stream(&read.stream, &read.span, known()));
+            }
+        }
+        Ok(layout)
+    }
+
+    /// Refuses `-D` settings that name neither a parameter nor one of `tables`.
+    pub fn check_defines<'a>(
+        &'a self,
+        program: &Program,
+        tables: impl Iterator<Item = &'a str>,
+    ) -> Result<(), Diagnostic> {
+        let known: Vec<&str> = self.parameter_names.keys().chain(tables).collect();
+        let Some(name) = program.defines.keys().find(|name| !known.contains(&name.as_str())) else {
+            return Ok(());
+        };
+        let message = format!("{} has no parameter or table `{name}` for -D to set", program.file);
+        Err(Diagnostic::new(message).help(suggest(name, known)))
+    }
+}
+
+impl ReadLayout {
+    /// The input or stage that the stream comes from.
+    pub fn writer(&self) -> &str {
+        self.stream.split('.').next().unwrap_or_default()
+    }
+}
+
+fn required(file: &Section, heading: &str, example: &str, program: &Program) -> Result<Section, Diagnostic> {
+    let section = file.names_under(heading)?;
+    if section.entries().is_empty() {
+        let end = program.text.trim_end().len();
+        return Err(Diagnostic::new(format!("the program has no {heading}"))
+            .at(file.entry(heading).map_or(end..end, |entry| entry.span.clone()), "")
+            .help(format!("add lines such as\n{example}")));
+    }
+    Ok(section)
+}
+
+fn values<T: FromValue>(
+    section: &Section,
+    parameters: &Parameters,
+) -> Result<Vec<(String, T, Span)>, Diagnostic> {
+    let value = |entry: &Entry| {
+        Ok((entry.key.clone(), T::from_value(&entry.value, parameters)?, entry.value.span.clone()))
+    };
+    section.entries().iter().map(value).collect()
+}
+
+fn stage(entry: &Entry, parameters: &Parameters) -> Result<StageLayout, Diagnostic> {
+    let arguments = entry.value.section(&format!("[stages.{}]", entry.key))?.clone();
+    let (kind, kind_span) = match arguments.get("kind") {
+        Some(kind) => (String::from_value(kind, parameters)?, kind.span.clone()),
+        None => (entry.key.clone(), entry.span.clone()),
+    };
+    let reads = arguments.get("from").map_or(&[][..], |from| parameters.resolve(from).items());
+    if reads.is_empty() || reads.len() > MOST_READS {
+        let slip = crate::nearest("from", arguments.keys()).and_then(|key| arguments.entry(key));
+        return Err(Diagnostic::new(format!("`{}` must read from 1 to {MOST_READS} streams", entry.key))
+            .at(slip.unwrap_or(entry).span.clone(), "")
+            .help("name an input or a stage, as in `from = \"samples\"`"));
+    }
+    let reads = reads.iter().map(|value| read(value, parameters)).collect::<Result<_, _>>()?;
+    Ok(StageLayout { name: entry.key.clone(), span: entry.span.clone(), kind, kind_span, reads, arguments })
+}
+
+fn read(value: &Value, parameters: &Parameters) -> Result<ReadLayout, Diagnostic> {
+    let span = value.span.clone();
+    let Data::Section(section) = &value.data else {
+        let stream = String::from_value(value, parameters)?;
+        return Ok(ReadLayout { stream, span, delay: 0, initial: None, token: None });
+    };
+    section.allow(&["stream", "delay", "initial", "token"], "a read has no")?;
+    let stream = section.get("stream");
+    let stream =
+        stream.ok_or_else(|| value.expected("the name of a stream", "{ stream = \"a\", delay = 1 }"))?;
+    Ok(ReadLayout {
+        stream: String::from_value(stream, parameters)?,
+        span,
+        delay: section.get("delay").map_or(Ok(0), |delay| u64::from_value(delay, parameters))?,
+        initial: section.get("initial").cloned(),
+        token: section.get("token").map(|token| Shape::from_value(token, parameters)).transpose()?,
+    })
+}

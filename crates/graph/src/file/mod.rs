@@ -1,0 +1,85 @@
+//! The program file, as docs/programs.md describes it. Nothing here touches a disk.
+
+mod convert;
+mod expression;
+mod infer;
+mod layout;
+mod parameters;
+mod tables;
+mod tree;
+
+pub use convert::{FromValue, MAX_COUNT};
+pub use expression::Number;
+pub use parameters::Parameters;
+pub use tables::Contents;
+pub(crate) use tree::Section;
+pub use tree::{MOST_TEXT_BYTES, Value};
+
+use crate::{Builder, Definition, Diagnostic, Graph, Program, Site, Span};
+use layout::Layout;
+
+/// Defines a stage of any kind that it knows.
+pub type Library = dyn Fn(&Site<'_>) -> Result<Definition, Diagnostic>;
+
+/// A program that has passed every check that needs no other file.
+pub struct Checked {
+    pub graph: Graph,
+    /// Where each of the graph's tables gets its first contents.
+    pub contents: Vec<Contents>,
+}
+
+impl Program {
+    pub fn check(&self, library: &Library) -> Result<Checked, Diagnostic> {
+        check(self, library).map_err(|error| self.locate(error))
+    }
+
+    /// The kind of each stage and where it is written, from which a loader learns what files to include.
+    pub fn kinds(&self) -> Result<Vec<(String, Span)>, Diagnostic> {
+        let layout = Layout::parse(self).map_err(|error| self.locate(error))?;
+        Ok(layout.stages.into_iter().map(|stage| (stage.kind, stage.kind_span)).collect())
+    }
+
+    /// Says that an error's places are in this program's text.
+    pub fn locate(&self, error: Diagnostic) -> Diagnostic {
+        error.in_file(&self.file, &self.text)
+    }
+}
+
+fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
+    let layout = Layout::parse(program)?;
+    let mut builder = Builder::default();
+    let mut contents = std::collections::BTreeMap::new();
+    for (name, shape, span) in &layout.inputs {
+        builder.at(span.clone()).input(name, shape.clone());
+    }
+    for (stage, defined) in layout.stages.iter().zip(infer::define_all(program, &layout, library)?) {
+        let names = defined.tables.iter().map(|(name, _)| name.clone()).collect();
+        builder.at(stage.span.clone()).stage_with_tables(
+            &stage.name,
+            defined.definition,
+            defined.edges,
+            names,
+        );
+        for (name, first) in defined.tables {
+            contents.entry(name).or_insert(first);
+        }
+    }
+    for (name, stream, span) in &layout.outputs {
+        builder.at(span.clone()).output(name, stream);
+    }
+    if let Some((frame, span)) = &layout.frame {
+        builder.at(span.clone()).frame(*frame as u64);
+    }
+    if let Some(unused) = layout.tables.entries().iter().find(|entry| !contents.contains_key(&entry.key)) {
+        let arguments = contents.keys().filter_map(|name| Some(name.split_once('.')?.1));
+        let help = match crate::nearest(&unused.key, arguments) {
+            Some(near) => format!("did you mean `{near}`?"),
+            None => "name it in a stage's argument, or remove it".into(),
+        };
+        let error = Diagnostic::new(format!("no stage uses the table `{}`", unused.key));
+        return Err(error.at(unused.span.clone(), "").help(help));
+    }
+    layout.check_defines(program, contents.keys().map(String::as_str))?;
+    let graph = builder.finish()?;
+    Ok(Checked { contents: graph.tables.iter().map(|table| contents[&table.name].clone()).collect(), graph })
+}

@@ -1,0 +1,7 @@
+//! The stage library, and the two ways from a program to its graph: [`build`], which is pure, and [`load`].
+
+mod load;
+mod registry;
+
+pub use load::{Loaded, check_table, load, load_program, read_table};
+pub use registry::{build, define};

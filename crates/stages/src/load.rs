@@ -1,0 +1,124 @@
+//! Reads a program, the stages that it includes and its tables. The only I/O in this crate.
+
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use retune_formats::npy;
+use retune_graph::{
+    Checked, Contents, Diagnostic, Elem, Graph, MOST_TEXT_BYTES, Position, Program, Shape, TableId,
+    TableVersion,
+};
+
+use crate::registry::{define, written_in};
+
+pub struct Loaded {
+    pub program: Program,
+    pub graph: Graph,
+    contents: Vec<Contents>,
+}
+
+/// Reads and checks a program file. `defines` are the `-D` settings.
+pub fn load(
+    path: impl AsRef<Path>,
+    defines: impl IntoIterator<Item = (String, String)>,
+) -> Result<Loaded, Diagnostic> {
+    let file = path.as_ref().display().to_string();
+    let text =
+        read_text(path.as_ref()).map_err(|error| Diagnostic::new(format!("cannot read {file}: {error}")))?;
+    load_program(Program { file, text, defines: defines.into_iter().collect(), ..Program::default() })
+}
+
+/// Checks a program in memory. Files that it names and does not include are sought beside `program.file`.
+pub fn load_program(mut program: Program) -> Result<Loaded, Diagnostic> {
+    for (kind, span) in program.kinds()? {
+        let Some(file) = written_in(&kind).filter(|file| !program.includes.contains_key(*file)) else {
+            continue;
+        };
+        let path = beside(&program, file);
+        let text = read_text(&path).map_err(|error| {
+            let error = Diagnostic::new(format!("cannot read {}: {error}", path.display())).at(span, "");
+            program.locate(error.help("give the path from the program file's folder"))
+        })?;
+        program.includes.insert(file.into(), text);
+    }
+    let Checked { graph, contents } = program.check(&define)?;
+    Ok(Loaded { program, graph, contents })
+}
+
+impl Loaded {
+    /// The first contents of each of the graph's tables.
+    pub fn tables(&self) -> Result<Vec<Bytes>, Diagnostic> {
+        (0..self.contents.len()).map(|table| self.table(TableId(table))).collect()
+    }
+
+    /// The same, as the only version of each.
+    pub fn table_versions(&self) -> Result<Vec<Vec<TableVersion>>, Diagnostic> {
+        Ok(self.tables()?.into_iter().map(|bytes| vec![TableVersion::new(Position(0), bytes)]).collect())
+    }
+
+    /// The file that a table comes from, if any.
+    pub fn table_file(&self, table: TableId) -> Option<PathBuf> {
+        let Contents::File { path, defined, .. } = &self.contents[table.0] else { return None };
+        Some(if *defined { path.into() } else { beside(&self.program, path) })
+    }
+
+    pub fn table(&self, table: TableId) -> Result<Bytes, Diagnostic> {
+        let (name, shape) = (&self.graph[table].name, &self.graph[table].shape);
+        match &self.contents[table.0] {
+            Contents::Generated(generate) => {
+                let bytes = generate();
+                assert_eq!(bytes.len(), shape.bytes(), "the default of `{name}` has the wrong size");
+                Ok(bytes.into())
+            }
+            Contents::File { span, defined, .. } => {
+                let path = self.table_file(table).expect("it is a file");
+                let label =
+                    format!("`{name}` is {shape}{}", if *defined { ", and -D names its file" } else { "" });
+                read_table(&path, shape).map_err(|error| self.program.locate(error.at(span.clone(), label)))
+            }
+        }
+    }
+}
+
+/// The contents of a table from a `.npy` file, which must have its shape and only finite values.
+pub fn read_table(path: &Path, shape: &Shape) -> Result<Bytes, Diagnostic> {
+    let bytes = npy::read_table(path, shape).map_err(|error| {
+        Diagnostic::new(format!("cannot use {} as a table", path.display())).help(error.problem.to_string())
+    })?;
+    check_table(&bytes, shape)?;
+    Ok(bytes)
+}
+
+/// Refuses infinities and NaNs, which would silently spoil every result that they touch.
+pub fn check_table(bytes: &[u8], shape: &Shape) -> Result<(), Diagnostic> {
+    let part = match shape.elem.real() {
+        Elem::F32 => bytes.as_chunks().0.iter().position(|&part| !f32::from_le_bytes(part).is_finite()),
+        Elem::F64 => bytes.as_chunks().0.iter().position(|&part| !f64::from_le_bytes(part).is_finite()),
+        _ => None,
+    };
+    let Some(part) = part else { return Ok(()) };
+    let (element, mut stride) = (part * shape.elem.real().bytes() / shape.elem.bytes(), shape.elements());
+    let place = shape.axes.iter().map(|axis| {
+        stride /= axis.len;
+        format!("{}={}", axis.name, element / stride % axis.len)
+    });
+    Err(Diagnostic::new(format!(
+        "the table's value at [{}] is not finite",
+        place.collect::<Vec<_>>().join(", ")
+    ))
+    .help("replace each NaN and infinity, with zero if it is to be left out"))
+}
+
+fn beside(program: &Program, file: &str) -> PathBuf {
+    Path::new(&program.file).with_file_name("").join(file)
+}
+
+fn read_text(path: &Path) -> io::Result<String> {
+    let mut bytes = vec![];
+    std::fs::File::open(path)?.take(MOST_TEXT_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+    if bytes.len() > MOST_TEXT_BYTES {
+        return Err(io::Error::other("it is longer than 1 MiB; keep large tables in .npy files"));
+    }
+    String::from_utf8(bytes).map_err(|_| io::Error::other("it is not UTF-8 text"))
+}
