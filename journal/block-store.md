@@ -59,3 +59,6 @@ They run on a disk in memory that drops, tears and scrambles unsynced pages, and
 - A file truncated inside the newest journal made recovery fall back on the older one, and list records whose pages had been
   used again. Reads still reported them as corrupt. Now a truncated journal has every payload checked. This took 938 cases to
   find, and is kept as a regression seed.
+- A replaced record could return after its pages had been let go, if its replacement was harmed. It is now checked first.
+- A payload of one zero byte is matched by any page that was never written. So a torn record, rejected at one opening, passed at
+  the next, once growing the journal had lengthened the file. Now nothing else is written until a new journal has left it out.

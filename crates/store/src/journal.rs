@@ -109,13 +109,15 @@ impl Head {
         Some(Sealed(self.pages_of(index), twice))
     }
 
-    /// The heads that can be read, the newest first.
-    pub fn read_both(disk: &dyn Disk) -> Result<Vec<Head>> {
-        let mut heads = Vec::new();
-        for turn in 0..2 {
-            heads.extend(either_copy(disk, &[2 * turn..2 * turn + 2], |head: &Head| {
-                head.generation % 2 == turn
-            })?);
+    /// The heads that can be read, the newest first. After torn tries, the two copies of one may differ.
+    pub fn read_all(disk: &dyn Disk) -> Result<Vec<Head>> {
+        let mut heads = Vec::<Head>::new();
+        for turn in [0, 0, 1, 1] {
+            let is_new = |head: &Head| {
+                head.generation % 2 == turn && heads.iter().all(|seen| seen.nonce != head.nonce)
+            };
+            let head = either_copy(disk, &[2 * turn..2 * turn + 2], is_new)?;
+            heads.extend(head);
         }
         heads.sort_by_key(|head| std::cmp::Reverse(head.generation));
         Ok(heads)

@@ -27,7 +27,8 @@ pub struct Recovered {
 pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     let end = disk.pages()?;
     let inside = |extents: &[Extent]| extents.iter().all(|extent| extent.end <= end);
-    let heads = Head::read_both(disk)?;
+    let is_intact = |place: &Place| inside(&place.extents) && place.read(disk).is_ok();
+    let heads = Head::read_all(disk)?;
     // A journal's pages are synced before its head is written, so no power cut leaves them past the end.
     let truncated = heads.iter().any(|head| !inside(&head.extents));
     let Some((head, leaves)) = newest_journal(disk, heads)? else {
@@ -40,10 +41,15 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     for leaf in leaves {
         for entry in leaf.entries {
             match entry {
-                Entry::Written(_, place) if leaf.index >= unproven && place.read(disk).is_err() => None,
-                Entry::Written(label, place) => places.insert(label, place),
-                Entry::Freed(label) => places.remove(&label),
-            };
+                Entry::Written(label, place) if leaf.index >= unproven && !is_intact(&place) => {
+                    // If this was synced and then harmed, the pages of the record that it replaced were let go.
+                    if places.get(&label).is_some_and(|replaced| !is_intact(replaced)) {
+                        places.remove(&label);
+                    }
+                }
+                Entry::Written(label, place) => _ = places.insert(label, place),
+                Entry::Freed(label) => _ = places.remove(&label),
+            }
         }
     }
 
@@ -52,7 +58,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     // A lost leaf may have freed records whose pages now hold something else.
     let lost_leaves = has_holes || truncated;
     if lost_leaves {
-        places.retain(|_, place| place.read(disk).is_ok());
+        places.retain(|_, place| is_intact(place));
     }
     drop_overlaps(&head, &mut places);
     Ok(Recovered { damaged: lost_leaves || places.len() < listed, head: Some(head), places })

@@ -132,7 +132,7 @@ impl Store {
     ///
     /// Writing there again is slower, so call this only every so many seconds.
     pub fn shrink(&mut self) -> Result<()> {
-        if !self.freed.is_empty() {
+        if !self.freed.is_empty() || self.next_leaf.is_none() {
             self.write(&[])?;
         }
         let (keep, end) = (2 * mem::take(&mut self.high_water), self.reader.disk.pages()?);
@@ -193,11 +193,14 @@ impl Store {
 
     /// Lists the live records in the other journal, with room for `spare` leaves after them.
     fn begin_journal(&mut self, spare: u64) -> Result<()> {
-        self.next_leaf = None;
+        let in_doubt = self.next_leaf.take().is_none();
         let places = self.reader.places().clone();
         let leaves = deal(places.into_iter().map(|(label, place)| Entry::Written(label, place)));
         let first_group = 1 + leaves.len() as u64;
-        self.grow_journal(first_group + spare)?;
+        // While the old journal names torn records, no other page may change, or one might come to look whole.
+        if !in_doubt || first_group + spare > self.head.capacity() {
+            self.grow_journal(first_group + spare)?;
+        }
 
         let (generation, extents) = (self.head.generation + 1, self.head.extents.clone());
         let head = Head { generation, nonce: rand::random(), first_group, extents };
