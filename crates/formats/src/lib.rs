@@ -1,5 +1,6 @@
 //! Files of tokens, and synthetic input. Nothing here knows of plans or nodes.
 
+pub mod array;
 mod noise;
 pub mod npy;
 mod sky;

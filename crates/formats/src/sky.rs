@@ -64,7 +64,7 @@ impl Sky {
 
     /// How the star, the pulse and the tone reach an antenna, if it works.
     fn response(&self, antenna: usize) -> Option<[Complex; 3]> {
-        let geometric = |direction: f64| polar(1.0, PI * antenna as f64 * direction);
+        let geometric = |direction: f64| polar(1.0, crate::array::phase(antenna, direction));
         // The tone comes by reflections from all around, so it shows in every beam.
         let scattered = polar(1.0, TAU * fraction(draw(draw(self.seed, 3), antenna as u64)));
         let gains = [geometric(self.star_direction), geometric(self.pulse_direction), scattered];

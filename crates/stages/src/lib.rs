@@ -1,5 +1,6 @@
 //! The stage library, and the two ways from a program to its graph: [`build`], which is pure, and [`load`].
 
+pub mod chain;
 mod load;
 mod registry;
 

@@ -2,9 +2,18 @@
 
 use retune_graph::{Definition, Diagnostic, Graph, Program, Site, suggest};
 
+use crate::chain;
+
 type Kind = fn(&Site<'_>) -> Result<Definition, Diagnostic>;
 
-const KINDS: &[(&str, Kind)] = &[];
+const KINDS: &[(&str, Kind)] = &[
+    ("channelize", chain::channelize),
+    ("correct", chain::correct),
+    ("beamform", chain::beamform),
+    ("detect", chain::detect),
+    ("baseline", chain::baseline),
+    ("peak", chain::peak),
+];
 
 /// The graph of a program. It reads no file, so every process that is sent the program builds the same.
 pub fn build(program: &Program) -> Result<Graph, Diagnostic> {

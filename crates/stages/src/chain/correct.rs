@@ -1,0 +1,47 @@
+//! Applies each antenna's complex gain in each channel, and rounds the result to 8-bit voltages.
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use multiversion::multiversion;
+use retune_graph::{Bounds, Definition, Diagnostic, Elem, Fault, Firing, Op, Shape, Site};
+
+use super::{Complex, defaults};
+
+pub fn correct(site: &Site) -> Result<Definition, Diagnostic> {
+    site.expect_reads::<1>()?;
+    let [antennas, channels] = site.expect_token(0, Elem::Cf32, &["antenna", "channel"])?;
+    let axes = [("antenna", antennas), ("channel", channels)];
+    Ok(Definition::new(Correct { elements: antennas * channels })
+        .read(1, 1)
+        .write(1, Shape::new(Elem::Ci8, &axes))
+        .bounded(Bounds::new(-127, 127))
+        .table("gains", Shape::new(Elem::Cf32, &axes))
+        .default_contents(move || defaults::gains(antennas, channels))
+        .independent(["antenna", "channel"]))
+}
+
+#[derive(Debug)]
+pub(super) struct Correct {
+    elements: usize,
+}
+
+impl Op for Correct {
+    fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
+        let voltages = cast_slice_mut(firing.writes[0].bytes);
+        apply(cast_slice(firing.reads[0].bytes), cast_slice(firing.tables[0].bytes), voltages);
+        Ok(())
+    }
+
+    fn seconds(&self) -> f64 {
+        self.elements as f64 * 1e-9
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+fma"))]
+fn apply(spectrum: &[Complex<f32>], gains: &[Complex<f32>], voltages: &mut [Complex<i8>]) {
+    for ((x, gain), voltage) in spectrum.iter().zip(gains).zip(voltages) {
+        let re = x[0].mul_add(gain[0], -(x[1] * gain[1]));
+        let im = x[0].mul_add(gain[1], x[1] * gain[0]);
+        // A cast turns NaN into 0.
+        *voltage = [re, im].map(|part| part.round_ties_even().clamp(-127.0, 127.0) as i8);
+    }
+}

@@ -1,0 +1,22 @@
+//! The telescope chain: channelize, correct, beamform and detect, and the search's baseline and peak.
+//!
+//! Each stage's file holds its plain definition, which `docs/arithmetic.md` puts into words. The `kernels`
+//! module reaches the same bits faster.
+
+mod baseline;
+mod beamform;
+mod channelize;
+mod correct;
+mod defaults;
+mod detect;
+mod peak;
+
+pub use baseline::baseline;
+pub use beamform::beamform;
+pub use channelize::channelize;
+pub use correct::correct;
+pub use detect::detect;
+pub use peak::peak;
+
+/// A real part and an imaginary part, as they lie in a token.
+type Complex<T> = [T; 2];
