@@ -14,24 +14,21 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::SetupError;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Right {
-    /// To see the cluster's status. Every other right includes it.
+    /// To see the cluster's status.
     Watch,
     /// To move data: to be a source or a consumer.
     Feed,
     /// To submit, switch, set, drain and stop.
     Control,
-    /// To be a node or a controller. It includes every other right.
+    /// To be a node or a controller.
     Member,
 }
 
 impl Right {
     pub const ALL: [Right; 4] = [Right::Watch, Right::Feed, Right::Control, Right::Member];
-
-    pub fn allows(self, needed: Right) -> bool {
-        self == needed || self == Right::Member || needed == Right::Watch
-    }
 
     pub(crate) fn subject(self) -> ServerName<'static> {
         format!("{self}.retune").try_into().expect("a valid host name")

@@ -18,9 +18,12 @@ pub enum LinkError {
     Oversized { bytes: usize, limit: usize },
     #[error("over {0} bytes were waiting for the peer to read them")]
     Overflow(usize),
-    /// Trying again with the same settings will not help.
+    /// The two ends do not fit together, or do not trust each other.
     #[error("{0}")]
     Refused(String),
+    /// The caller lacks the right to send what it sent.
+    #[error("{0}")]
+    Forbidden(String),
 }
 
 impl From<io::Error> for LinkError {

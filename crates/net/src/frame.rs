@@ -79,7 +79,7 @@ impl Header {
         }
         let unreadable = LinkError::Malformed("a message that cannot be read");
         match self.kind {
-            Kind::Refusal => Err(postcard::from_bytes(head).map_or(unreadable, LinkError::Refused)),
+            Kind::Refusal => Err(postcard::from_bytes(head).map_or(unreadable, LinkError::Forbidden)),
             Kind::Message => match postcard::take_from_bytes(head) {
                 Ok((message, [])) => Ok(message),
                 _ => Err(unreadable),

@@ -182,13 +182,13 @@ where
             Report::Ended(why) => why,
             Report::Received(received) => {
                 let needed = (self.needs)(&received.message);
-                if right.allows(needed) {
+                if right >= needed {
                     return Some(Event::Message { link, message: received.message, body: received.body });
                 }
                 let reason =
                     format!("that needs the right `{needed}`, and these credentials are for `{right}`");
                 self.enqueue(link, Kind::Refusal, &reason, Bytes::new());
-                LinkError::Refused(reason)
+                LinkError::Forbidden(reason)
             }
         };
         self.close(link);

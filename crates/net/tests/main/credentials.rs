@@ -13,16 +13,16 @@ fn holding(credentials: Credentials, encrypt_bulk: bool) -> Security {
 async fn refusal(security: Security, address: &str, message: u64) -> Option<String> {
     match round_trip(&mut client(security, address), message, 0).await {
         Ok(()) => None,
-        Err(LinkError::Refused(reason)) => Some(reason),
+        Err(LinkError::Refused(reason) | LinkError::Forbidden(reason)) => Some(reason),
         Err(other) => panic!("lost without an explanation: {other}"),
     }
 }
 
 #[tokio::test]
-async fn each_right_allows_only_its_own_messages() {
+async fn no_right_allows_the_messages_of_a_higher_one() {
     let authority = Authority::generate().unwrap();
     let address = echo(holding(authority.issue(Right::Member).unwrap(), true), Limits::default()).await;
-    for (right, allowed) in Right::ALL.into_iter().zip([&[0][..], &[0, 1], &[0, 2], &[0, 1, 2, 3]]) {
+    for (right, allowed) in Right::ALL.into_iter().zip([&[0][..], &[0, 1], &[0, 1, 2], &[0, 1, 2, 3]]) {
         for message in 0..4 {
             let refusal = refusal(holding(authority.issue(right).unwrap(), true), &address, message).await;
             assert_eq!(refusal.is_none(), allowed.contains(&message), "{right} sent {message}");

@@ -1,0 +1,105 @@
+//! Calls to etcd. Each has a time limit, and after any failure the next goes to another member on a fresh
+//! connection, so a dead or frozen member costs one time limit.
+
+use std::time::Duration;
+
+use prost::Message;
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::{Request, Status};
+
+use super::StoreError;
+use super::etcd_messages::{Compaction, Found, Keys, Outcome, Transaction};
+
+const TIME_LIMIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct EtcdAccess {
+    /// Each member's `host:port` or URL.
+    pub members: Vec<String>,
+    pub tls: Option<EtcdTls>,
+}
+
+/// All in PEM.
+#[derive(Clone, Debug)]
+pub struct EtcdTls {
+    pub authority: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
+pub struct EtcdClient {
+    /// The one in use comes first.
+    members: Vec<Endpoint>,
+    channel: Option<Channel>,
+    failures_in_a_row: usize,
+}
+
+impl EtcdClient {
+    pub fn new(access: &EtcdAccess) -> Result<EtcdClient, StoreError> {
+        let members = access.members.iter().map(|member| {
+            endpoint(member, access.tls.as_ref())
+                .map_err(|error| StoreError::Etcd(format!("{member}: {error}")))
+        });
+        let members: Vec<_> = members.collect::<Result<_, _>>()?;
+        if members.is_empty() {
+            return Err(StoreError::Etcd("name at least one member".into()));
+        }
+        Ok(EtcdClient { members, channel: None, failures_in_a_row: 0 })
+    }
+
+    pub async fn read(&mut self, keys: Keys) -> Result<Found, Status> {
+        self.call("/etcdserverpb.KV/Range", keys).await
+    }
+
+    pub async fn transact(&mut self, transaction: Transaction) -> Result<Outcome, Status> {
+        self.call("/etcdserverpb.KV/Txn", transaction).await
+    }
+
+    pub async fn compact(&mut self, revision: i64) -> Result<(), Status> {
+        self.call("/etcdserverpb.KV/Compact", Compaction { revision }).await
+    }
+
+    async fn call<A, B>(&mut self, method: &'static str, request: A) -> Result<B, Status>
+    where
+        A: Message + 'static,
+        B: Message + Default + 'static,
+    {
+        let channel = self.channel.get_or_insert_with(|| self.members[0].connect_lazy());
+        let mut grpc = Grpc::new(channel.clone()).max_decoding_message_size(usize::MAX);
+        let call = async {
+            grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+            let path = PathAndQuery::from_static(method);
+            grpc.unary(Request::new(request), path, tonic_prost::ProstCodec::default()).await
+        };
+        // If every member has failed several times they may all be merely slow.
+        let rounds = (self.failures_in_a_row / (4 * self.members.len())).min(3);
+        let answer = tokio::time::timeout(TIME_LIMIT * (1 + rounds as u32), call).await;
+        let answer = answer.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer in time")));
+        match &answer {
+            Ok(_) => self.failures_in_a_row = 0,
+            Err(status) => {
+                if self.failures_in_a_row < self.members.len() {
+                    tracing::warn!(member = %self.members[0].uri(), reason = status.message(), "etcd failed");
+                }
+                self.failures_in_a_row += 1;
+                self.channel = None;
+                self.members.rotate_left(1);
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        answer.map(tonic::Response::into_inner)
+    }
+}
+
+fn endpoint(member: &str, tls: Option<&EtcdTls>) -> Result<Endpoint, tonic::transport::Error> {
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let url = if member.contains("://") { member.into() } else { format!("{scheme}://{member}") };
+    let endpoint = Endpoint::from_shared(url)?;
+    let Some(tls) = tls else { return Ok(endpoint) };
+    let config = ClientTlsConfig::new()
+        .ca_certificate(Certificate::from_pem(&tls.authority))
+        .identity(Identity::from_pem(&tls.certificate, &tls.key));
+    endpoint.tls_config(config)
+}

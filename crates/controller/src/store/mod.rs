@@ -1,0 +1,131 @@
+//! The control store: records by key, which only the leading controller may change.
+//!
+//! A controller campaigns until it is elected, and is then given every record. Each of its commits is
+//! applied whole, in order and at most once. Once another has been elected, no commit of the old leader
+//! is applied, however long it was delayed. The store has a thread to itself, so that a slow disk does
+//! not hold up the controller, nor a busy controller lose its office.
+
+mod embedded;
+mod etcd;
+mod etcd_client;
+mod etcd_messages;
+
+use std::path::PathBuf;
+
+pub use etcd_client::{EtcdAccess, EtcdTls};
+use tokio::sync::mpsc;
+
+/// Keys and their values.
+pub type Records = Vec<(String, Vec<u8>)>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the control store {} is in use by another controller", .0.display())]
+    InUse(PathBuf),
+    #[error("the control store {} failed: {reason}", path.display())]
+    Embedded { path: PathBuf, reason: redb::Error },
+    #[error("cannot use etcd: {0}")]
+    Etcd(String),
+}
+
+#[derive(Debug)]
+pub enum StoreEvent {
+    Elected(Records),
+    /// The oldest commit not yet reported is durable.
+    Committed,
+    /// Commits that were not reported may or may not have been applied. The store campaigns again.
+    Deposed,
+}
+
+/// Why a term of office ended.
+enum Ousted {
+    Deposed,
+    Failed(StoreError),
+}
+
+trait Backend {
+    /// Returns once this controller leads.
+    async fn campaign(&mut self) -> Result<Records, StoreError>;
+
+    async fn commit(&mut self, changes: Records) -> Result<(), Ousted>;
+
+    /// Returns when it is time to [`Backend::renew`].
+    async fn renewal_due(&self);
+
+    async fn renew(&mut self) -> Result<(), Ousted>;
+}
+
+/// Dropping it resigns.
+pub struct Store {
+    /// Each with the term in which it was made. As short as the controller keeps it.
+    commits: mpsc::UnboundedSender<(u64, Records)>,
+    events: mpsc::UnboundedReceiver<Result<StoreEvent, StoreError>>,
+    term: u64,
+}
+
+impl Store {
+    /// A file in `dir`, for a cluster with a single controller.
+    pub fn embedded(dir: PathBuf) -> Store {
+        Store::spawn(move || embedded::Embedded::open(&dir))
+    }
+
+    /// Controllers that give the same `cluster` share records. `controller` must be unique among them.
+    pub fn etcd(access: EtcdAccess, cluster: &str, controller: &str) -> Store {
+        let (cluster, controller) = (cluster.to_owned(), controller.to_owned());
+        Store::spawn(move || etcd::Etcd::new(&access, &cluster, controller))
+    }
+
+    pub fn commit(&self, changes: Records) {
+        let _ = self.commits.send((self.term, changes));
+    }
+
+    /// Loses nothing if cancelled. An error is the last thing that a store says.
+    pub async fn next(&mut self) -> Result<StoreEvent, StoreError> {
+        let event = self.events.recv().await.expect("the store's thread has ended")?;
+        self.term += u64::from(matches!(event, StoreEvent::Elected(_)));
+        Ok(event)
+    }
+
+    fn spawn<B: Backend>(open: impl FnOnce() -> Result<B, StoreError> + Send + 'static) -> Store {
+        let (commits, mut pending) = mpsc::unbounded_channel();
+        let (report, events) = mpsc::unbounded_channel();
+        std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.expect("cannot start a runtime").block_on(async {
+                let terms = async { serve(open()?, &mut pending, |event| _ = report.send(Ok(event))).await };
+                tokio::select! {
+                    Err(error) = terms => drop(report.send(Err(error))),
+                    _ = report.closed() => {}
+                }
+            })
+        });
+        Store { commits, events, term: 0 }
+    }
+}
+
+async fn serve(
+    mut backend: impl Backend,
+    commits: &mut mpsc::UnboundedReceiver<(u64, Records)>,
+    report: impl Fn(StoreEvent),
+) -> Result<(), StoreError> {
+    for term in 1.. {
+        report(StoreEvent::Elected(backend.campaign().await?));
+        let ousted = loop {
+            let step = tokio::select! {
+                Some((made_in, changes)) = commits.recv() => match made_in == term {
+                    true => backend.commit(changes).await.map(|()| report(StoreEvent::Committed)),
+                    false => Ok(()),
+                },
+                _ = backend.renewal_due() => backend.renew().await,
+            };
+            if let Err(ousted) = step {
+                break ousted;
+            }
+        };
+        match ousted {
+            Ousted::Deposed => report(StoreEvent::Deposed),
+            Ousted::Failed(error) => return Err(error),
+        }
+    }
+    Ok(())
+}

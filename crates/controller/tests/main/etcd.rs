@@ -1,0 +1,118 @@
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::Instant;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use retune_controller::store::EtcdAccess;
+
+use super::*;
+
+struct Members {
+    processes: Vec<Child>,
+    addresses: Vec<String>,
+    _dir: tempfile::TempDir,
+}
+
+impl Members {
+    fn start(count: usize) -> Members {
+        let dir = tempfile::tempdir().unwrap();
+        // An address of its own, on which no outgoing connection takes a port before etcd can.
+        let host = format!("127.{}.{}.2", rand::random_range(1..255), rand::random::<u8>());
+        let ports: Vec<_> = (0..2 * count).map(|_| TcpListener::bind((host.as_str(), 0)).unwrap()).collect();
+        let urls: Vec<_> =
+            ports.iter().map(|port| format!("http://{}", port.local_addr().unwrap())).collect();
+        drop(ports);
+        let (clients, peers) = urls.split_at(count);
+        let all: Vec<_> = peers.iter().enumerate().map(|(index, url)| format!("m{index}={url}")).collect();
+        let processes = (0..count).map(|index| {
+            Command::new("etcd")
+                .args(["--name", &format!("m{index}"), "--initial-cluster", &all.join(",")])
+                .args(["--listen-client-urls", &clients[index], "--advertise-client-urls", &clients[index]])
+                .args(["--listen-peer-urls", &peers[index], "--initial-advertise-peer-urls", &peers[index]])
+                .args(["--pre-vote", "--data-dir"])
+                .arg(dir.path().join(index.to_string()))
+                .stderr(Stdio::null())
+                .spawn()
+                .expect("these tests need etcd, from Debian's etcd-server")
+        });
+        Members { processes: processes.collect(), addresses: clients.to_vec(), _dir: dir }
+    }
+
+    fn store(&self, controller: &str) -> Store {
+        Store::etcd(EtcdAccess { members: self.addresses.clone(), tls: None }, "test", controller)
+    }
+
+    fn signal(&self, member: usize, signal: Signal) {
+        kill(Pid::from_raw(self.processes[member].id() as i32), signal).unwrap();
+    }
+}
+
+impl Drop for Members {
+    fn drop(&mut self) {
+        for process in &mut self.processes {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_rival_takes_over_with_every_record() {
+    let members = Members::start(1);
+    let mut first = members.store("first");
+    assert!(elected(&mut first).await.is_empty());
+    let mut second = members.store("second");
+    let written = write_some(&mut first).await;
+    drop(first);
+    let resigned = Instant::now();
+    assert!(elected(&mut second).await == written);
+    println!("took over after {:?}", resigned.elapsed());
+}
+
+#[tokio::test]
+async fn a_superseded_leader_commits_nothing() {
+    let members = Members::start(1);
+    let mut old = members.store("same");
+    elected(&mut old).await;
+    // One of the same name takes over at once, so the old leader has had no warning.
+    let mut new = members.store("same");
+    elected(&mut new).await;
+    old.commit(put("stale", "x"));
+    assert!(matches!(next(&mut old).await, StoreEvent::Deposed));
+    old.commit(put("later", "x"));
+    drop(new);
+    assert!(elected(&mut old).await.is_empty());
+}
+
+/// The records must hold every reported commit, and at most the one that was under way besides.
+#[tokio::test]
+async fn commits_go_on_exactly_once_while_each_member_freezes_and_one_dies() {
+    let members = Members::start(3);
+    let mut store = members.store("only");
+    elected(&mut store).await;
+    let mut count = 0;
+    let faults = [(0, Signal::SIGSTOP), (1, Signal::SIGSTOP), (2, Signal::SIGSTOP), (0, Signal::SIGKILL)];
+    for (member, signal) in faults {
+        store.commit(put(&format!("{count:04}"), "x"));
+        members.signal(member, signal);
+        let (goal, struck) = (count + 20, Instant::now());
+        while count < goal {
+            match next(&mut store).await {
+                StoreEvent::Committed => count += 1,
+                StoreEvent::Deposed => {
+                    let found = elected(&mut store).await.len();
+                    assert!(found == count || found == count + 1);
+                    count = found;
+                }
+                StoreEvent::Elected(_) => panic!("elected while leading"),
+            }
+            if count < goal {
+                store.commit(put(&format!("{count:04}"), "x"));
+            }
+        }
+        println!("{signal} to member {member}: 20 commits took {:?}", struck.elapsed());
+        members.signal(member, Signal::SIGCONT);
+    }
+    drop(store);
+    assert_eq!(elected(&mut members.store("next")).await.len(), count);
+}
