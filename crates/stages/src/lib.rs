@@ -1,7 +1,9 @@
 //! The stage library, and the two ways from a program to its graph: [`build`], which is pure, and [`load`].
 
 pub mod chain;
+mod general;
 mod load;
+pub mod random;
 mod registry;
 
 pub use load::{Loaded, check_table, load, load_program, read_table};

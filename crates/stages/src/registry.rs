@@ -2,7 +2,7 @@
 
 use retune_graph::{Definition, Diagnostic, Graph, Program, Site, suggest};
 
-use crate::chain;
+use crate::{chain, random};
 
 type Kind = fn(&Site<'_>) -> Result<Definition, Diagnostic>;
 
@@ -13,6 +13,7 @@ const KINDS: &[(&str, Kind)] = &[
     ("detect", chain::detect),
     ("baseline", chain::baseline),
     ("peak", chain::peak),
+    ("scramble", random::scramble),
 ];
 
 /// The graph of a program. It reads no file, so every process that is sent the program builds the same.

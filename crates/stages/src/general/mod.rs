@@ -1,0 +1,3 @@
+//! The stages that any stream program may want.
+
+pub(crate) mod bulk;
