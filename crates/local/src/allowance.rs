@@ -1,0 +1,52 @@
+//! What one node may use of the machine.
+
+use std::fs;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    pub cores: usize,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl Allowance {
+    /// An equal share of this machine for each of `nodes` whose data lies under `dir`, leaving room for clients.
+    /// Memory and disk are only taken as they are needed.
+    pub fn share(nodes: usize, dir: &Path) -> Allowance {
+        let nodes = nodes.max(1);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let share = |total: u64, least, most| (total / nodes as u64).clamp(least, most) / MIB * MIB;
+        Allowance {
+            cores: (cores / nodes).max(1),
+            memory_bytes: share(memory() / 3 * 2, 64 * MIB, 32 * GIB),
+            disk_bytes: share(free_disk(dir) / 2, 32 * MIB, 1024 * GIB),
+        }
+    }
+}
+
+/// The machine's memory, or less if a control group above this process says so.
+fn memory() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let limit = |group| {
+        let text = fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
+        text.ok()?.trim().parse().ok()
+    };
+    Path::new(group)
+        .ancestors()
+        .filter_map(limit)
+        .fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+}
+
+fn free_disk(dir: &Path) -> u64 {
+    let dir = std::path::absolute(dir).unwrap_or_default();
+    let disk = dir.ancestors().find_map(|existing| rustix::fs::statvfs(existing).ok());
+    disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+}

@@ -1,0 +1,97 @@
+//! How one process of a cluster is started.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use crate::{Error, Result, Running, at, running};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Etcd,
+    Controller,
+    Node,
+}
+
+impl Role {
+    pub(crate) fn word(self) -> &'static str {
+        match self {
+            Role::Etcd => "etcd",
+            Role::Controller => "controller",
+            Role::Node => "node",
+        }
+    }
+
+    pub(crate) fn name(self, index: usize) -> String {
+        format!("{}{index}", self.word())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Process {
+    /// `node0`, `controller0`, `etcd0` and so on.
+    pub name: String,
+    pub role: Role,
+    pub address: SocketAddr,
+    /// Holds its data. It may be a mount point or a link.
+    pub dir: PathBuf,
+    pub log: PathBuf,
+    /// The program and its arguments. A wrapper such as `taskset` goes in front.
+    pub words: Vec<OsString>,
+}
+
+impl Process {
+    pub(crate) fn new(
+        cluster: &Path,
+        role: Role,
+        index: usize,
+        address: SocketAddr,
+        mut words: Vec<OsString>,
+    ) -> Process {
+        let name = role.name(index);
+        let (dir, log) = (cluster.join(&name), cluster.join("logs").join(format!("{name}.log")));
+        let dir_flag = if role == Role::Etcd { "--data-dir" } else { "--dir" };
+        words.extend([dir_flag.into(), dir.clone().into()]);
+        Process { name: name.clone(), role, address, dir, log, words }.flag("name", name)
+    }
+
+    pub(crate) fn flag(mut self, name: &str, value: impl ToString) -> Process {
+        self.words.extend([format!("--{name}").into(), value.to_string().into()]);
+        self
+    }
+
+    /// Writes to the log, and is in a process group of its own, so that it outlives the terminal.
+    pub fn command(&self) -> Result<Command> {
+        let log = || File::options().append(true).create(true).open(&self.log).map_err(at(&self.log));
+        let mut command = Command::new(&self.words[0]);
+        command.args(&self.words[1..]).stdin(Stdio::null()).stdout(log()?).stderr(log()?).process_group(0);
+        Ok(command)
+    }
+
+    pub fn start(&self) -> Result<Child> {
+        self.command()?.spawn().map_err(|error| match (self.role, error.kind()) {
+            (Role::Etcd, ErrorKind::NotFound) => Error::NoEtcd,
+            _ => at(Path::new(&self.words[0]))(error),
+        })
+    }
+
+    pub fn running(&self) -> Option<Running> {
+        running::find(std::slice::from_ref(self)).pop().map(|(_, running)| running)
+    }
+
+    /// As a crash would. Returns once it has ended.
+    pub fn kill(&self) -> Result<()> {
+        running::kill(std::slice::from_ref(self)).map(drop)
+    }
+
+    /// The last few lines of its log.
+    pub fn last_words(&self) -> String {
+        let log = String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned();
+        let lines: Vec<_> = log.lines().filter(|line| !line.trim().is_empty()).collect();
+        lines[lines.len().saturating_sub(6)..].join("\n")
+    }
+}
