@@ -2,7 +2,7 @@
 //!
 //! Each sample is a pure function of (seed, antenna, sample), and the same on every processor.
 
-use std::f64::consts::{PI, TAU};
+use std::f64::consts::TAU;
 use std::ops::Range;
 
 use retune_graph::{Elem, Region, Shape};

@@ -1,7 +1,9 @@
 //! Measures each power against a running mean of all earlier ones in its beam and channel.
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use retune_graph::{Definition, Diagnostic, Elem, Fault, Firing, Op, Site};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Site};
+
+use super::Variant;
 
 /// The mean moves one part in this many of the way to each new power.
 const MEMORY: f32 = 64.0;
@@ -36,6 +38,10 @@ impl Op for Baseline {
 
     fn seconds(&self) -> f64 {
         self.elements as f64 * 0.6e-9
+    }
+
+    fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        Variant::in_use().recipe(chain)
     }
 }
 

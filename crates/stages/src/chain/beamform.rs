@@ -2,9 +2,9 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use multiversion::multiversion;
-use retune_graph::{Bounds, Definition, Diagnostic, Elem, Fault, Firing, Op, Shape, Site};
+use retune_graph::{Bounds, Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site};
 
-use super::{Complex, defaults};
+use super::{Complex, Variant, defaults};
 
 pub fn beamform(site: &Site) -> Result<Definition, Diagnostic> {
     let [voltages] = site.expect_reads()?;
@@ -41,6 +41,10 @@ impl Op for Beamform {
 
     fn seconds(&self) -> f64 {
         self.antennas as f64 * self.beams as f64 * self.channels as f64 * 2e-11
+    }
+
+    fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        Variant::in_use().recipe(chain)
     }
 }
 

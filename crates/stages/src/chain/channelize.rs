@@ -5,9 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use multiversion::multiversion;
-use retune_graph::{Definition, Diagnostic, Elem, Fault, Firing, Op, Shape, Site};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site};
 
-use super::Complex;
+use super::{Complex, Variant};
 
 pub fn channelize(site: &Site) -> Result<Definition, Diagnostic> {
     site.expect_reads::<1>()?;
@@ -49,6 +49,10 @@ impl Op for Channelize {
 
     fn seconds(&self) -> f64 {
         self.antennas as f64 * self.channels as f64 * 2e-9
+    }
+
+    fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        Variant::in_use().recipe(chain)
     }
 }
 

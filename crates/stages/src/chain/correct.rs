@@ -2,9 +2,9 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use multiversion::multiversion;
-use retune_graph::{Bounds, Definition, Diagnostic, Elem, Fault, Firing, Op, Shape, Site};
+use retune_graph::{Bounds, Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site};
 
-use super::{Complex, defaults};
+use super::{Complex, Variant, defaults};
 
 pub fn correct(site: &Site) -> Result<Definition, Diagnostic> {
     site.expect_reads::<1>()?;
@@ -33,6 +33,10 @@ impl Op for Correct {
 
     fn seconds(&self) -> f64 {
         self.elements as f64 * 1e-9
+    }
+
+    fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        Variant::in_use().recipe(chain)
     }
 }
 

@@ -1,9 +1,9 @@
 //! Sums each beam's power in each channel over `integrate` spectra, exactly, and rounds once.
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use retune_graph::{Definition, Diagnostic, Elem, Fault, Firing, Op, Shape, Site};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site};
 
-use super::Complex;
+use super::{Complex, Variant};
 
 pub fn detect(site: &Site) -> Result<Definition, Diagnostic> {
     site.expect_reads::<1>()?;
@@ -39,5 +39,9 @@ impl Op for Detect {
 
     fn seconds(&self) -> f64 {
         self.elements as f64 * self.integrate as f64 * 1e-9
+    }
+
+    fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        Variant::in_use().recipe(chain)
     }
 }

@@ -9,6 +9,7 @@ mod channelize;
 mod correct;
 mod defaults;
 mod detect;
+mod kernels;
 mod peak;
 
 pub use baseline::baseline;
@@ -16,6 +17,7 @@ pub use beamform::beamform;
 pub use channelize::channelize;
 pub use correct::correct;
 pub use detect::detect;
+pub use kernels::Variant;
 pub use peak::peak;
 
 /// A real part and an imaginary part, as they lie in a token.

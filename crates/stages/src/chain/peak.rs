@@ -1,7 +1,9 @@
 //! Each beam's best signal-to-noise ratio in any channel.
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use retune_graph::{Definition, Diagnostic, Elem, Fault, Firing, Op, Shape, Site};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site};
+
+use super::Variant;
 
 pub fn peak(site: &Site) -> Result<Definition, Diagnostic> {
     site.expect_reads::<1>()?;
@@ -39,6 +41,10 @@ impl Op for Peak {
 
     fn seconds(&self) -> f64 {
         self.beams as f64 * self.channels as f64 * 0.3e-9
+    }
+
+    fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        Variant::in_use().recipe(chain)
     }
 }
 

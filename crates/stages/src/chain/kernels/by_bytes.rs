@@ -1,0 +1,158 @@
+//! Complex products for processors that multiply bytes.
+//!
+//! Three real products serve when the sums of parts fit a byte: those of all the channel's weights, and those of
+//! nearly all its voltages. A voltage's sum that does not fit wraps, and the error is mended afterwards. Any other
+//! channel takes four products. The bits are the same either way.
+//!
+//! The instruction wants one side unsigned, so 128 is added to every voltage, and sums start from what undoes that.
+
+use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
+
+use super::beamformer::{Multiplier, Sums, combine};
+use super::prefetch::Prefetch;
+use super::product::{Column, Wide, product};
+use super::scratch::Scratch;
+use super::simd::{QUAD, Simd, TILE};
+use super::voltages::Voltages;
+use super::weights::Plane;
+use crate::chain::Complex;
+
+const BIAS: u8 = 128;
+
+/// Mending costs as much as a fourth product at roughly twice this share of wrapped sums.
+const VOLTAGES_PER_WRAP: usize = 256;
+
+pub struct ByBytes<'a, S: Simd> {
+    simd: S,
+    quads: usize,
+    /// Real parts, imaginary parts and their sums, each `[tile][quad]`.
+    voltages: [&'a mut [Column]; 3],
+    weight_sums: &'a mut [Wide<S>],
+    wraps: &'a mut [usize],
+    /// How many of `wraps` list a byte of the voltages' sums; none if this channel takes four products.
+    wrap_count: Option<usize>,
+}
+
+impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
+    fn new(simd: S, quads: usize, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
+        ByBytes {
+            simd,
+            quads,
+            voltages: [(); 3].map(|()| scratch.take(tiles * quads)),
+            weight_sums: scratch.take(quads),
+            wraps: scratch.take((tiles * quads * size_of::<Column>()).div_ceil(VOLTAGES_PER_WRAP)),
+            wrap_count: None,
+        }
+    }
+
+    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, weight_sums_fit: bool) {
+        self.simd.enter(
+            #[inline(always)]
+            || {
+                self.wrap_count = weight_sums_fit.then_some(0);
+                for tile in 0..tiles {
+                    for (group, record) in voltages.records(tile, channel).enumerate() {
+                        let at = tile * self.quads * size_of::<Column>() + group * size_of::<S::Words>();
+                        self.load_record(record, at);
+                    }
+                }
+            },
+        )
+    }
+
+    fn multiply(&mut self, [wr, wi]: &Complex<Plane<S>>, [re, im, spare]: Sums<S>, prefetch: &mut Prefetch) {
+        let (simd, [vr, vi, v_sum]) = (self.simd, &self.voltages);
+        product(simd, wr.quads, vr, &wr.unbias, re, prefetch);
+        let Some(wrap_count) = self.wrap_count else {
+            product(simd, wr.quads, vi, &wr.unbias, im, prefetch);
+            product(simd, wi.quads, vr, &wi.unbias, spare, prefetch);
+            accumulate(simd, im, spare, S::add_words);
+            product(simd, wi.quads, vi, &wi.unbias, spare, prefetch);
+            accumulate(simd, re, spare, S::sub_words);
+            return;
+        };
+        product(simd, wi.quads, vi, &wi.unbias, spare, prefetch);
+        let unbias = simd.enter(
+            #[inline(always)]
+            || {
+                let parts = cast_slice::<_, u8>(wi.quads).iter().zip(cast_slice(wr.quads));
+                for (sum, (im, re)) in cast_slice_mut::<_, u8>(self.weight_sums).iter_mut().zip(parts) {
+                    *sum = im.wrapping_add(*re);
+                }
+                [simd.add_words(wr.unbias[0], wi.unbias[0]), simd.add_words(wr.unbias[1], wi.unbias[1])]
+            },
+        );
+        product(simd, self.weight_sums, v_sum, &unbias, im, prefetch);
+        simd.enter(
+            #[inline(always)]
+            || {
+                for &at in &self.wraps[..wrap_count] {
+                    self.mend(at, im);
+                }
+                combine(simd, [re, im, spare]);
+            },
+        );
+    }
+}
+
+impl<S: Simd> ByBytes<'_, S> {
+    /// Puts a record at byte `at` of each array of voltages.
+    #[inline(always)]
+    fn load_record(&mut self, record: &Complex<S::Words>, at: usize) {
+        let [re, im]: Complex<&[i8]> = [cast_slice(bytes_of(&record[0])), cast_slice(bytes_of(&record[1]))];
+        let (mut biased, mut wrapped) = ([record[0]; 3], 0);
+        let bytes: &mut [u8] = cast_slice_mut(&mut biased);
+        for (byte, (&r, &i)) in re.iter().zip(im).enumerate() {
+            bytes[byte] = r as u8 ^ BIAS;
+            bytes[re.len() + byte] = i as u8 ^ BIAS;
+            bytes[2 * re.len() + byte] = r.wrapping_add(i) as u8 ^ BIAS;
+            wrapped |= r.wrapping_add(i) ^ r.saturating_add(i);
+        }
+        for (voltages, biased) in self.voltages.iter_mut().zip(&biased) {
+            cast_slice_mut(voltages)[at..][..re.len()].copy_from_slice(bytes_of(biased));
+        }
+        if wrapped != 0 && self.wrap_count.is_some() {
+            self.note_wraps(re, im, at);
+        }
+    }
+
+    #[cold]
+    fn note_wraps(&mut self, re: &[i8], im: &[i8], at: usize) {
+        for byte in (0..re.len()).filter(|&byte| re[byte].checked_add(im[byte]).is_none()) {
+            self.wrap_count = self.wrap_count.filter(|&count| count < self.wraps.len()).map(|count| {
+                self.wraps[count] = at + byte;
+                count + 1
+            });
+        }
+    }
+
+    /// The sum at byte `at` was 256 too small or too large, so its spectrum is off by 256 times one antenna's weights.
+    #[inline(always)]
+    fn mend(&self, at: usize, sums: &mut [Wide<S>]) {
+        let (simd, column) = (self.simd, at / size_of::<Column>());
+        let (tile, quad) = (column / self.quads, column % self.quads);
+        let too_small = cast_slice::<_, u8>(self.voltages[0])[at] >= BIAS;
+        let only_antenna = simd.splat_word(128 << (8 * (at % QUAD)));
+        for (sum, &weights) in sums[tile * TILE + at / QUAD % TILE].iter_mut().zip(&self.weight_sums[quad]) {
+            let half = simd.dot(simd.splat_word(0), only_antenna, weights);
+            let error = simd.add_words(half, half);
+            *sum = if too_small { simd.add_words(*sum, error) } else { simd.sub_words(*sum, error) };
+        }
+    }
+}
+
+fn accumulate<S: Simd>(
+    simd: S,
+    sums: &mut [Wide<S>],
+    terms: &[Wide<S>],
+    operation: impl Fn(S, S::Words, S::Words) -> S::Words,
+) {
+    simd.enter(
+        #[inline(always)]
+        || {
+            for (sum, term) in sums.as_flattened_mut().iter_mut().zip(terms.as_flattened()) {
+                *sum = operation(simd, *sum, *term);
+            }
+        },
+    )
+}

@@ -1,0 +1,190 @@
+//! `channelize` for a group of antennas and a tile of spectra at a time, all within a core's own cache.
+
+use std::ops::Range;
+
+use retune_graph::Window;
+
+use super::fft::{self, Grid, Point};
+use super::prefetch::Prefetch;
+use super::samples::{Group, Samples};
+use super::scratch::Scratch;
+use super::simd::{Simd, TILE};
+use super::{Abandoned, Poll};
+use crate::chain::Complex;
+use crate::chain::channelize::{Coefficients, reversed};
+
+/// A tile of spectra of a group of antennas. Channel `c` is in row `c / columns` and column `c % columns`.
+pub struct Spectra<'a, S: Simd> {
+    pub group: usize,
+    pub tile: usize,
+    pub grid: Grid,
+    pub points: &'a [Point<S>],
+}
+
+pub trait SpectraSink<S: Simd> {
+    /// Takes a column that has just been finished. Columns come in order.
+    fn take(&mut self, simd: S, spectra: &Spectra<S>, column: usize, prefetch: &mut Prefetch);
+}
+
+pub struct FilterBank<'a, S: Simd> {
+    simd: S,
+    channels: usize,
+    taps: usize,
+    grid: Grid,
+    /// The tiles of samples that one tile of spectra reads, as a ring.
+    samples: &'a mut [Samples<S>],
+    points: &'a mut [Point<S>],
+}
+
+/// The coefficients, with the filter in the order of use: `[point][tap]`.
+pub struct Filter {
+    taps: Vec<f32>,
+    twiddles: Vec<Complex<f32>>,
+}
+
+impl Filter {
+    pub fn new(coefficients: &Coefficients) -> Filter {
+        let Coefficients { channels, filter, twiddles } = coefficients;
+        let taps =
+            (0..*channels).flat_map(|point| filter[reversed(point, *channels)..].iter().step_by(*channels));
+        Filter { taps: taps.copied().collect(), twiddles: twiddles.clone() }
+    }
+}
+
+/// How many tiles of samples one tile of spectra reads.
+const fn depth(taps: usize) -> usize {
+    (taps + TILE - 1).div_ceil(TILE)
+}
+
+impl<'a, S: Simd> FilterBank<'a, S> {
+    pub fn new(simd: S, channels: usize, taps: usize, scratch: &mut Scratch<'a>) -> Self {
+        let grid = Grid::new(channels);
+        let (samples, points) = (scratch.take(depth(taps) * channels), scratch.take(grid.len()));
+        FilterBank { simd, channels, taps, grid, samples, points }
+    }
+
+    /// Hands `sink` the `spectra`, of which the first is in tile 0.
+    pub fn run(
+        &mut self,
+        filter: &Filter,
+        window: &Window,
+        spectra: Range<u64>,
+        sink: &mut impl SpectraSink<S>,
+        poll: Poll,
+    ) -> Result<(), Abandoned> {
+        let (simd, channels, depth) = (self.simd, self.channels, depth(self.taps));
+        let tokens = spectra.start * channels as u64..(spectra.end + self.taps as u64 - 1) * channels as u64;
+        let start_of = |tile: usize| tokens.start + (tile * TILE * channels) as u64;
+        let tiles = ((spectra.end - spectra.start) as usize).div_ceil(TILE);
+        let (mut strips, mut prefetch) = (Group::default(), Prefetch::default());
+
+        for group in 0..window.name.region.0[0].len().div_ceil(S::LANES) {
+            poll.check()?;
+            strips.select(window, group * S::LANES..(group + 1) * S::LANES, &tokens);
+            for newest in 0..tiles + depth - 1 {
+                let slot = &mut self.samples[newest % depth * channels..][..channels];
+                simd.enter(
+                    #[inline(always)]
+                    || strips.gather::<S>(start_of(newest), slot),
+                );
+                let Some(tile) = newest.checked_sub(depth - 1) else { continue };
+                prefetch.clear();
+                strips.prefetch(start_of(newest + 1)..start_of(newest + 2), &mut prefetch);
+                self.tile(filter, group, tile, sink, &mut prefetch);
+            }
+        }
+        Ok(())
+    }
+
+    fn tile(
+        &mut self,
+        filter: &Filter,
+        group: usize,
+        tile: usize,
+        sink: &mut impl SpectraSink<S>,
+        prefetch: &mut Prefetch,
+    ) {
+        let FilterBank { simd, grid, .. } = *self;
+        let transform = |points: &mut [Point<S>], line, prefetch: &mut Prefetch| {
+            simd.enter(
+                #[inline(always)]
+                || fft::transform(simd, points, line, &filter.twiddles, prefetch),
+            )
+        };
+        for row in 0..grid.rows {
+            // The usual counts of taps get unrolled code.
+            simd.enter(
+                #[inline(always)]
+                || match self.taps {
+                    4 => self.filter_row(filter, 4, tile, row, prefetch),
+                    8 => self.filter_row(filter, 8, tile, row, prefetch),
+                    taps => self.filter_row(filter, taps, tile, row, prefetch),
+                },
+            );
+            transform(self.points, grid.row(row), prefetch);
+        }
+        for column in 0..grid.columns {
+            transform(self.points, grid.column(column), prefetch);
+            sink.take(simd, &Spectra { group, tile, grid, points: self.points }, column, prefetch);
+        }
+    }
+
+    #[inline(always)]
+    fn filter_row(&mut self, filter: &Filter, taps: usize, tile: usize, row: usize, prefetch: &mut Prefetch) {
+        let FilterBank { simd, channels, grid, .. } = *self;
+        let ring = &*self.samples;
+        let oldest = tile % depth(taps) * channels;
+        let points = &mut self.points[grid.index(row, 0)..][..grid.columns];
+        let coefficients = filter.taps[row * grid.columns * taps..].chunks_exact(taps);
+        for (column, (point, coefficients)) in points.iter_mut().zip(coefficients).enumerate() {
+            prefetch.step();
+            let mut at = oldest + reversed(row * grid.columns + column, channels);
+            let mut sums = [[simd.splat(0.0); 2]; TILE];
+            for slot in 0..depth(taps) {
+                for (row, [low, high]) in ring[at].iter().enumerate() {
+                    let x = [simd.floats_of(low), simd.floats_of(high)];
+                    for (spectrum, sums) in sums.iter_mut().enumerate() {
+                        if let Some(&h) = coefficients.get((slot * TILE + row).wrapping_sub(spectrum)) {
+                            let h = simd.splat(h);
+                            *sums = [simd.mul_add(h, x[0], sums[0]), simd.mul_add(h, x[1], sums[1])];
+                        }
+                    }
+                }
+                at += channels;
+                at -= if at >= ring.len() { ring.len() } else { 0 };
+            }
+            for (point, sums) in point.iter_mut().zip(sums) {
+                *point = simd.unzip(sums);
+            }
+        }
+    }
+}
+
+/// Writes spectra as `channelize`'s own tokens.
+pub struct SpectraWriter<'a> {
+    pub antennas: usize,
+    pub tokens: &'a mut [Complex<f32>],
+}
+
+impl<S: Simd> SpectraSink<S> for SpectraWriter<'_> {
+    fn take(&mut self, _: S, spectra: &Spectra<S>, column: usize, _: &mut Prefetch) {
+        let Spectra { group, tile, grid, points } = *spectra;
+        // Only whole rows of the grid make long enough stretches of a token.
+        if column + 1 < grid.columns {
+            return;
+        }
+        let channels = grid.rows * grid.columns;
+        for row in 0..grid.rows {
+            let points = &points[grid.index(row, 0)..][..grid.columns];
+            let tokens = self.tokens.chunks_mut(self.antennas * channels).skip(tile * TILE);
+            for (spectrum, token) in (0..TILE).zip(tokens) {
+                for (lane, antenna) in (0..S::LANES).zip(token.chunks_mut(channels).skip(group * S::LANES)) {
+                    for (value, point) in antenna[row * grid.columns..].iter_mut().zip(points) {
+                        let floats: &[f32] = bytemuck::cast_slice(&point[spectrum]);
+                        *value = [floats[lane], floats[S::LANES + lane]];
+                    }
+                }
+            }
+        }
+    }
+}

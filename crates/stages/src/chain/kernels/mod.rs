@@ -1,0 +1,39 @@
+//! Fast ways to the chain's bits.
+//!
+//! The whole chain goes through a `pipeline` in two phases. The `filter_bank` gathers `samples` for as many
+//! antennas as a vector has lanes, filters them, does their `fft` and stores 8-bit `voltages`. Then the
+//! `beamformer` takes one channel at a time through a matrix `product` with the `weights`, and detects the
+//! `beams`. Shorter stretches of the chain are the same code with other ends. `journal/kernels.md` has the
+//! measurements behind each choice.
+
+mod beamformer;
+mod beams;
+mod by_bytes;
+mod by_halves;
+mod fft;
+mod filter_bank;
+mod pipeline;
+mod prefetch;
+mod product;
+mod recipe;
+mod samples;
+mod scratch;
+mod simd;
+mod tokenwise;
+mod variant;
+mod voltages;
+mod weights;
+
+pub use variant::Variant;
+
+/// Nobody wants the batch's results any more.
+struct Abandoned;
+
+#[derive(Clone, Copy)]
+struct Poll<'a>(&'a (dyn Fn() -> bool + Sync));
+
+impl Poll<'_> {
+    fn check(self) -> Result<(), Abandoned> {
+        if self.0() { Err(Abandoned) } else { Ok(()) }
+    }
+}

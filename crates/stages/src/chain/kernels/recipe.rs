@@ -1,0 +1,68 @@
+//! Finds the kernel that covers the most of a chain.
+
+use std::any::Any;
+
+use retune_graph::{Chain, Op, Recipe, Shape, Stage};
+
+use super::pipeline::Pipeline;
+use super::simd::Simd;
+use super::tokenwise::{Light, Tokenwise};
+use crate::chain::baseline::Baseline;
+use crate::chain::beamform::Beamform;
+use crate::chain::channelize::Channelize;
+use crate::chain::correct::Correct;
+use crate::chain::detect::Detect;
+use crate::chain::peak::Peak;
+
+pub fn recipe<S: Simd>(simd: S, chain: &Chain) -> Option<Box<dyn Recipe>> {
+    let first = &chain.graph[*chain.stages.first()?];
+    let read = chain.graph[first.reads[0].stream].shape.sliced(chain.slice);
+    let op = &*first.op;
+    let light = match (downcast::<Detect>(op), downcast::<Peak>(op)) {
+        (Some(detect), _) => Light::Detect { integrate: detect.integrate },
+        (_, Some(peak)) => Light::Peak(*peak),
+        _ if downcast::<Correct>(op).is_some() => Light::Correct,
+        _ if downcast::<Baseline>(op).is_some() => Light::Baseline,
+        _ => return Some(Box::new(pipeline(simd, chain, &read)?)),
+    };
+    Some(Box::new(Tokenwise { simd, stage: light, elements: read.elements() }))
+}
+
+fn pipeline<S: Simd>(simd: S, chain: &Chain, read: &Shape) -> Option<Pipeline<S>> {
+    let written = |stage: &Stage| chain.graph[stage.writes[0].stream].shape.sliced(chain.slice);
+    let first = &chain.graph[chain.stages[0]];
+    let (antennas, channels) = (read.axes[0].len, written(first).axes[1].len);
+    // A stage on a loop is sequential, so it gets a kernel to itself.
+    let fusable = chain.stages.iter().map(|&id| &chain.graph[id]).take_while(|stage| !stage.is_sequential());
+    let mut stages = chain.stages.iter().map(|&id| &chain.graph[id]).take(fusable.count().max(1)).peekable();
+
+    let channelize = stages.next_if(is::<Channelize>).map(|stage| stage.op.clone());
+    let corrects = stages.next_if(is::<Correct>).is_some();
+    let beams = stages.next_if(is::<Beamform>).map(|stage| written(stage).axes[0].len);
+    let detect = stages.next().filter(|_| beams.is_some()).and_then(|stage| downcast::<Detect>(&*stage.op));
+    let integrate =
+        detect.map(|detect| detect.integrate).filter(|&integrate| powers_fit(antennas, integrate));
+    (channelize.is_some() || beams.is_some()).then_some(Pipeline {
+        simd,
+        antennas,
+        channels,
+        channelize,
+        corrects,
+        beams,
+        integrate,
+    })
+}
+
+/// Whether detected powers always fit 64 bits. Those that might not are left to `detect`'s own kernel.
+fn powers_fit(antennas: usize, integrate: usize) -> bool {
+    let greatest_beam = antennas as u128 * 2 * 128 * 128;
+    greatest_beam.pow(2).saturating_mul(integrate as u128) <= u128::from(u64::MAX)
+}
+
+fn is<T: Op>(stage: &&Stage) -> bool {
+    downcast::<T>(&*stage.op).is_some()
+}
+
+pub fn downcast<T: Op>(op: &dyn Op) -> Option<&T> {
+    (op as &dyn Any).downcast_ref()
+}

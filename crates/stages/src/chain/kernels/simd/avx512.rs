@@ -1,0 +1,108 @@
+//! AVX-512 with VNNI: Intel since Cascade Lake, AMD since Zen 4.
+
+#![allow(unsafe_code)] // Intrinsics.
+
+use std::arch::x86_64::*;
+
+use super::{Simd, TILE, intrinsics};
+
+#[derive(Clone, Copy)]
+pub struct Avx512(());
+
+impl Avx512 {
+    pub fn detect() -> Option<Avx512> {
+        let present = is_x86_feature_detected!("avx512f")
+            && is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("avx512vl")
+            && is_x86_feature_detected!("avx512vnni");
+        present.then_some(Avx512(()))
+    }
+}
+
+impl Simd for Avx512 {
+    const LANES: usize = 16;
+    const MANY_REGISTERS: bool = true;
+    const DOTS_BYTES: bool = true;
+    const FLOAT_COST: f64 = 1.0;
+    const DOT_COST: f64 = 1.0;
+
+    type Floats = __m512;
+    type Words = __m512i;
+    type Bytes = [i8; 16];
+
+    #[inline(always)]
+    fn enter<R>(self, code: impl FnOnce() -> R) -> R {
+        #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
+        fn compiled<R>(code: impl FnOnce() -> R) -> R {
+            code()
+        }
+        // SAFETY: `detect` found these features.
+        unsafe { compiled(code) }
+    }
+
+    intrinsics! {
+        splat(value: f32) -> __m512 = _mm512_set1_ps;
+        add(a: __m512, b: __m512) -> __m512 = _mm512_add_ps;
+        sub(a: __m512, b: __m512) -> __m512 = _mm512_sub_ps;
+        mul(a: __m512, b: __m512) -> __m512 = _mm512_mul_ps;
+        mul_add(a: __m512, b: __m512, c: __m512) -> __m512 = _mm512_fmadd_ps;
+        mul_sub(a: __m512, b: __m512, c: __m512) -> __m512 = _mm512_fmsub_ps;
+        neg_mul_add(a: __m512, b: __m512, c: __m512) -> __m512 = _mm512_fnmadd_ps;
+        splat_word(word: i32) -> __m512i = _mm512_set1_epi32;
+        add_words(a: __m512i, b: __m512i) -> __m512i = _mm512_add_epi32;
+        sub_words(a: __m512i, b: __m512i) -> __m512i = _mm512_sub_epi32;
+        dot(sums: __m512i, v: __m512i, w: __m512i) -> __m512i = _mm512_dpbusd_epi32;
+        end_streaming() -> () = _mm_sfence;
+    }
+
+    #[inline(always)]
+    fn floats_of(self, signed: &[i8; 16]) -> __m512 {
+        // SAFETY: `self` proves that the processor has the instructions.
+        unsafe { _mm512_cvtepi32_ps(_mm512_cvtepi8_epi32(bytemuck::cast(*signed))) }
+    }
+
+    #[inline(always)]
+    fn unzip(self, [a, b]: [__m512; 2]) -> [__m512; 2] {
+        // SAFETY: as above.
+        unsafe {
+            let even = _mm512_setr_epi32(0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30);
+            let odd = _mm512_add_epi32(even, _mm512_set1_epi32(1));
+            [_mm512_permutex2var_ps(a, even, b), _mm512_permutex2var_ps(a, odd, b)]
+        }
+    }
+
+    #[inline(always)]
+    fn quantize(self, spectra: [__m512; TILE]) -> __m512i {
+        // SAFETY: as above.
+        unsafe {
+            let mut words = [_mm512_setzero_si512(); TILE];
+            for (words, x) in words.iter_mut().zip(spectra) {
+                // What is too negative converts to the least word, so only the top needs a limit here.
+                let limited = _mm512_min_ps(x, _mm512_set1_ps(127.0));
+                *words = _mm512_maskz_cvtps_epi32(_mm512_cmp_ps_mask::<_CMP_ORD_Q>(x, x), limited);
+            }
+            let [a, b, c, d] = words;
+            let bytes = _mm512_packs_epi16(_mm512_packs_epi32(a, b), _mm512_packs_epi32(c, d));
+            _mm512_max_epi8(bytes, _mm512_set1_epi8(-127))
+        }
+    }
+
+    #[inline(always)]
+    fn add_squares(self, sums: [__m512i; 2], even: __m512i) -> [__m512i; 2] {
+        // SAFETY: as above.
+        unsafe {
+            let odd = _mm512_srli_epi64::<32>(even);
+            [
+                _mm512_add_epi64(sums[0], _mm512_mul_epi32(even, even)),
+                _mm512_add_epi64(sums[1], _mm512_mul_epi32(odd, odd)),
+            ]
+        }
+    }
+
+    #[inline(always)]
+    fn stream(self, to: &mut __m512i, words: __m512i) {
+        // SAFETY: as above, and a reference is valid and aligned.
+        unsafe { _mm512_stream_si512(to, words) }
+    }
+}

@@ -1,0 +1,104 @@
+//! Vectors as plain arrays, for the compiler to map onto whatever the processor has.
+
+use std::array::from_fn;
+
+use bytemuck::cast;
+
+use super::{QUAD, Simd, TILE};
+
+#[derive(Clone, Copy)]
+pub struct Portable;
+
+const LANES: usize = 4;
+type Floats = [f32; LANES];
+type Words = [i32; LANES];
+
+/// Defines operations that treat each lane alone.
+macro_rules! lanewise {
+    ($($name:ident($($argument:ident),*) -> $type:ty = $lane:expr;)*) => {$(
+        #[inline(always)]
+        fn $name(self, $($argument: $type),*) -> $type {
+            from_fn(|lane| {
+                $(let $argument = $argument[lane];)*
+                $lane
+            })
+        }
+    )*};
+}
+
+impl Simd for Portable {
+    const LANES: usize = LANES;
+    const MANY_REGISTERS: bool = cfg!(target_arch = "aarch64");
+    const DOTS_BYTES: bool = false;
+    // The x86 baseline has no fused multiply-add, so each one is a call.
+    const FLOAT_COST: f64 = if cfg!(target_arch = "x86_64") { 100.0 } else { 4.0 };
+    const DOT_COST: f64 = 12.0;
+
+    type Floats = Floats;
+    type Words = Words;
+    type Bytes = [i8; LANES];
+
+    #[inline(never)] // As with the other instruction sets, each entry is a function of its own.
+    fn enter<R>(self, code: impl FnOnce() -> R) -> R {
+        code()
+    }
+
+    lanewise! {
+        add(a, b) -> Floats = a + b;
+        sub(a, b) -> Floats = a - b;
+        mul(a, b) -> Floats = a * b;
+        mul_add(a, b, c) -> Floats = a.mul_add(b, c);
+        mul_sub(a, b, c) -> Floats = a.mul_add(b, -c);
+        neg_mul_add(a, b, c) -> Floats = (-a).mul_add(b, c);
+        add_words(a, b) -> Words = a.wrapping_add(b);
+        sub_words(a, b) -> Words = a.wrapping_sub(b);
+    }
+
+    #[inline(always)]
+    fn splat(self, value: f32) -> Floats {
+        [value; LANES]
+    }
+
+    #[inline(always)]
+    fn floats_of(self, signed: &[i8; LANES]) -> Floats {
+        signed.map(f32::from)
+    }
+
+    #[inline(always)]
+    fn unzip(self, pair: [Floats; 2]) -> [Floats; 2] {
+        from_fn(|parity| from_fn(|lane| pair.as_flattened()[2 * lane + parity]))
+    }
+
+    #[inline(always)]
+    fn quantize(self, spectra: [Floats; TILE]) -> Words {
+        cast::<[[i8; QUAD]; TILE], _>(spectra.map(|spectrum| spectrum.map(voltage)))
+    }
+
+    #[inline(always)]
+    fn splat_word(self, word: i32) -> Words {
+        [word; LANES]
+    }
+
+    #[inline(always)]
+    fn dot(self, sums: Words, v: Words, w: Words) -> Words {
+        let (v, w): ([i16; 2 * LANES], [i16; 2 * LANES]) = (cast(v), cast(w));
+        let products: [i32; 2 * LANES] = from_fn(|half| i32::from(v[half]) * i32::from(w[half]));
+        self.add_words(sums, from_fn(|lane| products[2 * lane].wrapping_add(products[2 * lane + 1])))
+    }
+
+    #[inline(always)]
+    fn add_squares(self, sums: [Words; 2], words: Words) -> [Words; 2] {
+        let sums: [[u64; LANES / 2]; 2] = cast(sums);
+        let square = |lane: usize| u64::from(words[lane].unsigned_abs()).pow(2);
+        cast::<[[u64; LANES / 2]; 2], _>(from_fn(|odd| from_fn(|at| sums[odd][at] + square(2 * at + odd))))
+    }
+}
+
+/// Rounds as `correct` does, in a way that compilers vectorise.
+#[inline(always)]
+pub fn voltage(x: f32) -> i8 {
+    // Floats from 2²³ to 2²⁴ are whole numbers. So this sum rounds, and leaves the result in its low bits.
+    const WHOLE: f32 = (3 << 22) as f32;
+    let limited = if x.is_nan() { 0.0 } else { x.clamp(-127.0, 127.0) };
+    (limited + WHOLE).to_bits() as i8
+}

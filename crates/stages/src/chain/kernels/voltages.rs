@@ -1,0 +1,203 @@
+//! Voltages on their way from the filter bank, which works antenna by antenna, to the beamformer, which works
+//! channel by channel. This is the corner turn, and the only result of the chain that passes through memory.
+
+use std::ops::Range;
+
+use bytemuck::{bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
+use retune_buffer::Buffer;
+use retune_graph::{Name, Window, gather};
+
+use super::filter_bank::{Spectra, SpectraSink};
+use super::prefetch::Prefetch;
+use super::scratch::{CACHE_LINE, Scratch};
+use super::simd::{QUAD, Simd, TILE};
+use super::{Abandoned, Poll};
+use crate::chain::Complex;
+
+/// One channel of a tile of spectra of a group of antennas. Each part is `[quad][spectrum][antenna]`.
+pub type Record<S> = Complex<<S as Simd>::Words>;
+
+/// Few enough channels that their records stay in the nearest cache during a transposition.
+const STRETCH: usize = 64;
+
+pub struct Voltages<'a, S: Simd> {
+    antennas: usize,
+    channels: usize,
+    /// `[tile][group][channel]`, with a spare channel so that one channel's records spread over cache sets.
+    records: &'a mut [Record<S>],
+    /// One tile of one group in the order of tokens: `[spectrum][antenna][channel]`.
+    staging: &'a mut [Complex<u8>],
+}
+
+impl<'a, S: Simd> Voltages<'a, S> {
+    pub fn new(antennas: usize, channels: usize, spectra: usize, scratch: &mut Scratch<'a>) -> Self {
+        let records = spectra.div_ceil(TILE) * antennas.div_ceil(S::LANES) * (channels + 1);
+        let (records, staging) = (scratch.take(records), scratch.take(TILE * S::LANES * channels));
+        Voltages { antennas, channels, records, staging }
+    }
+
+    #[inline(always)]
+    fn groups(&self) -> usize {
+        self.antennas.div_ceil(S::LANES)
+    }
+
+    #[inline(always)]
+    fn span(&self, tile: usize, group: usize) -> Range<usize> {
+        let start = (tile * self.groups() + group) * (self.channels + 1);
+        start..start + self.channels
+    }
+
+    /// The records of each group in turn.
+    #[inline(always)]
+    pub fn records(&self, tile: usize, channel: usize) -> impl Iterator<Item = &Record<S>> {
+        let first = self.span(tile, 0).start + channel;
+        (0..self.groups()).map(move |group| &self.records[first + group * (self.channels + 1)])
+    }
+
+    pub fn prefetch(&self, tiles: usize, channel: usize, prefetch: &mut Prefetch) {
+        let (first, stride) =
+            (bytes_of(&self.records[channel]), (self.channels + 1) * size_of::<Record<S>>());
+        for line in first.chunks(CACHE_LINE) {
+            prefetch.strided(line.as_ptr(), stride, tiles * self.groups());
+        }
+    }
+
+    /// Takes `spectra` from a stream of voltages.
+    pub fn read(
+        &mut self,
+        simd: S,
+        window: &Window,
+        spectra: Range<u64>,
+        poll: Poll,
+    ) -> Result<(), Abandoned> {
+        let (channels, all) = (self.channels, &window.name.region.0[0]);
+        for (tile, first) in spectra.clone().step_by(TILE).enumerate() {
+            poll.check()?;
+            for (group, antenna) in all.clone().step_by(S::LANES).enumerate() {
+                let mut name =
+                    Name { tokens: first..spectra.end.min(first + TILE as u64), ..window.name.clone() };
+                name.region.0[0] = antenna..all.end.min(antenna + S::LANES);
+                gather(window.parts, &name, self.staging[..name.elements()].as_flattened_mut());
+                let (span, antennas) = (self.span(tile, group), name.region.0[0].len());
+                let (records, staging) = (&mut self.records[span], &*self.staging);
+                simd.enter(
+                    #[inline(always)]
+                    || {
+                        for (stretch, records) in records.chunks_mut(STRETCH).enumerate() {
+                            for word in 0..S::LANES {
+                                // Rows past a ragged edge are other rows' voltages. They meet no weight.
+                                let row = word % TILE * antennas + word / TILE * QUAD;
+                                pack::<S>(
+                                    &staging[row * channels + stretch * STRETCH..],
+                                    channels,
+                                    records,
+                                    word,
+                                );
+                            }
+                        }
+                    },
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the first spectra as `correct`'s own tokens, as many as fit.
+    pub fn write(&self, tokens: &mut [Complex<u8>]) {
+        let (channels, token) = (self.channels, self.antennas * self.channels);
+        for (tile, tokens) in tokens.chunks_mut(TILE * token).enumerate() {
+            for group in 0..self.groups() {
+                for (stretch, records) in self.records[self.span(tile, group)].chunks(STRETCH).enumerate() {
+                    for (spectrum, token) in tokens.chunks_mut(token).enumerate() {
+                        let antennas = token[group * S::LANES * channels..].chunks_mut(channels);
+                        for (lane, antenna) in (0..S::LANES).zip(antennas) {
+                            let byte = (lane / QUAD * TILE + spectrum) * QUAD + lane % QUAD;
+                            for (voltage, [re, im]) in antenna[stretch * STRETCH..].iter_mut().zip(records) {
+                                *voltage = [bytes_of(re)[byte], bytes_of(im)[byte]];
+                            }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Fills one word of both parts of each record, from a quad of rows that are `stride` apart.
+#[inline(always)]
+fn pack<S: Simd>(rows: &[Complex<u8>], stride: usize, records: &mut [Record<S>], word: usize) {
+    let mut words = [[0u32; STRETCH]; 2];
+    for antenna in 0..QUAD {
+        for (channel, &voltage) in rows[antenna * stride..][..records.len().min(STRETCH)].iter().enumerate() {
+            let voltage = u32::from(u16::from_le_bytes(voltage));
+            words[0][channel] |= (voltage & 0xff) << (8 * antenna);
+            words[1][channel] |= (voltage >> 8) << (8 * antenna);
+        }
+    }
+    for (record, (re, im)) in records.iter_mut().zip(words[0].iter().zip(&words[1])) {
+        let record: &mut [u32] = cast_slice_mut(record);
+        (record[word], record[S::LANES + word]) = (*re, *im);
+    }
+}
+
+/// The gains as vectors, `[group][channel]`. Lanes past the last antenna are zero.
+pub struct Gains(Buffer);
+
+impl Gains {
+    pub fn bytes<S: Simd>(antennas: usize, channels: usize) -> usize {
+        antennas.div_ceil(S::LANES) * channels * size_of::<Complex<S::Floats>>()
+    }
+
+    pub fn new<S: Simd>(table: &[u8], antennas: usize, channels: usize) -> Gains {
+        let mut buffer = Buffer::zeroed(Gains::bytes::<S>(antennas, channels));
+        let vectors: &mut [Complex<S::Floats>] = cast_slice_mut(&mut buffer);
+        let gains: &[Complex<[u8; 4]>] = cast_slice(table);
+        for (antenna, gains) in gains.chunks(channels).enumerate() {
+            for (vector, gain) in vectors[antenna / S::LANES * channels..].iter_mut().zip(gains) {
+                for (part, gain) in vector.iter_mut().zip(gain) {
+                    bytes_of_mut(part).as_chunks_mut().0[antenna % S::LANES] = *gain;
+                }
+            }
+        }
+        Gains(buffer)
+    }
+}
+
+/// `correct`, as the last step of the filter bank. The voltages are complete once it is dropped.
+pub struct Corrector<'a, 'b, S: Simd> {
+    pub simd: S,
+    pub gains: &'a Gains,
+    pub voltages: &'a mut Voltages<'b, S>,
+}
+
+impl<S: Simd> SpectraSink<S> for Corrector<'_, '_, S> {
+    fn take(&mut self, simd: S, spectra: &Spectra<S>, column: usize, prefetch: &mut Prefetch) {
+        let Spectra { group, tile, grid, points } = *spectra;
+        let span = self.voltages.span(tile, group);
+        let gains = &cast_slice::<u8, Complex<S::Floats>>(&self.gains.0)[group * span.len()..][..span.len()];
+        let records = &mut self.voltages.records[span];
+        simd.enter(
+            #[inline(always)]
+            || {
+                for row in 0..grid.rows {
+                    let channel = row * grid.columns + column;
+                    let [gr, gi] = gains[channel];
+                    let (mut re, mut im) = ([gr; TILE], [gi; TILE]);
+                    for (spectrum, &[xr, xi]) in points[grid.index(row, column)].iter().enumerate() {
+                        re[spectrum] = simd.mul_sub(xr, gr, simd.mul(xi, gi));
+                        im[spectrum] = simd.mul_add(xr, gi, simd.mul(xi, gr));
+                    }
+                    simd.stream(&mut records[channel][0], simd.quantize(re));
+                    simd.stream(&mut records[channel][1], simd.quantize(im));
+                }
+                let _ = &prefetch;
+            },
+        );
+    }
+}
+
+impl<S: Simd> Drop for Corrector<'_, '_, S> {
+    fn drop(&mut self) {
+        self.simd.end_streaming();
+    }
+}

@@ -1,0 +1,126 @@
+//! The weights in the order in which the beamformer reads them, and no larger than the table.
+
+use std::marker::PhantomData;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use retune_buffer::Buffer;
+
+use super::product::{UNROLL, Wide, width};
+use super::simd::{QUAD, Simd};
+use crate::chain::Complex;
+
+/// One part of the weights of a panel: as many beams as [`Wide`] has words, in one channel.
+#[derive(Clone, Copy)]
+pub struct Plane<'a, S: Simd> {
+    /// For each quad of antennas, a word for each beam. Past the last antenna or beam they are zero.
+    pub quads: &'a [Wide<S>],
+    /// What takes away the effect of adding 128 to every voltage.
+    pub unbias: Wide<S>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Layout {
+    pub quads: usize,
+    pub panels: usize,
+}
+
+impl Layout {
+    pub fn new<S: Simd>(antennas: usize, beams: usize) -> Layout {
+        Layout {
+            quads: antennas.div_ceil(QUAD).next_multiple_of(UNROLL),
+            panels: beams.div_ceil(width::<S>()),
+        }
+    }
+
+    /// A plane is stored as its quads followed by its `unbias`.
+    fn plane_len(self) -> usize {
+        self.quads + 1
+    }
+
+    fn channel_len(self) -> usize {
+        self.panels * 2 * self.plane_len()
+    }
+
+    pub fn bytes<S: Simd>(self, channels: usize) -> usize {
+        channels.saturating_mul(self.channel_len()).saturating_mul(size_of::<Wide<S>>())
+    }
+}
+
+pub struct Weights<S> {
+    layout: Layout,
+    /// `[channel][panel][part]` planes.
+    planes: Buffer,
+    /// For each channel, whether the two parts of every weight have a sum that fits a byte.
+    sums_fit: Vec<bool>,
+    simd: PhantomData<S>,
+}
+
+impl<S: Simd> Weights<S> {
+    pub fn new(simd: S, table: &[u8], antennas: usize, beams: usize) -> Self {
+        let layout = Layout::new::<S>(antennas, beams);
+        let table = cast_slice::<u8, Complex<i8>>(table).chunks(beams * antennas);
+        let mut planes = Buffer::new(layout.bytes::<S>(table.len()));
+        let mut rows = [vec![0; layout.quads * QUAD], vec![0; layout.quads * QUAD]];
+        let channels = table.zip(cast_slice_mut::<u8, Wide<S>>(&mut planes).chunks_mut(layout.channel_len()));
+        let sums_fit = channels.map(|(table, planes)| {
+            let panels = table.chunks(width::<S>() * antennas).zip(planes.chunks_mut(2 * layout.plane_len()));
+            panels.fold(true, |fit, (table, planes)| {
+                fit & simd.enter(
+                    #[inline(always)]
+                    || pack_panel::<S>(table, antennas, &mut rows, planes),
+                )
+            })
+        });
+        let sums_fit = sums_fit.collect();
+        Weights { layout, planes, sums_fit, simd: PhantomData }
+    }
+
+    pub fn channels(&self) -> usize {
+        self.sums_fit.len()
+    }
+
+    pub fn sums_fit(&self, channel: usize) -> bool {
+        self.sums_fit[channel]
+    }
+
+    pub fn channel(&self, channel: usize) -> &[Wide<S>] {
+        &cast_slice(&self.planes)[channel * self.layout.channel_len()..][..self.layout.channel_len()]
+    }
+
+    pub fn panel(&self, channel: usize, panel: usize) -> Complex<Plane<'_, S>> {
+        [0, 1].map(|part| {
+            let plane = &self.channel(channel)[(2 * panel + part) * self.layout.plane_len()..];
+            Plane { quads: &plane[..self.layout.quads], unbias: plane[self.layout.quads] }
+        })
+    }
+}
+
+/// Turns `[beam][antenna]` into two planes, and says whether all sums fit.
+#[inline(always)]
+fn pack_panel<S: Simd>(
+    table: &[Complex<i8>],
+    antennas: usize,
+    rows: &mut Complex<Vec<i8>>,
+    planes: &mut [Wide<S>],
+) -> bool {
+    if table.len() < width::<S>() * antennas {
+        bytemuck::fill_zeroes(planes);
+    }
+    let mut overflows = 0;
+    for (beam, weights) in table.chunks(antennas).enumerate() {
+        let [all_re, all_im] = rows;
+        for ((re, im), weight) in all_re.iter_mut().zip(all_im).zip(weights) {
+            [*re, *im] = *weight;
+            overflows |= re.wrapping_add(*im) ^ re.saturating_add(*im);
+        }
+        for (row, plane) in rows.iter().zip(planes.chunks_mut(planes.len() / 2)) {
+            let (unbias, quads) = plane.split_last_mut().expect("a plane is never empty");
+            for (quad, bytes) in quads.iter_mut().zip(row.as_chunks::<QUAD>().0) {
+                cast_slice_mut(quad)[beam] = *bytes;
+            }
+            let sum = row.iter().fold(0i32, |sum, &weight| sum.wrapping_add(weight.into()));
+            cast_slice_mut(unbias)[beam] = sum.wrapping_mul(-128);
+        }
+    }
+    overflows == 0
+}

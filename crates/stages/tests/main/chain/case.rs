@@ -1,0 +1,219 @@
+//! One batch of a stretch of the chain, run by the plain definitions or by a kernel.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use retune_buffer::Buffer;
+use retune_graph::*;
+use retune_stages::chain::Variant;
+
+use super::{Sizes, search};
+
+/// How large the random values are.
+#[derive(Clone, Copy, Debug)]
+pub enum Level {
+    /// As on a good day: sums of parts nearly always fit a byte.
+    Usual,
+    /// Anything that the type can hold, except that floats are seldom special.
+    Full,
+    /// Only the ends of the range, and zero.
+    Extreme,
+    /// The least value everywhere, which gives the greatest products.
+    Least,
+}
+
+pub const LEVELS: [Level; 4] = [Level::Usual, Level::Full, Level::Extreme, Level::Least];
+
+const SPECIAL: [f32; 14] = {
+    let (inf, max) = (f32::INFINITY, f32::MAX);
+    [0.0, -0.0, 0.5, -0.5, 1.0, 2.5, 126.5, -127.5, 3e9, -3e9, max, inf, -inf, f32::NAN]
+};
+
+impl Level {
+    /// `typical` is the usual size of a float.
+    fn values(self, elem: Elem, bytes: usize, typical: f32, rng: &mut ChaCha8Rng) -> Vec<u8> {
+        let mut values = vec![0; bytes];
+        for value in values.chunks_mut(elem.real().bytes()) {
+            let greatest = (1i64 << (8 * value.len() - 1)) - 1;
+            let usual = rng.random_range(-1.0..1.0f32);
+            let bits = match (self, elem.is_float()) {
+                (Level::Extreme, true) => SPECIAL.choose(rng).unwrap().to_bits().into(),
+                (Level::Full, true) if rng.random_ratio(1, 50) => rng.random::<u32>().into(),
+                (_, true) => (usual * typical).to_bits().into(),
+                (Level::Usual, false) if typical > 1.0 && rng.random_ratio(1, 150) => rng.random(),
+                (Level::Usual, false) => (usual * (greatest / 2) as f32) as i64,
+                (Level::Full, false) => rng.random(),
+                (Level::Extreme, false) => *[-greatest - 1, -greatest, 0, greatest].choose(rng).unwrap(),
+                (Level::Least, false) => -greatest - 1,
+            };
+            value.copy_from_slice(&bits.to_le_bytes()[..value.len()]);
+        }
+        values
+    }
+}
+
+pub struct Case {
+    graph: Graph,
+    stages: Vec<StageId>,
+    slice: Slice,
+    firings: Range<u64>,
+    input: Part,
+    tables: Vec<Bytes>,
+    state: Vec<u8>,
+}
+
+/// What a batch writes, and the state that it leaves.
+pub type Results = (Vec<u8>, Vec<u8>);
+
+impl Case {
+    /// A random slice of `stages`, or all of it if `whole`. The levels are of the input and of the tables.
+    pub fn new(
+        sizes: Sizes,
+        stages: Range<usize>,
+        firings: Range<u64>,
+        [input, tables]: [Level; 2],
+        whole: bool,
+        rng: &mut ChaCha8Rng,
+    ) -> Case {
+        let graph = search(sizes).graph;
+        let stages: Vec<StageId> = stages.map(StageId).collect();
+        let mut slice = Slice::default();
+        for (axis, len) in [("antenna", sizes.antennas), ("channel", sizes.channels), ("beam", sizes.beams)] {
+            if !whole && stages.iter().all(|&id| graph[id].independent.iter().any(|name| name == axis)) {
+                let start = rng.random_range(0..len);
+                slice.0.insert(axis.into(), start..rng.random_range(start + 1..=len));
+            }
+        }
+
+        let tokens = stages.iter().rev().fold(firings.clone(), |firings, &id| {
+            let Read { pop, peek, .. } = graph[id].reads[0];
+            firings.start * pop..(firings.end - 1) * pop + peek
+        });
+        // The input is wider and longer than the batch needs, as the parts of a window may be.
+        let stream = graph[stages[0]].reads[0].stream;
+        let name = Name {
+            stream,
+            tokens: tokens.start.saturating_sub(1)..tokens.end + 1,
+            region: graph[stream].shape.whole(),
+        };
+        let bytes = input.values(graph[stream].shape.elem, graph.bytes(&name), 100.0, rng).into();
+
+        let tables = stages.iter().flat_map(|&id| &graph[id].tables).map(|&table| {
+            let shape = graph[table].shape.sliced(&slice);
+            tables.values(shape.elem, shape.bytes(), 0.9, rng).into()
+        });
+        let tables = tables.collect();
+        let state = graph[stages[0]].state.map_or(0, |state| graph[state].shape.sliced(&slice).bytes());
+        let state = input.values(Elem::F32, state, 100.0, rng);
+        Case { graph, stages, slice, firings, input: Part { name, bytes }, tables, state }
+    }
+
+    fn shape(&self, stream: StreamId) -> Shape {
+        self.graph[stream].shape.sliced(&self.slice)
+    }
+
+    fn window(&self) -> Name {
+        let Name { stream, ref tokens, .. } = self.input.name;
+        let pop: u64 = self.stages.iter().map(|&id| self.graph[id].reads[0].pop).product();
+        let region = self.graph[stream].shape.region(&self.slice);
+        Name { stream, tokens: self.firings.start * pop..tokens.end - 1, region }
+    }
+
+    pub fn plain(&self) -> Results {
+        let (mut first, mut stream) =
+            (self.window().tokens.start, Buffer::copy_of(&self.input.extract(&self.window()).bytes));
+        let (mut tables, mut state) = (self.tables.iter(), Buffer::copy_of(&self.state));
+        for stage in self.stages.iter().map(|&id| &self.graph[id]) {
+            let (read, written) = (self.shape(stage.reads[0].stream), self.shape(stage.writes[0].stream));
+            let Read { pop, peek, .. } = stage.reads[0];
+            let table = stage.tables.first().map(|&id| {
+                (self.graph[id].shape.sliced(&self.slice), Buffer::copy_of(tables.next().unwrap()))
+            });
+            let windows = stream.windows(peek as usize * read.bytes()).step_by(pop as usize * read.bytes());
+            let mut output = Buffer::new(windows.len() * written.bytes());
+            first /= pop;
+            for ((index, bytes), output) in (first..).zip(windows).zip(output.chunks_mut(written.bytes())) {
+                let firing = Firing {
+                    index,
+                    reads: &[Tokens { shape: &read, bytes }],
+                    writes: &mut [TokensMut { shape: &written, bytes: output }],
+                    state: stage.state.map(|_| TokensMut { shape: &written, bytes: &mut state }),
+                    tables: &Vec::from_iter(table.iter().map(|(shape, bytes)| Tokens { shape, bytes })),
+                };
+                stage.op.fire(firing).unwrap();
+            }
+            stream = output;
+        }
+        (stream.to_vec(), state.to_vec())
+    }
+
+    pub fn recipe(&self, variant: Variant) -> Box<dyn Recipe> {
+        variant.recipe(&Chain { graph: &self.graph, stages: &self.stages, slice: &self.slice }).unwrap()
+    }
+
+    /// Runs the variant's kernel on input in random parts, with rubbish in all that it may write.
+    pub fn fast(
+        &self,
+        variant: Variant,
+        abandoned: &(dyn Fn() -> bool + Sync),
+        rng: &mut ChaCha8Rng,
+    ) -> Results {
+        let recipe = self.recipe(variant);
+        assert_eq!(recipe.stages(), self.stages.len());
+        let count = self.firings.end - self.firings.start;
+        let written = self.shape(self.graph[self.stages[self.stages.len() - 1]].writes[0].stream);
+        let [mut output, mut scratch] =
+            [count as usize * written.bytes(), recipe.scratch_bytes(count)].map(|len| {
+                let mut buffer = Buffer::new(len);
+                // Quiet rubbish must be tried too: loud rubbish alone would always rule out three products.
+                if rng.random() {
+                    rng.fill_bytes(&mut buffer)
+                } else {
+                    buffer.fill(0xf5)
+                }
+                buffer
+            });
+        let mut parts = vec![];
+        self.scatter(self.input.name.clone(), rng.random_range(0..7), &mut parts, rng);
+        parts.shuffle(rng);
+        let tables: Vec<Bytes> = self.tables.iter().map(|table| misaligned(table, rng)).collect();
+        let mut state = self.state.clone();
+        let batch = Batch {
+            firings: self.firings.clone(),
+            reads: &[Window { name: self.window(), parts: &parts }],
+            writes: &mut [&mut output],
+            state: &mut state,
+            scratch: &mut scratch,
+            abandoned,
+        };
+        recipe.build(&tables).run(batch).unwrap();
+        (output.to_vec(), state)
+    }
+
+    fn scatter(&self, name: Name, depth: u32, parts: &mut Vec<Part>, rng: &mut ChaCha8Rng) {
+        if name.elements() == 0 {
+            return;
+        }
+        if depth == 0 {
+            return parts.push(Part { bytes: misaligned(&self.input.extract(&name).bytes, rng), name });
+        }
+        let (mut low, mut high) = (name.clone(), name.clone());
+        let axis = rng.random_range(0..=name.region.0.len());
+        if let Some(range) = name.region.0.get(axis) {
+            let cut = rng.random_range(range.clone());
+            (low.region.0[axis].end, high.region.0[axis].start) = (cut, cut);
+        } else {
+            let cut = rng.random_range(name.tokens);
+            (low.tokens.end, high.tokens.start) = (cut, cut);
+        }
+        self.scatter(low, depth - 1, parts, rng);
+        self.scatter(high, depth - 1, parts, rng);
+    }
+}
+
+fn misaligned(bytes: &[u8], rng: &mut ChaCha8Rng) -> Bytes {
+    let offset = rng.random_range(0..5);
+    Bytes::from([&[0; 4][..offset], bytes].concat()).slice(offset..)
+}

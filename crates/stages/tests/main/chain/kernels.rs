@@ -1,0 +1,115 @@
+//! Every variant of every kernel gives the plain definitions' bytes.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use retune_stages::chain::Variant;
+
+use super::Sizes;
+use super::case::{Case, LEVELS, Level};
+
+/// The stretches of `search.toml` that have a kernel.
+const STRETCHES: [Range<usize>; 10] = [0..1, 1..2, 2..3, 3..4, 0..2, 2..4, 0..3, 0..4, 4..5, 5..6];
+
+fn check(case: &Case, rng: &mut ChaCha8Rng, what: &str) {
+    let expected = case.plain();
+    for variant in Variant::supported() {
+        assert!(case.fast(variant, &|| false, rng) == expected, "{variant:?} is wrong on {what}");
+    }
+}
+
+fn check_random(stages: Range<usize>) {
+    for seed in 0..200 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let sizes = Sizes {
+            antennas: rng.random_range(1..=70),
+            channels: 1 << rng.random_range(0..=6),
+            taps: rng.random_range(1..=11),
+            beams: rng.random_range(1..=70),
+            integrate: *[1, 2, 3, 5, 8, 16, 27, 64, 75].choose(rng).unwrap(),
+        };
+        let first = *[0, 1, 7, 1 << 40].choose(rng).unwrap();
+        let most = if stages.contains(&3) { 150 / sizes.integrate as u64 } else { 80 };
+        let firings = first..first + rng.random_range(1..=most);
+        let levels = [(); 2].map(|()| if rng.random() { Level::Usual } else { *LEVELS.choose(rng).unwrap() });
+        let what = format!("seed {seed}: {sizes:?}, firings {firings:?}, {levels:?}");
+        check(&Case::new(sizes, stages.clone(), firings, levels, rng.random(), rng), rng, &what);
+    }
+}
+
+macro_rules! on_random_shapes_slices_and_parts {
+    ($($name:ident: $stages:expr,)*) => {$(
+        #[test]
+        fn $name() {
+            check_random($stages);
+        }
+    )*};
+}
+
+on_random_shapes_slices_and_parts! {
+    channelize: 0..1,
+    correct: 1..2,
+    beamform: 2..3,
+    detect: 3..4,
+    channelize_and_correct: 0..2,
+    beamform_and_detect: 2..4,
+    channelize_to_beamform: 0..3,
+    channelize_to_detect: 0..4,
+    baseline: 4..5,
+    peak: 5..6,
+}
+
+#[test]
+fn every_size_of_fft() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    for channels in (0..=14).map(|bits| 1 << bits) {
+        let sizes = Sizes { antennas: 17, channels, taps: 4, beams: 3, integrate: 5 };
+        for stages in [0..1, 0..2, 2..3, 0..4] {
+            let what = format!("{channels} channels, stages {stages:?}");
+            check(&Case::new(sizes, stages, 1..2, [Level::Usual; 2], true, rng), rng, &what);
+        }
+    }
+}
+
+#[test]
+fn the_standard_array_at_every_level() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let sizes = Sizes { antennas: 512, channels: 4, taps: 8, beams: 256, integrate: 64 };
+    for levels in LEVELS.into_iter().flat_map(|input| LEVELS.map(|tables| [input, tables])) {
+        for stages in [2..4, 0..4] {
+            check(&Case::new(sizes, stages, 0..1, levels, true, rng), rng, &format!("{levels:?}"));
+        }
+    }
+}
+
+#[test]
+fn the_greatest_beams_and_powers_are_exact() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    // The first has powers just short of 2⁶⁴, and the second the greatest beams that fit 32 bits.
+    for (antennas, integrate) in [(8192, 255), (65_535, 4)] {
+        let sizes = Sizes { antennas, channels: 1, taps: 1, beams: 2, integrate };
+        check(&Case::new(sizes, 2..4, 0..1, [Level::Least; 2], true, rng), rng, &format!("{sizes:?}"));
+    }
+}
+
+#[test]
+fn powers_beyond_64_bits_are_left_to_detect() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let sizes = Sizes { antennas: 8192, channels: 1, taps: 1, beams: 2, integrate: 256 };
+    let case = Case::new(sizes, 2..4, 0..1, [Level::Least; 2], true, rng);
+    assert_eq!(case.recipe(Variant::in_use()).stages(), 1);
+}
+
+#[test]
+fn an_abandoned_batch_stops_at_once() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let sizes = Sizes { antennas: 40, channels: 16, taps: 2, beams: 3, integrate: 2 };
+    for stages in STRETCHES {
+        let case = Case::new(sizes, stages, 0..40, [Level::Usual; 2], true, rng);
+        let polls = AtomicUsize::new(0);
+        case.fast(Variant::in_use(), &|| polls.fetch_add(1, Ordering::Relaxed) >= 2, rng);
+        assert_eq!(polls.into_inner(), 3);
+    }
+}
