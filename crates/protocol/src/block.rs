@@ -1,0 +1,97 @@
+//! Blocks: the only bytes that are precious, and so the only ones on disk.
+
+use retune_compiler::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::view::RunId;
+use retune_graph::Position;
+
+pub type Hash = [u8; 32];
+
+/// Tables travel and rest in blocks of this size.
+pub const TABLE_CHUNK: usize = 4 << 20;
+
+/// An index into the view's sources.
+pub type SourceId = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Key {
+    Input { frame: u64, source: SourceId },
+    Snapshot { position: Position, chunk: usize },
+    Table { hash: Hash, chunk: usize },
+}
+
+/// Says exactly what a block is. It is checksummed wherever it goes, which ties `crc` to the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Label {
+    pub run: RunId,
+    pub key: Key,
+    /// Of the source that wrote it. Zero for snapshots and tables, which can only have one content.
+    pub incarnation: u32,
+    /// In bytes. A source that flushes writes the start of a frame, and later a longer block over it.
+    pub len: usize,
+    pub crc: u32,
+}
+
+impl Label {
+    pub fn new(run: RunId, key: Key, incarnation: u32, bytes: &[u8]) -> Label {
+        Label { run, key, incarnation, len: bytes.len(), crc: checksum(bytes) }
+    }
+
+    pub fn describes(&self, bytes: &[u8]) -> bool {
+        self.len == bytes.len() && self.crc == checksum(bytes)
+    }
+
+    /// Of two blocks with one key, the later begins with all of the earlier that was ever on two nodes.
+    pub fn supersedes(&self, other: &Label) -> bool {
+        (self.incarnation, self.len) > (other.incarnation, other.len)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a label always encodes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Label> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+/// A node that said it has a block, during one stretch of being up. Its word lapses with that stretch,
+/// because it may come back with an old or empty disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub node: NodeId,
+    pub since: u64,
+}
+
+/// A holder's signature under what it says it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub holder: Holder,
+    /// The version of its roster. Whoever counts copies must know one as new, or they might count a node
+    /// that the rest of the cluster has already written off.
+    pub roster: u64,
+}
+
+/// One line of a node's inventory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    pub label: Label,
+    /// How many of its bytes are known to have been synced on two nodes. Only those are computed from.
+    pub settled: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Short of memory or disk, or not yet part of this run. Try elsewhere, or later.
+    NotNow,
+    /// A later incarnation of the source has taken over.
+    Fenced,
+    /// The position already has other bytes.
+    Different,
+}

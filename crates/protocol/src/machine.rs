@@ -1,0 +1,58 @@
+//! How a shell, real or simulated, drives a state machine.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+
+use crate::Message;
+
+/// Time since any fixed moment, from a clock that never steps. No two processes compare theirs.
+pub type Time = Duration;
+
+pub(crate) const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// A connection. It delivers in order and without loss until it is lost, and then both ends forget all that
+/// was asked on it. Sending to a node or the controller dials if need be. Answers return the way they were asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Link {
+    Node(NodeId),
+    /// Each dial tries the next controller. One that does not lead hangs up.
+    Controller,
+    /// Dialled by someone else. Numbers are never used again.
+    Caller(u64),
+}
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant)]
+pub enum Net {
+    Send {
+        link: Link,
+        message: Message,
+        body: Bytes,
+    },
+    /// Nothing more is heard of that connection, not even that it was lost.
+    Close(Link),
+}
+
+/// Call `receive`, `lost` and the machine's own methods as things happen, and `tick` once `next_tick` has come.
+/// After any batch of these, `poll` until it returns nothing.
+pub trait Machine {
+    type Effect;
+
+    fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes);
+
+    /// The link broke, or could not be dialled.
+    fn lost(&mut self, now: Time, link: Link);
+
+    fn tick(&mut self, now: Time);
+
+    fn next_tick(&self) -> Time;
+
+    fn poll(&mut self, now: Time) -> Option<Self::Effect>;
+
+    /// Where to dial a node.
+    fn address(&self, node: NodeId) -> Option<&str>;
+}

@@ -1,0 +1,175 @@
+//! Everything that is said on the wire. Bulk bytes travel beside a message, as its body.
+
+use retune_compiler::{NodeId, TaskId};
+use retune_graph::Name;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
+use crate::report::{ClientReport, NodeReport};
+use crate::request::{Reply, Request};
+use crate::view::{Head, Profile, RunId, Update};
+
+pub type Nodes = SmallVec<[NodeId; 3]>;
+
+/// A task of one plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Job {
+    pub epoch: u64,
+    pub task: TaskId,
+}
+
+/// How a node is expected to come by a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Via {
+    Block(Key),
+    Job(Job),
+}
+
+/// A request for a value. It stands until it is answered or cancelled, and is the only credit there is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Want {
+    /// Unique on its link. Sending it again changes `ahead`.
+    pub id: u64,
+    pub run: RunId,
+    /// The node must know a view at least this new to understand the rest.
+    pub layout: u64,
+    pub name: Name,
+    pub via: Via,
+    /// The nodes that were asked first. Leave the work to one of them if it can be seen to be in hand.
+    pub ahead: Nodes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    // Liveness, and the spread of views.
+    Ping {
+        version: u64,
+    },
+    Pong {
+        version: u64,
+    },
+    Tell {
+        have: Head,
+    },
+    Update(Box<Update>),
+
+    // Pulling by name.
+    Want(Want),
+    Cancel {
+        id: u64,
+    },
+    /// The body is the value.
+    Answer {
+        id: u64,
+        crc: u32,
+        epoch: Option<u64>,
+    },
+    /// "I am running this; leave it for a moment." It lapses unless it is repeated.
+    Claim {
+        run: RunId,
+        job: Job,
+        by: NodeId,
+    },
+    /// "This is ready, but I am busy; take it if you are free first."
+    Spare {
+        run: RunId,
+        job: Job,
+    },
+
+    // Ingress and repair.
+    /// The body is the block.
+    Put(Item),
+    /// Synced. `label` is what the node now has under that key, which may supersede what was put.
+    Stored {
+        label: Label,
+        receipt: Receipt,
+    },
+    Refused {
+        label: Label,
+        why: Refusal,
+    },
+    Settled {
+        label: Label,
+        holders: [Holder; 2],
+    },
+    /// "I have these; which do you have?"
+    Compare {
+        items: Vec<Item>,
+        receipt: Receipt,
+    },
+    Compared {
+        have: Vec<Item>,
+        lack: Vec<Key>,
+        receipt: Receipt,
+    },
+    Fetch {
+        run: RunId,
+        key: Key,
+    },
+    /// The body is the block.
+    Fetched(Item),
+    Missing {
+        key: Key,
+    },
+    /// Fences all earlier incarnations of a source, and lists what they left.
+    Survey {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+    },
+    Surveyed {
+        items: Vec<Item>,
+        receipt: Receipt,
+    },
+
+    // With the controller, which answers the first three with an update.
+    /// `boot` is drawn afresh by each process.
+    Join {
+        profile: Profile,
+        boot: u64,
+        have: Head,
+    },
+    Beat {
+        have: Head,
+        report: Box<NodeReport>,
+    },
+    Watch {
+        have: Head,
+        report: ClientReport,
+    },
+    Request {
+        id: u64,
+        request: Box<Request>,
+    },
+    Reply {
+        id: u64,
+        reply: Box<Result<Reply, String>>,
+    },
+}
+
+/// What a caller's credentials allow. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Right {
+    Watch,
+    Feed,
+    Control,
+    Member,
+}
+
+impl Message {
+    /// The least right with which a caller may send this.
+    pub fn right(&self) -> Right {
+        use Message::*;
+        match self {
+            Ping { .. } | Tell { .. } | Want(_) | Cancel { .. } => Right::Watch,
+            Watch { report: ClientReport::Source(_), .. } => Right::Feed,
+            Watch { .. } => Right::Watch,
+            Request { request, .. } => request.right(),
+            Put(Item { label: Label { key: Key::Input { .. }, .. }, settled: 0 }) => Right::Feed,
+            Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,
+            Settled { .. } | Fetch { .. } | Survey { .. } => Right::Feed,
+            _ => Right::Member,
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! What a node asks of its disk and its workers, and what it hears back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::{Compiled, Task};
+use retune_graph::{Fault, Part, Position, Slice};
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Hash, Label};
+use crate::machine::Net;
+use crate::view::{Head, RunId};
+
+/// What a node remembers across restarts, apart from blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Memo {
+    pub head: Head,
+}
+
+/// The table versions that kernels may need. The shell reads their chunks from the store by itself.
+#[derive(Debug, Default, PartialEq)]
+pub struct TableIndex {
+    /// For each table, in order of position. Staged versions come last, at a position that never comes.
+    pub versions: Vec<Vec<(Position, Hash)>>,
+    pub chunks: std::collections::BTreeMap<Hash, Vec<Label>>,
+}
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant)]
+pub enum Effect {
+    Net(Net),
+    /// Disk effects are carried out in order, except that reads may overtake. Answer with [`Event::Written`].
+    Write(Label, Bytes),
+    /// Answer with [`Event::Read`].
+    Read(Label),
+    Free(Label),
+    Remember(Memo),
+    /// Build the kernels of these shards, without holding up tasks, and drop all others.
+    /// A new `run` needs a new workshop. Answer with [`Event::Prepared`]. Only one is asked for at a time.
+    Prepare {
+        run: Option<RunId>,
+        shards: Vec<(Arc<Compiled>, usize, Slice)>,
+        tables: Arc<TableIndex>,
+    },
+    /// Never more than there are cores. Answer with [`Event::Finished`].
+    Run(Work),
+    /// Asks a running task to stop early. It is still answered.
+    Abandon {
+        ticket: u64,
+    },
+}
+
+#[derive(Debug)]
+pub struct Work {
+    pub ticket: u64,
+    pub run: RunId,
+    pub plan: Arc<Compiled>,
+    pub task: Arc<Task>,
+    pub given: Vec<Part>,
+    pub tables: Arc<TableIndex>,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// Synced, or else why not.
+    Written(Label, Result<(), String>),
+    /// `None` if the block is damaged or gone.
+    Read(Label, Option<Bytes>),
+    /// With the table that could not be read, if one could not.
+    Prepared {
+        unreadable: Option<Hash>,
+    },
+    Finished {
+        ticket: u64,
+        outcome: Outcome,
+        elapsed: Duration,
+        processor: Duration,
+    },
+}
+
+#[derive(Debug)]
+pub enum Outcome {
+    Made(Vec<Part>),
+    Abandoned,
+    Unreadable(Hash),
+    Fault(Fault),
+}

@@ -1,0 +1,134 @@
+//! What nodes and clients tell the controller, a few times a second. Counters only ever rise.
+
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+use retune_graph::{Fault, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Hash, SourceId};
+use crate::view::RunId;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub run: Option<RunId>,
+    /// The newest epoch, proposed or committed, whose kernels are built.
+    pub prepared: u64,
+    /// Table versions that are whole on its disk.
+    pub tables: Vec<Hash>,
+    /// Those of them that its kernels are built for.
+    pub tables_prepared: Vec<Hash>,
+    /// Snapshots that are whole on its disk.
+    pub snapshots: Vec<Position>,
+    /// Every block that it had before it learned of this roster version has a second copy under that roster.
+    pub repaired: u64,
+    pub blocks: u64,
+    pub single_copies: u64,
+    pub stored_bytes: u64,
+    /// The part of the memory budget in use.
+    pub memory_bytes: u64,
+    /// Peers that have not answered for seconds.
+    pub silent: Vec<NodeId>,
+    pub waiting: Option<Waiting>,
+    pub fault: Option<Fault>,
+    /// Why its last write failed, until one succeeds.
+    pub disk_trouble: Option<String>,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// The node's own clock, so that rates need not trust the network's timing.
+    pub clock: Duration,
+    /// For the plans that are in force.
+    pub pieces: Vec<PieceUsage>,
+    /// Tasks that are ready and wait for a core, just now.
+    pub queue: u64,
+    /// Time on workers, in all and for results that nobody took.
+    pub busy: Duration,
+    pub wasted: Duration,
+    pub disk_bytes: u64,
+    /// Bytes that wait to be written, just now.
+    pub disk_queue: u64,
+    pub meters: Meters,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PieceUsage {
+    pub epoch: u64,
+    pub piece: usize,
+    pub tasks: u64,
+    /// Positions times the fraction of the piece that the shard covers.
+    pub work: f64,
+    pub elapsed: Duration,
+    pub processor: Duration,
+}
+
+/// What only a node's shell can measure.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Meters {
+    /// Of the whole process.
+    pub processor: Duration,
+    pub resident_bytes: u64,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+    /// Time during which a send could not go on.
+    pub send_blocked: Duration,
+    /// Time in writes and syncs.
+    pub disk_busy: Duration,
+}
+
+/// The oldest value that someone has asked for and not got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub position: Position,
+    pub what: String,
+    pub on: Vec<NodeId>,
+    pub waited: Duration,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum ClientReport {
+    #[default]
+    Nothing,
+    Source(SourceReport),
+    Consumer(ConsumerReport),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourceReport {
+    pub run: RunId,
+    pub source: SourceId,
+    pub incarnation: u32,
+    pub acknowledged: u64,
+    /// The first frame that it has not begun to send.
+    pub next_frame: u64,
+    /// Since its last report.
+    pub puts: Vec<PutUsage>,
+    pub silent: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutUsage {
+    pub node: NodeId,
+    pub blocks: u64,
+    pub bytes: u64,
+    /// From sending to the receipt, summed over the blocks.
+    pub elapsed: Duration,
+    /// Blocks that went to another node because this one was late.
+    pub diverted: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConsumerReport {
+    pub run: RunId,
+    pub subscription: String,
+    pub output: usize,
+    pub confirmed: u64,
+    /// Tokens that have arrived in order.
+    pub delivered: u64,
+    /// The end of the newest answer, in or out of order.
+    pub answered: Position,
+    pub waiting: Option<Waiting>,
+    pub silent: Vec<NodeId>,
+}

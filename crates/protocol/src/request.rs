@@ -1,0 +1,139 @@
+//! What clients ask of the controller. Each request may be sent twice, because a reply can be lost.
+
+use std::ops::Range;
+
+use retune_compiler::Plan;
+use retune_graph::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::Right;
+use crate::block::{Hash, SourceId};
+use crate::status::{Decision, Status};
+use crate::view::{Run, RunId, TableEntry};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Submit(Submission),
+    Stop,
+    /// Replies once the new plan has taken over.
+    Switch(Switch),
+    /// Pauses or releases the tuner. Dead nodes are routed round either way.
+    Tune {
+        on: bool,
+    },
+    /// Announces a table version, so that nodes fetch and prepare it.
+    StageTable {
+        run: RunId,
+        entry: TableEntry,
+    },
+    /// Replies once a staged version is safe on the nodes and has a position: `at`, or the earliest possible.
+    SetTable {
+        run: RunId,
+        table: usize,
+        hash: Hash,
+        at: Option<Position>,
+    },
+    /// Replies once the node has no work and no copy that matters. With `undo`, puts it back in service.
+    Drain {
+        node: String,
+        undo: bool,
+    },
+    /// Stops waiting for a node that is gone for good, and with it for any block that only it had.
+    Forget {
+        node: String,
+    },
+    Status,
+    Why,
+
+    /// Starts a new incarnation of the source of `range`, which is along the input's first axis.
+    Open {
+        run: RunId,
+        input: usize,
+        range: Range<usize>,
+        nonce: u64,
+    },
+    /// The incarnation has looked at what there is, and writes nothing before frame `from`.
+    Adopt {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        from: u64,
+    },
+    /// Leaves a note for the next incarnation, and perhaps ends the stream at `acknowledged`.
+    Mark {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        acknowledged: u64,
+        note: String,
+        end: bool,
+    },
+
+    /// Creates a subscription or takes one up, from `from` or else from its confirmed position.
+    Subscribe {
+        run: RunId,
+        name: String,
+        output: usize,
+        from: Option<u64>,
+    },
+    Confirm {
+        run: RunId,
+        name: String,
+        output: usize,
+        confirmed: u64,
+    },
+    Unsubscribe {
+        name: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub run: Run,
+    /// The first version of each table, in the graph's order.
+    pub tables: Vec<TableEntry>,
+    /// Names and outputs. Output is held for these from the start.
+    pub subscriptions: Vec<(String, usize)>,
+    pub first_plan: Switch,
+    pub tune: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Switch {
+    pub to: Target,
+    /// Names of nodes that get no work and no new input, until the next request for a switch.
+    pub without: Vec<String>,
+    /// Finishes the old plan before the new one starts. Only a yardstick for the live switch.
+    pub stop_the_world: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Target {
+    /// The best that the controller can find which differs from the present plan.
+    #[default]
+    Best,
+    Layout(String),
+    Plan(Plan),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Switched { epoch: u64, cut: Position },
+    TableSet { from: Position },
+    Opened { source: SourceId, incarnation: u32 },
+    Subscribed { from: u64 },
+    Status(Box<Status>),
+    Why(Vec<Decision>),
+}
+
+impl Request {
+    pub fn right(&self) -> Right {
+        use Request::*;
+        match self {
+            Status | Why | Subscribe { .. } | Confirm { .. } => Right::Watch,
+            Open { .. } | Adopt { .. } | Mark { .. } => Right::Feed,
+            _ => Right::Control,
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! What the controller tells people. `retune status --json` prints it as it is.
+
+use serde::{Deserialize, Serialize};
+
+use crate::report::Usage;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// Of the newest committed plan, or zero.
+    pub epoch: u64,
+    /// `idle`, `loading`, `running`, `ended` or `halted`.
+    pub state: String,
+    pub run: Option<RunStatus>,
+    pub nodes: Vec<NodeStatus>,
+    /// Blocks that are known to be on only one node.
+    pub single_copies: u64,
+    /// In plain words, whatever holds up output or ingress.
+    pub waiting_for: Vec<String>,
+    /// Where the leading controller can be reached, and its process.
+    pub controller: String,
+    pub controller_pid: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RunStatus {
+    pub id: String,
+    pub program: String,
+    pub frame: u64,
+    /// Positions: all input before it is acknowledged; all output before it is confirmed; ingress stops there.
+    pub ingested: u64,
+    pub floor: u64,
+    pub limit: u64,
+    pub horizon: Option<u64>,
+    /// Bytes of input a second, coming in and going out as output.
+    pub ingest_rate: f64,
+    pub output_rate: f64,
+    /// Bytes of input whose output has not reached the foremost consumer.
+    pub backlog_bytes: u64,
+    pub tuning: bool,
+    pub plans: Vec<PlanStatus>,
+    /// The epoch that nodes are preparing, if a switch is under way.
+    pub preparing: Option<u64>,
+    pub sources: Vec<SourceStatus>,
+    pub subscriptions: Vec<SubscriptionStatus>,
+    pub fault: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PlanStatus {
+    pub epoch: u64,
+    pub cut: u64,
+    pub summary: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SourceStatus {
+    pub input: String,
+    pub range: (usize, usize),
+    pub incarnation: u32,
+    pub acknowledged: u64,
+    pub end: Option<u64>,
+    pub connected: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SubscriptionStatus {
+    pub name: String,
+    pub output: String,
+    pub confirmed: u64,
+    pub connected: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub pid: u32,
+    pub dir: String,
+    /// `up`, `joining`, `silent`, `down`, `draining` or `drained`.
+    pub state: String,
+    pub address: String,
+    /// Whether others are still checking that it lacks nothing that it once had.
+    pub catching_up: bool,
+    /// Its fraction of new input.
+    pub share: f64,
+    pub blocks: u64,
+    pub single_copies: u64,
+    pub stored_bytes: u64,
+    pub memory_bytes: u64,
+    pub usage: Usage,
+}
+
+/// One thing that the controller decided, to stay as well as to move.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Decision {
+    pub seconds_ago: f64,
+    /// The epoch that it led to, if any.
+    pub epoch: Option<u64>,
+    pub reason: String,
+}

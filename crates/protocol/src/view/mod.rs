@@ -1,0 +1,137 @@
+//! The view: all that the controller has committed. Every process follows it, a little behind.
+//!
+//! An old view can waste time but cannot make an answer wrong.
+
+mod lineage;
+mod placement;
+mod roster;
+mod run;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use lineage::*;
+pub use placement::*;
+pub use roster::*;
+pub use run::*;
+
+/// A part of the view that is stored and sent only when it changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Section<T> {
+    /// The version in which it last changed.
+    pub changed: u64,
+    value: Arc<T>,
+}
+
+impl<T> Deref for Section<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T: Clone> Section<T> {
+    pub(crate) fn edit(&mut self, version: u64) -> &mut T {
+        self.changed = version;
+        Arc::make_mut(&mut self.value)
+    }
+}
+
+macro_rules! sections {
+    ($($name:ident: $kind:ty,)*) => {
+        #[derive(Clone, Debug, Default)]
+        pub struct View {
+            $(pub $name: Section<$kind>,)*
+        }
+
+        /// The sections that changed after version `since`.
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub struct Update {
+            pub since: u64,
+            pub head: Head,
+            $(pub $name: Option<Section<$kind>>,)*
+        }
+
+        impl View {
+            pub fn version(&self) -> u64 {
+                0$(.max(self.$name.changed))*
+            }
+
+            pub fn update_since(&self, since: u64) -> Update {
+                Update { since, head: self.head(), $($name: (self.$name.changed > since).then(|| self.$name.clone()),)* }
+            }
+
+            pub(crate) fn apply(&mut self, update: Update) {
+                $(if let Some(section) = update.$name.filter(|new| new.changed > self.$name.changed) {
+                    self.$name = section;
+                })*
+            }
+
+            /// Reads back what [`Update::entries`] gave to the control store.
+            pub fn from_entries(entries: &[(String, Vec<u8>)]) -> Result<View, postcard::Error> {
+                let mut view = View::default();
+                for (key, value) in entries {
+                    $(if key == stringify!($name) {
+                        view.$name = postcard::from_bytes(value)?;
+                    })*
+                }
+                Ok(view)
+            }
+        }
+
+        impl Update {
+            /// Keys and values for the control store.
+            pub fn entries(&self) -> Vec<(String, Vec<u8>)> {
+                let mut entries = Vec::new();
+                $(if let Some(section) = &self.$name {
+                    let value = postcard::to_stdvec(section).expect("a section always encodes");
+                    entries.push((stringify!($name).to_owned(), value));
+                })*
+                entries
+            }
+        }
+    };
+}
+
+sections! {
+    lineage: Lineage,
+    roster: Roster,
+    run: Option<Run>,
+    plans: Plans,
+    placements: Placements,
+    sources: Vec<SourceEntry>,
+    tables: Vec<TableEntry>,
+    subscriptions: Vec<Subscription>,
+    marks: Marks,
+}
+
+impl View {
+    pub fn head(&self) -> Head {
+        self.lineage.head(self.version())
+    }
+
+    /// The last version that changed whom to ask for what. Others only moved marks.
+    pub fn layout(&self) -> u64 {
+        let changes =
+            [&self.roster.changed, &self.run.changed, &self.plans.changed, &self.placements.changed];
+        changes
+            .into_iter()
+            .fold(self.sources.changed.max(self.tables.changed), |last, changed| last.max(*changed))
+    }
+
+    pub fn run_id(&self) -> Option<RunId> {
+        self.run.as_ref().map(|run| run.id)
+    }
+
+    /// What to send to someone who has `have`.
+    pub(crate) fn update_for(&self, have: Head) -> Update {
+        let mut update = self.update_since(have.version);
+        if have.term != update.head.term {
+            update.lineage = Some(self.lineage.clone());
+        }
+        update
+    }
+}

@@ -1,0 +1,101 @@
+//! Which nodes should hold each frame.
+//!
+//! Frames are dealt along a shuffled ring, and each is held by its own node and the previous frame's. So the
+//! first candidate of a frame also holds the next one, which it will peek into, and partners vary.
+//!
+//! A placement is only advice. Safety rests on any two nodes having a block, wherever they are in the ring,
+//! and a block in the wrong place is handed over by ordinary repair.
+
+use std::sync::{Arc, OnceLock};
+
+use retune_compiler::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Nodes;
+use crate::dice::mix;
+use crate::view::Roster;
+
+pub const CANDIDATES: usize = 3;
+
+/// Places in the ring for a node of average share, and so the finest step of a share.
+const TURNS: usize = 24;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placement {
+    pub from_frame: u64,
+    pub shares: Vec<(NodeId, u32)>,
+    #[serde(skip)]
+    ring: Arc<OnceLock<Vec<NodeId>>>,
+}
+
+/// By rising frame. The first also covers all before it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Placements(pub Vec<Placement>);
+
+impl Placement {
+    pub fn new(from_frame: u64, shares: Vec<(NodeId, u32)>) -> Placement {
+        Placement { from_frame, shares, ring: Arc::default() }
+    }
+
+    fn ring(&self) -> &[NodeId] {
+        self.ring.get_or_init(|| {
+            let total: u64 = self.shares.iter().map(|&(_, share)| u64::from(share)).sum();
+            let places = (TURNS * self.shares.len()) as u64;
+            // Each turn of a node falls at random within its own stretch of the ring: even, yet shuffled.
+            let mut turns = Vec::new();
+            for &(node, share) in self.shares.iter().filter(|&&(_, share)| share > 0) {
+                let count = ((u64::from(share) * places + total / 2) / total).max(1);
+                let jitter = |turn| mix(u64::from(node.0) << 32 | turn) >> 32;
+                turns.extend((0..count).map(|turn| ((turn << 32 | jitter(turn)) / count, node)));
+            }
+            turns.sort_unstable();
+            let mut ring: Vec<NodeId> = turns.into_iter().map(|(_, node)| node).collect();
+            for place in 1..ring.len() {
+                if let Some(other) = (place..ring.len()).find(|&other| ring[other] != ring[place - 1]) {
+                    ring.swap(place, other);
+                }
+            }
+            ring
+        })
+    }
+}
+
+impl Placements {
+    fn ring(&self, frame: u64) -> &[NodeId] {
+        let later = self.0.partition_point(|placement| placement.from_frame <= frame);
+        self.0.get(later.saturating_sub(1)).map_or(&[], Placement::ring)
+    }
+
+    fn dealt_to(&self, frame: u64) -> Option<NodeId> {
+        let ring = self.ring(frame);
+        ring.get(frame.checked_rem(ring.len() as u64)? as usize).copied()
+    }
+
+    /// Every serving node, best first, with repeats.
+    pub fn order<'a>(&'a self, roster: &'a Roster, frame: u64) -> impl Iterator<Item = NodeId> + Clone + 'a {
+        let ring = self.ring(frame);
+        let (before, after) = ring.split_at(mix(frame).checked_rem(ring.len() as u64).unwrap_or(0) as usize);
+        let partners =
+            self.dealt_to(frame).into_iter().chain(frame.checked_sub(1).and_then(|k| self.dealt_to(k)));
+        let spares = after.iter().chain(before).copied();
+        partners.chain(spares).filter(|&node| roster.serves(node)).chain(roster.serving())
+    }
+
+    /// Up to three serving nodes, on different hosts if there are any nearby in the order.
+    pub fn candidates(&self, roster: &Roster, frame: u64) -> Nodes {
+        let host = |node| roster.get(node).map(|member| &member.profile.host);
+        let mut chosen = Nodes::new();
+        for node in self.order(roster, frame).take(TURNS) {
+            if chosen.len() < CANDIDATES && chosen.iter().all(|&other| host(other) != host(node)) {
+                chosen.push(node);
+            }
+        }
+        let mut rest = self.order(roster, frame);
+        while chosen.len() < CANDIDATES
+            && let Some(node) = rest.find(|node| !chosen.contains(node))
+        {
+            chosen.push(node);
+        }
+        chosen
+    }
+}

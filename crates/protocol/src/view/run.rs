@@ -1,0 +1,125 @@
+//! The parts of the view that belong to one run.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use retune_compiler::{NodeId, Plan};
+use retune_graph::{Fault, Position, Program};
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Hash, TABLE_CHUNK};
+
+/// Drawn at random for each submission, so that nothing of an earlier run is ever believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub id: RunId,
+    pub program: Program,
+    /// How far the horizon runs ahead of the input. `None` if the tables never change.
+    pub lead: Option<Duration>,
+    /// Whether a second node may repeat or take over late work. Off only to measure what that is worth.
+    pub hedging: bool,
+    /// Input is kept for this long after it is needed, as far as the disks allow.
+    pub keep: Duration,
+}
+
+impl Run {
+    /// Outlasts a change of leader.
+    pub const USUAL_LEAD: Duration = Duration::from_secs(10);
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Plans {
+    /// By rising epoch and cut. The first also covers all before its cut.
+    pub log: Vec<PlanEntry>,
+    /// What nodes are to prepare.
+    pub proposed: Option<PlanEntry>,
+    pub last_epoch: u64,
+    pub tune: bool,
+    /// Nodes that the operator wants left out.
+    pub without: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlanEntry {
+    pub epoch: u64,
+    pub cut: Position,
+    pub plan: Arc<Plan>,
+    /// Its work waits until the older plans have retired.
+    pub held: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourceEntry {
+    pub input: usize,
+    /// Along the input's first axis; `0..1` if it has none.
+    pub range: Range<usize>,
+    pub incarnation: u32,
+    pub nonce: u64,
+    /// Each incarnation that got as far as writing, and the frame from which it took over.
+    pub adoptions: Vec<(u32, u64)>,
+    pub note: String,
+    /// As of its last mark.
+    pub acknowledged: u64,
+    pub end: Option<u64>,
+}
+
+impl SourceEntry {
+    /// Whether what `incarnation` wrote in `frame` can no longer be replaced by a later incarnation's.
+    pub fn stands(&self, incarnation: u32, frame: u64) -> bool {
+        let decided = self.adoptions.last().is_some_and(|&(last, _)| last == self.incarnation);
+        decided && self.adoptions.iter().all(|&(later, from)| later <= incarnation || frame < from)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableEntry {
+    pub table: usize,
+    pub hash: Hash,
+    pub bytes: usize,
+    /// Where the contents came from, for people.
+    pub origin: String,
+    /// `None` while it is only staged.
+    pub from: Option<Position>,
+    /// Nothing above the floor uses it, so only this record of it is kept.
+    pub expired: bool,
+}
+
+impl TableEntry {
+    pub fn chunks(&self) -> usize {
+        self.bytes.div_ceil(TABLE_CHUNK)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscription {
+    pub name: String,
+    pub output: usize,
+    /// Every token before this is safe with its consumer.
+    pub confirmed: u64,
+}
+
+/// The positions that move all the time. All but `window` only rise.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Marks {
+    /// All output before it is confirmed. In a sequential run it is zero or has a snapshot.
+    pub floor: Position,
+    /// Nodes drop the blocks of earlier frames.
+    pub first_frame: u64,
+    /// All input before it is acknowledged.
+    pub ingested: Position,
+    /// Sources send only frames that start before it.
+    pub limit: Position,
+    /// Tables are final before it.
+    pub horizon: Position,
+    /// How many positions a consumer asks ahead.
+    pub window: u64,
+    /// Who has the snapshot at the floor.
+    pub snapshot: Vec<NodeId>,
+    /// Who is to store which snapshot next.
+    pub saving: Option<(Position, Vec<NodeId>)>,
+    pub fault: Option<Fault>,
+}
