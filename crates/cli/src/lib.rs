@@ -1,5 +1,6 @@
 //! The `retune` command, as a library so that the Python package can embed it.
 
+pub mod cluster;
 mod commands;
 mod files;
 mod program;

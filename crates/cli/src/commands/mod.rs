@@ -1,15 +1,20 @@
 //! One file for each command.
 
 mod check;
+mod init;
 mod reference;
 
 use clap::{Parser, Subcommand};
+
+use crate::cluster::ClusterArgs;
 
 #[derive(Parser)]
 #[command(name = "retune", version, about)]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    cluster: ClusterArgs,
 }
 
 #[derive(Subcommand)]
@@ -18,6 +23,8 @@ enum Command {
     Check(check::Check),
     /// Run a program on files, plainly and sequentially
     Reference(reference::Reference),
+    /// Make the configuration and credentials of a cluster on several machines
+    Init(init::Init),
 }
 
 impl Cli {
@@ -25,6 +32,7 @@ impl Cli {
         match self.command {
             Command::Check(command) => command.run(),
             Command::Reference(command) => command.run(),
+            Command::Init(command) => command.run(),
         }
     }
 }

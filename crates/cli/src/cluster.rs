@@ -1,0 +1,52 @@
+//! What every command that deals with a cluster starts from.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use miette::{IntoDiagnostic, Result, bail};
+use retune_net::ClusterFile;
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Which cluster")]
+pub struct ClusterArgs {
+    /// The cluster file, from `retune up` or `retune init`
+    #[arg(short, long, global = true, env = "RETUNE_CLUSTER", value_name = "cluster.toml")]
+    cluster: Option<PathBuf>,
+    /// Where a controller is, in place of the addresses in the cluster file
+    #[arg(long, global = true, value_name = "HOST:PORT", value_delimiter = ',')]
+    controller: Vec<String>,
+}
+
+impl ClusterArgs {
+    pub fn file(&self) -> Result<ClusterFile> {
+        let mut file = match &self.cluster {
+            Some(path) => ClusterFile::read(path).into_diagnostic()?,
+            None => ClusterFile::new(vec![]),
+        };
+        if !self.controller.is_empty() {
+            file.controllers.clone_from(&self.controller);
+        }
+        if file.controllers.is_empty() {
+            bail!(help = "add -c DIR/cluster.toml, or set RETUNE_CLUSTER", "no cluster was named");
+        }
+        Ok(file)
+    }
+}
+
+/// Runs `work` and all its connections on this thread, so that a message wakes one thread at most.
+pub fn runtime<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().into_diagnostic()?;
+    runtime.block_on(work)
+}
+
+/// Logs to standard error. `RETUNE_LOG` overrides `level`, and `RETUNE_LOG_FORMAT=json` is for machines.
+pub fn start_logging(level: &str) {
+    let filter = EnvFilter::try_from_env("RETUNE_LOG").unwrap_or_else(|_| EnvFilter::new(level));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A program that embeds the command may have started logging already.
+    let _ = match std::env::var("RETUNE_LOG_FORMAT").as_deref() {
+        Ok("json") => log.json().try_init(),
+        _ => log.with_ansi(std::io::stderr().is_terminal()).try_init(),
+    };
+}
