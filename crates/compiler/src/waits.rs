@@ -7,7 +7,7 @@
 use retune_graph::{Graph, Rate, Read, StageId, Writer};
 
 use crate::check::{title, writer};
-use crate::{Plan, PlanError};
+use crate::{Compiled, Plan, PlanError};
 
 /// Orders the pieces so that each comes after those whose tasks of the same positions it waits for.
 pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[usize]) -> Result<Vec<usize>, PlanError> {
@@ -57,6 +57,32 @@ pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[usize]) -> Result<Ve
         }
     }
     Ok(order)
+}
+
+/// The pieces that the loop through `piece` is cut across, and how many units can be on their way round it.
+pub(crate) fn laps(plan: &Compiled, piece: usize) -> (Vec<usize>, u64) {
+    let (graph, pieces) = (&*plan.graph, &plan.plan.pieces);
+    let ours = |stage: &StageId| {
+        graph[*stage].on_loop.is_some()
+            && pieces[piece].stages.iter().any(|&own| graph[own].on_loop == graph[*stage].on_loop)
+    };
+    let round: Vec<_> =
+        (0..pieces.len()).filter(|&other| other == piece || pieces[other].stages.iter().any(ours)).collect();
+    let mut fewest = round.len() as u64;
+    for &other in &round {
+        for &stage in pieces[other].stages.iter().filter(|stage| ours(stage)) {
+            let crosses = |read: &&Read| {
+                plan.piece_of(read.stream).is_some_and(|from| from != other && round.contains(&from))
+            };
+            for read in graph[stage].reads.iter().filter(crosses) {
+                let allowed = (1..=fewest).take_while(|laps| {
+                    has_slack(graph, stage, read, pieces[other].span.saturating_mul(*laps))
+                });
+                fewest = allowed.last().unwrap_or(fewest);
+            }
+        }
+    }
+    (round, fewest)
 }
 
 /// Whether one step or more along `edges` leads from `from` to `to`.

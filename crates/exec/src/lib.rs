@@ -1,6 +1,7 @@
-//! Runs one task of a plan. It does no I/O.
+//! Runs one task of a plan, or all of them in one process. It does no I/O.
 
 mod lane;
+mod local;
 mod plain;
 mod schedule;
 mod source;
@@ -8,6 +9,7 @@ mod step;
 mod versions;
 mod workshop;
 
+pub use local::{Local, LocalError, Stretch};
 pub use schedule::Scratch;
 pub use versions::Tables;
 pub use workshop::{Stopped, Workshop};

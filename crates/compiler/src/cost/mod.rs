@@ -1,0 +1,15 @@
+//! The cost model: what a plan asks of each node's processor, link, disk and memory, and so how fast it runs.
+//!
+//! Every cost is counted for one position, so the rate is the least capacity over cost.
+
+mod ledger;
+mod load;
+mod machines;
+mod prediction;
+mod unit;
+
+pub(crate) use ledger::Ledger;
+pub(crate) use load::Load;
+pub use machines::*;
+pub use prediction::*;
+pub(crate) use unit::{bytes_per_position, seconds_per_position};

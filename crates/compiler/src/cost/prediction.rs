@@ -1,0 +1,173 @@
+//! From a plan's costs to its rate, its bottleneck, and the share of the input that each node should hold.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, Load, bytes_per_position};
+use crate::{Compiled, Machine, Machines, NodeId, PlanError, bytes_text, waits};
+
+/// For how many frames, relative to the others, each node is the first holder.
+pub type Shares = Vec<(NodeId, u32)>;
+
+/// The share of the node that holds most.
+const LARGEST_SHARE: f64 = 1000.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prediction {
+    /// Bytes of input a second, with the bottleneck fully used.
+    pub rate: f64,
+    pub positions_per_second: f64,
+    pub bottleneck: Bottleneck,
+    /// Bytes on the wire for each byte of input, from the sources to the consumers.
+    pub wire_ratio: f64,
+    /// Core-seconds at speed 1 for each byte of input, on all nodes together.
+    pub seconds_per_byte: f64,
+    /// For each piece, the core-seconds at speed 1 that its kernels take for one position.
+    pub piece_seconds: Vec<f64>,
+    /// In the order of [`Machines::nodes`].
+    pub nodes: Vec<NodeLoad>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bottleneck {
+    pub node: NodeId,
+    pub resource: Resource,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resource {
+    Processor,
+    Link,
+    Disk,
+    /// The units of this sequential piece follow one another, so a shard can use only one core.
+    Sequence(usize),
+    /// The plan needs the node, but it is not among the machines.
+    Absent,
+}
+
+/// The fraction of each capacity that is in use at the predicted rate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeLoad {
+    pub id: NodeId,
+    pub processor: f64,
+    /// In the busier direction.
+    pub link: f64,
+    pub disk: f64,
+    /// For tables, and one unit of each shard that it may be asked for.
+    pub memory_bytes: u64,
+}
+
+/// How a plan would run with the input held in these shares. A shard whose first node is not among the
+/// machines falls to its next.
+pub fn predict(plan: &Compiled, shares: &[(NodeId, u32)], machines: &Machines) -> Prediction {
+    Ledger::new(plan, machines).predict(plan, shares, machines)
+}
+
+/// The shares of the input under which a plan runs fastest: holding fills what its teams leave free.
+pub fn input_shares(plan: &Compiled, machines: &Machines) -> Shares {
+    Ledger::new(plan, machines).shares(machines)
+}
+
+impl Prediction {
+    /// Refuses a plan that some node has too little memory for.
+    pub fn check_memory(&self, machines: &Machines) -> Result<(), PlanError> {
+        let mut nodes = self.nodes.iter().zip(&machines.nodes);
+        let Some((load, node)) = nodes.find(|(load, node)| load.memory_bytes > node.memory_bytes) else {
+            return Ok(());
+        };
+        Err(PlanError(format!(
+            "node {} would need {} for its tables and one unit of each piece, but has {}: \
+             allow it more memory, add nodes, or choose a shorter frame",
+            node.id.0,
+            bytes_text(load.memory_bytes),
+            bytes_text(node.memory_bytes)
+        )))
+    }
+}
+
+impl Ledger {
+    pub fn shares(&self, machines: &Machines) -> Shares {
+        let capacities: Vec<Load> = machines.nodes.iter().map(Machine::capacity).collect();
+        let spare = |rate: f64| {
+            let nodes = capacities.iter().zip(&self.nodes);
+            nodes.map(move |(&capacity, &load)| (capacity + load * -rate).affords(self.holding))
+        };
+        // The rate at which what all can hold, besides their work in teams, is just the whole input.
+        let (mut low, mut high) = (0.0, spare(0.0).sum::<f64>());
+        for _ in 0..30 {
+            let rate = f64::midpoint(low, high);
+            *(if spare(rate).sum::<f64>() >= rate { &mut low } else { &mut high }) = rate;
+        }
+        let most = spare(low).fold(f64::MIN_POSITIVE, f64::max);
+        let shares = spare(low).map(|spare| (spare / most * LARGEST_SHARE).round() as u32);
+        machines.nodes.iter().map(|node| node.id).zip(shares).collect()
+    }
+
+    pub fn predict(&self, plan: &Compiled, shares: &[(NodeId, u32)], machines: &Machines) -> Prediction {
+        let held = held_fractions(shares, machines);
+        let loads: Vec<Load> =
+            self.nodes.iter().zip(held).map(|(&load, held)| load + self.holding * held).collect();
+
+        // From here on, everything is in seconds of the clock for one position.
+        let times = machines.nodes.iter().zip(&loads).map(|(node, load)| {
+            let capacity = node.capacity();
+            NodeLoad {
+                id: node.id,
+                processor: load.processor / capacity.processor,
+                link: load.received.max(load.sent) / capacity.sent,
+                disk: load.disk / capacity.disk,
+                memory_bytes: 0,
+            }
+        });
+        let mut nodes: Vec<NodeLoad> = times.collect();
+        let limits = nodes.iter().flat_map(|node| {
+            let times = [
+                (node.processor, Resource::Processor),
+                (node.link, Resource::Link),
+                (node.disk, Resource::Disk),
+            ];
+            times.map(|(time, resource)| (time, Bottleneck { node: node.id, resource }))
+        });
+        let sequential = (0..self.pieces.len()).filter(|&piece| plan.is_sequential(piece));
+        let sequences = sequential.filter_map(|piece| {
+            let (node, time) = self.pieces[piece].slowest?;
+            let (round, laps) = waits::laps(plan, piece);
+            let lap: f64 = round.iter().filter_map(|&other| Some(self.pieces[other].slowest?.1)).sum();
+            Some((
+                time.max(lap / laps as f64),
+                Bottleneck { node: nodes[node].id, resource: Resource::Sequence(piece) },
+            ))
+        });
+        let absent = |node| (f64::INFINITY, Bottleneck { node, resource: Resource::Absent });
+        let limits = limits.chain(sequences).chain(self.missing.map(absent));
+        let (time, bottleneck) =
+            limits.reduce(|a, b| if b.0 > a.0 { b } else { a }).unwrap_or(absent(NodeId(0)));
+
+        for (node, &memory_bytes) in nodes.iter_mut().zip(&self.memory) {
+            let (processor, link, disk) = (node.processor / time, node.link / time, node.disk / time);
+            *node = NodeLoad { id: node.id, processor, link, disk, memory_bytes };
+        }
+        let input: f64 =
+            plan.graph.inputs.iter().map(|input| bytes_per_position(&plan.graph, input.stream)).sum();
+        let total = loads.into_iter().fold(Load::default(), |sum, load| sum + load);
+        Prediction {
+            rate: input / time,
+            positions_per_second: 1.0 / time,
+            bottleneck,
+            wire_ratio: (total.received + self.delivered) / input,
+            seconds_per_byte: total.processor / input,
+            piece_seconds: self.pieces.iter().map(|piece| piece.seconds).collect(),
+            nodes,
+        }
+    }
+}
+
+/// The shares of nodes that are gone fall on the rest. If no node has a share, all are equal.
+fn held_fractions(shares: &[(NodeId, u32)], machines: &Machines) -> Vec<f64> {
+    let shares: BTreeMap<NodeId, u32> = shares.iter().copied().collect();
+    let held =
+        || machines.nodes.iter().map(|node| shares.get(&node.id).map_or(0.0, |&share| f64::from(share)));
+    let total: f64 = held().sum();
+    held().map(|share| if total > 0.0 { share / total } else { 1.0 / machines.nodes.len() as f64 }).collect()
+}

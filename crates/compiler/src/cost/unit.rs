@@ -1,0 +1,171 @@
+//! What an average unit of a piece does, found by naming real tasks, so that history and look-ahead count.
+
+use retune_graph::{Graph, Position, Slice, StageId, StreamId};
+
+use crate::waits::ratio;
+use crate::{Compiled, Crew, Link, Machines, TaskId, links};
+
+/// Enough to average over units that are shorter than a firing, or out of step with the frames.
+const SAMPLES: u64 = 16;
+
+/// Far enough on that initial tokens are used up.
+const SAMPLED_FRAME: u64 = 1 << 12;
+
+/// What passes between links beyond this many bytes in a tile does not stay in cache.
+const CACHE_BYTES: f64 = (1 << 20) as f64;
+
+/// The part of a kernel's time, at its best batch, that a smaller batch does not save.
+const FIXED_PART: f64 = 0.25;
+
+pub(super) struct Unit {
+    /// The fraction of units that have anything to do.
+    pub busy: f64,
+    /// For each of the piece's stages.
+    firings: Vec<f64>,
+    pub needs: Vec<Need>,
+}
+
+pub(super) struct Need {
+    pub stream: StreamId,
+    pub tokens: f64,
+    /// How many frames, or units of their writer, the tokens come from.
+    pub origins: f64,
+    /// Those of both that are sure to be on the same node, because reader and origin follow one frame.
+    pub tokens_at_home: f64,
+    pub origins_at_home: f64,
+}
+
+pub(crate) fn bytes_per_position(graph: &Graph, stream: StreamId) -> f64 {
+    ratio(graph[stream].rate) * graph[stream].shape.bytes() as f64
+}
+
+/// A first guess at the arithmetic of whole stages, for choices that are made before there is a plan.
+pub(crate) fn seconds_per_position(graph: &Graph, stages: &[StageId], machines: &Machines) -> f64 {
+    let whole = Slice::default();
+    let links = links(graph, stages, &whole, &[]);
+    links
+        .iter()
+        .map(|link| firing_seconds(graph, link, &whole, machines) * ratio(graph[link.last()].rate))
+        .sum()
+}
+
+fn firing_seconds(graph: &Graph, link: &Link, slice: &Slice, machines: &Machines) -> f64 {
+    let last = &graph[link.last()];
+    let fraction = last.writes.first().map_or(1.0, |write| fraction(graph, write.stream, slice));
+    let claimed = link.recipe.as_ref().map_or(last.op.seconds() * fraction, |recipe| recipe.seconds());
+    // One kernel's time cannot be measured stage by stage, so each correction counts by its stage's size.
+    let size = |stage: StageId| (graph[stage].op.seconds() * ratio(graph[stage].rate)).max(f64::MIN_POSITIVE);
+    let corrected: f64 = link.stages.iter().map(|&stage| size(stage) * machines.correction(stage)).sum();
+    claimed * (corrected / link.stages.iter().map(|&stage| size(stage)).sum::<f64>())
+}
+
+/// How much of each token of `stream` a slice covers.
+pub(super) fn fraction(graph: &Graph, stream: StreamId, slice: &Slice) -> f64 {
+    let axes = graph[stream].shape.axes.iter();
+    axes.filter_map(|axis| Some(slice.0.get(&axis.name)?.len() as f64 / axis.len as f64)).product()
+}
+
+impl Unit {
+    pub fn sample(plan: &Compiled, index: usize) -> Unit {
+        let piece = &plan.plan.pieces[index];
+        let mut unit = Unit { busy: 0.0, firings: vec![0.0; piece.stages.len()], needs: Vec::new() };
+        let first = SAMPLED_FRAME.saturating_mul(plan.graph.frame) / piece.span + 1;
+        // However short the span, the samples must take in a firing of the slowest stage.
+        let slowest =
+            piece.stages.iter().map(|&stage| 1.0 / ratio(plan.graph[stage].rate)).fold(1.0, f64::max);
+        let count = ((slowest / piece.span as f64).ceil() as u64).min(256 * SAMPLES);
+        let count = count * SAMPLES.div_ceil(count);
+        let weight = 1.0 / count as f64;
+        for number in first..first.saturating_add(count) {
+            let Some(positions) = plan.positions(index, number) else { break };
+            let work = plan.open_work(index, &positions);
+            let busy = plan.is_sequential(index) || !work.makes.is_empty();
+            unit.busy += if busy { weight } else { 0.0 };
+            for (sum, firings) in unit.firings.iter_mut().zip(&work.firings) {
+                *sum += weight * (firings.end - firings.start) as f64;
+            }
+            let home = home(plan, index, number).filter(|_| busy);
+            for (stream, tokens) in work.needs {
+                let need = unit.need(stream);
+                for (count, at_home) in origins(plan, stream, tokens, home) {
+                    let at_home = if at_home { weight } else { 0.0 };
+                    need.tokens += weight * count as f64;
+                    need.origins += weight;
+                    need.tokens_at_home += at_home * count as f64;
+                    need.origins_at_home += at_home;
+                }
+            }
+        }
+        unit
+    }
+
+    /// The seconds that the kernels of one shard take on a core of speed 1.
+    pub fn seconds(&self, plan: &Compiled, index: usize, slice: &Slice, machines: &Machines) -> f64 {
+        let (graph, piece) = (&*plan.graph, &plan.plan.pieces[index]);
+        let link_seconds = |link: &Link| {
+            let place = piece.stages.binary_search(&link.last()).expect("a link lies in its piece");
+            let firings = self.firings[place];
+            let batch = (link.firings_in(graph, piece.tile) as f64).min(firings / self.busy).max(1.0);
+            let best = link.recipe.as_ref().map_or(1.0, |recipe| recipe.best_batch() as f64);
+            let slowdown = 1.0 + FIXED_PART * (best / batch - 1.0).max(0.0);
+            let written = graph[link.last()].writes.iter().map(|write| {
+                let bytes = write.push as f64
+                    * graph[write.stream].shape.bytes() as f64
+                    * fraction(graph, write.stream, slice);
+                let cached = bytes * batch <= CACHE_BYTES && !plan.exports(index).contains(&write.stream);
+                if cached { 0.0 } else { bytes * machines.prices.copy }
+            });
+            firings * (firing_seconds(graph, link, slice, machines) * slowdown + written.sum::<f64>())
+        };
+        links(graph, &piece.stages, slice, &[]).iter().map(link_seconds).sum()
+    }
+
+    fn need(&mut self, stream: StreamId) -> &mut Need {
+        let place = self.needs.iter().position(|need| need.stream == stream).unwrap_or_else(|| {
+            self.needs.push(Need {
+                stream,
+                tokens: 0.0,
+                origins: 0.0,
+                tokens_at_home: 0.0,
+                origins_at_home: 0.0,
+            });
+            self.needs.len() - 1
+        });
+        &mut self.needs[place]
+    }
+}
+
+/// The frame whose first holder runs a unit, if the piece goes to holders.
+fn home(plan: &Compiled, piece: usize, unit: u64) -> Option<u64> {
+    (plan.plan.pieces[piece].crew == Crew::Holders).then(|| plan.home_frame(TaskId { piece, unit, shard: 0 }))
+}
+
+/// How many of these tokens each frame or unit has, and whether they are on the first holder of `home`.
+fn origins(
+    plan: &Compiled,
+    stream: StreamId,
+    tokens: std::ops::Range<u64>,
+    home: Option<u64>,
+) -> Vec<(u64, bool)> {
+    /// The rest count as one, so that an absurd plan cannot stall the model.
+    const MOST: usize = 1024;
+    let graph = &*plan.graph;
+    let writer = plan.piece_of(stream);
+    let span = writer.map_or(graph.frame, |piece| plan.plan.pieces[piece].span);
+    let open = vec![u64::MAX; graph.inputs.len()];
+    let (mut next, mut origins) = (tokens.start, Vec::new());
+    while next < tokens.end {
+        let number = graph.position_of(stream, next).0 / span;
+        let front = graph.front(Position((number + 1).saturating_mul(span)), &open);
+        let end = if origins.len() < MOST { graph.written(&front, stream) } else { tokens.end };
+        let end = end.clamp(next + 1, tokens.end);
+        let at_home = home.is_some_and(|home| match writer {
+            // The first holder of a frame holds the next one too.
+            None => number == home || number == home + 1,
+            Some(piece) => self::home(plan, piece, number) == Some(home),
+        });
+        origins.push((end - next, at_home));
+        next = end;
+    }
+    origins
+}

@@ -1,0 +1,120 @@
+//! From choices to a plan, and the search for the best choices.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use retune_graph::Graph;
+
+use super::place::place;
+use crate::cost::Ledger;
+use crate::{
+    Choices, Compiled, Layout, Machines, Plan, PlanError, Prediction, Sequential, Shares, Style, USUAL_TEAM,
+};
+
+/// The model is not good to better than this, so a plainer plan yields only to one that is this much faster.
+const WORTHWHILE: f64 = 1.03;
+
+/// A span longer than a frame adds delay, so it is taken only while a unit stays under this much work.
+const LONGEST_UNIT_SECONDS: f64 = 0.1;
+
+/// A plan, with the shares of input that go with it and how it should run.
+#[derive(Debug)]
+pub struct Proposal {
+    pub compiled: Compiled,
+    pub shares: Shares,
+    pub prediction: Prediction,
+}
+
+impl Proposal {
+    /// Places `choices` on the machines. Fails if they are unsound, or if a node has too little memory.
+    pub fn new(graph: &Arc<Graph>, choices: &Choices, machines: &Machines) -> Result<Proposal, PlanError> {
+        Proposal::of(place(graph, choices, machines)?, machines)
+    }
+
+    /// Takes a plan as it is. Fails if a node has too little memory.
+    pub fn of(compiled: Compiled, machines: &Machines) -> Result<Proposal, PlanError> {
+        let ledger = Ledger::new(&compiled, machines);
+        let shares = ledger.shares(machines);
+        let prediction = ledger.predict(&compiled, &shares, machines);
+        prediction.check_memory(machines)?;
+        Ok(Proposal { compiled, shares, prediction })
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.compiled.plan
+    }
+
+    fn is_prompt(&self) -> bool {
+        self.plan().pieces.iter().zip(&self.prediction.piece_seconds).all(|(piece, seconds)| {
+            let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
+            piece.span <= self.compiled.graph.frame
+                || seconds * piece.span as f64 / shards as f64 <= LONGEST_UNIT_SECONDS
+        })
+    }
+}
+
+pub fn compile(graph: &Arc<Graph>, choices: &Choices, machines: &Machines) -> Result<Plan, PlanError> {
+    Ok(Proposal::new(graph, choices, machines)?.compiled.plan)
+}
+
+/// Every style that can be the best somewhere, the plainest first, without those that repeat another's choices.
+pub fn sensible_choices(graph: &Arc<Graph>, machines: &Machines) -> Vec<(Style, Choices)> {
+    let mut styles = Layout::ALL.map(Style::from).to_vec();
+    for vary in VARIATIONS {
+        styles.extend(styles.clone().into_iter().flat_map(vary));
+    }
+    let mut seen = HashSet::new();
+    let choices = styles.into_iter().map(|style| (style, style.choices(graph, machines)));
+    choices.filter(|(_, choices)| seen.insert(choices.clone())).collect()
+}
+
+/// The fastest plan that the model can find.
+pub fn best(graph: &Arc<Graph>, machines: &Machines) -> Result<(Style, Proposal), PlanError> {
+    best_where(graph, machines, &Layout::ALL, |_| true)
+}
+
+/// The fastest plan in one of `layouts` that `acceptable` agrees to. It finds the best layout, and then the
+/// best of each of its settings in turn.
+pub fn best_where(
+    graph: &Arc<Graph>,
+    machines: &Machines,
+    layouts: &[Layout],
+    acceptable: impl Fn(&Proposal) -> bool,
+) -> Result<(Style, Proposal), PlanError> {
+    let mut seen = HashSet::new();
+    let mut refusal = None;
+    let mut consider = |best: &mut Option<(Style, Proposal)>, style: Style| {
+        let choices = style.choices(graph, machines);
+        if !seen.insert(choices.clone()) {
+            return;
+        }
+        match Proposal::new(graph, &choices, machines) {
+            Ok(proposal) => {
+                let faster = best
+                    .as_ref()
+                    .is_none_or(|(_, best)| proposal.prediction.rate > best.prediction.rate * WORTHWHILE);
+                if faster && proposal.is_prompt() && acceptable(&proposal) {
+                    *best = Some((style, proposal));
+                }
+            }
+            Err(error) => drop(refusal.get_or_insert(error)),
+        }
+    };
+    let mut best = None;
+    let usual = || layouts.iter().map(|&layout| Style::from(layout));
+    usual().for_each(|style| consider(&mut best, style));
+    for vary in VARIATIONS {
+        let from: Vec<Style> = best.as_ref().map_or_else(|| usual().collect(), |(style, _)| vec![*style]);
+        from.into_iter().flat_map(vary).for_each(|style| consider(&mut best, style));
+    }
+    best.ok_or_else(|| refusal.unwrap_or_else(|| PlanError("there is no other plan for these nodes".into())))
+}
+
+/// For each setting, the styles that differ from a given one in that alone.
+const VARIATIONS: [fn(Style) -> Vec<Style>; 3] = [
+    |style| {
+        [Sequential::Apart, Sequential::Surrounded].map(|sequential| Style { sequential, ..style }).to_vec()
+    },
+    |style| [USUAL_TEAM / 4, 1].map(|team| Style { team, ..style }).to_vec(),
+    |style| [1, 2, -2].map(|doublings| Style { doublings, ..style }).to_vec(),
+];

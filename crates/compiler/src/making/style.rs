@@ -1,0 +1,229 @@
+//! Styles: rules that derive choices from a graph's axes and rates.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use retune_graph::{Axis, Graph, Shape, Slice, StageId, StreamId};
+use serde::{Deserialize, Serialize};
+
+use super::choices::on_one_node;
+use super::fuse::{Groups, is_sequential};
+use crate::check::{exports, writer};
+use crate::cost::{bytes_per_position, seconds_per_position};
+use crate::waits::ratio;
+use crate::{
+    Choices, Machines, PieceChoice, PlanError, SNAPSHOT_FRAMES, Split, USUAL_TEAM, independent_axes, links,
+};
+
+/// What one tile may touch, to stay within a core's own cache.
+const TILE_BYTES: f64 = (256 << 10) as f64;
+
+/// A shard of a sequential piece gets no help when it falls behind, so it should fill only this much of a core.
+const SEQUENTIAL_LOAD: f64 = 0.25;
+
+/// A loop is not cut at a span of less than this part of the usual one: its tasks would be mostly overhead.
+const SHORTEST_LOOP_SPAN: u64 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Layout {
+    /// Fused, and dealt by time to the holders of the input. Sequential stages are split along an axis.
+    Dealt,
+    /// Like a corner turn, but what reads the input runs on its holders.
+    HeldTurn,
+    /// Fused as far as some axis stays independent, and split along it, with an exchange where the axis changes.
+    CornerTurn,
+    /// Every stage alone, split along an axis if it has one.
+    Unfused,
+}
+
+/// A layout, and the settings that are worth varying within it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Style {
+    pub layout: Layout,
+    /// The most nodes in a team of a stateless piece.
+    pub team: usize,
+    /// How many times a frame is doubled to give the span, or halved if negative.
+    pub doublings: i8,
+    pub sequential: Sequential,
+}
+
+/// What to do with sequential stages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Sequential {
+    /// Fuse them with what follows, as far as they can still be split.
+    Followed,
+    /// Fuse them with what comes before as well, which saves an exchange but cannot be dealt by time.
+    Surrounded,
+    /// Give each a piece of its own, and spread loops over nodes where their slack allows.
+    Apart,
+}
+
+impl Layout {
+    pub const ALL: [Layout; 4] = [Layout::Dealt, Layout::HeldTurn, Layout::CornerTurn, Layout::Unfused];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Layout::Dealt => "dealt",
+            Layout::HeldTurn => "held-turn",
+            Layout::CornerTurn => "corner-turn",
+            Layout::Unfused => "unfused",
+        }
+    }
+}
+
+impl fmt::Display for Layout {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl FromStr for Layout {
+    type Err = PlanError;
+
+    fn from_str(name: &str) -> Result<Layout, PlanError> {
+        let names = Layout::ALL.map(Layout::name).join(", ");
+        let found = Layout::ALL.into_iter().find(|layout| layout.name() == name);
+        found.ok_or_else(|| PlanError(format!("there is no layout `{name}`: choose from {names}")))
+    }
+}
+
+impl From<Layout> for Style {
+    fn from(layout: Layout) -> Style {
+        let sequential = if layout == Layout::Unfused { Sequential::Apart } else { Sequential::Followed };
+        Style { layout, team: USUAL_TEAM, doublings: 0, sequential }
+    }
+}
+
+impl Style {
+    pub fn choices(&self, graph: &Arc<Graph>, machines: &Machines) -> Choices {
+        let span = self.span(graph);
+        let mut pieces: Vec<_> = self.fuse(graph).into_iter().map(|stages| (stages, span)).collect();
+        if self.sequential == Sequential::Apart {
+            (0..pieces.len()).rev().for_each(|index| spread_loop(graph, &mut pieces, index));
+        }
+        let pieces = pieces.into_iter().map(|(stages, span)| {
+            let split = self.split(graph, &stages, machines);
+            PieceChoice { tile: tile(graph, &stages, &split, machines).min(span), stages, span, split }
+        });
+        Choices { pieces: pieces.collect() }
+    }
+
+    /// It divides the distance between snapshots, so it suits any piece.
+    fn span(&self, graph: &Graph) -> u64 {
+        let doublings = u32::from(self.doublings.unsigned_abs());
+        if self.doublings >= 0 {
+            graph.frame << doublings.min(SNAPSHOT_FRAMES.ilog2())
+        } else {
+            graph.frame >> doublings.min(graph.frame.trailing_zeros())
+        }
+    }
+
+    fn fuse(&self, graph: &Graph) -> Vec<Vec<StageId>> {
+        let mut groups = Groups::new(graph);
+        let splits = |stages: &[StageId]| !independent_axes(graph, stages).is_empty();
+        let still_splits =
+            |a: &[StageId], b: &[StageId], both: &[StageId]| splits(both) || !(splits(a) || splits(b));
+        groups.merge(|a, b, both| match self.layout {
+            _ if is_sequential(graph, both) => false,
+            Layout::Dealt => true,
+            Layout::HeldTurn | Layout::CornerTurn => still_splits(a, b, both),
+            Layout::Unfused => false,
+        });
+        groups.merge(|a, b, both| match self.sequential {
+            Sequential::Followed => is_sequential(graph, a) && still_splits(a, b, both),
+            Sequential::Surrounded => is_sequential(graph, both) && still_splits(a, b, both),
+            Sequential::Apart => false,
+        });
+        groups.list()
+    }
+
+    fn split(&self, graph: &Graph, stages: &[StageId], machines: &Machines) -> Split {
+        let team = if is_sequential(graph, stages) {
+            sequential_team(graph, stages, machines)
+        } else {
+            let only_input = imports(graph, stages).all(|stream| writer(graph, stream).is_none());
+            match self.layout {
+                Layout::Dealt => return Split::Holders,
+                Layout::HeldTurn if only_input => return Split::Holders,
+                _ => self.team,
+            }
+        };
+        match axis(graph, stages) {
+            Some(axis) if team > 1 => Split::Axis { team: team.min(axis.len), axis: axis.name },
+            _ => Split::Whole,
+        }
+    }
+}
+
+/// The streams that `stages` read from elsewhere.
+fn imports<'a>(graph: &'a Graph, stages: &'a [StageId]) -> impl Iterator<Item = StreamId> + 'a {
+    let read = stages.iter().flat_map(|&stage| &graph[stage].reads).map(|read| read.stream);
+    read.filter(|&stream| writer(graph, stream).is_none_or(|writer| !stages.contains(&writer)))
+}
+
+/// The axis along which least is repeated in every shard: first of the traffic, and then of the tables.
+fn axis(graph: &Graph, stages: &[StageId]) -> Option<Axis> {
+    independent_axes(graph, stages).into_iter().filter(|axis| axis.len > 1).min_by_key(|axis| {
+        let lacks = |shape: &Shape| shape.axis(&axis.name).is_none();
+        let repeated = imports(graph, stages).filter(|&stream| lacks(&graph[stream].shape));
+        let traffic: f64 =
+            repeated.map(|stream| bytes_per_position(graph, stream) * graph.frame as f64).sum();
+        let tables = stages.iter().flat_map(|&stage| &graph[stage].tables).map(|&table| &graph[table].shape);
+        (
+            traffic as u64,
+            tables.filter(|shape| lacks(shape)).map(Shape::bytes).sum::<usize>(),
+            std::cmp::Reverse(axis.len),
+        )
+    })
+}
+
+/// As few nodes as keep up easily when the whole cluster is busy, since each adds messages to every unit.
+fn sequential_team(graph: &Graph, stages: &[StageId], machines: &Machines) -> usize {
+    let bytes = |streams: &mut dyn Iterator<Item = StreamId>| {
+        streams.map(|s| bytes_per_position(graph, s)).sum::<f64>()
+    };
+    let moved = bytes(&mut imports(graph, stages).chain(exports(graph, stages)));
+    let own = seconds_per_position(graph, stages, machines) + moved * machines.prices.receive;
+    let all: Vec<_> = (0..graph.stages.len()).map(StageId).collect();
+    let ingest = bytes(&mut graph.inputs.iter().map(|input| input.stream))
+        * machines.copies()
+        * machines.prices.ingest;
+    let total = seconds_per_position(graph, &all, machines) + moved * machines.prices.receive + ingest;
+    let cores: usize = machines.nodes.iter().map(|node| node.cores).sum();
+    ((own / total * cores as f64 / SEQUENTIAL_LOAD).ceil() as usize).min(machines.nodes.len())
+}
+
+/// As many positions as stay in cache, unless a kernel needs more to reach its speed.
+fn tile(graph: &Graph, stages: &[StageId], split: &Split, machines: &Machines) -> u64 {
+    let shards = if let Split::Axis { team, .. } = split { machines.nodes.len().min(*team) } else { 1 };
+    let links = links(graph, stages, &Slice::default(), &[]);
+    let written = links.iter().flat_map(|link| &graph[link.last()].writes).map(|write| write.stream);
+    let bytes: f64 =
+        imports(graph, stages).chain(written).map(|stream| bytes_per_position(graph, stream)).sum();
+    let for_kernels = links.iter().filter_map(|link| {
+        Some((link.recipe.as_ref()?.best_batch() as f64 / ratio(graph[link.last()].rate)).round() as u64)
+    });
+    let cached = ((TILE_BYTES * shards as f64 / bytes) as u64).max(1);
+    for_kernels.fold(1 << cached.ilog2(), u64::max)
+}
+
+/// Gives each stage of a loop a piece, if there is slack for as many units as there are stages, so that all
+/// can work at once.
+fn spread_loop(graph: &Arc<Graph>, pieces: &mut Vec<(Vec<StageId>, u64)>, index: usize) {
+    let (stages, usual) = pieces[index].clone();
+    if stages.len() == 1 || stages.iter().any(|&stage| graph[stage].on_loop.is_none()) {
+        return;
+    }
+    let cut_at = |span: u64| {
+        let mut cut = pieces.clone();
+        cut.splice(index..=index, stages.iter().map(|&stage| (vec![stage], span)));
+        let plan = on_one_node(graph, cut.iter().cloned()).ok()?;
+        (crate::waits::laps(&plan, index).1 == stages.len() as u64).then_some(cut)
+    };
+    let halvings = 0..=usual.trailing_zeros().min(SHORTEST_LOOP_SPAN.ilog2());
+    if let Some(cut) = halvings.map(|halvings| usual >> halvings).find_map(cut_at) {
+        *pieces = cut;
+    }
+}

@@ -1,0 +1,147 @@
+//! Runs a whole program on the threads of one process, in bounded memory however long the input.
+
+mod agenda;
+
+use std::ops::Range;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+
+use retune_compiler::{Bounds, Compiled, Layout, Machines, Proposal, Style};
+use retune_graph::{Graph, Name, Part, Position};
+
+use crate::workshop::lock;
+use crate::{Scratch, Stopped, Tables, Workshop};
+use agenda::{Agenda, Job};
+
+/// A plan with its kernels, which are kept from one call to the next.
+pub struct Local {
+    plan: Compiled,
+    workshop: Workshop,
+    threads: usize,
+}
+
+/// The part of a run to compute.
+#[derive(Clone, Debug)]
+pub struct Stretch {
+    /// In a sequential graph the start is a whole number of frames.
+    pub positions: Range<Position>,
+    /// The length of each input, or `u64::MAX` if it has no end.
+    pub ends: Vec<u64>,
+    /// [`Graph::carry`] at the start. Empty at position zero.
+    pub carry: Vec<Part>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LocalError<E> {
+    /// From the caller's own input or output.
+    #[error(transparent)]
+    Caller(E),
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+    #[error("a program with state can start only at a whole frame, and from all that is carried there")]
+    Start,
+}
+
+impl Stretch {
+    /// All of inputs with these lengths.
+    pub fn whole(graph: &Graph, ends: Vec<u64>) -> Stretch {
+        let inputs = graph.inputs.iter().zip(&ends).filter(|(_, end)| **end > 0);
+        let last = inputs.map(|(input, end)| graph.position_of(input.stream, end - 1).0).max().unwrap_or(0);
+        Stretch { positions: Position(0)..Position(last.saturating_add(1)), ends, carry: Vec::new() }
+    }
+}
+
+impl Local {
+    /// Plans for `threads` as for that many nodes with endless memory and a free network.
+    pub fn new(graph: Arc<Graph>, threads: usize) -> Local {
+        let mut machines = Machines::alike(threads.max(1));
+        machines.prices.ingest = 0.0;
+        machines.nodes.iter_mut().for_each(|node| node.memory_bytes = u64::MAX);
+        let choices = Style::from(Layout::Dealt).choices(&graph, &machines);
+        let proposal = Proposal::new(&graph, &choices, &machines).expect("any graph can be dealt");
+        Local::with_plan(proposal.compiled, threads)
+    }
+
+    /// The plan's nodes are ignored: any thread runs any task.
+    pub fn with_plan(plan: Compiled, threads: usize) -> Local {
+        Local { plan, workshop: Workshop::default(), threads: threads.max(1) }
+    }
+
+    pub fn plan(&self) -> &Compiled {
+        &self.plan
+    }
+
+    /// Gives `output` the whole tokens of each output that lie in the stretch, in order, with the output's
+    /// index, and returns the carry at the end. `input` is called on all threads, and returns a part that
+    /// contains the name.
+    pub fn run<E: Send>(
+        &self,
+        stretch: &Stretch,
+        tables: &dyn Tables,
+        input: impl Fn(&Name) -> Result<Part, E> + Sync,
+        mut output: impl FnMut(usize, Part) -> Result<(), E>,
+    ) -> Result<Vec<Part>, LocalError<E>> {
+        let graph = &*self.plan.graph;
+        let ends = stretch
+            .ends
+            .iter()
+            .enumerate()
+            .map(|(input, &end)| end.min(graph.input_before(input, stretch.positions.end)));
+        let bounds = Bounds { floor: stretch.positions.start, ends: ends.collect() };
+        let mut agenda = Agenda::new(&self.plan, bounds, stretch, self.threads).ok_or(LocalError::Start)?;
+
+        let stop = AtomicBool::new(false);
+        let (send_job, jobs) = mpsc::channel::<Job>();
+        let (send_result, results) = mpsc::channel();
+        let jobs = Mutex::new(jobs);
+        let work = |send_result: mpsc::Sender<_>| {
+            let mut scratch = Scratch::default();
+            let mut attempt = |Job { task, inputs, mut given }: Job| {
+                for name in &inputs {
+                    given.push(input(name).map_err(LocalError::Caller)?);
+                }
+                let abandoned = || stop.load(Ordering::Relaxed);
+                let made = self.workshop.run(&self.plan, &task, &given, tables, &mut scratch, &abandoned)?;
+                Ok::<_, LocalError<E>>((task, made))
+            };
+            let next = || lock(&jobs).recv().ok().filter(|_| !stop.load(Ordering::Relaxed));
+            while let Some(job) = next() {
+                // A panic travels to the calling thread, which would otherwise wait for ever.
+                let _ = send_result.send(panic::catch_unwind(AssertUnwindSafe(|| attempt(job))));
+            }
+        };
+        thread::scope(|scope| {
+            for send_result in vec![send_result; self.threads] {
+                scope.spawn(|| work(send_result));
+            }
+            let mut running = 0;
+            let mut direct = move || loop {
+                // Each thread has a job in hand for when it ends one, so that none waits while output is written.
+                while running < 2 * self.threads
+                    && let Some(job) = agenda.next_job()
+                {
+                    send_job.send(job).expect("the threads' end outlives this one");
+                    running += 1;
+                }
+                if let Some(outputs) = agenda.next_outputs() {
+                    outputs
+                        .into_iter()
+                        .try_for_each(|(index, part)| output(index, part))
+                        .map_err(LocalError::Caller)?;
+                } else if running == 0 {
+                    return Ok(agenda.carry());
+                } else {
+                    let result = results.recv().expect("threads end only when jobs do");
+                    let (task, made) = result.unwrap_or_else(|cause| panic::resume_unwind(cause))?;
+                    agenda.finish(&task, made);
+                    running -= 1;
+                }
+            };
+            let carry = direct();
+            stop.store(true, Ordering::Relaxed);
+            carry
+        })
+    }
+}
