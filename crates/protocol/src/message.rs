@@ -158,6 +158,9 @@ pub enum Right {
 }
 
 impl Message {
+    /// Raise it with any change to how a message is encoded. Peers that differ refuse each other.
+    pub const VERSION: u32 = 1;
+
     /// The least right with which a caller may send this.
     pub fn right(&self) -> Right {
         use Message::*;

@@ -1,0 +1,132 @@
+//! What the shells of nodes, controllers and clients have in common: a clock, and real links for a
+//! [`Machine`]. This is the only place where the protocol and the network meet.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use retune_graph::{Graph, Program};
+use retune_net::{Limits, Listener, Right, Security, Switchboard, Traffic};
+use retune_protocol::{Link, Machine, Message, Net, Time};
+use tokio::time::{Instant, sleep, timeout_at};
+
+pub type Event = retune_net::Event<Link, Message>;
+
+/// The most events that a machine is given before its effects are carried out.
+const BATCH: usize = 256;
+/// A timer this late means that the process was held up.
+const HELD_UP: Duration = Duration::from_millis(20);
+
+/// How machines turn the program in a view into a graph.
+pub fn build(program: &Program) -> Result<Arc<Graph>, String> {
+    retune_stages::build(program).map(Arc::new).map_err(|diagnostic| diagnostic.to_string())
+}
+
+/// Starts at zero, and is never stepped.
+#[derive(Clone, Copy)]
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn now(self) -> Time {
+        self.0.elapsed()
+    }
+}
+
+/// A shell's loop is: carry out the machine's effects, wait for [`Links::next`], [`Links::deliver`].
+pub struct Links {
+    board: Switchboard<Link, Message>,
+    clock: Clock,
+}
+
+impl Links {
+    pub fn new(security: Security, controllers: &[String], limits: Limits) -> Links {
+        let mut board = Switchboard::new(security, Message::VERSION, limits);
+        board.route(Link::Controller, controllers.iter().cloned());
+        Links { board, clock: Clock(Instant::now()) }
+    }
+
+    pub fn listen(&mut self, listener: Listener) {
+        self.board.listen(listener, Link::Caller, |message| match message.right() {
+            retune_protocol::Right::Watch => Right::Watch,
+            retune_protocol::Right::Feed => Right::Feed,
+            retune_protocol::Right::Control => Right::Control,
+            retune_protocol::Right::Member => Right::Member,
+        });
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn perform(&mut self, effect: Net, machine: &impl Machine) {
+        match effect {
+            Net::Close(link) => self.board.close(link),
+            Net::Send { link, message, body } => {
+                if let Link::Node(node) = link
+                    && !self.board.is_open(link)
+                {
+                    self.board.route(link, machine.address(node).map(String::from));
+                }
+                self.board.send(link, &message, body);
+            }
+        }
+    }
+
+    /// Gives nothing if `deadline` comes first. Loses nothing if cancelled.
+    pub async fn next(&mut self, deadline: Time) -> Option<Event> {
+        let deadline = self.clock.0 + deadline.min(self.now() + Duration::from_secs(3600));
+        let waited_from = Instant::now();
+        let event = timeout_at(deadline, self.board.next()).await.ok();
+        // After a pause of our own, hear what peers said meanwhile before the machine finds them silent.
+        if event.is_none() && deadline.max(waited_from).elapsed() > HELD_UP {
+            sleep(Duration::from_millis(1)).await;
+        }
+        event
+    }
+
+    /// Gives the machine `event`, whatever else is ready, and a tick if one is due.
+    pub fn deliver(&mut self, event: Option<Event>, machine: &mut impl Machine) {
+        self.deliver_watched(event, machine, |_| {});
+    }
+
+    /// The same, showing each event to `watch` first.
+    pub fn deliver_watched(
+        &mut self,
+        event: Option<Event>,
+        machine: &mut impl Machine,
+        mut watch: impl FnMut(&Event),
+    ) {
+        let clock = self.clock;
+        for event in event.into_iter().chain(std::iter::from_fn(|| self.board.try_next()).take(BATCH)) {
+            watch(&event);
+            match event {
+                Event::Message { link, message, body } => machine.receive(clock.now(), link, message, body),
+                Event::Lost { link, why } => {
+                    tracing::debug!(?link, %why, "lost a link");
+                    machine.lost(clock.now(), link);
+                }
+            }
+        }
+        let now = clock.now();
+        if machine.next_tick() <= now {
+            machine.tick(now);
+        }
+    }
+
+    pub fn close(&mut self, link: Link) {
+        self.board.close(link);
+    }
+
+    /// Each open link, since it opened.
+    pub fn open(&self) -> impl Iterator<Item = (Link, Traffic)> {
+        self.board.links()
+    }
+
+    /// All links that there have been.
+    pub fn total(&self) -> Traffic {
+        self.board.total()
+    }
+}
