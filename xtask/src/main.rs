@@ -1,0 +1,100 @@
+//! `cargo xtask test`: every check of the repository, on any fresh Debian machine.
+
+mod needs;
+#[cfg(test)]
+mod tidy;
+mod tools;
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use clap::{Parser, ValueEnum};
+use xshell::{Shell, cmd};
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask", about)]
+enum Task {
+    /// Fetch what the tests need, then check format and lints and run every test
+    Test {
+        /// Run only these steps
+        steps: Vec<Step>,
+        /// Fail, rather than skip the tests that need root
+        #[arg(long)]
+        skip_none: bool,
+    },
+    /// Only fetch what the tests need
+    Tools,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Step {
+    Format,
+    Lints,
+    Rust,
+    Docs,
+    Python,
+}
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask lies in the repository")
+}
+
+fn main() -> Result<()> {
+    let (task, sh) = (Task::parse(), Shell::new()?);
+    sh.change_dir(root());
+    let target = root().join(sh.var_os("CARGO_TARGET_DIR").map_or("target".into(), PathBuf::from));
+    let privileged = cmd!(sh, "id -u").read()? == "0";
+    let Task::Test { steps, skip_none } = task else { return tools::provide(&sh, &target, privileged) };
+    ensure!(privileged || !skip_none, "some tests need root, so run this as root or without --skip-none");
+    tools::provide(&sh, &target, privileged)?;
+
+    // One failure does not hide the others.
+    let steps = if steps.is_empty() { Step::value_variants() } else { &steps };
+    let results: Vec<_> = steps
+        .iter()
+        .map(|step| (Instant::now(), step.run(&sh, &target, privileged), Instant::now()))
+        .collect();
+    for (step, (start, result, end)) in steps.iter().zip(&results) {
+        let verdict = result.as_ref().map_or_else(|error| format!("FAILED: {error}"), |()| "ok".into());
+        eprintln!("{:>8} {:5.0} s  {verdict}", format!("{step:?}"), (*end - *start).as_secs_f64());
+    }
+    if !privileged {
+        eprintln!("Tests with `privileged` in their names were skipped, because they need root.");
+    }
+    ensure!(results.iter().all(|(_, result, _)| result.is_ok()), "some checks failed");
+    Ok(())
+}
+
+impl Step {
+    fn run(self, sh: &Shell, target: &Path, privileged: bool) -> Result<()> {
+        let skip: &[&str] = if privileged { &[] } else { &["--skip", "privileged"] };
+        match self {
+            Step::Format => cmd!(sh, "cargo fmt --all --check").run()?,
+            Step::Lints => cmd!(sh, "cargo clippy --workspace --all-targets -- -D warnings").run()?,
+            Step::Rust if tools::works(sh, "nextest") => {
+                cmd!(sh, "cargo nextest run --workspace -- {skip...}").run()?
+            }
+            Step::Rust => cmd!(sh, "cargo test --workspace --tests --no-fail-fast -- {skip...}").run()?,
+            Step::Docs => cmd!(sh, "cargo test --workspace --doc --quiet").run()?,
+            Step::Python => python_tests(sh, target, privileged)?,
+        }
+        Ok(())
+    }
+}
+
+/// They find the binary in `RETUNE`, and the package installed.
+fn python_tests(sh: &Shell, target: &Path, privileged: bool) -> Result<()> {
+    let folders: Vec<_> = needs::PYTHON_TESTS.iter().filter(|folder| sh.path_exists(folder)).collect();
+    if folders.is_empty() {
+        return Ok(());
+    }
+    cmd!(sh, "cargo build --package retune").run()?;
+    if sh.path_exists("python/pyproject.toml") {
+        let _inside = sh.push_dir("python");
+        cmd!(sh, "maturin develop").run()?;
+    }
+    let skip: &[&str] = if privileged { &[] } else { &["-k", "not privileged"] };
+    let pytest = cmd!(sh, "python3 -m pytest -q -p no:cacheprovider {skip...} {folders...}");
+    Ok(pytest.env("RETUNE", target.join("debug/retune")).run()?)
+}

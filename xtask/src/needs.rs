@@ -1,0 +1,29 @@
+//! All that the tests need besides Rust. To need more, add a line.
+
+/// A Debian package, and a command that shows it to be there.
+pub struct Package {
+    pub name: &'static str,
+    pub command: &'static str,
+}
+
+const fn package(name: &'static str, command: &'static str) -> Package {
+    Package { name, command }
+}
+
+/// Unpacked under `target/`, which needs no root and starts no service.
+pub const UNPACKED: &[Package] = &[
+    package("etcd-server", "etcd"),
+    package("etcd-client", "etcdctl"),
+    package("python3", "python3"),
+    package("procps", "ps"),
+];
+
+/// Installed in the system. Only tests with `privileged` in their names may use these.
+pub const PRIVILEGED: &[Package] =
+    &[package("fuse3", "fusermount3"), package("iproute2", "ip"), package("nftables", "nft")];
+
+/// Installed in `target/venv`, whose `python3` comes first on the tests' `PATH`.
+pub const PYTHON: &[&str] = &["maturin>=1.9,<2", "numpy>=2,<3", "pytest>=8,<10", "scipy>=1.13,<2"];
+
+/// Where pytest looks for tests, in those that exist.
+pub const PYTHON_TESTS: &[&str] = &["python/tests", "tests"];

@@ -1,0 +1,101 @@
+//! The repository's conventions, as tests.
+
+use std::path::{Path, PathBuf};
+
+use crate::root;
+
+const LONGEST_FILE: usize = 600;
+
+/// Crates that must be able to run in the simulator, or whose answers must not depend on a plan,
+/// each with what it may not depend on.
+const FORBIDDEN: &[(&str, &[&str])] = &[
+    ("graph", &["retune-", "tokio"]),
+    ("reference", &["retune-compiler", "retune-exec", "retune-stages", "tokio"]),
+    ("compiler", &["retune-exec", "retune-protocol", "retune-net", "retune-store", "tokio"]),
+    ("tuner", &["retune-net", "retune-store", "tokio"]),
+    ("protocol", &["retune-net", "retune-store", "tokio"]),
+];
+
+/// The text of each of our own files with one of these extensions.
+fn files(extensions: &[&str]) -> Vec<(PathBuf, String)> {
+    let (mut files, mut folders) = (vec![], vec![root().to_owned()]);
+    while let Some(folder) = folders.pop() {
+        for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+            let name = path.file_name().unwrap().to_string_lossy();
+            if path.is_dir()
+                && !name.starts_with('.')
+                && !["target", "stage", "node_modules"].contains(&&*name)
+            {
+                folders.push(path);
+            } else if extensions.iter().any(|extension| path.extension() == Some(extension.as_ref())) {
+                let text = std::fs::read_to_string(&path).unwrap();
+                files.push((path.strip_prefix(root()).unwrap().to_owned(), text));
+            }
+        }
+    }
+    files
+}
+
+#[track_caller]
+fn assert_none(extensions: &[&str], rule: &str, breaks: impl Fn(&Path, &str) -> bool) {
+    let files =
+        files(extensions).into_iter().filter(|(path, text)| !path.ends_with("tidy.rs") && breaks(path, text));
+    let culprits: Vec<PathBuf> = files.map(|(path, _)| path).collect();
+    assert!(culprits.is_empty(), "{rule}: {culprits:#?}");
+}
+
+#[test]
+fn files_are_short() {
+    assert_none(&["rs", "py"], "split these by what they do", |_, text| text.lines().count() > LONGEST_FILE);
+}
+
+#[test]
+fn modules_open_with_their_purpose() {
+    assert_none(&["rs"], "start these with a `//!` comment", |path, text| {
+        let in_src = path.iter().any(|part| part == "src");
+        let is_test = path.iter().any(|part| part == "tests" || part == "tests.rs");
+        in_src && !is_test && text.lines().count() > 20 && !text.starts_with("//!")
+    });
+}
+
+#[test]
+fn nothing_is_left_unfinished_or_switched_off() {
+    assert_none(&["rs", "py"], "finish these", |_, text| {
+        let marks =
+            ["todo!(", "unimplemented!(", "dbg!(", "#[ignore", "mark.skip(", "mark.xfail", "TODO", "FIXME"];
+        marks.iter().any(|mark| text.contains(mark))
+    });
+}
+
+#[test]
+fn the_build_is_portable() {
+    let config = std::fs::read_to_string(root().join(".cargo/config.toml")).unwrap();
+    assert!(
+        !config.contains("target-cpu") && !config.contains("target-feature"),
+        "choose kernels at run time"
+    );
+}
+
+#[test]
+fn dependencies_point_inward() {
+    assert_none(&["toml"], "these depend on what they must not know", |path, text| {
+        let rules =
+            FORBIDDEN.iter().find(|(name, _)| path == Path::new("crates").join(name).join("Cargo.toml"));
+        rules.is_some_and(|(_, forbidden)| {
+            let manifest: toml::Table = text.parse().unwrap();
+            let mut names = manifest["dependencies"].as_table().unwrap().keys();
+            names.any(|name| forbidden.iter().any(|prefix| name.starts_with(prefix)))
+        })
+    });
+}
+
+#[test]
+fn links_between_documents_lead_somewhere() {
+    assert_none(&["md"], "mend the links in these", |path, text| {
+        let prose = text.split('`').step_by(2);
+        let links = prose
+            .flat_map(|prose| prose.split("](").skip(1))
+            .filter_map(|rest| rest.split([')', '#', ' ']).next());
+        links.filter(|link| !link.contains(':')).any(|link| !root().join(path).with_file_name(link).exists())
+    });
+}
