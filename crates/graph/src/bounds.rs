@@ -35,6 +35,11 @@ impl Bounds {
         }
     }
 
+    /// False once the arithmetic has come near saturating, after which it is no longer exact.
+    pub fn is_limited(self) -> bool {
+        Bounds::new(-1 << 126, 1 << 126).contains(self)
+    }
+
     pub fn contains(self, other: Bounds) -> bool {
         self.min <= other.min && other.max <= self.max
     }
@@ -99,6 +104,10 @@ impl Mul for Bounds {
 
 impl fmt::Display for Bounds {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} to {}", self.min, self.max)
+        if self.is_limited() {
+            write!(f, "{} to {}", self.min, self.max)
+        } else {
+            f.write_str("values of any size")
+        }
     }
 }

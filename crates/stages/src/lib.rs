@@ -7,4 +7,4 @@ pub mod random;
 mod registry;
 
 pub use load::{Loaded, check_table, load, load_program, read_table};
-pub use registry::{build, define};
+pub use registry::{build, define, kinds};

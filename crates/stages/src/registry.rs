@@ -2,6 +2,9 @@
 
 use retune_graph::{Definition, Diagnostic, Graph, Program, Site, suggest};
 
+use crate::general::combine::{self, Combine};
+use crate::general::reduce::Reduce;
+use crate::general::{filter, map, movement, recursive, reshape};
 use crate::{chain, random};
 
 type Kind = fn(&Site<'_>) -> Result<Definition, Diagnostic>;
@@ -13,6 +16,39 @@ const KINDS: &[(&str, Kind)] = &[
     ("detect", chain::detect),
     ("baseline", chain::baseline),
     ("peak", chain::peak),
+    ("accumulate", recursive::accumulate),
+    ("add", |site| Combine::Add.define(site)),
+    ("cast", map::cast),
+    ("clamp", map::clamp),
+    ("conjugate", map::conjugate),
+    ("copy", movement::copy),
+    ("decimate", movement::decimate),
+    ("divide", |site| Combine::Divide.define(site)),
+    ("fir", filter::fir),
+    ("gain", combine::gain),
+    ("imag", |site| map::part(site, 1)),
+    ("join", movement::join),
+    ("magnitude", map::magnitude),
+    ("max", |site| Reduce::Max.define(site)),
+    ("maximum", |site| Combine::Maximum.define(site)),
+    ("mean", |site| Reduce::Mean.define(site)),
+    ("min", |site| Reduce::Min.define(site)),
+    ("minimum", |site| Combine::Minimum.define(site)),
+    ("multiply", |site| Combine::Multiply.define(site)),
+    ("power", map::power),
+    ("real", |site| map::part(site, 0)),
+    ("repeat", movement::repeat),
+    ("resample", filter::resample),
+    ("reshape", reshape::reshape),
+    ("scale", map::scale),
+    ("select", movement::select),
+    ("smooth", recursive::smooth),
+    ("split", movement::split),
+    ("stack", reshape::stack),
+    ("subtract", |site| Combine::Subtract.define(site)),
+    ("sum", |site| Reduce::Sum.define(site)),
+    ("transpose", reshape::transpose),
+    ("unstack", reshape::unstack),
     ("scramble", random::scramble),
 ];
 
@@ -21,12 +57,17 @@ pub fn build(program: &Program) -> Result<Graph, Diagnostic> {
     Ok(program.check(&define)?.graph)
 }
 
+/// The names of the library's kinds.
+pub fn kinds() -> impl Iterator<Item = &'static str> {
+    KINDS.iter().map(|(name, _)| *name)
+}
+
 /// Defines one stage, of any kind.
 pub fn define(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     if let Some((_, kind)) = KINDS.iter().find(|(name, _)| *name == site.kind) {
         return kind(site);
     }
-    let mut help = suggest(site.kind, KINDS.iter().map(|(name, _)| *name));
+    let mut help = suggest(site.kind, kinds());
     if site.kind == site.name {
         help += "\nA stage with no `kind = \"...\"` line is of the kind that it is named after.";
     }

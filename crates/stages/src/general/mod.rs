@@ -1,3 +1,13 @@
-//! The stages that any stream program may want.
+//! The stages that any stream program may want. docs/stages.md defines them for users.
 
 pub(crate) mod bulk;
+pub(crate) mod combine;
+pub(crate) mod filter;
+mod layout;
+pub(crate) mod map;
+pub(crate) mod movement;
+mod numeric;
+pub(crate) mod recursive;
+pub(crate) mod reduce;
+pub(crate) mod reshape;
+mod scalar;
