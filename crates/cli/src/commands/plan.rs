@@ -1,0 +1,120 @@
+//! `retune plan`
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use miette::{IntoDiagnostic, Result, WrapErr};
+use retune_compiler::{Compiled, Layout, Machine, Machines, NodeId, Proposal, best_where};
+
+use crate::program::ProgramArgs;
+
+#[derive(clap::Args)]
+pub struct Plan {
+    #[command(flatten)]
+    program: ProgramArgs,
+    /// How many nodes to plan for
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    nodes: u32,
+    /// Consider only this layout: dealt, held-turn, corner-turn or unfused
+    #[arg(long)]
+    layout: Option<Layout>,
+    /// Check and predict the plan in this file, instead of making one
+    #[arg(long, value_name = "FILE", conflicts_with = "layout")]
+    from: Option<PathBuf>,
+    /// The speeds of the first nodes; the rest have speed 1
+    #[arg(long, value_name = "1,0.3,...", value_delimiter = ',', value_parser = positive)]
+    speeds: Vec<f64>,
+    /// The cores of each node
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    cores: u16,
+    /// The memory of each node [default: 4 GiB a core]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    memory: Option<f64>,
+    /// The rate of each node's link, each way
+    #[arg(long, value_name = "RATE", default_value = "1.25GB/s", value_parser = rate)]
+    link: f64,
+    /// The rate of each node's disk
+    #[arg(long, value_name = "RATE", default_value = "1GB/s", value_parser = rate)]
+    disk: f64,
+    /// Print a drawing for Graphviz instead
+    #[arg(long)]
+    dot: bool,
+    /// Also write the plan to a file, as JSON if its name ends in .json and else as TOML
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+}
+
+impl Plan {
+    pub fn run(self) -> Result<()> {
+        let graph = Arc::new(self.program.load()?.graph);
+        let machines = self.machines()?;
+        let (heading, proposal) = match &self.from {
+            Some(path) => {
+                let plan = std::fs::read_to_string(path).into_diagnostic().and_then(|text| {
+                    let plan = retune_compiler::Plan::parse(&text, &graph).into_diagnostic()?;
+                    Compiled::new(graph.clone(), plan)
+                        .and_then(|plan| Proposal::of(plan, &machines))
+                        .into_diagnostic()
+                });
+                (path.display().to_string(), plan.wrap_err_with(|| format!("cannot use {}", path.display()))?)
+            }
+            None => {
+                let layouts = self.layout.map_or(Layout::ALL.to_vec(), |layout| vec![layout]);
+                let (style, proposal) =
+                    best_where(&graph, &machines, &layouts, |_| true).into_diagnostic()?;
+                (format!("layout {}", style.layout), proposal)
+            }
+        };
+        if let Some(path) = &self.save {
+            let json = path.extension().is_some_and(|extension| extension == "json");
+            let text = if json { proposal.plan().to_json(&graph) } else { proposal.plan().to_toml(&graph) };
+            std::fs::write(path, text)
+                .into_diagnostic()
+                .wrap_err_with(|| format!("cannot write {}", path.display()))?;
+        }
+        let text = if self.dot { proposal.compiled.dot() } else { format!("{heading}\n\n{proposal}") };
+        std::io::stdout().write_all(text.as_bytes()).into_diagnostic()
+    }
+
+    fn machines(&self) -> Result<Machines> {
+        miette::ensure!(
+            self.speeds.len() <= self.nodes as usize,
+            help = "give at most one for each node",
+            "there are {} speeds for {} nodes",
+            self.speeds.len(),
+            self.nodes
+        );
+        let nodes = (0..self.nodes).map(|id| {
+            let usual = Machine::usual(NodeId(id));
+            Machine {
+                speed: self.speeds.get(id as usize).copied().unwrap_or(usual.speed),
+                cores: self.cores.into(),
+                memory_bytes: self
+                    .memory
+                    .map_or(usual.memory_bytes * u64::from(self.cores), |bytes| bytes as u64),
+                link_rate: self.link,
+                disk_rate: self.disk,
+                ..usual
+            }
+        });
+        Ok(Machines::new(nodes.collect()))
+    }
+}
+
+fn positive(word: &str) -> Result<f64, String> {
+    word.trim()
+        .parse()
+        .ok()
+        .filter(|number: &f64| number.is_finite() && *number > 0.0)
+        .ok_or("expected a number above 0".into())
+}
+
+fn bytes(word: &str) -> Result<f64, String> {
+    let size: bytesize::ByteSize = word.parse().map_err(|_| "expected a size such as 500MB or 2GiB")?;
+    Ok(size.0 as f64)
+}
+
+fn rate(word: &str) -> Result<f64, String> {
+    bytes(word.trim_end_matches("/s")).map_err(|_| "expected a rate such as 200MB/s".into())
+}

@@ -1,0 +1,71 @@
+//! How a workshop keeps kernels, and how a task stops.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use retune_compiler::{Bounds, Compiled, Layout, Machines, TaskId};
+use retune_exec::{Scratch, Stopped, Tables, Workshop};
+use retune_graph::{Part, Position, Slice, TableId, TableVersion};
+
+use crate::chain::Telescope;
+use crate::cluster::input;
+
+/// Counts how often contents are asked for.
+struct Counted<'a>(&'a Vec<Vec<TableVersion>>, AtomicUsize);
+
+impl Tables for Counted<'_> {
+    fn versions(&self, table: TableId) -> Vec<(Position, [u8; 32])> {
+        self.0.versions(table)
+    }
+
+    fn contents(&self, hash: &[u8; 32]) -> Option<Bytes> {
+        self.1.fetch_add(1, Ordering::Relaxed);
+        self.0.contents(hash)
+    }
+}
+
+fn run(
+    workshop: &Workshop,
+    chain: &Telescope,
+    plan: &Compiled,
+    unit: u64,
+    tables: &dyn Tables,
+    abandoned: bool,
+) -> Result<Vec<Part>, Stopped> {
+    let task = plan.task(TaskId { piece: 0, unit, shard: 0 }, &Bounds::open(&chain.graph)).unwrap();
+    let given = [input(&chain.graph, &chain.inputs, task.needs[0].stream)];
+    workshop.run(plan, &task, &given, tables, &mut Scratch::default(), &|| abandoned)
+}
+
+#[test]
+fn prepared_kernels_serve_every_plan_until_their_tables_expire() {
+    let mut chain = Telescope::new("kestrel", 10);
+    chain.change_tables(5 * chain.graph.frame);
+    let [old, new] = [2, 3].map(|nodes| chain.plan(Layout::Dealt, &Machines::alike(nodes)));
+    let (workshop, whole) = (Workshop::default(), Slice::default());
+    workshop.prepare(&old, 0, &whole, &chain.tables).unwrap();
+    let prepared = workshop.kernels();
+
+    let counted = Counted(&chain.tables, AtomicUsize::new(0));
+    (1..10).for_each(|unit| drop(run(&workshop, &chain, &new, unit, &counted, false).unwrap()));
+    assert_eq!((counted.1.into_inner(), workshop.kernels()), (0, prepared));
+
+    chain.tables.iter_mut().for_each(|versions| drop(versions.remove(0)));
+    workshop.keep_only(&[(&new, 0, &whole)], &chain.tables);
+    assert!((1..prepared).contains(&workshop.kernels()));
+    workshop.keep_only(&[], &chain.tables);
+    assert_eq!(workshop.kernels(), 0);
+}
+
+#[test]
+fn a_task_stops_when_abandoned_or_short_of_a_table() {
+    let chain = Telescope::new("kestrel", 3);
+    let (plan, workshop) = (chain.plan(Layout::Dealt, &Machines::alike(2)), Workshop::default());
+    let mut lost = chain.tables.clone();
+    lost[0][0].bytes.clear();
+    assert!(
+        matches!(run(&workshop, &chain, &plan, 1, &lost, false), Err(Stopped::NoTable(hash)) if hash == lost[0][0].hash)
+    );
+    assert!(matches!(run(&workshop, &chain, &plan, 1, &chain.tables, true), Err(Stopped::Abandoned)));
+    assert!(run(&workshop, &chain, &plan, 1, &chain.tables, false).is_ok());
+}

@@ -1,0 +1,5 @@
+mod chain;
+mod cluster;
+mod kernels;
+mod local;
+mod random;
