@@ -67,6 +67,9 @@ pub fn define(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     if let Some((_, kind)) = KINDS.iter().find(|(name, _)| *name == site.kind) {
         return kind(site);
     }
+    if let Some(file) = written_in(site.kind) {
+        return retune_lang::define(site, file, site.kind.split_once(':').map(|(_, function)| function));
+    }
     let mut help = suggest(site.kind, kinds());
     if site.kind == site.name {
         help += "\nA stage with no `kind = \"...\"` line is of the kind that it is named after.";

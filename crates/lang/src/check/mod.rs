@@ -1,0 +1,134 @@
+//! From Python source to a checked body. Types are inferred, calls inlined and checks inserted in one pass.
+
+mod arithmetic;
+mod arrays;
+mod builtins;
+mod calls;
+mod expressions;
+mod loops;
+mod module;
+mod names;
+mod numbers;
+mod ports;
+mod signature;
+mod statements;
+mod subset;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use retune_graph::{Definition, Diagnostic, Site};
+use ruff_python_ast::StmtFunctionDef;
+use ruff_text_size::{Ranged, TextRange};
+
+use crate::ir::{Builder, Reg, Step, Var};
+use names::{Frame, Value};
+
+/// Limits that keep a hostile file from exhausting a node that checks it.
+const MOST_SOURCE_BYTES: usize = 256 << 10;
+const MOST_EXPRESSIONS: usize = 20_000;
+const MOST_REGISTERS: usize = 100_000;
+const MOST_NESTING: usize = 100;
+const STACK_BYTES: usize = 128 << 20;
+
+type Checked<T> = Result<T, Diagnostic>;
+
+/// Defines the stage at `site` by a function in `file`: the one named, or else the obvious one.
+pub fn define(site: &Site<'_>, file: &str, function: Option<&str>) -> Result<Definition, Diagnostic> {
+    let text = site.include(file)?;
+    if text.len() > MOST_SOURCE_BYTES {
+        return Err(site.error(format!("`{file}` is too long"), "put long lists of numbers in tables"));
+    }
+    stacker::grow(STACK_BYTES, || {
+        let module = subset::parse(text).map_err(|error| error.in_file(file, text))?;
+        let mut checker = Checker::new(file, text);
+        checker.module(&module).map_err(|error| error.in_file(file, text))?;
+        let function = checker.entry(site, function)?;
+        checker.stage(site, function)
+    })
+}
+
+struct Checker<'a> {
+    file: &'a str,
+    text: &'a str,
+    b: Builder,
+    functions: BTreeMap<&'a str, &'a StmtFunctionDef>,
+    globals: BTreeMap<String, Value>,
+    frame: Frame,
+    /// The functions that are being inlined, outermost first.
+    callers: Vec<&'a str>,
+    /// The part of the source that is being checked.
+    here: TextRange,
+    expressions: usize,
+    /// The turns that one lane's loops may take in one firing.
+    budget: u64,
+    /// The turns so far, in the innermost open loop, of loops whose length is known.
+    turns: u64,
+    /// What is left of the budget for loops whose length is not.
+    fuel: Var,
+}
+
+impl<'a> Checker<'a> {
+    fn new(file: &'a str, text: &'a str) -> Checker<'a> {
+        let mut b = Builder::default();
+        let fuel = b.var(crate::ir::Scalar::I64);
+        Checker {
+            file,
+            text,
+            b,
+            functions: BTreeMap::new(),
+            globals: BTreeMap::new(),
+            frame: Frame::default(),
+            callers: vec![],
+            here: TextRange::default(),
+            expressions: 0,
+            budget: loops::USUAL_BUDGET,
+            turns: 0,
+            fuel,
+        }
+    }
+
+    fn error(&self, message: impl Into<String>, help: impl Into<String>) -> Diagnostic {
+        error_at(&self.here, message, help).in_file(self.file, self.text)
+    }
+
+    /// Checks a part of the source, so that errors and faults within point at it.
+    fn at<T>(&mut self, node: &impl Ranged, check: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<T> {
+        let outer = std::mem::replace(&mut self.here, node.range());
+        self.expressions += 1;
+        if self.expressions > MOST_EXPRESSIONS || self.b.body.regs.len() > MOST_REGISTERS {
+            let help = "every call is compiled afresh, so use loops and tables, or several stages";
+            return Err(self.error("this stage is too large", help));
+        }
+        let checked = check(self);
+        self.here = outer;
+        checked
+    }
+
+    /// Checks something whose steps go into a block of their own.
+    fn block<T>(&mut self, check: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<(Vec<Step>, T)> {
+        if self.b.depth() >= MOST_NESTING {
+            return Err(
+                self.error("this is nested too deeply", "use a table in place of a long `elif` chain")
+            );
+        }
+        self.b.open();
+        let checked = check(self);
+        let steps = self.b.close();
+        Ok((steps, checked?))
+    }
+
+    /// Faults at run time unless `ok`.
+    fn require(&mut self, ok: Reg, complaint: &str, shown: Option<Reg>) {
+        if self.b.known(ok) != Some(1) {
+            let before = self.text.bytes().take(self.here.start().into());
+            let line = before.filter(|&byte| byte == b'\n').count() + 1;
+            let complaint: Arc<str> = format!("{}, line {line}: {complaint}", self.file).into();
+            self.b.push(Step::Check { ok, complaint, shown });
+        }
+    }
+}
+
+fn error_at(node: &impl Ranged, message: impl Into<String>, help: impl Into<String>) -> Diagnostic {
+    Diagnostic::new(message).at(node.range().into(), "").help(help)
+}

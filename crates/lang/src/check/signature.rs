@@ -1,0 +1,207 @@
+//! A stage's decorator and parameters, from which come its rates, state, tables and independent axes.
+
+use std::sync::Arc;
+
+use retune_graph::{Axis, Definition, Elem, Shape, Site, suggest};
+use ruff_python_ast::{Expr, ParameterWithDefault, StmtFunctionDef};
+use ruff_text_size::Ranged;
+
+use super::expressions::items;
+use super::module::stage_decorator;
+use super::names::{Binding, Frame, Value};
+use super::numbers::Number;
+use super::ports::{Axes, Port, Role};
+use super::{Checked, Checker};
+use crate::ir::{Array, Home, Scalar, Type};
+use crate::written::Written;
+
+struct Declared<'a> {
+    port: Port<'a>,
+    ty: Type,
+    shape: Shape,
+    /// The tokens that a firing takes or gives.
+    step: usize,
+    /// The tokens that it sees.
+    window: usize,
+}
+
+impl<'a> Checker<'a> {
+    pub(super) fn stage(mut self, site: &Site<'_>, def: &'a StmtFunctionDef) -> Checked<Definition> {
+        let parameters = || def.parameters.iter_non_variadic_params();
+        self.frame = Frame::for_body(&def.body, parameters().map(|parameter| parameter.name().as_str()));
+        self.here = def.name.range();
+        let mut independent = self.options(stage_decorator(def).expect("only stages are chosen"))?;
+        let mut ports = vec![];
+        for parameter in parameters() {
+            match parameter.annotation().and_then(|annotation| Port::new(parameter.name(), annotation)) {
+                Some(port) => ports.push(port),
+                None => self.at(parameter, |this| this.argument(site, parameter))?,
+            }
+        }
+        let mut axes = Axes::default();
+        let declared = self.declare(site, ports, &mut axes)?;
+        independent.extend(axes.others.iter().flatten().map(|axis| axis.name.clone()));
+        let lanes = self.lanes(&declared, &independent)?;
+
+        let state = self.bind_ports(&declared, &lanes)?;
+        self.fill_fuel();
+        self.stage_body(def)?;
+
+        let independent: Vec<String> = lanes.iter().map(|axis| axis.name.clone()).collect();
+        let lanes = lanes.iter().map(|axis| axis.len).product();
+        let written = Written { body: Arc::new(self.b.body), independent: independent.clone(), lanes };
+        let definition = Definition { state, ..Definition::new(written).independent(independent) };
+        Ok(declared.into_iter().fold(definition, |definition, Declared { port, shape, step, window, .. }| {
+            match port.role {
+                Role::Read => definition.read(step as u64, window as u64),
+                Role::Write => definition.write(step as u64, shape).named(port.name),
+                Role::Table => definition.table(port.name, shape),
+                Role::State => definition,
+            }
+        }))
+    }
+
+    /// Sets the budget, and returns the axes that the decorator says are independent.
+    fn options(&mut self, decorator: &Expr) -> Checked<Vec<String>> {
+        let mut independent = vec![];
+        let Expr::Call(call) = decorator else { return Ok(independent) };
+        let malformed =
+            self.error("expected the names of axes", "write `@stage(independent=(\"beam\", \"channel\"))`");
+        if !call.arguments.args.is_empty() {
+            return Err(malformed);
+        }
+        for keyword in &call.arguments.keywords {
+            match keyword.arg.as_ref().map_or("", |name| name.as_str()) {
+                "budget" => {
+                    self.budget = self
+                        .at(keyword, |this| this.value(&keyword.value).and_then(|v| this.count(v)))?
+                        as u64
+                }
+                "independent" => {
+                    for name in keyword.value.as_list_expr().map_or(items(&keyword.value), |list| &list.elts)
+                    {
+                        let Value::Text(name) = self.value(name)? else { return Err(malformed) };
+                        independent.push(name);
+                    }
+                }
+                other => {
+                    return Err(self.error(
+                        format!("`@stage` has no `{other}`"),
+                        suggest(other, ["independent", "budget"]),
+                    ));
+                }
+            }
+        }
+        Ok(independent)
+    }
+
+    /// A parameter that the program sets, and which is therefore a constant.
+    fn argument(&mut self, site: &Site<'_>, parameter: &ParameterWithDefault) -> Checked<()> {
+        let name = parameter.name().as_str();
+        let help = "annotate it with `Read(...)`, `Write(...)`, `State(...)`, `Table(...)`, `int` or `float`";
+        let annotation =
+            parameter.annotation().ok_or_else(|| self.error(format!("`{name}` has no type"), help))?;
+        let ty = self.annotation(annotation)?;
+        let is_given = site.optional::<f64>(name).map_or(true, |given| given.is_some());
+        let number = match parameter.default() {
+            Some(default) if !is_given => self.operand(default)?,
+            _ if ty.scalar == Scalar::Bool => {
+                Number::real(self.b.constant(Scalar::Bool, site.get::<bool>(name)?.into()))
+            }
+            _ if ty.scalar.is_float() => self.fraction(site.get(name)?),
+            _ => self.whole(site.get::<i64>(name)?.into())?,
+        };
+        // Python's own types have no width, so such an argument suits whatever it meets, as a literal does.
+        let is_literal =
+            annotation.as_name_expr().is_some_and(|name| ["int", "float"].contains(&name.id.as_str()));
+        let number = Number { is_literal, ..self.coerce(number, ty)? };
+        self.bind(name, Value::Number(number), None)
+    }
+
+    /// Reads come first and then tables, because the other ports may use the lengths of their axes.
+    fn declare(
+        &mut self,
+        site: &Site<'_>,
+        mut ports: Vec<Port<'a>>,
+        axes: &mut Axes,
+    ) -> Checked<Vec<Declared<'a>>> {
+        ports.sort_by_key(|port| port.role);
+        let count = |role| ports.iter().filter(|port| port.role == role).count();
+        if count(Role::Read) == 0 || count(Role::Write) == 0 {
+            return Err(
+                self.error("a stage needs a read and a write", "give it `x: Read(f32), y: Write(f32)`")
+            );
+        }
+        if count(Role::Read) != site.reads.len() {
+            let names: Vec<&str> = ports[..count(Role::Read)].iter().map(|port| port.name).collect();
+            let message = format!("`{}` reads {} streams, not {}", site.name, names.len(), site.reads.len());
+            return Err(site.error(message, format!("in `from`, list one for each of: {}", names.join(", "))));
+        }
+        let mut declared = vec![];
+        for (at, port) in ports.into_iter().enumerate() {
+            let read = (port.role == Role::Read).then_some(at);
+            let (ty, shape) = self.at(port.call, |this| this.shape(site, &port, read, axes))?;
+            declared.push(Declared { port, ty, shape, step: 1, window: 1 });
+        }
+        for Declared { port, step, window, .. } in &mut declared {
+            let [taken, seen] = match port.role {
+                Role::Read => self.rates(port, ["pop", "peek"], axes)?,
+                Role::Write => [self.rates(port, ["push"], axes)?[0], None],
+                Role::Table | Role::State => self.rates(port, [], axes).map(|[]| [None; 2])?,
+            };
+            (*step, *window) = (taken.unwrap_or(1), seen.or(taken).unwrap_or(1));
+            if window < step {
+                return self.at(port.call, |this| {
+                    Err(this.error("`peek` is less than `pop`", "`peek` counts the popped tokens too"))
+                });
+            }
+        }
+        Ok(declared)
+    }
+
+    /// The independent axes, in the order of the first write.
+    fn lanes(&mut self, declared: &[Declared<'_>], independent: &[String]) -> Checked<Vec<Axis>> {
+        let results = || declared.iter().filter(|declared| declared.port.role >= Role::Write);
+        for Declared { port, shape, .. } in results() {
+            if let Some(axis) = independent.iter().find(|axis| shape.axis(axis).is_none()) {
+                let message =
+                    format!("`{axis}` is independent, but `{}` lacks it, so its lanes would mix", port.name);
+                let help = "give it the axis; or name the axis in the read, leave it out of `independent`, and index it";
+                return self.at(port.call, |this| Err(this.error(message, help)));
+            }
+        }
+        let first = &results().next().expect("a write").shape;
+        Ok(first.axes.iter().filter(|axis| independent.contains(&axis.name)).cloned().collect())
+    }
+
+    /// Gives each port's name its array, and returns the shape that holds all the state.
+    fn bind_ports(&mut self, declared: &[Declared<'_>], lanes: &[Axis]) -> Checked<Option<Shape>> {
+        let (mut slots, mut slot_bytes) = (0, 0);
+        for (at, Declared { port, ty, shape, window, .. }) in declared.iter().enumerate() {
+            let number = declared[..at].iter().filter(|earlier| earlier.port.role == port.role).count();
+            let time = matches!(port.role, Role::Read | Role::Write).then_some(*window);
+            let seen = shape.axes.iter().filter(|axis| !lanes.contains(axis)).map(|axis| axis.len);
+            let home = match port.role {
+                Role::Read => Home::Read(number),
+                Role::Write => Home::Write(number),
+                Role::Table => Home::Table(number),
+                Role::State => Home::State(slots),
+            };
+            let array = Array { home, ty: *ty, dims: time.into_iter().chain(seen).collect() };
+            if port.role == Role::State {
+                (slots, slot_bytes) =
+                    (slots + array.elements() * ty.parts(), slot_bytes.max(ty.scalar.bytes()));
+            }
+            let view = self.new_array(port.name, array);
+            match self.dims(&view).is_empty() {
+                true => drop(self.frame.bindings.insert(port.name.into(), Binding::Cell(view))),
+                false => self.at(port.call, |this| this.bind(port.name, Value::Array(view), None))?,
+            }
+        }
+        let elem =
+            [Elem::U8, Elem::U16, Elem::U32, Elem::U64].into_iter().find(|elem| elem.bytes() == slot_bytes);
+        // No axis that a program names has a space in it.
+        let slots = Axis { name: "state slot".into(), len: slots };
+        Ok(elem.map(|elem| Shape { elem, axes: std::iter::once(slots).chain(lanes.to_vec()).collect() }))
+    }
+}

@@ -1,0 +1,115 @@
+//! Parses a file, and refuses syntax outside the subset wherever it is, even in code that never runs.
+
+use retune_graph::Diagnostic;
+use ruff_python_ast::visitor::{Visitor, walk_expr, walk_stmt};
+use ruff_python_ast::{CmpOp, Expr, ModModule, Operator, Stmt};
+use ruff_text_size::Ranged;
+
+use super::{Checked, MOST_NESTING, error_at};
+
+/// What is refused, and what to do instead.
+type Refusal = Option<(&'static str, &'static str)>;
+
+const USE_A_LOOP: &str = "write a `for` loop over the elements";
+const SEE_GUIDE: &str = "docs/written-stages.md lists what a stage may use";
+
+pub fn parse(text: &str) -> Checked<ModModule> {
+    let parsed = ruff_python_parser::parse_module(text);
+    let parsed =
+        parsed.map_err(|e| error_at(&e.location, e.error.to_string(), "this is not valid Python"))?;
+    let mut inspector = Inspector::default();
+    inspector.visit_body(&parsed.syntax().body);
+    inspector.error.map_or(Ok(parsed.into_syntax()), Err)
+}
+
+/// An expression that was written within a string.
+pub fn parse_quoted(text: &str) -> Checked<Expr> {
+    let parsed = ruff_python_parser::parse_expression(text.trim());
+    let parsed = parsed.map_err(|error| Diagnostic::new(error.error.to_string()))?.into_expr();
+    let mut inspector = Inspector::default();
+    inspector.visit_expr(&parsed);
+    inspector.error.map_or(Ok(parsed), Err)
+}
+
+#[derive(Default)]
+struct Inspector {
+    depth: usize,
+    error: Option<Diagnostic>,
+}
+
+impl Inspector {
+    fn inspect(&mut self, node: &impl Ranged, refusal: Refusal, walk: impl FnOnce(&mut Self)) {
+        let too_deep = (self.depth > MOST_NESTING).then_some(("nesting this deep", "name some of the parts"));
+        match refusal.or(too_deep) {
+            _ if self.error.is_some() => {}
+            Some((what, help)) => {
+                self.error = Some(error_at(node, format!("a stage cannot use {what}"), help))
+            }
+            None => {
+                self.depth += 1;
+                walk(self);
+                self.depth -= 1;
+            }
+        }
+    }
+}
+
+impl Visitor<'_> for Inspector {
+    fn visit_stmt(&mut self, statement: &Stmt) {
+        self.inspect(statement, refuse_statement(statement, self.depth == 0), |this| {
+            walk_stmt(this, statement)
+        });
+    }
+
+    fn visit_expr(&mut self, expression: &Expr) {
+        self.inspect(expression, refuse_expression(expression), |this| walk_expr(this, expression));
+    }
+}
+
+fn refuse_statement(statement: &Stmt, at_top: bool) -> Refusal {
+    Some(match statement {
+        Stmt::FunctionDef(_) | Stmt::Import(_) | Stmt::ImportFrom(_) if !at_top => {
+            ("a `def` or `import` within a function", "move it to the top of the file")
+        }
+        Stmt::FunctionDef(def) if def.is_async || def.type_params.is_some() => {
+            ("this kind of `def`", SEE_GUIDE)
+        }
+        Stmt::FunctionDef(def) if def.parameters.vararg.is_some() || def.parameters.kwarg.is_some() => {
+            ("`*args` or `**kwargs`", "name each parameter")
+        }
+        Stmt::FunctionDef(_) | Stmt::Import(_) | Stmt::ImportFrom(_) => return None,
+        Stmt::Assign(_) | Stmt::AnnAssign(_) => return None,
+        Stmt::Expr(statement) if statement.value.is_string_literal_expr() => return None,
+        _ if at_top => ("this outside a function", "a file of stages holds imports, constants and functions"),
+        Stmt::For(each) if each.is_async || !each.orelse.is_empty() => ("this kind of `for`", "set a flag"),
+        Stmt::While(each) if !each.orelse.is_empty() => ("`else` after a loop", "set a flag"),
+        Stmt::AugAssign(assign) if assign.op == Operator::MatMult => ("`@`", USE_A_LOOP),
+        Stmt::AugAssign(_) | Stmt::If(_) | Stmt::For(_) | Stmt::While(_) | Stmt::Assert(_) => return None,
+        Stmt::Return(_) | Stmt::Break(_) | Stmt::Continue(_) | Stmt::Pass(_) | Stmt::Expr(_) => return None,
+        Stmt::Global(_) | Stmt::Nonlocal(_) => ("global variables", "declare a `State` parameter"),
+        Stmt::Raise(_) | Stmt::Try(_) => ("exceptions", "use `assert test, \"message\"` to halt the program"),
+        _ => ("this kind of statement", SEE_GUIDE),
+    })
+}
+
+fn refuse_expression(expression: &Expr) -> Refusal {
+    let is_membership = |op: &CmpOp| matches!(op, CmpOp::Is | CmpOp::IsNot | CmpOp::In | CmpOp::NotIn);
+    Some(match expression {
+        Expr::BinOp(binary) if binary.op == Operator::MatMult => ("`@`", USE_A_LOOP),
+        Expr::Compare(compare) if compare.ops.iter().any(is_membership) => ("`is` or `in`", "use `==`"),
+        Expr::Call(call) if call.arguments.keywords.iter().any(|keyword| keyword.arg.is_none()) => {
+            ("`**` in a call", "name each argument")
+        }
+        Expr::BoolOp(_) | Expr::BinOp(_) | Expr::UnaryOp(_) | Expr::Compare(_) | Expr::If(_) => return None,
+        Expr::Call(_) | Expr::Attribute(_) | Expr::Subscript(_) | Expr::Name(_) => return None,
+        Expr::NumberLiteral(_) | Expr::BooleanLiteral(_) | Expr::StringLiteral(_) => return None,
+        Expr::NoneLiteral(_) | Expr::EllipsisLiteral(_) | Expr::List(_) | Expr::Tuple(_) => return None,
+        Expr::Slice(_) => ("slices", USE_A_LOOP),
+        Expr::ListComp(_) | Expr::SetComp(_) | Expr::DictComp(_) | Expr::Generator(_) => {
+            ("comprehensions", "make an array with `zeros`, and fill it in a `for` loop")
+        }
+        Expr::Lambda(_) => ("`lambda`", "write a function with `def`"),
+        Expr::Dict(_) | Expr::Set(_) => ("dictionaries or sets", "use a list or a table"),
+        _ => ("this kind of expression", SEE_GUIDE),
+    })
+}

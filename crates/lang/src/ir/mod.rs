@@ -1,0 +1,202 @@
+//! What a stage does in one firing of one lane, with complex numbers taken apart and calls inlined.
+
+mod builder;
+mod evaluate;
+mod maths;
+mod scalar;
+
+use std::sync::Arc;
+
+pub use builder::Builder;
+pub use evaluate::evaluate;
+pub use maths::Maths;
+pub use scalar::{Scalar, Type};
+
+/// A value that one step computes. Only later steps of the same block, and of blocks within it, may use it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reg(pub usize);
+
+/// A value that steps may change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Var(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ArrayId(pub usize);
+
+#[derive(Clone, Debug, Default)]
+pub struct Body {
+    pub steps: Vec<Step>,
+    pub regs: Vec<Register>,
+    pub vars: Vec<Scalar>,
+    pub arrays: Vec<Array>,
+    pub labels: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Register {
+    pub scalar: Scalar,
+    /// A constant needs no step, and may be used anywhere.
+    pub constant: Option<u64>,
+    /// The least and greatest value of an integer. It holds whatever path led here, because compiled
+    /// code also computes for lanes that took another.
+    pub range: (i128, i128),
+}
+
+#[derive(Clone, Debug)]
+pub struct Array {
+    pub home: Home,
+    pub ty: Type,
+    /// What one lane sees. The first dimension of a read or write is time.
+    pub dims: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Home {
+    Read(usize),
+    Write(usize),
+    Table(usize),
+    /// Within the stage's one state token, from this slot on.
+    State(usize),
+    Local,
+    /// Eight bytes for each part of each element.
+    Constant(Arc<[u8]>),
+}
+
+/// One element. Every index is an i64 that is known, or has been checked, to be in range.
+#[derive(Clone, Debug)]
+pub struct Access {
+    pub array: ArrayId,
+    pub index: Vec<Reg>,
+    /// The real part, and the imaginary part if there is one.
+    pub parts: Vec<Reg>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Compute(Reg, Operator, Vec<Reg>),
+    Firing(Reg),
+    Get(Reg, Var),
+    Set(Var, Reg),
+    Load(Access),
+    /// A NaN is stored as [`Scalar::nan`]. Nothing else can observe a NaN's sign or payload.
+    Store(Access),
+    /// Zeroes a local array.
+    Clear(ArrayId),
+    /// Faults unless `ok`. The value of `shown` takes the place of `{}` in the complaint.
+    Check {
+        ok: Reg,
+        complaint: Arc<str>,
+        shown: Option<Reg>,
+    },
+    If {
+        test: Reg,
+        then: Vec<Step>,
+        otherwise: Vec<Step>,
+    },
+    /// The counter runs from zero. A negative count means none.
+    Repeat {
+        counter: Reg,
+        count: Reg,
+        body: Vec<Step>,
+    },
+    Scope(Label, Vec<Step>),
+    /// Goes to the end of an enclosing scope.
+    Leave(Label),
+}
+
+/// Arguments have one type, apart from the test of a choice. Integers wrap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operator {
+    Add,
+    Subtract,
+    Multiply,
+    /// Of integers it truncates, and the divisor is neither 0 nor -1.
+    Divide,
+    /// Integers only, on the same terms.
+    Remainder,
+    And,
+    Or,
+    Xor,
+    /// The count is less than the width.
+    ShiftLeft,
+    ShiftRight,
+    Negate,
+    Abs,
+    Sqrt,
+    Round,
+    Floor,
+    Ceil,
+    Trunc,
+    Maths(Maths),
+    Less,
+    LessOrEqual,
+    Equal,
+    Unequal,
+    Select,
+    /// A `Select` whose test has just passed a [`Step::Check`]. Only idle lanes get its harmless last argument.
+    Guard,
+    /// Between numbers. Floats become integers by truncating and saturating, and NaN gives zero.
+    Convert,
+}
+
+impl Array {
+    pub fn elements(&self) -> usize {
+        self.dims.iter().product()
+    }
+
+    pub fn is_writable(&self) -> bool {
+        matches!(self.home, Home::Write(_) | Home::State(_) | Home::Local)
+    }
+}
+
+impl std::ops::Index<Reg> for Body {
+    type Output = Register;
+    fn index(&self, reg: Reg) -> &Register {
+        &self.regs[reg.0]
+    }
+}
+
+impl std::ops::Index<ArrayId> for Body {
+    type Output = Array;
+    fn index(&self, array: ArrayId) -> &Array {
+        &self.arrays[array.0]
+    }
+}
+
+/// Whether `wanted` holds for any of these steps, or any step within them.
+pub fn any_step(steps: &[Step], wanted: &impl Fn(&Step) -> bool) -> bool {
+    steps.iter().any(|step| {
+        wanted(step)
+            || match step {
+                Step::If { then, otherwise, .. } => any_step(then, wanted) || any_step(otherwise, wanted),
+                Step::Repeat { body, .. } | Step::Scope(_, body) => any_step(body, wanted),
+                _ => false,
+            }
+    })
+}
+
+impl Body {
+    /// A rough count of the machine instructions that these steps take.
+    pub fn work(&self, steps: &[Step]) -> f64 {
+        const TURNS_IF_UNKNOWN: f64 = 16.0;
+        let work = |step: &Step| match step {
+            Step::Compute(_, Operator::Maths(_), _) => 120.0,
+            Step::Compute(_, Operator::Divide | Operator::Remainder | Operator::Sqrt, _) => 10.0,
+            Step::Compute(..) | Step::Check { .. } | Step::Leave(_) => 1.0,
+            Step::Firing(_) | Step::Get(..) | Step::Set(..) => 0.0,
+            Step::Load(_) | Step::Store(_) => 3.0,
+            Step::Clear(array) => self[*array].elements() as f64,
+            Step::If { then, otherwise, .. } => 2.0 + self.work(then) + self.work(otherwise),
+            Step::Repeat { count, body, .. } => {
+                let most = self[*count].range.1;
+                let is_fair = self[*count].constant.is_some() && most < 1 << 32;
+                (if is_fair { most.max(0) as f64 } else { TURNS_IF_UNKNOWN }) * (2.0 + self.work(body))
+            }
+            Step::Scope(_, body) => self.work(body),
+        };
+        steps.iter().map(work).sum()
+    }
+}

@@ -1,0 +1,152 @@
+//! The loops around a body: over firings and over each independent axis, with vectors along the innermost.
+
+use cranelift_codegen::ir::condcodes::IntCC;
+use cranelift_codegen::ir::types::{I8, I64};
+use cranelift_codegen::ir::{Block, InstBuilder, Value};
+use cranelift_frontend::FunctionBuilder;
+
+use super::emitter::{Emitter, Place, UNALIGNED};
+use super::variance::Variance;
+use super::{Rates, WIDTH};
+use crate::ir::{Body, Home};
+use crate::layout::{Layout, Shapes};
+
+#[derive(Clone)]
+struct Level {
+    /// `None` for the firings, whose number is an argument.
+    len: Option<usize>,
+    /// Bytes, for each array.
+    strides: Vec<usize>,
+}
+
+pub struct Nest<'a> {
+    body: &'a Body,
+    layouts: Vec<Layout>,
+    /// Outermost first.
+    levels: Vec<Level>,
+    has_vectors: bool,
+}
+
+/// Where the loops so far have got to.
+#[derive(Clone)]
+struct Cursor {
+    pointers: Vec<Value>,
+    firing: Value,
+    firings: Value,
+    fault: Block,
+}
+
+impl<'a> Nest<'a> {
+    pub fn new(body: &'a Body, shapes: &Shapes, independent: &[String], rates: &Rates) -> Nest<'a> {
+        let layouts = |width| body.arrays.iter().map(move |array| shapes.layout(array, independent, width));
+        let per_firing = body.arrays.iter().zip(layouts(1)).map(|(array, layout)| match array.home {
+            Home::Read(port) => layout.strides[0] * rates.pops[port] as usize,
+            Home::Write(port) => layout.strides[0] * rates.pushes[port] as usize,
+            _ => 0,
+        });
+        let mut levels = vec![Level { len: None, strides: per_firing.collect() }];
+        for (axis, len) in shapes.lane_counts(independent).into_iter().enumerate().filter(|&(_, len)| len > 1)
+        {
+            let strides: Vec<usize> = layouts(1).map(|layout| layout.lanes[axis]).collect();
+            let continues = |outer: &Level| outer.strides.iter().copied().eq(strides.iter().map(|s| s * len));
+            let outer = levels.pop_if(|outer| outer.len.is_some() && continues(outer));
+            levels.push(Level { len: Some(len * outer.and_then(|outer| outer.len).unwrap_or(1)), strides });
+        }
+        // Without state the firings are independent too, which serves streams of single numbers.
+        let is_wide = |level: &Level| level.len.map_or(shapes.state.is_none(), |len| len >= WIDTH);
+        let along = levels.iter().rposition(is_wide);
+        if let Some(along) = along {
+            levels[along..].rotate_left(1);
+        }
+        let layouts = layouts(if along.is_some() { WIDTH } else { 1 }).collect();
+        Nest { body, layouts, levels, has_vectors: along.is_some() }
+    }
+
+    pub fn emit(&self, f: &mut FunctionBuilder<'_>) {
+        let (entry, fault) = (f.create_block(), f.create_block());
+        f.append_block_params_for_function_params(entry);
+        f.switch_to_block(entry);
+        let &[starts, firing, firings] = f.block_params(entry) else { unreachable!() };
+        let pointers = self.layouts.iter().enumerate().map(|(array, layout)| {
+            let start = f.ins().load(I64, UNALIGNED, starts, array as i32 * 8);
+            f.ins().iadd_imm_s(start, layout.offset as i64)
+        });
+        let cursor = Cursor { pointers: pointers.collect(), firing, firings, fault };
+        self.level(f, 0, &cursor);
+
+        let well = f.ins().iconst(I8, 1);
+        f.ins().return_(&[well]);
+        f.switch_to_block(fault);
+        f.set_cold_block(fault);
+        let failed = f.ins().iconst(I8, 0);
+        f.ins().return_(&[failed]);
+    }
+
+    fn level(&self, f: &mut FunctionBuilder<'_>, depth: usize, cursor: &Cursor) {
+        let Some(level) = self.levels.get(depth) else { return self.lanes(f, cursor, None) };
+        let end = level.len.map_or(cursor.firings, |len| f.ins().iconst(I64, len as i64));
+        let mut start = f.ins().iconst(I64, 0);
+        if self.has_vectors && depth + 1 == self.levels.len() {
+            let whole = f.ins().band_imm_s(end, -(WIDTH as i64));
+            count(f, start, whole, WIDTH, |f, at| {
+                let cursor = level.advance(f, cursor, at);
+                self.lanes(f, &cursor, Some(level));
+            });
+            if level.len.is_some_and(|len| len % WIDTH == 0) {
+                return;
+            }
+            start = whole;
+        }
+        count(f, start, end, 1, |f, at| {
+            let cursor = level.advance(f, cursor, at);
+            self.level(f, depth + 1, &cursor);
+        });
+    }
+
+    /// The body, for a vector of lanes along a level, or else for one lane.
+    fn lanes(&self, f: &mut FunctionBuilder<'_>, cursor: &Cursor, along: Option<&Level>) {
+        let place = |(id, layout): (usize, &Layout)| {
+            let array = &self.body.arrays[id];
+            let in_level = |level: &Level| match array.home {
+                Home::Local => array.ty.scalar.bytes(),
+                _ => level.strides[id],
+            };
+            Place { pointer: cursor.pointers[id], layout: layout.clone(), lane: along.map_or(0, in_level) }
+        };
+        let places: Vec<Place> = self.layouts.iter().enumerate().map(place).collect();
+        let variance = Variance::of(self.body, &places, along.is_some_and(|level| level.len.is_none()));
+        Emitter::new(f, self.body, variance, places, cursor.firing, cursor.fault).steps(&self.body.steps);
+    }
+}
+
+impl Level {
+    fn advance(&self, f: &mut FunctionBuilder<'_>, cursor: &Cursor, by: Value) -> Cursor {
+        let pointers = cursor.pointers.iter().zip(&self.strides).map(|(&pointer, &stride)| {
+            let bytes = f.ins().imul_imm_s(by, stride as i64);
+            f.ins().iadd(pointer, bytes)
+        });
+        let pointers = pointers.collect();
+        let firing = if self.len.is_none() { f.ins().iadd(cursor.firing, by) } else { cursor.firing };
+        Cursor { pointers, firing, ..*cursor }
+    }
+}
+
+/// Emits a loop that counts from `start` while below `end`, with its test at the bottom.
+pub fn count<'f>(
+    f: &mut FunctionBuilder<'f>,
+    start: Value,
+    end: Value,
+    step: usize,
+    body: impl FnOnce(&mut FunctionBuilder<'f>, Value),
+) {
+    let (top, after) = (f.create_block(), f.create_block());
+    let at = f.append_block_param(top, I64);
+    let any = f.ins().icmp(IntCC::SignedLessThan, start, end);
+    f.ins().brif(any, top, &[start.into()], after, &[]);
+    f.switch_to_block(top);
+    body(f, at);
+    let next = f.ins().iadd_imm_s(at, step as i64);
+    let more = f.ins().icmp(IntCC::SignedLessThan, next, end);
+    f.ins().brif(more, top, &[next.into()], after, &[]);
+    f.switch_to_block(after);
+}

@@ -1,0 +1,78 @@
+//! Where the elements of a body's arrays lie, given the shapes of one slice of a stage.
+
+use retune_graph::Shape;
+
+use crate::ir::{Array, Home};
+
+/// The shapes of a stage's tokens, with the independent axes cut to a slice.
+#[derive(Clone, Debug)]
+pub struct Shapes {
+    pub reads: Vec<Shape>,
+    pub writes: Vec<Shape>,
+    pub tables: Vec<Shape>,
+    /// A first axis of slots, each wide enough for any part of any state variable; then the independent axes.
+    pub state: Option<Shape>,
+}
+
+/// All in bytes.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub offset: usize,
+    /// For each dimension that a lane sees.
+    pub strides: Vec<usize>,
+    /// From a real part to its imaginary part.
+    pub part: usize,
+    /// For each independent axis; zero if the array lacks it.
+    pub lanes: Vec<usize>,
+}
+
+impl Shapes {
+    pub fn lane_counts(&self, independent: &[String]) -> Vec<usize> {
+        let shape = &self.writes[0];
+        independent.iter().map(|name| shape.axes[shape.axis(name).expect("checked")].len).collect()
+    }
+
+    /// A local array holds the values of `width` lanes side by side.
+    pub fn layout(&self, array: &Array, independent: &[String], width: usize) -> Layout {
+        let no_lanes = || vec![0; independent.len()];
+        let part = array.ty.scalar.bytes();
+        match array.home {
+            Home::Read(port) => in_token(&self.reads[port], independent, part, true),
+            Home::Write(port) => in_token(&self.writes[port], independent, part, true),
+            Home::Table(port) => in_token(&self.tables[port], independent, part, false),
+            Home::State(slot) => {
+                let token = in_token(self.state.as_ref().expect("checked"), independent, part, false);
+                Layout { offset: slot * token.strides[0], ..in_planes(array, token.strides[0], token.lanes) }
+            }
+            Home::Local => in_planes(array, width * part, no_lanes()),
+            Home::Constant(_) => in_planes(array, size_of::<u64>(), no_lanes()),
+        }
+    }
+}
+
+fn in_token(shape: &Shape, independent: &[String], part: usize, has_time: bool) -> Layout {
+    let mut layout = Layout { offset: 0, strides: vec![], part, lanes: vec![0; independent.len()] };
+    let mut stride = shape.elem.bytes();
+    for axis in shape.axes.iter().rev() {
+        match independent.iter().position(|name| *name == axis.name) {
+            Some(lane_axis) => layout.lanes[lane_axis] = stride,
+            None => layout.strides.push(stride),
+        }
+        stride *= axis.len;
+    }
+    layout.strides.extend(has_time.then_some(stride));
+    layout.strides.reverse();
+    layout
+}
+
+/// Each part of each element has a plane of its own, in which neighbouring lanes are neighbours.
+fn in_planes(array: &Array, plane: usize, lanes: Vec<usize>) -> Layout {
+    let inner = |dim: usize| array.dims[dim + 1..].iter().product::<usize>();
+    let strides = (0..array.dims.len()).map(|dim| inner(dim) * array.ty.parts() * plane).collect();
+    Layout { offset: 0, strides, part: plane, lanes }
+}
+
+pub fn local_bytes(array: &Array, width: usize) -> usize {
+    let bytes = array.elements() * array.ty.parts() * array.ty.scalar.bytes() * width;
+    if array.home == Home::Local { bytes.next_multiple_of(16) } else { 0 }
+}

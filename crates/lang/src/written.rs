@@ -1,0 +1,44 @@
+//! A checked stage, as the graph sees it.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use retune_graph::{Chain, Fault, Firing, Op, Recipe, Stage};
+
+use crate::interpret::interpret;
+use crate::ir::Body;
+use crate::kernel::Fused;
+
+/// For each instruction that [`Body::work`] counts, in each lane.
+pub const SECONDS_PER_WORK: f64 = 0.06e-9;
+
+#[derive(Clone, Debug)]
+pub struct Written {
+    pub body: Arc<Body>,
+    /// In the order in which the first write has them.
+    pub independent: Vec<String>,
+    /// In a whole token.
+    pub lanes: usize,
+}
+
+impl Written {
+    pub fn of(stage: &Stage) -> Option<&Written> {
+        (stage.op.as_ref() as &dyn Any).downcast_ref()
+    }
+}
+
+impl Op for Written {
+    fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
+        let index = firing.index;
+        let fault = |what| Fault { stage: String::new(), firing: index, what };
+        interpret(&self.body, &self.independent, firing).map_err(fault)
+    }
+
+    fn seconds(&self) -> f64 {
+        self.body.work(&self.body.steps) * self.lanes as f64 * SECONDS_PER_WORK
+    }
+
+    fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        Some(Box::new(Fused::longest(chain)))
+    }
+}

@@ -1,0 +1,5 @@
+mod errors;
+mod fuzz;
+mod generator;
+mod language;
+mod rig;
