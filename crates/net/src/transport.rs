@@ -16,7 +16,7 @@ use tokio_rustls::TlsStream;
 use crate::LinkError;
 
 /// The most that gathers in a socket before its reader is woken.
-const BATCH_BYTES: usize = 1 << 20;
+const BATCH_BYTES: usize = 4 << 20;
 /// More than rustls ever holds of a record that it has not decrypted yet.
 const RECORD_BYTES: usize = 64 << 10;
 
