@@ -108,7 +108,8 @@ impl Unit {
             let batch = (link.firings_in(graph, piece.tile) as f64).min(firings / self.busy).max(1.0);
             let best = link.recipe.as_ref().map_or(1.0, |recipe| recipe.best_batch() as f64);
             let slowdown = 1.0 + FIXED_PART * (best / batch - 1.0).max(0.0);
-            let written = graph[link.last()].writes.iter().map(|write| {
+            // A kernel's own guess counts the memory that it writes.
+            let written = graph[link.last()].writes.iter().filter(|_| link.recipe.is_none()).map(|write| {
                 let bytes = write.push as f64
                     * graph[write.stream].shape.bytes() as f64
                     * fraction(graph, write.stream, slice);

@@ -33,11 +33,15 @@ impl Proposal {
 
     /// Takes a plan as it is. Fails if a node has too little memory.
     pub fn of(compiled: Compiled, machines: &Machines) -> Result<Proposal, PlanError> {
+        let proposal = Proposal::whatever_the_memory(compiled, machines);
+        proposal.prediction.check_memory(machines).map(|()| proposal)
+    }
+
+    fn whatever_the_memory(compiled: Compiled, machines: &Machines) -> Proposal {
         let ledger = Ledger::new(&compiled, machines);
         let shares = ledger.shares(machines);
         let prediction = ledger.predict(&compiled, &shares, machines);
-        prediction.check_memory(machines)?;
-        Ok(Proposal { compiled, shares, prediction })
+        Proposal { compiled, shares, prediction }
     }
 
     pub fn plan(&self) -> &Plan {
@@ -82,36 +86,41 @@ pub fn best_where(
     acceptable: impl Fn(&Proposal) -> bool,
 ) -> Result<(Style, Proposal), PlanError> {
     let mut seen = HashSet::new();
-    let mut refusal = None;
-    let mut consider = |best: &mut Option<(Style, Proposal)>, style: Style| {
-        let choices = style.choices(graph, machines);
-        if !seen.insert(choices.clone()) {
-            return;
-        }
-        match Proposal::new(graph, &choices, machines) {
-            Ok(proposal) => {
-                let faster = best
-                    .as_ref()
-                    .is_none_or(|(_, best)| proposal.prediction.rate > best.prediction.rate * WORTHWHILE);
-                if faster && proposal.is_prompt() && acceptable(&proposal) {
-                    *best = Some((style, proposal));
-                }
+    let mut best: Option<(Style, Proposal)> = None;
+    // Each with the most memory that it asks of a node, so that the mildest can be reported.
+    let mut refusals = Vec::new();
+    let mut styles: Vec<Style> = layouts.iter().map(|&layout| layout.into()).collect();
+    let unchanged: Variation = |style| vec![style];
+    for vary in [unchanged].into_iter().chain(VARIATIONS) {
+        // Until some plan will do, every combination so far stays in the running.
+        let from = best.as_ref().map_or(styles.clone(), |(style, _)| vec![*style]);
+        for style in from.into_iter().flat_map(vary) {
+            let choices = style.choices(graph, machines);
+            if !seen.insert(choices.clone()) {
+                continue;
             }
-            Err(error) => drop(refusal.get_or_insert(error)),
+            styles.push(style);
+            let proposal = Proposal::whatever_the_memory(place(graph, &choices, machines)?, machines);
+            let prediction = &proposal.prediction;
+            let faster =
+                best.as_ref().is_none_or(|(_, best)| prediction.rate > best.prediction.rate * WORTHWHILE);
+            if let Err(refusal) = prediction.check_memory(machines) {
+                refusals.push((prediction.nodes.iter().map(|node| node.memory_bytes).max(), refusal));
+            } else if faster && proposal.is_prompt() && acceptable(&proposal) {
+                best = Some((style, proposal));
+            }
         }
-    };
-    let mut best = None;
-    let usual = || layouts.iter().map(|&layout| Style::from(layout));
-    usual().for_each(|style| consider(&mut best, style));
-    for vary in VARIATIONS {
-        let from: Vec<Style> = best.as_ref().map_or_else(|| usual().collect(), |(style, _)| vec![*style]);
-        from.into_iter().flat_map(vary).for_each(|style| consider(&mut best, style));
     }
-    best.ok_or_else(|| refusal.unwrap_or_else(|| PlanError("there is no other plan for these nodes".into())))
+    best.ok_or_else(|| match refusals.into_iter().min_by_key(|(memory, _)| *memory) {
+        Some((_, refusal)) => refusal,
+        None => PlanError("there is no other plan for these nodes".into()),
+    })
 }
 
-/// For each setting, the styles that differ from a given one in that alone.
-const VARIATIONS: [fn(Style) -> Vec<Style>; 3] = [
+/// The styles that differ from a given one in one setting.
+type Variation = fn(Style) -> Vec<Style>;
+
+const VARIATIONS: [Variation; 3] = [
     |style| {
         [Sequential::Apart, Sequential::Surrounded].map(|sequential| Style { sequential, ..style }).to_vec()
     },

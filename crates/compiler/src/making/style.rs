@@ -195,7 +195,7 @@ fn sequential_team(graph: &Graph, stages: &[StageId], machines: &Machines) -> us
     ((own / total * cores as f64 / SEQUENTIAL_LOAD).ceil() as usize).min(machines.nodes.len())
 }
 
-/// As many positions as stay in cache, unless a kernel needs more to reach its speed.
+/// As many positions as stay in cache, unless a kernel needs more to reach its speed or nothing would fire.
 fn tile(graph: &Graph, stages: &[StageId], split: &Split, machines: &Machines) -> u64 {
     let shards = if let Split::Axis { team, .. } = split { machines.nodes.len().min(*team) } else { 1 };
     let links = links(graph, stages, &Slice::default(), &[]);
@@ -206,7 +206,8 @@ fn tile(graph: &Graph, stages: &[StageId], split: &Split, machines: &Machines) -
         Some((link.recipe.as_ref()?.best_batch() as f64 / ratio(graph[link.last()].rate)).round() as u64)
     });
     let cached = ((TILE_BYTES * shards as f64 / bytes) as u64).max(1);
-    for_kernels.fold(1 << cached.ilog2(), u64::max)
+    let one_firing = links.iter().map(|link| graph[link.last()].rate).map(|rate| rate.per / rate.count).min();
+    for_kernels.chain(one_firing).fold(1 << cached.ilog2(), u64::max)
 }
 
 /// Gives each stage of a loop a piece, if there is slack for as many units as there are stages, so that all

@@ -1,0 +1,119 @@
+//! The cost model against what can be worked out by hand.
+
+use std::sync::Arc;
+
+use retune_compiler::{
+    Compiled, Layout, Machines, NodeId, Proposal, Resource, best, predict, random_plan, sensible_choices,
+};
+use retune_graph::StageId;
+use retune_stages::random::Case;
+
+use crate::toy::{echo, propose, sonar};
+
+#[track_caller]
+fn assert_near(got: f64, expected: f64, within: f64) {
+    assert!((got / expected - 1.0).abs() <= within, "{got} is not within {within} of {expected}");
+}
+
+#[test]
+fn each_layout_crosses_the_network_as_often_as_it_must() {
+    let (output, look_ahead) = (1.0 / 64.0, 7.0 / 64.0);
+    let crossings =
+        [(Layout::Dealt, 2.0), (Layout::HeldTurn, 3.0 + look_ahead), (Layout::CornerTurn, 4.0 + look_ahead)];
+    for (layout, crossings) in crossings {
+        assert_near(
+            propose(&sonar(None), layout, &Machines::alike(1000)).prediction.wire_ratio,
+            crossings + output,
+            0.002,
+        );
+    }
+    assert_near(
+        propose(&sonar(None), Layout::CornerTurn, &Machines::alike(1)).prediction.wire_ratio,
+        1.0 + output,
+        1e-9,
+    );
+}
+
+#[test]
+fn unequal_nodes_are_all_kept_busy() {
+    for layout in Layout::ALL {
+        let mut machines = Machines::alike(12);
+        machines.nodes.iter_mut().for_each(|node| node.link_rate = 1e10);
+        let equal = propose(&sonar(None), layout, &machines).prediction.rate;
+        machines.nodes[..4].iter_mut().for_each(|node| node.speed = 0.3);
+        assert_near(
+            propose(&sonar(None), layout, &machines).prediction.rate,
+            equal * (8.0 + 4.0 * 0.3) / 12.0,
+            0.03,
+        );
+    }
+}
+
+#[test]
+fn the_bottleneck_is_named_and_then_relieved() {
+    for resource in [Resource::Processor, Resource::Link, Resource::Disk] {
+        let mut machines = Machines::alike(12);
+        let before = propose(&sonar(None), Layout::Dealt, &machines);
+        match resource {
+            Resource::Processor => machines.nodes[5].speed /= 5.0,
+            Resource::Link => machines.nodes[5].link_rate /= 5.0,
+            _ => machines.nodes[5].disk_rate /= 5.0,
+        }
+        let slowed = predict(&before.compiled, &before.shares, &machines);
+        assert_eq!((slowed.bottleneck.node, slowed.bottleneck.resource), (NodeId(5), resource));
+        assert!(slowed.rate < 0.5 * before.prediction.rate);
+        assert!(
+            propose(&sonar(None), Layout::Dealt, &machines).prediction.rate > 0.92 * before.prediction.rate
+        );
+    }
+}
+
+#[test]
+fn a_loop_runs_at_the_pace_of_one_core_for_each_unit_of_slack() {
+    for (delay, seconds) in [(1, 2e-3), (200, 1e-3)] {
+        let prediction = best(&echo(delay), &Machines::alike(8)).unwrap().1.prediction;
+        assert_near(prediction.positions_per_second, 1.0 / seconds, 0.01);
+    }
+}
+
+#[test]
+fn corrections_scale_a_stage() {
+    let mut machines = Machines::alike(4);
+    let before = propose(&sonar(None), Layout::Dealt, &machines).prediction.piece_seconds[0];
+    machines.corrections.insert(StageId(2), 3.0);
+    let after = propose(&sonar(None), Layout::Dealt, &machines).prediction.piece_seconds[0];
+    assert_near(after - before, 2.0 * 1e-3 / 1024.0, 1e-9);
+}
+
+#[test]
+fn work_of_absent_nodes_falls_to_their_seconds() {
+    let mut machines = Machines::alike(4);
+    let Proposal { compiled, shares, prediction } = propose(&sonar(None), Layout::CornerTurn, &machines);
+    machines.nodes.pop();
+    assert!((0.3..0.9).contains(&(predict(&compiled, &shares, &machines).rate / prediction.rate)));
+    machines.nodes.truncate(1);
+    let hopeless = predict(&compiled, &shares, &machines);
+    assert_eq!((hopeless.rate, hopeless.bottleneck.resource), (0.0, Resource::Absent));
+}
+
+#[test]
+fn any_graph_can_be_planned_for_any_machines() {
+    for seed in 0..150 {
+        let graph = Arc::new(Case::new(seed).graph);
+        let mut machines = Machines::alike(1 + seed as usize % 9);
+        let odd = [1.0, 0.01, 30.0, 0.0, f64::NAN, f64::INFINITY, -1.0];
+        machines.nodes[0].speed = odd[seed as usize % 7];
+        machines.nodes.last_mut().unwrap().link_rate *= odd[seed as usize / 7 % 7];
+
+        let nodes: Vec<_> = machines.nodes.iter().map(|node| node.id).collect();
+        let random = Compiled::new(graph.clone(), random_plan(&graph, &nodes, seed)).unwrap();
+        let sensible = sensible_choices(&graph, &machines);
+        let proposals =
+            sensible.iter().step_by(5).map(|(_, choices)| Proposal::new(&graph, choices, &machines));
+        for proposal in proposals.chain([Proposal::of(random, &machines)]) {
+            let Proposal { prediction, shares, .. } = proposal.unwrap();
+            assert!(prediction.rate > 0.0 && prediction.rate.is_finite(), "seed {seed}: {prediction:?}");
+            assert!(shares.iter().any(|&(_, share)| share > 0), "seed {seed}");
+        }
+    }
+}

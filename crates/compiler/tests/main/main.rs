@@ -1,0 +1,6 @@
+mod checks;
+mod costs;
+mod decisions;
+mod files;
+mod tasks;
+mod toy;
