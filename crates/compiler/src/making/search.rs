@@ -100,7 +100,11 @@ pub fn best_where(
                 continue;
             }
             styles.push(style);
-            let proposal = Proposal::whatever_the_memory(place(graph, &choices, machines)?, machines);
+            let placed =
+                place(graph, &choices, machines).map_err(|refusal| refusals.push((Some(u64::MAX), refusal)));
+            let Ok(proposal) = placed.map(|plan| Proposal::whatever_the_memory(plan, machines)) else {
+                continue;
+            };
             let prediction = &proposal.prediction;
             let faster =
                 best.as_ref().is_none_or(|(_, best)| prediction.rate > best.prediction.rate * WORTHWHILE);
