@@ -4,14 +4,30 @@
 //! [`Consumer`] and [`Operator`]. The real shells and the simulator drive them through [`Machine`].
 
 pub mod block;
+mod consumer;
+pub mod controller;
 mod dice;
+mod failure;
+pub mod frames;
 mod machine;
 mod message;
 pub mod node;
+mod operator;
+mod outlook;
+mod peers;
+mod pull;
 pub mod report;
 pub mod request;
+mod route;
+mod source;
 pub mod status;
+mod uplink;
 pub mod view;
 
+pub use consumer::{Consumer, Delivery};
+pub use failure::Failure;
 pub use machine::{Link, Machine, Net, Time};
 pub use message::*;
+pub use operator::Operator;
+pub use outlook::{Build, Outlook, Running};
+pub use source::{Found, Source};

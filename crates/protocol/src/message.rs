@@ -70,6 +70,7 @@ pub enum Message {
         run: RunId,
         job: Job,
         by: NodeId,
+        done: bool,
     },
     /// "This is ready, but I am busy; take it if you are free first."
     Spare {
@@ -120,6 +121,7 @@ pub enum Message {
     },
     Surveyed {
         items: Vec<Item>,
+        first_frame: u64,
         receipt: Receipt,
     },
 
@@ -129,6 +131,7 @@ pub enum Message {
         profile: Profile,
         boot: u64,
         have: Head,
+        remembered: Head,
     },
     Beat {
         have: Head,
@@ -166,8 +169,8 @@ impl Message {
         use Message::*;
         match self {
             Ping { .. } | Tell { .. } | Want(_) | Cancel { .. } => Right::Watch,
-            Watch { report: ClientReport::Source(_), .. } => Right::Feed,
-            Watch { .. } => Right::Watch,
+            Watch { report: ClientReport::Nothing, .. } => Right::Watch,
+            Watch { .. } => Right::Feed,
             Request { request, .. } => request.right(),
             Put(Item { label: Label { key: Key::Input { .. }, .. }, settled: 0 }) => Right::Feed,
             Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,

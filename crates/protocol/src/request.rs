@@ -131,8 +131,8 @@ impl Request {
     pub fn right(&self) -> Right {
         use Request::*;
         match self {
-            Status | Why | Subscribe { .. } | Confirm { .. } => Right::Watch,
-            Open { .. } | Adopt { .. } | Mark { .. } => Right::Feed,
+            Status | Why => Right::Watch,
+            Open { .. } | Adopt { .. } | Mark { .. } | Subscribe { .. } | Confirm { .. } => Right::Feed,
             _ => Right::Control,
         }
     }

@@ -1,2 +1,362 @@
+//! A node: it holds blocks, and answers for names, by running tasks if it must.
+//!
+//! Messages and disk or worker events only record what happened. All decisions follow in `settle`, once for
+//! each batch, so that a burst of events costs little more than one.
+
 mod effect;
-pub use effect::*;
+mod holdings;
+mod ingress;
+mod kernels;
+mod repair;
+mod report;
+mod results;
+mod serve;
+mod snapshots;
+mod tables;
+mod work;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+
+pub use self::effect::*;
+use self::holdings::Holdings;
+use self::kernels::Kernels;
+use self::repair::Repair;
+pub(crate) use self::report::beat_interval;
+use self::results::Results;
+use self::serve::Demand;
+use self::snapshots::Snapshots;
+use self::tables::Tables;
+use self::work::Tag;
+use crate::block::{Hash, Key, Label, SourceId};
+use crate::outlook::{Build, Outlook};
+use crate::report::Meters;
+use crate::uplink::{News, Uplink};
+use crate::view::{Profile, View};
+use crate::{Link, Machine, Message, Time};
+
+pub struct Node {
+    up: Uplink,
+    profile: Profile,
+    boot: u64,
+    holdings: Holdings,
+    repair: Repair,
+    /// The highest incarnation that has surveyed us, for each source.
+    fences: BTreeMap<SourceId, u32>,
+    /// Who is waiting for a whole block.
+    fetches: BTreeSet<(Key, Link)>,
+    demand: Demand,
+    work: work::Work,
+    results: Results,
+    tables: Tables,
+    kernels: Kernels,
+    snapshots: Snapshots,
+    /// Blocks that have changed since the last `settle`, and whether anything has.
+    stirred: BTreeSet<Key>,
+    is_unsettled: bool,
+    chores: report::Chores,
+    meters: Meters,
+    disk_bytes: u64,
+    disk_trouble: Option<String>,
+    out: VecDeque<Effect>,
+}
+
+impl Node {
+    /// `recovered` is what the store found on disk.
+    pub fn new(profile: Profile, memo: Option<Memo>, recovered: Vec<Label>, build: Build, seed: u64) -> Node {
+        let mut up = Uplink::new(build, seed);
+        up.head = memo.unwrap_or_default().head;
+        Node {
+            boot: up.dice.roll(),
+            work: work::Work::new(profile.cores),
+            chores: report::Chores::new(up.head, recovered),
+            up,
+            profile,
+            holdings: Holdings::default(),
+            repair: Repair::default(),
+            fences: BTreeMap::new(),
+            fetches: BTreeSet::new(),
+            demand: Demand::default(),
+            results: Results::default(),
+            tables: Tables::default(),
+            kernels: Kernels::default(),
+            snapshots: Snapshots::default(),
+            stirred: BTreeSet::new(),
+            is_unsettled: false,
+            meters: Meters::default(),
+            disk_bytes: 0,
+            disk_trouble: None,
+            out: VecDeque::new(),
+        }
+    }
+
+    pub fn outlook(&self) -> &Outlook {
+        &self.up.outlook
+    }
+
+    /// Why it will not follow its controller, if it will not.
+    pub fn refusal(&self) -> Option<&str> {
+        self.up.refusal
+    }
+
+    pub fn meter(&mut self, meters: Meters) {
+        self.meters = meters;
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        self.up.advance(now);
+        self.is_unsettled = true;
+        match event {
+            Event::Written(label, outcome) => self.written(label, outcome),
+            Event::Read(label, bytes) => self.was_read(label, bytes),
+            Event::Prepared { unreadable } => {
+                self.kernels.finished(unreadable.is_none());
+                unreadable.into_iter().for_each(|hash| self.check_table(hash));
+                self.up.hurry();
+            }
+            Event::Finished { ticket, outcome, elapsed, processor } => {
+                if let Outcome::Unreadable(hash) = outcome {
+                    self.check_table(hash);
+                }
+                let Some(made) = self.work.finished(&mut self.up, ticket, outcome, elapsed, processor) else {
+                    return;
+                };
+                made.parts.into_iter().for_each(|part| self.results.keep(part, made.job, made.end));
+                for asker in made.askers {
+                    // One that it does not cover was asked under other bounds, and will be asked again.
+                    self.serve_result(asker);
+                    self.cancel(asker);
+                }
+            }
+        }
+    }
+
+    fn was_read(&mut self, label: Label, bytes: Option<Bytes>) {
+        if self.holdings.was_read(label, bytes) {
+            tracing::warn!(key = ?label.key, "a block was damaged on disk, and will be fetched again");
+            self.repair.worry(label.key, self.up.now);
+            if !matches!(label.key, Key::Input { .. }) {
+                self.holdings.damaged.remove(&label.key);
+            }
+        }
+        self.stirred.insert(label.key);
+    }
+
+    /// Reading each chunk finds the damaged one, which is then fetched like any that is missing.
+    fn check_table(&mut self, hash: Hash) {
+        self.tables
+            .index
+            .chunks
+            .get(&hash)
+            .into_iter()
+            .flatten()
+            .for_each(|&label| self.holdings.read(label));
+    }
+
+    /// What the allowance leaves for blocks, tasks and results, after kernels and the process's own needs.
+    fn room(&self) -> usize {
+        let allowance = self.profile.memory_bytes as usize;
+        (allowance / 4 * 3).saturating_sub(self.kernels.resident_bytes).max(allowance / 8)
+    }
+
+    fn dispatch(&mut self, link: Link, message: Message, body: Bytes) {
+        let is_current = |run| self.up.view().run_id() == Some(run);
+        match (message, link) {
+            (Message::Want(want), _) => self.want(link, want),
+            (Message::Cancel { id }, _) => self.cancel((link, id)),
+            (Message::Answer { id, crc, .. }, Link::Node(from)) => {
+                match self.work.puller.answer(&mut self.up, from, id, crc, body) {
+                    Some((Tag::Snapshot(key), part)) => {
+                        self.snapshots.arrived(&self.up, &self.work.puller, &mut self.holdings, key, part)
+                    }
+                    Some((tag, part)) => self.work.arrived(&mut self.up, tag, part),
+                    None => {}
+                }
+            }
+            (Message::Claim { run, job, by, done }, _) if is_current(run) => {
+                self.work.heard_claim(&mut self.up, job, by, done)
+            }
+            (Message::Spare { run, job }, _) if is_current(run) => self.work.heard_spare(self.up.now, job),
+            (Message::Put(item), _) => self.put(Some(link), item, body),
+            (Message::Fetched(item), Link::Node(_)) => self.put(None, item, body),
+            (Message::Settled { label, holders }, _) => self.settled(label, holders),
+            (Message::Stored { label, receipt }, Link::Node(_)) => self.stored(link, label, receipt),
+            (Message::Refused { label, .. }, Link::Node(_)) => self.repair.copied(label.key),
+            (Message::Compare { items, receipt }, _) => self.compare(link, items, receipt),
+            (Message::Compared { have, lack, receipt }, Link::Node(_)) => {
+                self.compared(link, have, lack, receipt)
+            }
+            (Message::Survey { run, source, incarnation }, _) => self.survey(link, run, source, incarnation),
+            (Message::Fetch { run, key }, _) => self.fetch(link, run, key),
+            (Message::Missing { key }, _) => self.tables.not_there_yet(key),
+            _ => {}
+        }
+    }
+
+    fn digest(&mut self) {
+        self.is_unsettled = true;
+        while let Some(news) = self.up.news.pop_front() {
+            match &news {
+                News::View(old) => self.follow(old),
+                News::Lost(node) => self.repair.lost(*node),
+                _ => {}
+            }
+            self.work.puller.hear(&mut self.up, &news);
+        }
+    }
+
+    fn follow(&mut self, old: &View) {
+        let view = self.up.view().clone();
+        let has_joined = self.up.me.is_none() && self.join();
+        if self.up.me.is_none() {
+            return;
+        }
+        let is_new_run = view.run_id() != old.run_id() || has_joined;
+        if is_new_run {
+            self.work.clear(&mut self.up);
+            self.fences.clear();
+            (self.results, self.snapshots, self.repair) = Default::default();
+        }
+        self.trim(is_new_run);
+        if is_new_run
+            || view.roster.changed != old.roster.changed
+            || view.placements.changed != old.placements.changed
+        {
+            self.repair.review(&self.up, &self.holdings);
+        }
+        if is_new_run || view.tables.changed != old.tables.changed {
+            self.tables.take_stock(&self.up, &self.holdings);
+        }
+        self.results.drop_before(view.marks.floor);
+        let are_bounds_new =
+            view.plans.changed != old.plans.changed || view.sources.changed != old.sources.changed;
+        let mut orphans = self.work.revise(&mut self.up, are_bounds_new);
+        if is_new_run {
+            orphans.extend(self.demand.wants.keys());
+        }
+        self.reconsider(orphans);
+        self.snapshots.pull(&mut self.up, &mut self.work.puller, &self.holdings);
+    }
+
+    /// Blocks from before the restart are looked at only now, with a view that is sure to be fresh.
+    fn join(&mut self) -> bool {
+        let view = self.up.view();
+        let me =
+            view.roster.find(&self.profile.name).filter(|&me| view.roster.0[me.0 as usize].boot == self.boot);
+        for label in me.map_or(Vec::new(), |_| std::mem::take(&mut self.chores.recovered)) {
+            match view.run_id() == Some(label.run) {
+                true => self.holdings.recover(label),
+                false => self.holdings.out.push_back(Effect::Free(label)),
+            }
+        }
+        self.up.me = me;
+        me.is_some()
+    }
+
+    fn settle(&mut self) {
+        loop {
+            while let Some((link, message, body)) = self.up.loopback.pop_front() {
+                self.dispatch(link, message, body);
+            }
+            let mut has_new_chunks = false;
+            while let Some(key) = self.stirred.pop_first() {
+                self.serve_block(key);
+                self.serve_fetches(key);
+                match key {
+                    Key::Input { frame, .. } => self.work.frame_changed(frame),
+                    Key::Snapshot { .. } => self.up.hurry(),
+                    Key::Table { .. } => {
+                        self.holdings.uncache(key);
+                        has_new_chunks = true;
+                    }
+                }
+            }
+            if has_new_chunks {
+                self.tables.take_stock(&self.up, &self.holdings);
+                self.tables.fetch(&mut self.up, &self.holdings);
+            }
+            self.work.share_out(&mut self.up, &self.holdings, &self.demand);
+            let room = self.room();
+            self.work.admit(&mut self.up, room * 2 / 5);
+            if self.up.loopback.is_empty() {
+                self.work.start(&mut self.up, &self.tables);
+            }
+            if self.up.loopback.is_empty() {
+                break;
+            }
+        }
+        self.work.offer(&mut self.up);
+        self.repair.copy(&mut self.up, &mut self.holdings);
+        self.out.extend(self.kernels.prepare(&self.up, &self.tables));
+        self.results.shrink(self.room() * 3 / 10);
+        let spoken_for = self.work.bytes() + self.results.bytes + self.holdings.writing_bytes;
+        let frame = self.up.outlook.run.as_ref().map_or(1, |run| run.graph.frame);
+        let cold = self.work.oldest().map_or(0, |start| (start.0 / frame).saturating_sub(1));
+        self.holdings.shrink_cache(self.room().saturating_sub(spoken_for), cold);
+        if !self.is_idle() {
+            self.up.wake();
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.work.is_idle() && self.repair.is_idle() && self.tables.is_idle()
+    }
+}
+
+impl Machine for Node {
+    type Effect = Effect;
+
+    fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
+        let message = self.up.receive(now, link, message);
+        self.digest();
+        if let Some(message) = message {
+            self.dispatch(link, message, body);
+        }
+    }
+
+    fn lost(&mut self, now: Time, link: Link) {
+        self.up.lost(now, link);
+        if matches!(link, Link::Caller(_)) {
+            self.cancel_all(link);
+        }
+        self.digest();
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.up.tick(now);
+        self.digest();
+        self.work.tick(&mut self.up, &self.holdings);
+        self.tables.fetch(&mut self.up, &self.holdings);
+        if let Some(receipt) = self.receipt() {
+            self.repair.tick(&mut self.up, &mut self.holdings, receipt);
+        }
+        if self.up.beat_is_due() {
+            self.snapshots.pull(&mut self.up, &mut self.work.puller, &self.holdings);
+            self.beat();
+        }
+        if self.is_idle() {
+            self.up.doze();
+        }
+    }
+
+    fn next_tick(&self) -> Time {
+        self.up.next_tick()
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Effect> {
+        self.up.advance(now);
+        if std::mem::take(&mut self.is_unsettled) {
+            self.settle();
+        }
+        let net = self.up.out.pop_front().map(Effect::Net);
+        net.or_else(|| self.holdings.out.pop_front())
+            .or_else(|| self.out.pop_front())
+            .or_else(|| self.work.out.pop_front())
+    }
+
+    fn address(&self, node: NodeId) -> Option<&str> {
+        self.up.address(node)
+    }
+}

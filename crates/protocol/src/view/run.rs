@@ -9,6 +9,7 @@ use retune_graph::{Fault, Position, Program};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Hash, TABLE_CHUNK};
+use crate::request::Target;
 
 /// Drawn at random for each submission, so that nothing of an earlier run is ever believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,6 +42,10 @@ pub struct Plans {
     pub tune: bool,
     /// Nodes that the operator wants left out.
     pub without: Vec<NodeId>,
+    /// What the operator last asked for.
+    pub target: Target,
+    /// The nodes that the newest plan and placement were made for, in order.
+    pub basis: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

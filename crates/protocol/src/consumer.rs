@@ -1,0 +1,340 @@
+//! Delivery: asks the producing nodes for a window of outputs, and hands them on in order, each once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+use retune_compiler::NodeId;
+use retune_graph::{Name, Part, Position, Region, Slice, StreamId, gather};
+
+use crate::failure::{Failure, check_run, find_endpoint};
+use crate::machine::ms;
+use crate::outlook::{Build, Outlook};
+use crate::pull::Puller;
+use crate::report::{ClientReport, ConsumerReport};
+use crate::request::{Reply, Request};
+use crate::route::Origin;
+use crate::uplink::Uplink;
+use crate::view::RunId;
+use crate::{Link, Machine, Message, Net, Time};
+
+const MOST_ASKS: usize = 32768;
+/// After a stage has failed, outputs from before the failure get this long to stop coming.
+const LAST_OUTPUTS: Duration = ms(2000);
+
+/// Consecutive tokens of the consumer's slice.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub first: u64,
+    pub count: u64,
+    pub bytes: Bytes,
+    /// Of the plan that it was asked under.
+    pub epoch: u64,
+}
+
+pub struct Consumer {
+    up: Uplink,
+    subscription: String,
+    output_name: String,
+    slice: Slice,
+    from: Option<u64>,
+    most_bytes: usize,
+    run: Option<RunId>,
+    subscribing: Option<u64>,
+    reading: Option<Reading>,
+    puller: Puller<()>,
+    failure: Option<Failure>,
+}
+
+/// `taken <= delivered <= asked`, all in tokens.
+struct Reading {
+    output: usize,
+    stream: StreamId,
+    region: Region,
+    taken: u64,
+    delivered: u64,
+    asked: u64,
+    answered: u64,
+    confirmed: u64,
+    /// The requests that make `confirmed` durable, with what each covers.
+    commits: Vec<(u64, u64)>,
+    committed: u64,
+    /// Answers beyond `delivered` or across it, by first token, with their epochs.
+    parts: BTreeMap<u64, Vec<(Part, u64)>>,
+    ready: VecDeque<Delivery>,
+    progressed: Time,
+}
+
+impl Consumer {
+    /// Starts at `from`, or else where the subscription was last confirmed. It asks for no more than
+    /// `most_bytes` beyond what has been taken.
+    pub fn new(
+        subscription: &str,
+        output: &str,
+        slice: Slice,
+        from: Option<u64>,
+        most_bytes: usize,
+        build: Build,
+        seed: u64,
+    ) -> Consumer {
+        Consumer {
+            up: Uplink::new(build, seed),
+            subscription: subscription.into(),
+            output_name: output.into(),
+            slice,
+            from,
+            most_bytes,
+            run: None,
+            subscribing: None,
+            reading: None,
+            puller: Puller::new(),
+            failure: None,
+        }
+    }
+
+    pub fn outlook(&self) -> &Outlook {
+        &self.up.outlook
+    }
+
+    pub fn failure(&self) -> Option<&Failure> {
+        self.failure.as_ref()
+    }
+
+    /// The index of the next token to be taken, once the subscription is there.
+    pub fn position(&self) -> Option<u64> {
+        self.reading.as_ref().map(|reading| reading.taken)
+    }
+
+    pub fn take(&mut self) -> Option<Delivery> {
+        let reading = self.reading.as_mut()?;
+        let delivery = reading.ready.pop_front()?;
+        reading.taken += delivery.count;
+        Some(delivery)
+    }
+
+    /// Whether the stream has ended and all of it has been taken.
+    pub fn ended(&self) -> bool {
+        let run = self.up.outlook.run.as_ref().filter(|run| Some(run.id) == self.run);
+        self.reading
+            .as_ref()
+            .zip(run)
+            .is_some_and(|(reading, run)| reading.taken >= run.length(reading.stream))
+    }
+
+    /// Lets the cluster forget what only tokens before `index` need. It hears of this with the next beat.
+    pub fn confirm(&mut self, index: u64) {
+        if let Some(reading) = &mut self.reading {
+            reading.confirmed = reading.confirmed.max(index.min(reading.taken));
+        }
+    }
+
+    /// Makes the confirmations so far durable; see [`Consumer::committed`].
+    pub fn commit(&mut self) {
+        if let (Some(run), Some(reading)) = (self.run, &mut self.reading) {
+            let (name, output, confirmed) = (self.subscription.clone(), reading.output, reading.confirmed);
+            reading
+                .commits
+                .push((self.up.request(Request::Confirm { run, name, output, confirmed }), confirmed));
+        }
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.reading.as_ref().map_or(0, |reading| reading.committed)
+    }
+
+    fn advance(&mut self) -> Result<(), Failure> {
+        let Some(run) = check_run(&self.up, &mut self.run)? else { return Ok(()) };
+        if self.reading.is_none() {
+            self.reading = self.subscribe(run)?;
+        }
+        let Some(reading) = &mut self.reading else { return Ok(()) };
+        while let Some(&(id, covers)) = reading.commits.first()
+            && let Some(reply) = self.up.reply(id)
+        {
+            reply.map_err(Failure::Refused)?;
+            reading.commits.remove(0);
+            reading.committed = covers;
+        }
+        let (view, running) = (self.up.view(), self.up.outlook.run.as_ref().expect("the run was checked"));
+        let (graph, stream) = (&running.graph, reading.stream);
+        if reading.delivered < graph.written(&running.floor, stream) {
+            let why = "was removed, or is confirmed by another consumer, so the outputs it needs are gone";
+            return Err(Failure::Refused(format!("the subscription `{}` {why}", self.subscription)));
+        }
+        if let Some(fault) =
+            view.marks.fault.as_ref().filter(|_| self.up.now > reading.progressed + LAST_OUTPUTS)
+            && reading.ready.is_empty()
+        {
+            return Err(Failure::Halted(fault.clone()));
+        }
+        let Some(plan) = view.plans.log.last().and_then(|entry| running.plans.get(&entry.epoch)) else {
+            return Ok(());
+        };
+        let rate = graph[stream].rate;
+        let window = (u128::from(view.marks.window) * u128::from(rate.count) / u128::from(rate.per)) as u64;
+        let fits = self.most_bytes / (reading.region.elements() * graph[stream].shape.elem.bytes());
+        let until = (reading.taken + window.min(fits as u64).max(1)).min(running.length(stream));
+        // Whole units are asked for, as each request costs a node the same however little it names.
+        let (graph, plan) = (graph.clone(), plan.clone());
+        let span = plan.plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
+        while reading.asked < until && self.puller.len() < MOST_ASKS {
+            let unit_end = Position((graph.position_of(stream, reading.asked).0 / span + 1) * span);
+            let end = graph.written(&graph.front(unit_end, &vec![u64::MAX; graph.inputs.len()]), stream);
+            let name = Name { stream, tokens: reading.asked..end, region: reading.region.clone() };
+            self.puller.want(&mut self.up, (), Origin::Output, &name);
+            reading.asked = end;
+        }
+        Ok(())
+    }
+
+    fn subscribe(&mut self, run: RunId) -> Result<Option<Reading>, Failure> {
+        let graph = self.up.outlook.run.as_ref().expect("the run was checked").graph.clone();
+        let output = find_endpoint("output", &graph.outputs, &self.output_name)?;
+        let stream = graph.outputs[output].stream;
+        let shape = &graph[stream].shape;
+        for (axis, range) in &self.slice.0 {
+            let len = shape.axis(axis).map(|index| shape.axes[index].len);
+            if range.is_empty() || len.is_none_or(|len| range.end > len) {
+                let why = len.map_or("has no such axis".into(), |len| format!("has only 0..{len}"));
+                return Err(Failure::Refused(format!(
+                    "cannot take {axis} {range:?}: `{}` {why}",
+                    self.output_name
+                )));
+            }
+        }
+        let request = || Request::Subscribe { run, name: self.subscription.clone(), output, from: self.from };
+        let id = *self.subscribing.get_or_insert_with(|| self.up.request(request()));
+        let Some(Reply::Subscribed { from }) = self.up.reply(id).transpose().map_err(Failure::Refused)?
+        else {
+            return Ok(None);
+        };
+        Ok(Some(Reading {
+            output,
+            stream,
+            region: shape.region(&self.slice),
+            taken: from,
+            delivered: from,
+            asked: from,
+            answered: from,
+            confirmed: from,
+            commits: Vec::new(),
+            committed: from,
+            parts: BTreeMap::new(),
+            ready: VecDeque::new(),
+            progressed: self.up.now,
+        }))
+    }
+
+    fn report(&self) -> Option<ConsumerReport> {
+        let (reading, run) = (self.reading.as_ref()?, self.up.outlook.run.as_ref()?);
+        self.failure.is_none().then(|| ConsumerReport {
+            run: run.id,
+            subscription: self.subscription.clone(),
+            output: reading.output,
+            confirmed: reading.confirmed,
+            delivered: reading.delivered,
+            answered: run.graph.position_of(reading.stream, reading.answered),
+            waiting: self.puller.waiting(&self.up),
+            silent: self.up.peers.accused(self.up.now),
+        })
+    }
+
+    fn digest(&mut self) {
+        if self.failure.is_none()
+            && let Err(failure) = check_run(&self.up, &mut self.run)
+        {
+            self.fail(failure);
+        }
+        while let Some(news) = self.up.news.pop_front() {
+            self.puller.hear(&mut self.up, &news);
+        }
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.failure = Some(failure);
+        self.puller.clear(&mut self.up);
+    }
+}
+
+impl Reading {
+    fn accept(&mut self, part: Part, epoch: u64, now: Time) {
+        self.answered = self.answered.max(part.name.tokens.end);
+        self.parts.entry(part.name.tokens.start).or_default().push((part, epoch));
+        loop {
+            // Parts never overlap, so the next token is whole once their regions add up.
+            let here = || self.parts.range(..=self.delivered).flat_map(|(_, parts)| parts);
+            if here().map(|(part, _)| part.name.region.elements()).sum::<usize>() < self.region.elements() {
+                return;
+            }
+            let end = here().map(|(part, _)| part.name.tokens.end).min().expect("there are parts");
+            let epoch = here().map(|&(_, epoch)| epoch).max().expect("there are parts");
+            let name = Name { stream: self.stream, tokens: self.delivered..end, region: self.region.clone() };
+            let parts: Vec<Part> = here().map(|(part, _)| part.clone()).collect();
+            let bytes = parts[0].stretch(&name).unwrap_or_else(|| {
+                let mut buffer =
+                    Buffer::new(name.elements() * (parts[0].bytes.len() / parts[0].name.elements()));
+                gather(&parts, &name, &mut buffer);
+                buffer.freeze()
+            });
+            self.ready.push_back(Delivery { first: self.delivered, count: name.token_count(), bytes, epoch });
+            let used: Vec<u64> = self.parts.range(..=self.delivered).map(|(&first, _)| first).collect();
+            for first in used {
+                let mut parts = self.parts.remove(&first).unwrap_or_default();
+                parts.retain(|(part, _)| part.name.tokens.end > end);
+                if !parts.is_empty() {
+                    self.parts.insert(first, parts);
+                }
+            }
+            (self.delivered, self.progressed) = (end, now);
+        }
+    }
+}
+
+impl Machine for Consumer {
+    type Effect = Net;
+
+    fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
+        let message = self.up.receive(now, link, message);
+        self.digest();
+        if let (Link::Node(node), Some(Message::Answer { id, crc, epoch })) = (link, message)
+            && let Some(((), part)) = self.puller.answer(&mut self.up, node, id, crc, body)
+            && let Some(reading) = &mut self.reading
+        {
+            reading.accept(part, epoch.unwrap_or(0), self.up.now);
+        }
+    }
+
+    fn lost(&mut self, now: Time, link: Link) {
+        self.up.lost(now, link);
+        self.digest();
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.up.tick(now);
+        self.digest();
+        self.puller.tick(&mut self.up);
+        if self.up.beat_is_due() {
+            self.up.beat_as_client(self.report().map_or(ClientReport::Nothing, ClientReport::Consumer));
+        }
+    }
+
+    fn next_tick(&self) -> Time {
+        self.up.next_tick()
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Net> {
+        self.up.advance(now);
+        if self.up.out.is_empty()
+            && self.failure.is_none()
+            && let Err(failure) = self.advance()
+        {
+            self.fail(failure);
+        }
+        self.up.out.pop_front()
+    }
+
+    fn address(&self, node: NodeId) -> Option<&str> {
+        self.up.address(node)
+    }
+}

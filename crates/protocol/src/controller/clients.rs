@@ -1,0 +1,162 @@
+//! The controller's records of sources and subscriptions.
+
+use std::ops::Range;
+
+use retune_graph::{StreamId, overlap};
+
+use super::Controller;
+use super::log::edit;
+use super::requests::{DONE, Outcome};
+use crate::block::SourceId;
+use crate::frames::input_width;
+use crate::machine::ms;
+use crate::report::{ClientReport, ConsumerReport};
+use crate::request::Reply;
+use crate::view::{RunId, SourceEntry, Subscription};
+
+const CLIENT_SILENT: std::time::Duration = ms(2000);
+
+impl Controller {
+    /// The last reports of the clients that are still there.
+    pub(super) fn clients(&self) -> impl Iterator<Item = &ClientReport> + Clone {
+        self.clients
+            .values()
+            .filter(|client| self.now < client.heard + CLIENT_SILENT)
+            .map(|client| &client.report)
+    }
+
+    pub(super) fn consumers(&self) -> impl Iterator<Item = (&ConsumerReport, StreamId)> {
+        self.clients().filter_map(|report| {
+            let (ClientReport::Consumer(consumer), Some(run)) = (report, &self.log.draft.run) else {
+                return None;
+            };
+            Some((
+                consumer,
+                run.graph.outputs.get(consumer.output).filter(|_| consumer.run == run.id)?.stream,
+            ))
+        })
+    }
+
+    pub(super) fn watch(&mut self, report: &ClientReport) {
+        match report {
+            ClientReport::Source(source)
+                if self.source(source.run, source.source, source.incarnation).is_ok() =>
+            {
+                let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
+                *acknowledged = source.acknowledged.max(*acknowledged);
+                self.flow.next_frame = self.flow.next_frame.max(source.next_frame);
+            }
+            ClientReport::Consumer(consumer) if self.view().run_id() == Some(consumer.run) => {
+                self.confirm(&consumer.subscription, consumer.output, consumer.confirmed);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn open(&mut self, run: RunId, input: usize, range: Range<usize>, nonce: u64) -> Outcome {
+        let graph = &self.current(Some(run))?.graph;
+        let (name, width) = graph
+            .inputs
+            .get(input)
+            .map(|endpoint| (&endpoint.name, input_width(graph, input)))
+            .ok_or("no such input")?;
+        if range.is_empty() || range.end > width {
+            return Err(format!("cannot feed {range:?} of `{name}`, whose first axis is 0..{width}"));
+        }
+        let sources = &self.view().sources;
+        let old = sources
+            .iter()
+            .position(|source| source.input == input && overlap(&source.range, &range).is_some());
+        if let Some(theirs) = old.map(|old| &sources[old].range).filter(|&theirs| *theirs != range) {
+            return Err(format!(
+                "`{name}` already has a source for {theirs:?}; a later one must take exactly that, or none of it"
+            ));
+        }
+        let source = old.unwrap_or(sources.len());
+        if old.is_none() {
+            let (adoptions, note) = Default::default();
+            edit!(self, sources).push(SourceEntry {
+                input,
+                range,
+                incarnation: 1,
+                nonce,
+                adoptions,
+                note,
+                acknowledged: 0,
+                end: None,
+            });
+        } else if sources[source].nonce != nonce {
+            let entry = &mut edit!(self, sources)[source];
+            (entry.incarnation, entry.nonce) = (entry.incarnation + 1, nonce);
+        }
+        Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
+    }
+
+    fn source(&self, run: RunId, source: SourceId, incarnation: u32) -> Result<&SourceEntry, String> {
+        self.current(Some(run))?;
+        let entry = self.view().sources.get(source).filter(|entry| entry.incarnation == incarnation);
+        entry.ok_or_else(|| crate::Failure::Fenced.to_string())
+    }
+
+    pub(super) fn adopt(&mut self, run: RunId, source: SourceId, incarnation: u32, from: u64) -> Outcome {
+        self.source(run, source, incarnation)?;
+        let adoptions = &mut edit!(self, sources)[source].adoptions;
+        // An earlier adoption from a later frame rules out nothing that this one does not.
+        adoptions.retain(|&(_, earlier)| earlier < from);
+        adoptions.push((incarnation, from));
+        let first_frame = self.view().marks.first_frame;
+        let adoptions = &mut edit!(self, sources)[source].adoptions;
+        adoptions.drain(..adoptions.partition_point(|&(_, from)| from <= first_frame).saturating_sub(1));
+        DONE
+    }
+
+    pub(super) fn mark(
+        &mut self,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        acknowledged: u64,
+        note: String,
+        end: bool,
+    ) -> Outcome {
+        self.source(run, source, incarnation)?;
+        let entry = &mut edit!(self, sources)[source];
+        (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
+        entry.end = entry.end.or(end.then_some(entry.acknowledged));
+        DONE
+    }
+
+    pub(super) fn subscribe(
+        &mut self,
+        run: RunId,
+        name: String,
+        output: usize,
+        from: Option<u64>,
+    ) -> Outcome {
+        let run = self.current(Some(run))?;
+        let oldest =
+            run.graph.written(&run.floor, run.graph.outputs.get(output).ok_or("no such output")?.stream);
+        let old = self.view().subscriptions.iter().position(|old| old.name == name && old.output == output);
+        let confirmed = old.map_or(oldest, |old| self.view().subscriptions[old].confirmed);
+        let from = from.unwrap_or(confirmed);
+        if from < oldest {
+            return Err(format!(
+                "output {from} is gone: all before {oldest} were confirmed, and their input was released"
+            ));
+        }
+        let subscriptions = edit!(self, subscriptions);
+        match old {
+            Some(old) => subscriptions[old].confirmed = confirmed.min(from),
+            None => subscriptions.push(Subscription { name, output, confirmed: from }),
+        }
+        Ok(Some(Reply::Subscribed { from }))
+    }
+
+    pub(super) fn confirm(&mut self, name: &str, output: usize, confirmed: u64) {
+        let is_behind =
+            |old: &Subscription| old.name == name && old.output == output && old.confirmed < confirmed;
+        if let Some(index) = self.view().subscriptions.iter().position(is_behind) {
+            edit!(self, subscriptions)[index].confirmed = confirmed;
+        }
+    }
+}

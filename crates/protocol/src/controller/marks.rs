@@ -1,0 +1,249 @@
+//! Moves the marks: what is ingested, the floor and its snapshot, the limit of ingress, the tables' horizon.
+
+use std::time::Duration;
+
+use retune_compiler::{NodeId, SNAPSHOT_FRAMES};
+use retune_graph::{Graph, Position, StageId};
+
+use super::Controller;
+use super::log::edit;
+use crate::frames::{frame_of, input_position, input_width, position_bytes};
+use crate::machine::ms;
+use crate::outlook::Running;
+use crate::view::Marks;
+
+/// Consumers ask this far ahead, which is also how long a straggler can trail without idling the rest.
+const WINDOW: Duration = ms(2500);
+/// The part of each disk that input may fill. The rest is for tables, snapshots and repair.
+const INPUT_SHARE: f64 = 0.75;
+/// A node holds two frames' worth for its share, and some more when a partner is slow or gone.
+const COPIES: f64 = 2.4;
+/// Snapshots are so far apart that they add at most this much to the traffic.
+const SNAPSHOT_COST: f64 = 1.0 / 32.0;
+
+/// The positions from one snapshot to the next. It depends on the graph alone, so every plan fits it.
+fn snapshot_interval(graph: &Graph) -> u64 {
+    let (least, open) = (SNAPSHOT_FRAMES * graph.frame, vec![u64::MAX; graph.inputs.len()]);
+    let bytes: usize =
+        graph.carry(&graph.front(Position(least), &open)).iter().map(|name| graph.bytes(name)).sum();
+    let spans = bytes as f64 / (least as f64 * position_bytes(graph) * SNAPSHOT_COST);
+    least * (spans.ceil() as u64).clamp(1, 8).next_power_of_two()
+}
+
+/// Where the oldest firing that anything above `floor` needs takes its tables from.
+fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
+    let first = graph.first_needed(&graph.front(floor, &vec![u64::MAX; graph.inputs.len()]));
+    let uses = graph.stages.iter().enumerate().filter(|(_, stage)| !stage.tables.is_empty()).map(
+        |(index, stage)| {
+            let firing =
+                stage.writes.iter().map(|write| first[write.stream.0] / write.push).min().unwrap_or(0);
+            graph.table_positions(StageId(index), &(firing..firing + 1)).start
+        },
+    );
+    uses.min().unwrap_or(floor)
+}
+
+impl Controller {
+    pub(super) fn move_marks(&mut self) {
+        let Some(run) = &self.log.draft.run else { return };
+        let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
+        marks.ingested = marks.ingested.max(self.ingested(run));
+        let confirmed = self.confirmed(run).min(marks.ingested);
+        if graph.is_sequential() {
+            self.move_snapshot(&mut marks, confirmed, snapshot_interval(&graph));
+        } else {
+            marks.floor = marks.floor.max(confirmed);
+        }
+        self.move_limit(run, &mut marks);
+        self.move_horizon(run, &mut marks);
+        marks.window = self.window(run, marks.window);
+        marks.fault = marks
+            .fault
+            .or_else(|| self.view().roster.alive().find_map(|node| self.report(node)?.fault.clone()));
+
+        let delivered =
+            self.consumers().map(|(consumer, stream)| graph.position_of(stream, consumer.delivered)).max();
+        self.flow.ingress.record(self.now, marks.ingested);
+        self.flow.delivery.record(self.now, delivered.unwrap_or(marks.floor).min(marks.ingested));
+        if marks != *self.view().marks {
+            self.expire_tables(oldest_table_use(&graph, marks.floor));
+            *edit!(self, marks) = marks;
+            self.log.draft.refresh();
+        }
+    }
+
+    fn ingested(&self, run: &Running) -> Position {
+        let (mut open, mut ended) = (None::<Position>, Position(0));
+        for (input, &end) in run.bounds.ends.iter().enumerate() {
+            let sources = self.view().sources.iter().enumerate().filter(|(_, source)| source.input == input);
+            let is_covered = sources.clone().map(|(_, source)| source.range.len()).sum::<usize>()
+                == input_width(&run.graph, input);
+            let acknowledged = sources.map(|(id, source)| {
+                source.acknowledged.max(self.flow.acknowledged.get(&id).copied().unwrap_or(0))
+            });
+            let tokens = acknowledged.min().filter(|_| is_covered).unwrap_or(0);
+            let position = input_position(&run.graph, input, tokens.min(end));
+            match tokens >= end {
+                true => ended = ended.max(position).max(Position(1)),
+                false => open = Some(open.map_or(position, |open| open.min(position))),
+            }
+        }
+        open.unwrap_or(ended)
+    }
+
+    /// With no subscription nothing is confirmed, so that input waits for the first.
+    fn confirmed(&self, run: &Running) -> Position {
+        let positions = self.view().subscriptions.iter().map(|subscription| {
+            let stream = run.graph.outputs[subscription.output].stream;
+            let is_finished = subscription.confirmed >= run.length(stream);
+            if is_finished {
+                Position(u64::MAX)
+            } else {
+                run.graph.position_of(stream, subscription.confirmed)
+            }
+        });
+        positions.min().unwrap_or_default()
+    }
+
+    /// State cannot run backwards, so the floor moves only to a snapshot that is whole on two nodes.
+    fn move_snapshot(&self, marks: &mut Marks, confirmed: Position, interval: u64) {
+        let roster = &self.view().roster;
+        let holders = |position| -> Vec<NodeId> {
+            roster
+                .alive()
+                .filter(|&node| self.report(node).is_some_and(|report| report.snapshots.contains(&position)))
+                .collect()
+        };
+        if let Some((position, nodes)) = marks.saving.take() {
+            let have = holders(position);
+            let is_fit = |node: &NodeId| have.contains(node) || self.can_save(*node);
+            if position > confirmed.max(marks.floor)
+                || !nodes.iter().all(|node| roster.serves(*node) && is_fit(node))
+            {
+                // A consumer has gone back, or a saver has failed. Another is chosen below.
+            } else if nodes.iter().all(|node| have.contains(node)) {
+                (marks.floor, marks.snapshot) = (position, nodes);
+                return;
+            } else {
+                marks.saving = Some((position, nodes));
+                return;
+            }
+        }
+        let have = if marks.floor.0 > 0 { holders(marks.floor) } else { Vec::new() };
+        for &node in have.iter().filter(|node| !marks.snapshot.contains(node)).collect::<Vec<_>>() {
+            marks.snapshot.insert(0, node);
+        }
+        let is_sound =
+            |node: NodeId| roster.serves(node) && (have.contains(&node) || self.report(node).is_none());
+        let is_safe =
+            marks.floor.0 == 0 || marks.snapshot.iter().filter(|&&node| is_sound(node)).count() >= 2;
+        let position = Position(confirmed.0 / interval * interval).max(marks.floor);
+        if position > marks.floor || !is_safe {
+            let frame = position.0 / self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
+            let kept = have.iter().copied().filter(|&node| position == marks.floor && roster.serves(node));
+            let others = self
+                .log
+                .draft
+                .candidates(frame)
+                .into_iter()
+                .chain(roster.serving())
+                .filter(|&node| self.can_save(node));
+            let mut nodes: Vec<NodeId> = Vec::new();
+            for node in kept.chain(others) {
+                if nodes.len() < 2 && !nodes.contains(&node) {
+                    nodes.push(node);
+                }
+            }
+            marks.saving = (nodes.len() == 2).then_some((position, nodes));
+        }
+    }
+
+    fn can_save(&self, node: NodeId) -> bool {
+        !self.is_quiet(node) && self.report(node).is_some_and(|report| report.disk_trouble.is_none())
+    }
+
+    /// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
+    fn move_limit(&self, run: &Running, marks: &mut Marks) {
+        let (graph, view) = (&run.graph, self.view());
+        let tables: usize = view.tables.iter().filter(|entry| !entry.expired).map(|entry| entry.bytes).sum();
+        let shares = view.placements.0.last().map_or(&[][..], |placement| &placement.shares);
+        let total: f64 = shares.iter().map(|&(_, share)| f64::from(share)).sum();
+        let fits = shares.iter().filter(|&&(_, share)| share > 0).filter_map(|&(node, share)| {
+            let room = view.roster.get(node)?.profile.disk_bytes as f64 * INPUT_SHARE - tables as f64;
+            Some((room / (position_bytes(graph) * (COPIES * f64::from(share) / total).min(1.0))) as u64)
+        });
+        let fits = fits.min().unwrap_or(0).min(1 << 50);
+
+        let first = graph.first_needed(&graph.front(marks.floor, &vec![u64::MAX; graph.inputs.len()]));
+        let needed = graph
+            .inputs
+            .iter()
+            .enumerate()
+            .map(|(input, endpoint)| frame_of(graph, input, first[endpoint.stream.0]))
+            .min();
+        let keep = view.run.as_ref().map_or(Duration::ZERO, |run| run.keep);
+        let is_resting = !keep.is_zero() && self.flow.ingress.rate() == 0.0;
+        let kept = if is_resting { fits / 2 } else { self.flow.ingress.over(keep).min(fits / 2) };
+        let kept_from = marks.ingested.0.saturating_sub(kept) / graph.frame;
+        marks.first_frame = marks.first_frame.max(needed.unwrap_or(0).min(kept_from));
+
+        // However small the disks, there must be room to reach the next floor.
+        let longest_span =
+            run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span).max();
+        let to_snapshot = if graph.is_sequential() { 2 * snapshot_interval(graph) } else { 0 };
+        let next_outputs = graph.outputs.iter().map(|output| {
+            let at = Position(marks.floor.0 + to_snapshot);
+            graph.position_of(
+                output.stream,
+                graph.written(&graph.front(at, &vec![u64::MAX; graph.inputs.len()]), output.stream),
+            )
+        });
+        let least = next_outputs.max().unwrap_or_default().0 + 3 * longest_span.unwrap_or(0).max(graph.frame);
+        marks.limit = marks.limit.max(Position(least.max(marks.first_frame * graph.frame + fits)));
+    }
+
+    /// The lead builds up as the stream keeps moving, so that a short burst does not push updates far off.
+    fn move_horizon(&self, run: &Running, marks: &mut Marks) {
+        let Some(lead) = self.view().run.as_ref().and_then(|run| run.lead) else { return };
+        let ahead = self.flow.ingress.over(lead.min(self.flow.ingress.moving_for() * 2));
+        let front = run.graph.front(Position(marks.ingested.0 + ahead), &run.bounds.ends);
+        for (index, &firings) in front.firings.iter().enumerate() {
+            if firings > 0 && !run.graph.stages[index].tables.is_empty() {
+                marks.horizon =
+                    marks.horizon.max(run.graph.table_positions(StageId(index), &(0..firings)).end);
+            }
+        }
+    }
+
+    fn window(&self, run: &Running, old: u64) -> u64 {
+        let (graph, roster) = (&run.graph, &self.view().roster);
+        let Some(plan) = run.plans.values().next_back() else { return old };
+        let profiles = || roster.serving().filter_map(|node| Some(&roster.get(node)?.profile));
+        let span = plan.plan.pieces.iter().map(|piece| piece.span).max().unwrap_or(graph.frame);
+        let wanted = self.flow.ingress.over(WINDOW).max(self.flow.delivery.over(WINDOW));
+        let wanted = wanted.max(4 * span * profiles().map(|profile| profile.cores as u64).sum::<u64>());
+        // What is asked for is computed, and must wait in memory for its slowest reader.
+        let exports =
+            (0..plan.plan.pieces.len()).flat_map(|piece| plan.exports(piece)).map(|&stream| &graph[stream]);
+        let bytes: f64 = exports
+            .map(|stream| stream.shape.bytes() as f64 * stream.rate.count as f64 / stream.rate.per as f64)
+            .sum();
+        let fits = (profiles().map(|profile| profile.memory_bytes as f64).sum::<f64>() / 6.0 / bytes) as u64;
+        let window = wanted.min(fits).max(2 * span);
+        // A mark that never rests would mean a commit with every tick.
+        if window.abs_diff(old) * 8 > old { window } else { old }
+    }
+
+    fn expire_tables(&mut self, oldest_use: Position) {
+        let tables = self.view().tables.clone();
+        for (index, entry) in
+            tables.iter().enumerate().filter(|(_, entry)| !entry.expired && entry.from.is_some())
+        {
+            let replaces =
+                |later: &crate::view::TableEntry| later.from > entry.from && later.from <= Some(oldest_use);
+            if tables.iter().any(|later| later.table == entry.table && replaces(later)) {
+                edit!(self, tables)[index].expired = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Who is up, and whose absence has been made good.
+//!
+//! Nothing here is urgent: sources and consumers route round a silent node by themselves within a fraction
+//! of a second. Marking it down makes the others restore its copies, and gets it out of the plan.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use super::Controller;
+use super::log::edit;
+use crate::machine::ms;
+use crate::node::beat_interval;
+use crate::report::{ClientReport, NodeReport};
+use crate::view::{Doubt, Member, Profile, State};
+use crate::{Link, Time};
+
+/// Longer than nearly any pause, which hedging rides out more cheaply.
+const DOWN_AFTER: Duration = ms(3000);
+/// A process that has only lost its connection is back within this time.
+const RECONNECT: Duration = ms(500);
+/// A new leader gives the nodes this long to notice that the old one is gone.
+const FIRST_GRACE: Duration = ms(5000);
+const FIRST_BAN: Duration = ms(8000);
+const LONGEST_BAN: Duration = ms(120_000);
+
+pub(super) struct Presence {
+    pub link: Option<Link>,
+    pub heard: Time,
+    /// It is marked down then, unless it is heard from.
+    deadline: Time,
+    pub report: Option<NodeReport>,
+    /// Its peers cannot reach it, although we can. Until when it stays out, and for how long that was.
+    ban: (Time, Duration),
+}
+
+impl Presence {
+    pub fn new(now: Time) -> Presence {
+        Presence {
+            link: None,
+            heard: now,
+            deadline: now + FIRST_GRACE,
+            report: None,
+            ban: (now, Duration::ZERO),
+        }
+    }
+}
+
+impl Controller {
+    pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64) -> Option<NodeId> {
+        let roster = &self.view().roster;
+        let node = roster.find(&profile.name).unwrap_or(NodeId(roster.0.len() as u32));
+        let old = roster.get(node).cloned();
+        let is_taken = self
+            .nodes
+            .get(&node)
+            .is_some_and(|other| other.link.is_some_and(|l| l != link) && !self.is_quiet(node));
+        if is_taken
+            && old
+                .as_ref()
+                .is_some_and(|old| (&old.profile.host, &old.profile.dir) != (&profile.host, &profile.dir))
+        {
+            tracing::warn!(name = profile.name, "a second node wants a name that is in use");
+            return None;
+        }
+        if old.as_ref().is_none_or(|old| old.boot != boot) {
+            // It may have come back with an old or empty disk, and there is no telling.
+            let (since, doubt) = (self.log.next(), old.and_then(|_| self.doubt()));
+            let member = Member { profile, boot, state: State::Up, since, doubt };
+            let members = &mut edit!(self, roster).0;
+            match members.get_mut(node.0 as usize) {
+                Some(place) => *place = member,
+                None => members.push(member),
+            }
+            self.nodes.insert(node, Presence::new(self.now));
+        }
+        self.nodes.entry(node).or_insert_with(|| Presence::new(self.now)).link = Some(link);
+        Some(node)
+    }
+
+    fn doubt(&self) -> Option<Doubt> {
+        self.view().run.is_some().then(|| Doubt { version: self.log.next(), limit: self.view().marks.limit })
+    }
+
+    pub(super) fn beat(&mut self, node: NodeId, report: NodeReport) {
+        let (now, is_down) = (self.now, !self.view().roster.is_alive(node));
+        let presence = self.nodes.get_mut(&node).expect("it has joined");
+        (presence.heard, presence.deadline, presence.report) = (now, now + DOWN_AFTER, Some(report));
+        if is_down && now >= presence.ban.0 {
+            let since = self.log.next();
+            let member = &mut edit!(self, roster).0[node.0 as usize];
+            (member.state, member.since) = (State::Up, since);
+        }
+    }
+
+    pub(super) fn hung_up(&mut self, node: NodeId, link: Link) {
+        if let Some(presence) = self.nodes.get_mut(&node).filter(|presence| presence.link == Some(link)) {
+            (presence.link, presence.deadline) = (None, presence.deadline.min(self.now + RECONNECT));
+        }
+    }
+
+    /// Whether it has missed a few beats.
+    pub(super) fn is_quiet(&self, node: NodeId) -> bool {
+        let patience = beat_interval(self.view().roster.0.len()) * 4;
+        self.nodes
+            .get(&node)
+            .is_none_or(|presence| presence.link.is_none() || self.now > presence.heard + patience)
+    }
+
+    /// The last report of a node that is alive, if it speaks of the present run.
+    pub(super) fn report(&self, node: NodeId) -> Option<&NodeReport> {
+        let report = self.nodes.get(&node)?.report.as_ref()?;
+        (self.view().roster.is_alive(node) && report.run == self.view().run_id()).then_some(report)
+    }
+
+    /// `lull` is how long this process itself has just been held up.
+    pub(super) fn check_members(&mut self, lull: Duration) {
+        self.nodes.values_mut().for_each(|presence| presence.deadline += lull);
+        let alive: Vec<NodeId> = self.view().roster.alive().collect();
+        let overdue = alive.iter().copied().filter(|node| self.now > self.nodes[node].deadline);
+        let accused = self.most_accused(&alive);
+        // If nearly all look dead, it is more likely that we are cut off, and then our opinion must not stop them.
+        for node in overdue.chain(accused).take(alive.len().saturating_sub(2)).collect::<Vec<_>>() {
+            if let Some(presence) = self.nodes.get_mut(&node).filter(|_| accused == Some(node)) {
+                let ban = (presence.ban.1 * 2).clamp(FIRST_BAN, LONGEST_BAN);
+                presence.ban = (self.now + ban, ban);
+            }
+            self.mark_down(node);
+        }
+        self.clear_doubts();
+    }
+
+    fn mark_down(&mut self, node: NodeId) {
+        let doubt = self.doubt();
+        let member = &mut edit!(self, roster).0[node.0 as usize];
+        tracing::warn!(node = member.profile.name, "marked down");
+        member.doubt = if member.state == State::Drained { member.doubt } else { doubt };
+        member.state = State::Down;
+        self.accusations_from = self.now + DOWN_AFTER;
+    }
+
+    /// One at a time: in a split, accusations lapse as each accuser is itself marked down.
+    fn most_accused(&self, alive: &[NodeId]) -> Option<NodeId> {
+        let by_nodes = alive
+            .iter()
+            .filter(|&&node| !self.is_quiet(node))
+            .filter_map(|&node| Some(&self.report(node)?.silent));
+        let by_clients = self.clients().filter_map(|report| match report {
+            ClientReport::Source(source) => Some(&source.silent),
+            ClientReport::Consumer(consumer) => Some(&consumer.silent),
+            ClientReport::Nothing => None,
+        });
+        let mut counts: BTreeMap<NodeId, usize> = BTreeMap::new();
+        for &node in by_nodes.chain(by_clients).flatten().filter(|&&node| self.view().roster.serves(node)) {
+            *counts.entry(node).or_default() += 1;
+        }
+        let enough = (alive.len() / 3).clamp(2, 8);
+        let worst = counts.into_iter().filter(|&(node, count)| count >= enough && !self.is_quiet(node));
+        worst
+            .max_by_key(|&(_, count)| count)
+            .map(|(node, _)| node)
+            .filter(|_| self.now >= self.accusations_from)
+    }
+
+    /// Whether every live node has made all its older blocks safe under this roster or a later one.
+    pub(super) fn is_repaired(&self, version: u64) -> bool {
+        self.view()
+            .roster
+            .alive()
+            .all(|node| self.report(node).is_some_and(|report| report.repaired >= version))
+    }
+
+    fn clear_doubts(&mut self) {
+        let view = self.view();
+        let doubts: Vec<(NodeId, Doubt)> =
+            view.roster.iter().filter_map(|(node, member)| Some((node, member.doubt?))).collect();
+        let Some(newest) = doubts.iter().map(|(_, doubt)| doubt.version).max() else { return };
+        // With two in doubt and one of them away, a block that only those two had could still turn up.
+        let is_complete = doubts.len() == 1 || doubts.iter().all(|&(node, _)| view.roster.is_alive(node));
+        let is_made_good = is_complete && self.is_repaired(newest);
+        let frame = self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
+        let is_outrun = |doubt: Doubt| view.marks.first_frame * frame >= doubt.limit.0;
+        let cleared: Vec<NodeId> = doubts
+            .iter()
+            .filter(|&&(_, doubt)| is_made_good || is_outrun(doubt))
+            .map(|&(node, _)| node)
+            .collect();
+        for node in cleared {
+            edit!(self, roster).0[node.0 as usize].doubt = None;
+        }
+    }
+
+    /// Returns whether the node is drained by now.
+    pub(super) fn drain(&mut self, node: NodeId) -> Result<bool, String> {
+        let view = self.view();
+        let (name, state) = (view.roster.name(node), view.roster.0[node.0 as usize].state);
+        let next = match state {
+            State::Down => return Err(format!("{name} is down; its copies are being restored without it")),
+            State::Drained => return Ok(true),
+            State::Up if view.roster.serving().count() <= 2 => {
+                return Err(format!(
+                    "{name} is one of the last two nodes, and input needs two; add a node first"
+                ));
+            }
+            State::Up => State::Draining,
+            State::Draining => {
+                let has_snapshot =
+                    view.marks.snapshot.iter().filter(|&&other| view.roster.serves(other)).count() < 2;
+                let has_work = view.plans.basis.contains(&node)
+                    || self.report(node).is_some_and(|report| report.usage.queue > 0);
+                let lacks_tables = |other| self.report(other).is_none_or(|report| report.prepared == 0);
+                let has_tables = !view.plans.log.is_empty()
+                    && view.roster.serving().filter(|&other| !lacks_tables(other)).count() < 2;
+                let is_needed = has_work || has_tables || (has_snapshot && !view.marks.snapshot.is_empty());
+                if is_needed || !self.is_repaired(view.roster.changed) {
+                    return Ok(false);
+                }
+                State::Drained
+            }
+        };
+        edit!(self, roster).0[node.0 as usize].state = next;
+        Ok(next == State::Drained)
+    }
+}

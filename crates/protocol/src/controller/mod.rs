@@ -1,0 +1,277 @@
+//! The leading controller. It commits the view, and is on the path of no block and no output.
+//!
+//! One is made for each term of leadership, from what the control store holds. All else that it knows, it
+//! learns again from reports within a second.
+
+mod clients;
+mod flow;
+mod log;
+mod marks;
+mod membership;
+mod planning;
+mod requests;
+mod status;
+mod switch;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+
+use self::flow::Flow;
+use self::log::{Log, edit};
+use self::membership::Presence;
+use self::switch::Switching;
+use crate::machine::ms;
+use crate::outlook::{Build, Outlook};
+use crate::report::ClientReport;
+use crate::request::{Reply, Request};
+use crate::view::{Head, View};
+use crate::{Link, Machine, Message, Net, Time};
+
+const TICK: Duration = ms(50);
+/// In a larger cluster, nodes get a new roster with the answer to their next beat, which spreads the load.
+const MOST_TOLD_AT_ONCE: usize = 64;
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant)]
+pub enum Effect {
+    Net(Net),
+    /// Store these if the store is at version `expect`, then call [`Controller::committed`].
+    /// If that fails or may have, this controller is finished.
+    Commit {
+        expect: u64,
+        version: u64,
+        entries: Vec<(String, Vec<u8>)>,
+    },
+}
+
+pub struct Controller {
+    now: Time,
+    address: String,
+    pid: u32,
+    log: Log,
+    /// The version of this term's first commit. Until that is done, another leader may be ahead of us.
+    term_began: u64,
+    callers: BTreeMap<Link, Caller>,
+    nodes: BTreeMap<NodeId, Presence>,
+    clients: BTreeMap<Link, Client>,
+    pending: Vec<Pending>,
+    /// Replies that wait for a version to be committed.
+    owed: Vec<(u64, Link, u64, Result<Reply, String>)>,
+    flow: Flow,
+    switching: Option<Switching>,
+    switched: Time,
+    cut_passed: Option<Time>,
+    next_replan: Time,
+    accusations_from: Time,
+    decisions: VecDeque<(Time, Option<u64>, String)>,
+    next_tick: Time,
+    is_commit_due: bool,
+    out: VecDeque<Net>,
+}
+
+#[derive(Default)]
+struct Caller {
+    /// What it has, or has been sent.
+    have: Head,
+    node: Option<NodeId>,
+}
+
+struct Client {
+    heard: Time,
+    report: ClientReport,
+}
+
+struct Pending {
+    link: Link,
+    id: u64,
+    request: Request,
+    /// How far a request that takes time has got.
+    epoch: Option<u64>,
+    since: Option<Time>,
+}
+
+impl Controller {
+    pub fn new(view: View, address: String, pid: u32, build: Build, seed: u64, now: Time) -> Controller {
+        let mut controller = Controller {
+            now,
+            address,
+            pid,
+            term_began: view.version() + 1,
+            nodes: view.roster.iter().map(|(node, _)| (node, Presence::new(now))).collect(),
+            log: Log::new(view, build),
+            callers: BTreeMap::new(),
+            clients: BTreeMap::new(),
+            pending: Vec::new(),
+            owed: Vec::new(),
+            flow: Flow::default(),
+            switching: None,
+            switched: now,
+            cut_passed: None,
+            next_replan: now,
+            accusations_from: now,
+            decisions: VecDeque::new(),
+            next_tick: now,
+            is_commit_due: true,
+            out: VecDeque::new(),
+        };
+        let version = controller.term_began;
+        edit!(controller, lineage).begin_term(crate::dice::mix(seed), version);
+        // A switch that was only proposed is simply dropped.
+        if controller.view().plans.proposed.is_some() {
+            edit!(controller, plans).proposed = None;
+            controller.log.draft.refresh();
+        }
+        controller
+    }
+
+    /// The draft, which may be a little ahead of what is committed.
+    pub fn outlook(&self) -> &Outlook {
+        &self.log.draft
+    }
+
+    fn view(&self) -> &View {
+        &self.log.draft.view
+    }
+
+    pub fn committed(&mut self, now: Time) {
+        self.now = self.now.max(now);
+        let (old, new) = (self.log.confirm(), &self.log.committed);
+        let version = new.version();
+        let is_roster_only = new.layout() == new.roster.changed && new.plans.changed < version;
+        let tells_nodes =
+            new.layout() > old.layout() && (self.nodes.len() <= MOST_TOLD_AT_ONCE || !is_roster_only);
+        let tells_clients = new.layout() > old.layout();
+        // Nodes first, so that they know a plan by the time that clients ask for its work.
+        let mut links: Vec<(bool, Link)> =
+            self.callers.iter().map(|(&link, caller)| (caller.node.is_none(), link)).collect();
+        links.sort();
+        for (is_client, link) in links {
+            if version == self.term_began || if is_client { tells_clients } else { tells_nodes } {
+                self.tell(link);
+            }
+        }
+        self.pay();
+    }
+
+    fn send(&mut self, link: Link, message: Message) {
+        self.out.push_back(Net::Send { link, message, body: Bytes::new() });
+    }
+
+    fn tell(&mut self, link: Link) {
+        let view = &self.log.committed;
+        if let Some(caller) = self.callers.get_mut(&link).filter(|_| view.version() >= self.term_began) {
+            let update = Box::new(view.update_for(caller.have));
+            if view.lineage.extends(view.version(), caller.have) {
+                caller.have = view.head();
+            }
+            self.send(link, Message::Update(update));
+        }
+    }
+
+    /// A reply follows the view that it speaks of.
+    fn pay(&mut self) {
+        let committed = self.log.committed.version();
+        for (_, link, id, reply) in self.owed.extract_if(.., |owed| owed.0 <= committed).collect::<Vec<_>>() {
+            self.tell(link);
+            self.send(link, Message::Reply { id, reply: Box::new(reply) });
+        }
+    }
+
+    fn attempt(&mut self, mut pending: Pending) {
+        let Some(reply) = self.carry_out(&mut pending).transpose() else { return self.pending.push(pending) };
+        let is_query = matches!(pending.request, Request::Status | Request::Why);
+        let version = if is_query { self.term_began } else { self.view().version() };
+        self.is_commit_due |= !is_query;
+        self.owed.push((version, pending.link, pending.id, reply));
+        self.pay();
+    }
+
+    fn greet(&mut self, link: Link, have: Head) -> &mut Caller {
+        // Updates arrive in order, so what was sent counts as had.
+        self.callers.entry(link).or_insert(Caller { have, node: None })
+    }
+
+    fn hang_up(&mut self, link: Link) {
+        self.out.push_back(Net::Close(link));
+        self.lost(self.now, link);
+    }
+}
+
+impl Machine for Controller {
+    type Effect = Effect;
+
+    fn receive(&mut self, now: Time, link: Link, message: Message, _: Bytes) {
+        self.now = self.now.max(now);
+        match message {
+            Message::Join { profile, boot, have, remembered } => {
+                self.greet(link, have);
+                // A node that knows of a history that we lack is told ours, so that it can say why it stays out.
+                if self.view().lineage.extends(self.log.committed.version(), remembered) {
+                    self.greet(link, have).node = self.join(link, profile, boot);
+                }
+            }
+            Message::Beat { have, report } => {
+                let node = self.greet(link, have).node;
+                match node {
+                    Some(node) if self.nodes[&node].link == Some(link) => self.beat(node, *report),
+                    Some(_) => return self.hang_up(link),
+                    None => {}
+                }
+                self.tell(link);
+            }
+            Message::Watch { have, report } => {
+                self.greet(link, have);
+                self.watch(&report);
+                self.clients.insert(link, Client { heard: self.now, report });
+                self.tell(link);
+            }
+            Message::Request { id, request } => {
+                self.attempt(Pending { link, id, request: *request, epoch: None, since: None });
+            }
+            _ => self.hang_up(link),
+        }
+    }
+
+    fn lost(&mut self, now: Time, link: Link) {
+        self.now = self.now.max(now);
+        if let Some(node) = self.callers.remove(&link).and_then(|caller| caller.node) {
+            self.hung_up(node, link);
+        }
+        self.clients.remove(&link);
+        self.pending.retain(|pending| pending.link != link);
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.now = self.now.max(now);
+        self.check_members(self.now.saturating_sub(self.next_tick + TICK));
+        self.next_tick = self.now + TICK;
+        self.move_marks();
+        self.advance_switch();
+        for pending in std::mem::take(&mut self.pending) {
+            self.attempt(pending);
+        }
+        self.replan();
+        self.is_commit_due = true;
+    }
+
+    fn next_tick(&self) -> Time {
+        self.next_tick
+    }
+
+    fn poll(&mut self, _: Time) -> Option<Effect> {
+        if let Some(net) = self.out.pop_front() {
+            return Some(Effect::Net(net));
+        }
+        self.is_commit_due &= self.log.is_dirty();
+        let commit = (self.is_commit_due || self.log.is_urgent()).then(|| self.log.commit())??;
+        self.is_commit_due = false;
+        Some(commit)
+    }
+
+    fn address(&self, _: NodeId) -> Option<&str> {
+        None
+    }
+}

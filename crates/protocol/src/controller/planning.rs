@@ -1,0 +1,138 @@
+//! Decides what the next plan should be. Retuning, losing a node and gaining one are all this one step.
+
+use std::time::Duration;
+
+use retune_compiler::{Choices, Compiled, Layout, Machine, Machines, NodeId, Proposal, best, best_where};
+
+use super::Controller;
+use crate::machine::ms;
+use crate::outlook::Running;
+use crate::request::Target;
+
+/// Nodes tend to come back together, and one switch can take them all in.
+const JOIN_PATIENCE: Duration = ms(1000);
+
+impl Controller {
+    fn running(&self) -> &Running {
+        self.log.draft.run.as_ref().expect("plans are made only for a run")
+    }
+
+    /// The nodes that may be given work.
+    pub(super) fn eligible(&self) -> Vec<NodeId> {
+        let view = self.view();
+        let wanted: Vec<NodeId> =
+            view.roster.serving().filter(|node| !view.plans.without.contains(node)).collect();
+        if wanted.is_empty() { view.roster.serving().collect() } else { wanted }
+    }
+
+    fn machines(&self, nodes: &[NodeId]) -> Machines {
+        let view = self.view();
+        let machines = nodes.iter().map(|&id| {
+            let profile = &view.roster.0[id.0 as usize].profile;
+            Machine { cores: profile.cores.max(1), memory_bytes: profile.memory_bytes, ..Machine::usual(id) }
+        });
+        let outputs = self.running().graph.outputs.len();
+        Machines {
+            sources: view.sources.len().max(1),
+            consumers: view.subscriptions.len().div_ceil(outputs).max(1),
+            ..Machines::new(machines.collect())
+        }
+    }
+
+    /// A plan for what the operator asked. `Best` differs from the present plan, if any other can run.
+    pub(super) fn plan_for(&self, target: &Target, nodes: &[NodeId]) -> Result<Proposal, String> {
+        let (graph, machines) = (&self.running().graph, self.machines(nodes));
+        let present = self.view().plans.log.last().filter(|_| self.view().plans.basis == nodes);
+        let proposal = match target {
+            Target::Best => best_where(graph, &machines, &Layout::ALL, |new| {
+                present.is_none_or(|old| *old.plan != *new.plan())
+            })
+            .or_else(|_| best(graph, &machines))
+            .map(|(_, proposal)| proposal),
+            Target::Layout(name) => {
+                let layout: Layout = name.parse().map_err(|error| format!("{error}"))?;
+                best_where(graph, &machines, &[layout], |_| true).map(|(_, proposal)| proposal)
+            }
+            Target::Plan(plan) => Compiled::new(graph.clone(), plan.clone()).and_then(|plan| {
+                let shards = plan
+                    .plan
+                    .pieces
+                    .iter()
+                    .flat_map(|piece| piece.crew.teams())
+                    .flat_map(|team| &team.shards);
+                match shards.flat_map(|shard| &shard.nodes).all(|node| nodes.contains(node)) {
+                    true => Proposal::of(plan, &machines),
+                    false => Proposal::new(graph, &Choices::of(&plan), &machines),
+                }
+            }),
+        };
+        proposal.map_err(|error| error.to_string())
+    }
+
+    /// The structure of a plan that is in force, on other nodes; or else whatever fits them.
+    pub(super) fn place_again(&self, epoch: u64, nodes: &[NodeId]) -> Result<Proposal, String> {
+        let (run, machines) = (self.running(), self.machines(nodes));
+        let same = run
+            .plans
+            .get(&epoch)
+            .and_then(|plan| Proposal::new(&run.graph, &Choices::of(plan), &machines).ok());
+        same.map_or_else(
+            || best(&run.graph, &machines).map(|(_, proposal)| proposal).map_err(|error| error.to_string()),
+            Ok,
+        )
+    }
+
+    /// Acts on nodes that have gone or come.
+    pub(super) fn replan(&mut self) {
+        let view = self.view();
+        if self.log.draft.run.is_none() || self.switching.is_some() || self.now < self.next_replan {
+            return;
+        }
+        let Some(present) = view.plans.log.last().cloned() else {
+            // The leader that was preparing the first plan is gone.
+            let nodes = self.eligible();
+            if let Ok(proposal) = self.plan_for(&view.plans.target, &nodes) {
+                self.propose(proposal, nodes, false, "the first plan".into());
+            }
+            self.next_replan = self.now + JOIN_PATIENCE;
+            return;
+        };
+        let basis = &view.plans.basis;
+        let is_ready = |node| {
+            !self.is_quiet(node) && self.report(node).is_some_and(|report| report.prepared >= present.epoch)
+        };
+        let nodes: Vec<NodeId> = self
+            .eligible()
+            .into_iter()
+            .filter(|&node| basis.binary_search(&node).is_ok() || is_ready(node))
+            .collect();
+        let names = |from: &[NodeId], not_in: &[NodeId]| {
+            let names = from
+                .iter()
+                .filter(|node| not_in.binary_search(node).is_err())
+                .map(|&node| view.roster.name(node));
+            names.collect::<Vec<_>>().join(", ")
+        };
+        let (gone, come) = (names(basis, &nodes), names(&nodes, basis));
+        let reason = match (gone.is_empty(), come.is_empty()) {
+            _ if nodes.is_empty() => return,
+            (true, true) => return,
+            (true, false) if self.now < self.switched + JOIN_PATIENCE => return,
+            (true, false) => format!("{come} became available"),
+            (false, _) => format!("{gone} went out of service"),
+        };
+        let proposal = match &view.plans.target {
+            pinned @ Target::Plan(_) if !view.plans.tune => self.plan_for(pinned, &nodes),
+            _ => self.place_again(present.epoch, &nodes),
+        };
+        self.next_replan = self.now + JOIN_PATIENCE / 2;
+        match proposal {
+            Ok(proposal) if *proposal.plan() == *present.plan => {
+                self.place(proposal.shares, nodes);
+                self.decide(None, format!("{reason}: the plan stays, and new input is shared out again"));
+            }
+            Ok(proposal) => drop(self.propose(proposal, nodes, false, reason)),
+            Err(error) => self.decide(None, format!("{reason}, but no plan fits what is left: {error}")),
+        }
+    }
+}

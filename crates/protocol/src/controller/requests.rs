@@ -1,0 +1,252 @@
+//! What the controller does for each request. One that must wait is simply tried again with every tick.
+
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+use retune_graph::Position;
+
+use super::log::edit;
+use super::{Controller, Pending};
+use crate::block::Hash;
+use crate::machine::ms;
+use crate::outlook::Running;
+use crate::request::{Reply, Request, Submission, Switch};
+use crate::view::{RunId, State, Subscription, TableEntry};
+
+/// A switch has taken over when output passes its cut, or after this long if none does.
+const TAKEOVER_PATIENCE: Duration = ms(1000);
+const FLOWING_TAKEOVER_PATIENCE: Duration = ms(10_000);
+/// How long an update waits for the last nodes, so that it does not stall them when it takes effect.
+const TABLE_PATIENCE: Duration = ms(5000);
+
+/// `Ok(None)` means not yet.
+pub(super) type Outcome = Result<Option<Reply>, String>;
+
+pub(super) const DONE: Outcome = Ok(Some(Reply::Done));
+
+impl Controller {
+    pub(super) fn carry_out(&mut self, pending: &mut Pending) -> Outcome {
+        let outcome = match pending.request.clone() {
+            Request::Submit(submission) => self.submit(submission),
+            Request::Stop => self.stop(),
+            Request::Switch(switch) => self.switch(switch, &mut pending.epoch),
+            Request::Tune { on } => {
+                self.current(None)?;
+                edit!(self, plans).tune = on;
+                DONE
+            }
+            Request::StageTable { run, entry } => self.stage_table(run, entry),
+            Request::SetTable { run, table, hash, at } => {
+                self.set_table(run, table, hash, at, &mut pending.since)
+            }
+            Request::Drain { node, undo: false } => {
+                Ok(self.drain(self.node_named(&node)?)?.then_some(Reply::Done))
+            }
+            Request::Drain { node, undo: true } => {
+                let node = self.node_named(&node)?;
+                if self.view().roster.is_alive(node) {
+                    edit!(self, roster).0[node.0 as usize].state = State::Up;
+                }
+                DONE
+            }
+            Request::Forget { node: name } => {
+                let node = self.node_named(&name)?;
+                if self.view().roster.is_alive(node) {
+                    return Err(format!("{name} is not down; to take it out of service, drain it"));
+                }
+                edit!(self, roster).0[node.0 as usize].doubt = None;
+                DONE
+            }
+            Request::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
+            Request::Why => return Ok(Some(Reply::Why(self.why()))),
+            Request::Open { run, input, range, nonce } => self.open(run, input, range, nonce),
+            Request::Adopt { run, source, incarnation, from } => self.adopt(run, source, incarnation, from),
+            Request::Mark { run, source, incarnation, acknowledged, note, end } => {
+                self.mark(run, source, incarnation, acknowledged, note, end)
+            }
+            Request::Subscribe { run, name, output, from } => self.subscribe(run, name, output, from),
+            Request::Confirm { run, name, output, confirmed } => {
+                self.current(Some(run))?;
+                self.confirm(&name, output, confirmed);
+                DONE
+            }
+            Request::Unsubscribe { name } => {
+                edit!(self, subscriptions).retain(|subscription| subscription.name != name);
+                DONE
+            }
+        };
+        if matches!(outcome, Ok(Some(_))) {
+            self.log.draft.refresh();
+        }
+        outcome
+    }
+
+    /// The run, if there is one and it is the one that the client means.
+    pub(super) fn current(&self, meant: Option<RunId>) -> Result<&Running, String> {
+        match &self.log.draft.run {
+            Some(run) if meant.is_none_or(|meant| meant == run.id) => Ok(run),
+            None if meant.is_none() => Err("no program is running; start one with `retune submit`".into()),
+            _ => Err("the program was stopped".into()),
+        }
+    }
+
+    fn node_named(&self, name: &str) -> Result<NodeId, String> {
+        self.view()
+            .roster
+            .find(name)
+            .ok_or_else(|| format!("there is no node `{name}`; `retune status` lists them"))
+    }
+
+    fn submit(&mut self, submission: Submission) -> Outcome {
+        let Submission { run, tables, subscriptions, first_plan, tune } = submission;
+        match &*self.view().run {
+            Some(old) if old.id == run.id => return DONE,
+            Some(old) => return Err(format!("{} is running; `retune stop` ends it", old.program.file)),
+            None => {}
+        }
+        let graph = (self.log.draft.build)(&run.program)?;
+        let sizes = graph.tables.iter().enumerate().map(|(index, table)| (index, table.shape.bytes()));
+        if !sizes.eq(tables.iter().map(|entry| (entry.table, entry.bytes)))
+            || subscriptions.iter().any(|&(_, output)| output >= graph.outputs.len())
+        {
+            return Err("the tables or subscriptions do not match the program".into());
+        }
+        if self.view().roster.serving().count() < 2 {
+            return Err("input is kept on two nodes, and fewer than two are up".into());
+        }
+        *edit!(self, run) = Some(run);
+        *edit!(self, tables) = tables
+            .into_iter()
+            .map(|entry| TableEntry { from: Some(Position(0)), expired: false, ..entry })
+            .collect();
+        *edit!(self, subscriptions) = subscriptions
+            .into_iter()
+            .map(|(name, output)| Subscription { name, output, confirmed: 0 })
+            .collect();
+        edit!(self, plans).tune = tune;
+        self.log.draft.refresh();
+        let begun =
+            self.begin_switch(Switch { stop_the_world: false, ..first_plan }, "the first plan".into());
+        if begun.is_err() {
+            self.stop()?;
+        }
+        begun.and(DONE)
+    }
+
+    fn stop(&mut self) -> Outcome {
+        *edit!(self, run) = None;
+        *edit!(self, plans) = Default::default();
+        *edit!(self, placements) = Default::default();
+        *edit!(self, marks) = Default::default();
+        edit!(self, sources).clear();
+        edit!(self, tables).clear();
+        edit!(self, subscriptions).clear();
+        if self.view().roster.0.iter().any(|member| member.doubt.is_some()) {
+            edit!(self, roster).0.iter_mut().for_each(|member| member.doubt = None);
+        }
+        (self.flow, self.switching, self.decisions) = Default::default();
+        self.log.draft.refresh();
+        DONE
+    }
+
+    fn begin_switch(&mut self, switch: Switch, reason: String) -> Result<u64, String> {
+        let without =
+            switch.without.iter().map(|name| self.node_named(name)).collect::<Result<Vec<_>, _>>()?;
+        let nodes: Vec<NodeId> =
+            self.view().roster.serving().filter(|node| !without.contains(node)).collect();
+        if nodes.is_empty() {
+            return Err("that leaves no node to do the work".into());
+        }
+        let proposal = self.plan_for(&switch.to, &nodes)?;
+        let plans = edit!(self, plans);
+        (plans.without, plans.target) = (without, switch.to);
+        if self.view().placements.0.is_empty() {
+            self.place(proposal.shares.clone(), Vec::new());
+        }
+        Ok(self.propose(proposal, nodes, switch.stop_the_world, reason))
+    }
+
+    fn switch(&mut self, switch: Switch, begun: &mut Option<u64>) -> Outcome {
+        self.current(None)?;
+        let Some(epoch) = *begun else {
+            if self.switching.is_none() && !self.view().plans.log.is_empty() {
+                *begun = Some(self.begin_switch(switch, "the operator asked for it".into())?);
+            }
+            return Ok(None);
+        };
+        let Some(entry) = self.view().plans.log.last().filter(|entry| entry.epoch >= epoch) else {
+            return Ok(None);
+        };
+        let is_flowing =
+            self.flow.delivery.rate() > 0.0 && self.flow.delivery.position() < self.view().marks.ingested;
+        let patience = if is_flowing { FLOWING_TAKEOVER_PATIENCE } else { TAKEOVER_PATIENCE };
+        let has_taken_over =
+            self.has_passed(entry.cut) != (false, false) || self.now > self.switched + patience;
+        Ok(has_taken_over.then_some(Reply::Switched { epoch: entry.epoch, cut: entry.cut }))
+    }
+
+    fn stage_table(&mut self, run: RunId, entry: TableEntry) -> Outcome {
+        if self
+            .current(Some(run))?
+            .graph
+            .tables
+            .get(entry.table)
+            .is_none_or(|table| table.shape.bytes() != entry.bytes)
+        {
+            return Err("that is not the size of any such table".into());
+        }
+        if self.view().run.as_ref().is_some_and(|run| run.lead.is_none()) {
+            return Err("this run's tables are fixed; submit it without --fixed-tables to update them".into());
+        }
+        // One staged version for each table, so that abandoned ones do not pile up.
+        let tables = edit!(self, tables);
+        tables.retain(|old| old.from.is_some() || old.table != entry.table);
+        tables.push(TableEntry { from: None, expired: false, ..entry });
+        DONE
+    }
+
+    fn set_table(
+        &mut self,
+        run: RunId,
+        table: usize,
+        hash: Hash,
+        at: Option<Position>,
+        safe_since: &mut Option<crate::Time>,
+    ) -> Outcome {
+        self.current(Some(run))?;
+        let view = self.view();
+        let is_it = |entry: &TableEntry| entry.table == table && entry.hash == hash;
+        let Some(index) = view.tables.iter().position(|entry| is_it(entry) && entry.from.is_none()) else {
+            let set =
+                view.tables.iter().rfind(|entry| is_it(entry) && at.is_none_or(|at| entry.from == Some(at)));
+            let reply = set.and_then(|entry| entry.from).map(|from| Some(Reply::TableSet { from }));
+            return reply.ok_or_else(|| "another update of that table came in between; try again".into());
+        };
+        let horizon = view.marks.horizon;
+        let from = at.unwrap_or(horizon);
+        if from < horizon {
+            edit!(self, tables).remove(index);
+            return Err(format!(
+                "too late: tables are final up to there; the earliest position that will do is {}",
+                horizon.0
+            ));
+        }
+        let reports =
+            || view.roster.serving().filter(|&node| !self.is_quiet(node)).map(|node| self.report(node));
+        if reports().flatten().filter(|report| report.tables.contains(&hash)).count() < 2 {
+            return Ok(None);
+        }
+        let is_everywhere =
+            reports().all(|report| report.is_some_and(|report| report.tables_prepared.contains(&hash)));
+        let is_closing = at.is_some_and(|at| at.0 < horizon.0 + self.flow.ingress.over(ms(500)));
+        if !is_everywhere && !is_closing && self.now < *safe_since.get_or_insert(self.now) + TABLE_PATIENCE {
+            return Ok(None);
+        }
+        let tables = edit!(self, tables);
+        let entry = TableEntry { from: Some(from), ..tables.remove(index) };
+        // Beyond the horizon nothing has been computed, so a version at the same position can be replaced.
+        tables.retain(|old| old.table != table || old.from != Some(from));
+        tables.push(entry);
+        Ok(Some(Reply::TableSet { from }))
+    }
+}

@@ -1,0 +1,162 @@
+//! A switch: propose, wait for nodes to prepare, commit at a cut, and retire the old plan behind it.
+//!
+//! No step holds up the stream, and none needs every node. Whoever has not heard goes on with the old plan.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use retune_compiler::{NodeId, Proposal, Shares};
+use retune_graph::Position;
+
+use super::Controller;
+use super::log::edit;
+use crate::Time;
+use crate::machine::ms;
+use crate::view::{Placement, PlanEntry};
+
+/// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
+const PREPARE_PATIENCE: Duration = ms(3000);
+const FIRST_PATIENCE: Duration = ms(20_000);
+/// Covers the age of the reports, the commit, and the news of it. Work begun beyond the cut is wasted.
+const CUT_LEAD: Duration = ms(500);
+const PLACEMENT_LEAD: Duration = ms(500);
+/// A consumer that trails the foremost by more than this is served by the new plan instead.
+const RETIRE_PATIENCE: Duration = ms(2000);
+const MOST_PLANS: usize = 3;
+
+pub(super) struct Switching {
+    nodes: Vec<NodeId>,
+    shares: Shares,
+    reason: String,
+    half_ready: Option<Time>,
+}
+
+impl Controller {
+    pub(super) fn propose(
+        &mut self,
+        proposal: Proposal,
+        nodes: Vec<NodeId>,
+        held: bool,
+        reason: String,
+    ) -> u64 {
+        let plans = edit!(self, plans);
+        plans.last_epoch += 1;
+        let epoch = plans.last_epoch;
+        plans.proposed =
+            Some(PlanEntry { epoch, cut: Position(0), plan: Arc::new(proposal.compiled.plan), held });
+        self.switching = Some(Switching { nodes, shares: proposal.shares, reason, half_ready: None });
+        self.log.draft.refresh();
+        if held {
+            self.commit_plan();
+        }
+        epoch
+    }
+
+    pub(super) fn advance_switch(&mut self) {
+        self.retire();
+        let (Some(switching), Some(proposed)) = (&self.switching, &self.view().plans.proposed) else {
+            return;
+        };
+        let is_first = self.view().plans.log.is_empty();
+        let is_ready = |&node: &NodeId| {
+            self.view().roster.serves(node)
+                && self.report(node).is_some_and(|report| report.prepared >= proposed.epoch)
+        };
+        let (ready, unready): (Vec<NodeId>, Vec<NodeId>) =
+            switching.nodes.iter().copied().partition(is_ready);
+        // A node is ready only when it has the tables, which must be on two before anything is computed.
+        let is_safe = !is_first || self.view().roster.serving().filter(is_ready).count() >= 2;
+        if unready.is_empty() {
+            return if is_safe {
+                self.commit_plan()
+            };
+        }
+        let expected =
+            unready.iter().filter(|&&node| self.view().roster.serves(node) && !self.is_quiet(node)).count();
+        let half_ready = switching.half_ready.or((ready.len() >= expected).then_some(self.now));
+        let patience = if is_first { FIRST_PATIENCE } else { PREPARE_PATIENCE };
+        let is_over = expected == 0 || half_ready.is_some_and(|since| self.now > since + patience);
+        let (epoch, reason) = (proposed.epoch, switching.reason.clone());
+        self.switching.as_mut().expect("it was just seen").half_ready = half_ready;
+        if is_over {
+            let nodes = if ready.is_empty() { self.eligible() } else { ready };
+            if let Ok(proposal) = self.place_again(epoch, &nodes) {
+                self.propose(proposal, nodes, false, reason);
+            }
+        }
+    }
+
+    fn commit_plan(&mut self) {
+        let Switching { nodes, shares, reason, .. } = self.switching.take().expect("a switch is under way");
+        let cut = self.cut();
+        let plans = edit!(self, plans);
+        let entry = PlanEntry { cut, ..plans.proposed.take().expect("a plan was proposed") };
+        let epoch = entry.epoch;
+        plans.log.retain(|old| old.cut < cut);
+        plans.log.push(entry);
+        plans.log.drain(..plans.log.len().saturating_sub(MOST_PLANS));
+        (self.switched, self.cut_passed) = (self.now, None);
+        self.place(shares, nodes);
+        self.decide(Some(epoch), reason);
+    }
+
+    /// Just past the work in flight, however deep the backlog, and on the grid of both plans.
+    fn cut(&self) -> Position {
+        let Some(run) = &self.log.draft.run else { return Position(0) };
+        let Some(answered) = self.consumers().map(|(consumer, _)| consumer.answered).max() else {
+            return Position(0);
+        };
+        let spans = run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span);
+        let grid = spans.max().unwrap_or(1).max(run.graph.frame);
+        Position((answered.0 + self.flow.delivery.over(CUT_LEAD)).next_multiple_of(grid))
+    }
+
+    /// Steers new input, from a frame ahead of the sources. `basis` is the nodes that the plan now counts on.
+    pub(super) fn place(&mut self, shares: Shares, basis: Vec<NodeId>) {
+        if self.view().plans.basis != basis {
+            edit!(self, plans).basis = basis;
+        }
+        let (Some(run), marks) = (&self.log.draft.run, &self.view().marks) else { return };
+        if self.view().placements.0.last().is_none_or(|last| last.shares != shares) {
+            let sent = self.flow.next_frame.max(marks.ingested.0.div_ceil(run.graph.frame));
+            let (from, first) =
+                (sent + self.flow.ingress.over(PLACEMENT_LEAD).div_ceil(run.graph.frame), marks.first_frame);
+            let log = &mut edit!(self, placements).0;
+            log.retain(|old| old.from_frame < from);
+            log.push(Placement::new(from, shares));
+            log.drain(..log.partition_point(|old| old.from_frame < first).saturating_sub(1));
+        }
+        self.log.draft.refresh();
+    }
+
+    /// Whether the foremost consumer, and whether every consumer, has output from beyond `cut`.
+    pub(super) fn has_passed(&self, cut: Position) -> (bool, bool) {
+        let Some(run) = &self.log.draft.run else { return (true, true) };
+        let passed = || {
+            self.consumers().map(|(consumer, stream)| {
+                consumer.delivered > run.graph.written(&run.graph.front(cut, &run.bounds.ends), stream)
+                    || consumer.delivered >= run.length(stream)
+            })
+        };
+        (passed().any(|passed| passed), passed().all(|passed| passed))
+    }
+
+    fn retire(&mut self) {
+        let Some(next) = self.view().plans.log.get(1) else { return };
+        let (any, all) = self.has_passed(next.cut);
+        let is_drained = || {
+            let run = self.log.draft.run.as_ref().expect("plans belong to a run");
+            let front = run.graph.front(next.cut, &run.bounds.ends);
+            self.consumers().all(|(consumer, stream)| consumer.delivered >= run.graph.written(&front, stream))
+        };
+        let is_due = all
+            || (next.held && is_drained())
+            || self.cut_passed.is_some_and(|since| self.now > since + RETIRE_PATIENCE);
+        self.cut_passed = self.cut_passed.or(any.then_some(self.now));
+        if is_due {
+            edit!(self, plans).log.remove(0);
+            self.cut_passed = None;
+            self.log.draft.refresh();
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Why a source or a consumer cannot go on. Anything that can pass by itself is waited out instead.
+
+use retune_graph::Fault;
+
+use crate::uplink::Uplink;
+use crate::view::RunId;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Failure {
+    #[error("no program is running; start one with `retune submit`")]
+    NoRun,
+    #[error("the program was stopped")]
+    Stopped,
+    #[error("the program has halted: {0}")]
+    Halted(Fault),
+    #[error("a later source has taken over this part of the input")]
+    Fenced,
+    #[error(
+        "the cluster already has other bytes for tokens {first}..{end}, and a position keeps its content for ever"
+    )]
+    Different { first: u64, end: u64 },
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// Ties a client to the run that it found when it started.
+pub(crate) fn check_run(up: &Uplink, mine: &mut Option<RunId>) -> Result<Option<RunId>, Failure> {
+    if let Some(refusal) = up.refusal {
+        return Err(Failure::Refused(refusal.into()));
+    }
+    match (up.outlook.run.as_ref().map(|run| run.id), *mine) {
+        _ if up.view().version() == 0 => Ok(None),
+        (None, None) => Err(Failure::NoRun),
+        (now, Some(mine)) if now != Some(mine) => Err(Failure::Stopped),
+        (now, _) => {
+            *mine = now;
+            Ok(now)
+        }
+    }
+}
+
+/// Finds an input or output by name.
+pub(crate) fn find_endpoint(
+    kind: &str,
+    all: &[retune_graph::Endpoint],
+    name: &str,
+) -> Result<usize, Failure> {
+    all.iter().position(|endpoint| endpoint.name == name).ok_or_else(|| {
+        let names: Vec<&str> = all.iter().map(|endpoint| endpoint.name.as_str()).collect();
+        Failure::Refused(format!("the program has no {kind} `{name}`; it has: {}", names.join(", ")))
+    })
+}

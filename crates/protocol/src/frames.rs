@@ -1,0 +1,79 @@
+//! The grid on which input and snapshots are cut into blocks. It depends on the graph alone.
+
+use std::ops::Range;
+
+use retune_graph::{Graph, Name, Position, Region};
+
+use crate::view::SourceEntry;
+
+const SNAPSHOT_CHUNK: usize = 16 << 20;
+
+/// The tokens of an input that lie in a frame.
+pub fn frame_tokens(graph: &Graph, input: usize, frame: u64) -> Range<u64> {
+    let before = |frame: u64| graph.input_before(input, Position(frame.saturating_mul(graph.frame)));
+    before(frame)..before(frame.saturating_add(1))
+}
+
+/// The latest position that has at most `tokens` tokens of an input before it.
+pub fn input_position(graph: &Graph, input: usize, tokens: u64) -> Position {
+    let rate = graph[graph.inputs[input].stream].rate;
+    let first_beyond = ((u128::from(tokens) + 1) * u128::from(rate.per)).div_ceil(u128::from(rate.count));
+    Position((first_beyond - 1).try_into().unwrap_or(u64::MAX))
+}
+
+pub fn frame_of(graph: &Graph, input: usize, token: u64) -> u64 {
+    input_position(graph, input, token).0 / graph.frame
+}
+
+/// The length of the axis along which sources share an input.
+pub fn input_width(graph: &Graph, input: usize) -> usize {
+    graph[graph.inputs[input].stream].shape.axes.first().map_or(1, |axis| axis.len)
+}
+
+/// The bytes of all inputs for each position.
+pub fn position_bytes(graph: &Graph) -> f64 {
+    let streams = graph.inputs.iter().map(|input| &graph[input.stream]);
+    streams
+        .map(|stream| stream.shape.bytes() as f64 * stream.rate.count as f64 / stream.rate.per as f64)
+        .sum()
+}
+
+pub(crate) fn source_region(graph: &Graph, source: &SourceEntry) -> Region {
+    let mut region = graph[graph.inputs[source.input].stream].shape.whole();
+    if let Some(first) = region.0.first_mut() {
+        *first = source.range.clone();
+    }
+    region
+}
+
+pub(crate) fn source_token_bytes(graph: &Graph, source: &SourceEntry) -> usize {
+    graph[graph.inputs[source.input].stream].shape.bytes() / input_width(graph, source.input)
+        * source.range.len()
+}
+
+/// What the first `len` bytes of a source's block hold.
+pub(crate) fn block_name(graph: &Graph, source: &SourceEntry, frame: u64, len: usize) -> Name {
+    let first = frame_tokens(graph, source.input, frame).start;
+    Name {
+        stream: graph.inputs[source.input].stream,
+        tokens: first..first + (len / source_token_bytes(graph, source)) as u64,
+        region: source_region(graph, source),
+    }
+}
+
+/// The blocks of the snapshot at `position`: its carry, with large names cut along their first axis.
+pub(crate) fn snapshot_names(graph: &Graph, position: Position, ends: &[u64]) -> Vec<Name> {
+    let mut chunks = Vec::new();
+    for name in graph.carry(&graph.front(position, ends)) {
+        let width = name.region.0.first().map_or(1, Range::len);
+        let step = width.div_ceil(graph.bytes(&name).div_ceil(SNAPSHOT_CHUNK).max(1));
+        for start in (0..width).step_by(step) {
+            let mut chunk = name.clone();
+            if let Some(first) = chunk.region.0.first_mut() {
+                *first = start..width.min(start + step);
+            }
+            chunks.push(chunk);
+        }
+    }
+    chunks
+}

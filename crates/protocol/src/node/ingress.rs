@@ -1,0 +1,206 @@
+//! A node as a holder: it takes blocks, vouches for them, and lets them go below the floor.
+
+use bytes::Bytes;
+use retune_graph::Position;
+
+use super::Node;
+use super::repair::SOURCE_PATIENCE;
+use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
+use crate::frames::{frame_tokens, source_token_bytes};
+use crate::view::RunId;
+use crate::{Link, Message};
+
+impl Node {
+    /// `None` until the controller has let this process in.
+    pub(super) fn receipt(&self) -> Option<Receipt> {
+        let (node, roster) = (self.up.me?, &self.up.view().roster);
+        let member = roster.get(node).filter(|member| member.boot == self.boot)?;
+        Some(Receipt { holder: Holder { node, since: member.since }, roster: roster.changed })
+    }
+
+    fn is_current(&self, run: RunId) -> bool {
+        self.receipt().is_some() && self.up.view().run_id() == Some(run)
+    }
+
+    /// Whether the view has a use for blocks under this key.
+    fn is_wanted(&self, label: Label) -> bool {
+        let view = self.up.view();
+        view.run_id() == Some(label.run)
+            && match label.key {
+                Key::Input { frame, .. } => frame >= view.marks.first_frame,
+                Key::Snapshot { position, .. } => position >= view.marks.floor,
+                Key::Table { hash, .. } => {
+                    view.tables.iter().any(|entry| entry.hash == hash && !entry.expired)
+                }
+            }
+    }
+
+    fn admit(&self, item: Item, bytes: &[u8]) -> Result<(), Refusal> {
+        let Item { label, settled } = item;
+        let is_roomy =
+            self.holdings.writing_bytes == 0 || self.holdings.writing_bytes + label.len <= self.room() / 2;
+        if !self.is_current(label.run)
+            || !self.is_wanted(label)
+            || !is_roomy
+            || bytes.is_empty()
+            || !label.describes(bytes)
+        {
+            return Err(Refusal::NotNow);
+        }
+        let (Key::Input { frame, source }, Some(run)) = (label.key, &self.up.outlook.run) else {
+            return Ok(());
+        };
+        let entry = self.up.view().sources.get(source).ok_or(Refusal::NotNow)?;
+        let (tokens, token_bytes) =
+            (frame_tokens(&run.graph, entry.input, frame), source_token_bytes(&run.graph, entry));
+        if !label.len.is_multiple_of(token_bytes)
+            || (label.len / token_bytes) as u64 > tokens.end - tokens.start
+        {
+            return Err(Refusal::NotNow);
+        }
+        // An old incarnation's block must not gain a second copy behind the back of the new one's survey.
+        let fence = entry.incarnation.max(self.fences.get(&source).copied().unwrap_or(0));
+        let is_final =
+            settled == label.len || (fence == entry.incarnation && entry.stands(label.incarnation, frame));
+        if label.incarnation < fence && !is_final { Err(Refusal::Fenced) } else { Ok(()) }
+    }
+
+    pub(super) fn put(&mut self, from: Option<Link>, item: Item, bytes: Bytes) {
+        let outcome = self.admit(item, &bytes).and_then(|()| self.holdings.put(item, bytes, from));
+        match (from, outcome, self.receipt()) {
+            (Some(link), Ok(Some(label)), Some(receipt)) => {
+                self.up.send(link, Message::Stored { label, receipt })
+            }
+            (Some(link), Err(why), _) => self.up.send(link, Message::Refused { label: item.label, why }),
+            _ => {}
+        }
+    }
+
+    pub(super) fn written(&mut self, label: Label, outcome: Result<(), String>) {
+        let is_synced = outcome.is_ok();
+        self.disk_trouble = outcome.err();
+        let owed = self.holdings.written(label, is_synced, self.up.view().roster.changed);
+        // Only now, after the sync: the source forgets a block once two nodes have said this.
+        let receipt = self.receipt().filter(|_| is_synced && self.is_current(label.run));
+        for link in owed {
+            let refused = Message::Refused { label, why: Refusal::NotNow };
+            self.up.send(link, receipt.map_or(refused, |receipt| Message::Stored { label, receipt }));
+        }
+        let Some(held) = self.holdings.held.get(&label.key).copied().filter(|held| held.item.label == label)
+        else {
+            return;
+        };
+        self.disk_bytes += label.len as u64;
+        if !self.is_wanted(label) {
+            self.holdings.remove(label.key);
+            return;
+        }
+        self.repair.worry(label.key, self.up.now + SOURCE_PATIENCE);
+        if let Some(partner) = held.partner {
+            self.repair.partner(&self.up, &mut self.holdings, label, partner, false);
+        }
+        self.stirred.insert(label.key);
+    }
+
+    pub(super) fn settled(&mut self, label: Label, holders: [Holder; 2]) {
+        if let Some(partner) = holders.into_iter().find(|holder| Some(holder.node) != self.up.me) {
+            self.repair.partner(&self.up, &mut self.holdings, label, partner, true);
+            self.stirred.insert(label.key);
+        }
+    }
+
+    /// A copy that we sent has been stored.
+    pub(super) fn stored(&mut self, from: Link, label: Label, theirs: Receipt) {
+        self.repair.copied(label.key);
+        let settled = self.repair.learn(&mut self.up, &mut self.holdings, from, &[label], theirs);
+        if let (false, Some(ours)) = (settled.is_empty(), self.receipt()) {
+            self.up.send(from, Message::Settled { label, holders: [ours.holder, theirs.holder] });
+        }
+        self.stirred.extend(settled);
+    }
+
+    pub(super) fn compare(&mut self, from: Link, items: Vec<Item>, theirs: Receipt) {
+        let Some(receipt) = self.receipt() else { return };
+        let labels: Vec<Label> =
+            items.iter().map(|item| item.label).filter(|&label| self.is_wanted(label)).collect();
+        self.stirred.extend(self.repair.learn(&mut self.up, &mut self.holdings, from, &labels, theirs));
+        let (mut have, mut lack) = (Vec::new(), Vec::new());
+        for label in labels {
+            let is_enough = |ours: &Item| !label.supersedes(&ours.label);
+            match self.holdings.held.get(&label.key).map(|held| held.item).filter(is_enough) {
+                Some(ours) => have.push(ours),
+                None if self.holdings.latest(label.key).as_ref().is_some_and(is_enough) => {}
+                None => lack.push(label.key),
+            }
+        }
+        self.up.send(from, Message::Compared { have, lack, receipt });
+    }
+
+    pub(super) fn compared(&mut self, from: Link, have: Vec<Item>, lack: Vec<Key>, receipt: Receipt) {
+        let labels: Vec<Label> = have.iter().map(|item| item.label).collect();
+        self.stirred.extend(self.repair.learn(&mut self.up, &mut self.holdings, from, &labels, receipt));
+        self.repair.lacks(self.up.now, receipt.holder.node, &lack);
+    }
+
+    pub(super) fn survey(&mut self, from: Link, run: RunId, source: SourceId, incarnation: u32) {
+        let Some(receipt) =
+            self.receipt().filter(|_| self.is_current(run) && source < self.up.view().sources.len())
+        else {
+            return;
+        };
+        let fence = self.fences.entry(source).or_default();
+        *fence = incarnation.max(*fence);
+        let is_theirs = |item: &Item| {
+            item.label.run == run && matches!(item.label.key, Key::Input { source: s, .. } if s == source)
+        };
+        let (items, first_frame) =
+            (self.holdings.inventory().filter(is_theirs).collect(), self.up.view().marks.first_frame);
+        self.up.send(from, Message::Surveyed { items, first_frame, receipt });
+    }
+
+    pub(super) fn fetch(&mut self, from: Link, run: RunId, key: Key) {
+        if self.is_current(run) && self.holdings.held.contains_key(&key) {
+            self.fetches.insert((key, from));
+            self.stirred.insert(key);
+        } else {
+            self.up.send(from, Message::Missing { key });
+        }
+    }
+
+    pub(super) fn serve_fetches(&mut self, key: Key) {
+        let all = (key, Link::Node(retune_compiler::NodeId(0)))..=(key, Link::Caller(u64::MAX));
+        if self.fetches.range(all.clone()).next().is_none() {
+            return;
+        }
+        let reply = match self.holdings.held.get(&key).map(|held| held.item) {
+            Some(item) => self.holdings.bytes(key).map(|bytes| (Message::Fetched(item), bytes)),
+            None => Some((Message::Missing { key }, Bytes::new())),
+        };
+        if let Some((message, body)) = reply {
+            for (_, link) in self.fetches.extract_if(all, |_| true) {
+                self.up.send_with(link, message.clone(), body.clone());
+            }
+        }
+    }
+
+    /// Frees what the view has no more use for. Only when `all` is every block looked at.
+    pub(super) fn trim(&mut self, all: bool) {
+        let marks = &self.up.view().marks;
+        let old_input = ..Key::Input { frame: marks.first_frame, source: 0 };
+        let other = Key::Snapshot { position: Position(0), chunk: 0 }..;
+        let held = &self.holdings.held;
+        let suspects: Vec<Label> = match all {
+            true => held.values().map(|held| held.item.label).collect(),
+            false => {
+                held.range(old_input).chain(held.range(other)).map(|(_, held)| held.item.label).collect()
+            }
+        };
+        let damaged: Vec<Label> = self.holdings.damaged.values().map(|item| item.label).collect();
+        for label in
+            suspects.into_iter().chain(damaged).filter(|&label| !self.is_wanted(label)).collect::<Vec<_>>()
+        {
+            self.holdings.remove(label.key);
+            self.repair.forget(label.key);
+        }
+    }
+}

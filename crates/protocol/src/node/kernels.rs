@@ -1,0 +1,71 @@
+//! Keeps the workshop's kernels in step with the plans and tables in force. This is a switch's first step.
+
+use std::sync::Arc;
+
+use super::tables::Tables;
+use super::{Effect, TableIndex};
+use crate::block::Hash;
+use crate::uplink::Uplink;
+use crate::view::RunId;
+
+#[derive(Default)]
+pub(super) struct Kernels {
+    building: Option<Order>,
+    built: Order,
+    /// What the built kernels and the workers' buffers take.
+    pub resident_bytes: usize,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Order {
+    run: Option<RunId>,
+    epochs: Vec<u64>,
+    tables: Arc<TableIndex>,
+}
+
+impl Kernels {
+    pub fn epoch(&self, run: Option<RunId>) -> u64 {
+        self.built.epochs.last().copied().filter(|_| self.built.run == run).unwrap_or(0)
+    }
+
+    pub fn tables(&self) -> Vec<Hash> {
+        self.built.tables.chunks.keys().copied().collect()
+    }
+
+    pub fn finished(&mut self, is_built: bool) {
+        self.built = self.building.take().filter(|_| is_built).unwrap_or_default();
+    }
+
+    pub fn prepare(&mut self, up: &Uplink, tables: &Tables) -> Option<Effect> {
+        let (view, me) = (up.view(), up.me?);
+        let entries = view.plans.log.iter().enumerate().filter(|&(index, entry)| index == 0 || !entry.held);
+        let entries = entries.map(|(_, entry)| entry).chain(&view.plans.proposed);
+        let epochs = entries.map(|entry| entry.epoch).filter(|_| tables.missing_from.is_none()).collect();
+        let order = Order { run: view.run_id(), epochs, tables: tables.index.clone() };
+        // Kernels are not thrown away just because one table is being fetched.
+        if self.building.is_some()
+            || order == self.built
+            || (tables.missing_from.is_some() && order.run == self.built.run)
+        {
+            return None;
+        }
+        let plans = order.epochs.iter().filter_map(|epoch| up.outlook.run.as_ref()?.plans.get(epoch));
+        let shards: Vec<_> = plans
+            .flat_map(|plan| {
+                plan.shards_on(me).into_iter().map(|(piece, slice)| (plan.clone(), piece, slice))
+            })
+            .collect();
+        let mut distinct: Vec<_> = Vec::new();
+        self.resident_bytes = 0;
+        for (plan, piece, slice) in &shards {
+            let kernel = (&plan.plan.pieces[*piece].stages, slice);
+            if !distinct.contains(&kernel) {
+                distinct.push(kernel);
+                self.resident_bytes += plan.resident_bytes(*piece, slice);
+            }
+        }
+        let effect = Effect::Prepare { run: order.run, shards: shards.clone(), tables: order.tables.clone() };
+        self.building = Some(order);
+        Some(effect)
+    }
+}

@@ -1,0 +1,252 @@
+//! Keeps every input block on two of its frame's candidates.
+//!
+//! This one loop restores copies after a loss, finds out what is settled after a restart or a source's death,
+//! hands over blocks that were placed by an old view, and empties a draining node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use super::holdings::{Held, Holdings};
+use crate::block::{Holder, Item, Key, Label, Receipt};
+use crate::machine::ms;
+use crate::uplink::Uplink;
+use crate::{Link, Message, Nodes, Time};
+
+/// How long a new block's source has to say that it is settled.
+pub(super) const SOURCE_PATIENCE: Duration = ms(1500);
+/// Most blocks that lose a partner are consumed within this time, and copying them would only add load.
+const SECOND_COPY_PATIENCE: Duration = ms(700);
+const COMPARE_WAIT: Duration = ms(60);
+const COMPARE_AGAIN: Duration = ms(500);
+const COPY_PATIENCE: Duration = ms(4000);
+const COPY_BYTES: usize = 24 << 20;
+/// For blocks that can be computed from as they are.
+const BYTES_PER_SECOND: f64 = 150e6;
+const MOST_PER_TICK: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Repair {
+    worries: BTreeMap<Key, Worry>,
+    due: BTreeSet<(Time, Key)>,
+    /// Blocks to copy and where to, those that hold up output first.
+    to_copy: BTreeMap<(bool, Key), NodeId>,
+    copying: BTreeMap<Label, (NodeId, Time)>,
+    next_copy: Time,
+    repaired: u64,
+}
+
+struct Worry {
+    due: Time,
+    /// The candidates that said they lack it, since it was last compared.
+    lacking: Nodes,
+}
+
+fn frame(key: Key) -> Option<u64> {
+    if let Key::Input { frame, .. } = key { Some(frame) } else { None }
+}
+
+fn live_partner(up: &Uplink, held: &Held) -> Option<NodeId> {
+    held.partner.filter(|&partner| up.view().roster.vouches_for(partner)).map(|partner| partner.node)
+}
+
+fn is_safe(up: &Uplink, held: &Held, candidates: &[NodeId]) -> bool {
+    live_partner(up, held).is_some_and(|partner| candidates.contains(&partner))
+}
+
+/// Whether nobody can compute from the block until it is repaired.
+fn is_urgent(up: &Uplink, held: &Held, candidates: &[NodeId]) -> bool {
+    held.item.settled < held.item.label.len || !up.me.is_some_and(|me| candidates.contains(&me))
+}
+
+impl Repair {
+    pub fn is_idle(&self) -> bool {
+        self.worries.is_empty()
+    }
+
+    pub fn worry(&mut self, key: Key, due: Time) {
+        if frame(key).is_some() {
+            self.forget(key);
+            self.due.insert((due, key));
+            self.worries.insert(key, Worry { due, lacking: Nodes::new() });
+        }
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        if let Some(worry) = self.worries.remove(&key) {
+            self.due.remove(&(worry.due, key));
+        }
+    }
+
+    /// Looks at every block again, because the roster or the placement has changed.
+    pub fn review(&mut self, up: &Uplink, holdings: &Holdings) {
+        let mut candidates = (u64::MAX, Nodes::new());
+        for (&key, held) in &holdings.held {
+            let Some(frame) = frame(key) else { break };
+            if frame != candidates.0 {
+                candidates = (frame, up.outlook.candidates(frame));
+            }
+            if is_safe(up, held, &candidates.1) {
+                self.forget(key);
+            } else if !self.worries.contains_key(&key) {
+                let wait =
+                    if is_urgent(up, held, &candidates.1) { Duration::ZERO } else { SECOND_COPY_PATIENCE };
+                self.worry(key, up.now + wait);
+            }
+        }
+    }
+
+    /// Notes that `partner` has our block `label`: the very same, which settles it, or a later one.
+    pub fn partner(
+        &mut self,
+        up: &Uplink,
+        holdings: &mut Holdings,
+        label: Label,
+        partner: Holder,
+        is_same: bool,
+    ) {
+        let (Some(frame), Some(held)) = (frame(label.key), holdings.record(label)) else { return };
+        let candidates = up.outlook.candidates(frame);
+        if is_same {
+            held.item.settled = label.len;
+        }
+        if !is_safe(up, held, &candidates) {
+            held.partner = Some(partner);
+        }
+        if holdings.held.get(&label.key).is_some_and(|held| is_safe(up, held, &candidates)) {
+            self.forget(label.key);
+        } else if self.worries.get(&label.key).is_some_and(|worry| worry.due > up.now + COMPARE_AGAIN) {
+            self.worry(label.key, up.now + COMPARE_WAIT);
+        }
+    }
+
+    /// Takes in what another node says it has. Returns the keys that this settled.
+    pub fn learn(
+        &mut self,
+        up: &mut Uplink,
+        holdings: &mut Holdings,
+        from: Link,
+        theirs: &[Label],
+        receipt: Receipt,
+    ) -> Vec<Key> {
+        let roster = &up.view().roster;
+        if receipt.roster > roster.changed {
+            up.need_view(from, receipt.roster);
+            return Vec::new();
+        }
+        if !roster.vouches_for(receipt.holder) || Some(receipt.holder.node) == up.me {
+            return Vec::new();
+        }
+        let mut settled = Vec::new();
+        for label in theirs {
+            let Some(ours) = holdings.held.get(&label.key).map(|held| held.item.label) else { continue };
+            if ours == *label || (ours.run == label.run && label.supersedes(&ours)) {
+                self.partner(up, holdings, ours, receipt.holder, ours == *label);
+                settled.extend((ours == *label).then_some(label.key));
+            }
+        }
+        settled
+    }
+
+    /// These blocks now wait only for the word of the other candidates, one of which may have them.
+    pub fn lacks(&mut self, now: Time, node: NodeId, keys: &[Key]) {
+        for &key in keys {
+            if let Some(worry) = self.worries.get_mut(&key).filter(|worry| !worry.lacking.contains(&node)) {
+                worry.lacking.push(node);
+                self.due.remove(&(worry.due, key));
+                worry.due = worry.due.min(now + COMPARE_WAIT);
+                self.due.insert((worry.due, key));
+            }
+        }
+    }
+
+    /// The copy of `key` has been answered, one way or the other.
+    pub fn copied(&mut self, key: Key) {
+        self.copying.retain(|label, _| label.key != key);
+    }
+
+    pub fn lost(&mut self, node: NodeId) {
+        self.copying.retain(|_, &mut (to, _)| to != node);
+    }
+
+    pub fn tick(&mut self, up: &mut Uplink, holdings: &mut Holdings, receipt: Receipt) {
+        let mut compare: BTreeMap<NodeId, Vec<Item>> = BTreeMap::new();
+        let due: Vec<Key> = self
+            .due
+            .iter()
+            .take_while(|(due, _)| *due <= up.now)
+            .take(MOST_PER_TICK)
+            .map(|&(_, key)| key)
+            .collect();
+        for key in due {
+            let candidates = up.outlook.candidates(frame(key).expect("only input is worried about"));
+            let others: Nodes = candidates.iter().copied().filter(|&node| Some(node) != up.me).collect();
+            let mut lacking = std::mem::take(&mut self.worries.get_mut(&key).expect("it is due").lacking);
+            lacking.sort_by_key(|node| others.iter().position(|other| other == node));
+            lacking.retain(|node| others.contains(node));
+            match (holdings.held.get(&key), holdings.damaged.get(&key)) {
+                (Some(held), _) if is_safe(up, held, &candidates) => self.forget(key),
+                (Some(held), _) if !lacking.is_empty() => {
+                    // Two holders that both hand over choose different candidates.
+                    let second = live_partner(up, held).is_some_and(|partner| Some(partner) < up.me);
+                    let to = lacking[usize::from(second).min(lacking.len() - 1)];
+                    self.to_copy.insert((!is_urgent(up, held, &candidates), key), to);
+                    self.worry(key, up.now + COMPARE_AGAIN);
+                }
+                (Some(held), _) => {
+                    let is_queued = [false, true].iter().any(|&calm| self.to_copy.contains_key(&(calm, key)));
+                    if !is_queued && !self.copying.contains_key(&held.item.label) {
+                        others.iter().for_each(|&node| compare.entry(node).or_default().push(held.item));
+                    }
+                    self.worry(key, up.now + COMPARE_AGAIN);
+                }
+                (None, Some(item)) => {
+                    let anyone = up.dice.pick(up.outlook.view.roster.alive());
+                    for node in others.into_iter().chain(anyone).filter(|&node| node != receipt.holder.node) {
+                        up.send(Link::Node(node), Message::Fetch { run: item.label.run, key });
+                    }
+                    self.worry(key, up.now + COMPARE_AGAIN * 2);
+                }
+                (None, None) => self.forget(key),
+            }
+        }
+        for (node, items) in compare {
+            up.send(Link::Node(node), Message::Compare { items, receipt });
+            up.watch(node);
+        }
+        self.copying.retain(|_, &mut (_, since)| up.now < since + COPY_PATIENCE);
+        self.copy(up, holdings);
+    }
+
+    pub fn copy(&mut self, up: &mut Uplink, holdings: &mut Holdings) {
+        while let Some((&(is_calm, key), &to)) = self.to_copy.first_key_value()
+            && self.copying.keys().map(|label| label.len).sum::<usize>() < COPY_BYTES
+            && !(is_calm && up.now < self.next_copy)
+        {
+            if let Some(item) =
+                holdings.held.get(&key).map(|held| held.item).filter(|_| self.worries.contains_key(&key))
+            {
+                let Some(bytes) = holdings.bytes(key) else { return };
+                let pause = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
+                self.next_copy = self.next_copy.max(up.now.saturating_sub(ms(100))).min(up.now) + pause;
+                self.copying.insert(item.label, (to, up.now));
+                up.send_with(Link::Node(to), Message::Put(item), bytes);
+                up.watch(to);
+            }
+            self.to_copy.remove(&(is_calm, key));
+        }
+    }
+
+    /// Returns the newest roster under which all older blocks are safe, and the blocks that have no partner.
+    pub fn report(&mut self, up: &Uplink, holdings: &Holdings) -> (u64, u64) {
+        let roster = up.view().roster.changed;
+        let worried = || self.worries.keys().filter_map(|key| holdings.held.get(key));
+        if holdings.damaged.is_empty() && worried().all(|held| held.arrived >= roster) {
+            self.repaired = roster;
+        }
+        let is_overdue = |held: &&Held| held.item.settled > 0 || held.arrived < roster;
+        let singles = worried().filter(is_overdue).filter(|held| live_partner(up, held).is_none()).count();
+        (self.repaired, (singles + holdings.damaged.len()) as u64)
+    }
+}

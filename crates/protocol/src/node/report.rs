@@ -1,0 +1,102 @@
+//! A node's heartbeat, and the slow chores that keep time with it.
+
+use std::time::Duration;
+
+use super::{Effect, Memo, Node, snapshots};
+use crate::block::Label;
+use crate::machine::ms;
+use crate::report::{NodeReport, Usage};
+use crate::view::Head;
+use crate::{Message, Time};
+
+const REMEMBER_EVERY: Duration = ms(5000);
+
+/// The controller's load stays level as the cluster grows beyond 400 nodes.
+pub(crate) fn beat_interval(nodes: usize) -> Duration {
+    ms(200.max(nodes as u64 / 2))
+}
+
+pub(super) struct Chores {
+    /// Found on disk, and not yet looked at.
+    pub recovered: Vec<Label>,
+    remembered: (Head, Time),
+    next_join: Time,
+}
+
+impl Chores {
+    pub fn new(head: Head, recovered: Vec<Label>) -> Chores {
+        Chores { recovered, remembered: (head, Time::ZERO), next_join: Time::ZERO }
+    }
+}
+
+impl Node {
+    pub(super) fn beat(&mut self) {
+        let (have, interval) = (self.up.view().head(), beat_interval(self.up.view().roster.0.len()));
+        if !self.up.is_connected() || (self.receipt().is_none() && self.up.now >= self.chores.next_join) {
+            self.chores.next_join = self.up.now + ms(1000);
+            self.up.beat(
+                Message::Join {
+                    profile: self.profile.clone(),
+                    boot: self.boot,
+                    have,
+                    remembered: self.up.head,
+                },
+                interval,
+            );
+        }
+        let report = Box::new(if self.receipt().is_some() { self.report() } else { NodeReport::default() });
+        self.up.beat(Message::Beat { have, report }, interval);
+        self.remember();
+        self.cool();
+    }
+
+    fn report(&mut self) -> NodeReport {
+        let (repaired, single_copies) = self.repair.report(&self.up, &self.holdings);
+        let (view, tally) = (self.up.view(), &mut self.work.tally);
+        tally.pieces.retain(|&(epoch, _), _| view.plans.log.iter().any(|entry| entry.epoch == epoch));
+        let tally = &self.work.tally;
+        let in_use =
+            self.work.bytes() + self.results.bytes + self.holdings.cached_bytes + self.holdings.writing_bytes;
+        NodeReport {
+            run: view.run_id(),
+            prepared: self.kernels.epoch(view.run_id()),
+            tables: self.tables.hashes(),
+            tables_prepared: self.kernels.tables(),
+            snapshots: snapshots::whole(&self.up, &self.holdings),
+            repaired,
+            blocks: self.holdings.held.len() as u64,
+            single_copies,
+            stored_bytes: self.holdings.held_bytes,
+            memory_bytes: (in_use + self.kernels.resident_bytes) as u64,
+            silent: self.up.peers.accused(self.up.now),
+            waiting: self.work.puller.waiting(&self.up),
+            fault: tally.fault.clone(),
+            disk_trouble: self.disk_trouble.clone(),
+            usage: Usage {
+                clock: self.up.now,
+                pieces: tally.pieces.values().cloned().collect(),
+                queue: self.work.queue(),
+                busy: tally.busy,
+                wasted: tally.wasted,
+                disk_bytes: self.disk_bytes,
+                disk_queue: self.holdings.writing_bytes as u64,
+                meters: self.meters.clone(),
+            },
+        }
+    }
+
+    fn remember(&mut self) {
+        let ((old, when), head) = (self.chores.remembered, self.up.head);
+        if head.term != old.term || (head != old && self.up.now >= when + REMEMBER_EVERY) {
+            self.chores.remembered = (head, self.up.now);
+            self.out.push_back(Effect::Remember(Memo { head }));
+        }
+    }
+
+    /// Input that is kept beyond the floor need not be in memory.
+    fn cool(&mut self) {
+        if let Some(run) = &self.up.outlook.run {
+            self.holdings.uncache_before((run.bounds.floor.0 / run.graph.frame).saturating_sub(2));
+        }
+    }
+}

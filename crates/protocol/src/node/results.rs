@@ -1,0 +1,65 @@
+//! Finished values, found by name under any plan. It is only a cache: what is missing is computed again.
+
+use std::collections::BTreeMap;
+
+use retune_graph::{Name, Part, Position, StreamId};
+
+use crate::Job;
+
+/// Results of one stream that end together, or nearly, are few: one for each local shard and plan.
+const NEIGHBOURS: usize = 12;
+
+type Place = (StreamId, u64, u64);
+
+#[derive(Default)]
+pub(super) struct Results {
+    /// By stream, end and a number of its own.
+    by_name: BTreeMap<Place, Kept>,
+    by_age: BTreeMap<(Position, u64), Place>,
+    next: u64,
+    pub bytes: usize,
+}
+
+struct Kept {
+    part: Part,
+    job: Job,
+    /// Elements that nobody has had yet.
+    unserved: usize,
+}
+
+impl Results {
+    pub fn keep(&mut self, part: Part, job: Job, end: Position) {
+        self.next += 1;
+        self.bytes += part.bytes.len();
+        let place = (part.name.stream, part.name.tokens.end, self.next);
+        self.by_age.insert((end, self.next), place);
+        self.by_name.insert(place, Kept { unserved: part.name.elements(), part, job });
+    }
+
+    pub fn serve(&mut self, name: &Name) -> Option<(&Part, Job)> {
+        let near = self.by_name.range_mut((name.stream, name.tokens.end, 0)..).take(NEIGHBOURS);
+        let kept = near.map(|(_, kept)| kept).find(|kept| kept.part.name.contains(name))?;
+        kept.unserved = kept.unserved.saturating_sub(name.elements());
+        Some((&kept.part, kept.job))
+    }
+
+    fn remove(&mut self, age: (Position, u64)) {
+        let kept = self.by_age.remove(&age).and_then(|place| self.by_name.remove(&place));
+        self.bytes -= kept.map_or(0, |kept| kept.part.bytes.len());
+    }
+
+    pub fn drop_before(&mut self, floor: Position) {
+        while let Some(&age) = self.by_age.keys().next().filter(|&&(end, _)| end < floor) {
+            self.remove(age);
+        }
+    }
+
+    /// What has been served goes first, the oldest first. Then the youngest, which will be wanted last.
+    pub fn shrink(&mut self, most_bytes: usize) {
+        while self.bytes > most_bytes {
+            let served = self.by_age.iter().find(|(_, place)| self.by_name[place].unserved == 0);
+            let Some((&age, _)) = served.or(self.by_age.last_key_value()) else { return };
+            self.remove(age);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! A node as a server of names: from its blocks, from its results, or by taking on a task.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+use retune_graph::{Name, Part};
+
+use super::Node;
+use crate::block::{Key, checksum};
+use crate::frames::block_name;
+use crate::uplink::MYSELF;
+use crate::{Job, Link, Message, Via, Want};
+
+/// A want's link and id.
+pub(super) type Asker = (Link, u64);
+
+/// No honest client has nearly so many standing, and memory must have a bound.
+const MOST_WANTS: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Demand {
+    pub wants: BTreeMap<Asker, Want>,
+    /// Those that speak of a view that we have yet to see.
+    parked: BTreeSet<Asker>,
+    by_block: BTreeMap<Key, BTreeSet<Asker>>,
+}
+
+impl Node {
+    pub(super) fn want(&mut self, link: Link, want: Want) {
+        let asker = (link, want.id);
+        if self.demand.wants.get(&asker).is_some_and(|old| old.via != want.via) {
+            self.cancel(asker);
+        }
+        if self.demand.wants.len() < MOST_WANTS {
+            self.demand.wants.insert(asker, want);
+            self.consider(asker);
+        }
+    }
+
+    fn consider(&mut self, asker: Asker) {
+        let want = &self.demand.wants[&asker];
+        if want.layout > self.up.view().version() || self.up.me.is_none() {
+            self.up.need_view(asker.0, want.layout);
+            self.demand.parked.insert(asker);
+            return;
+        }
+        let Want { name, via, .. } = want.clone();
+        let run = self.up.outlook.run.as_ref().filter(|run| run.id == want.run);
+        let stream = run.and_then(|run| run.graph.streams.get(name.stream.0));
+        if name.tokens.is_empty() || !stream.is_some_and(|stream| stream.shape.whole().contains(&name.region))
+        {
+            return self.cancel(asker);
+        }
+        match via {
+            Via::Block(key) => {
+                self.demand.by_block.entry(key).or_default().insert(asker);
+                self.serve_block(key);
+            }
+            Via::Job(job) => {
+                if let Some(done) = self.serve_result(asker) {
+                    self.work.hold_off_others(&mut self.up, done);
+                } else if !self.work.demand(&mut self.up, job, asker) {
+                    // It is below our floor, or of a retired plan. The asker will learn that, and ask otherwise.
+                    self.up.send(asker.0, Message::Pong { version: self.up.view().version() });
+                    self.cancel(asker);
+                }
+            }
+        }
+    }
+
+    /// Takes up the wants that were parked, or whose tasks the view has changed.
+    pub(super) fn reconsider(&mut self, orphans: Vec<Asker>) {
+        for asker in std::mem::take(&mut self.demand.parked).into_iter().chain(orphans) {
+            if self.demand.wants.contains_key(&asker) {
+                self.consider(asker);
+            }
+        }
+    }
+
+    pub(super) fn cancel(&mut self, asker: Asker) {
+        self.demand.parked.remove(&asker);
+        match self.demand.wants.remove(&asker).map(|want| want.via) {
+            Some(Via::Block(key)) => {
+                let askers = self.demand.by_block.entry(key).or_default();
+                askers.remove(&asker);
+                if askers.is_empty() {
+                    self.demand.by_block.remove(&key);
+                }
+            }
+            Some(Via::Job(job)) => self.work.withdraw(&mut self.up, job, asker),
+            None => {}
+        }
+    }
+
+    pub(super) fn cancel_all(&mut self, link: Link) {
+        for asker in
+            self.demand.wants.range((link, 0)..=(link, u64::MAX)).map(|(&asker, _)| asker).collect::<Vec<_>>()
+        {
+            self.cancel(asker);
+        }
+    }
+
+    /// Returns the job that had made it, if the want could be answered.
+    pub(super) fn serve_result(&mut self, asker: Asker) -> Option<Job> {
+        let name = &self.demand.wants.get(&asker)?.name;
+        let (part, job) = self.results.serve(name)?;
+        let bytes = cut_out(part, name);
+        self.answer(asker, bytes, Some(job.epoch));
+        Some(job)
+    }
+
+    pub(super) fn serve_block(&mut self, key: Key) {
+        let (Some(askers), Some(held)) =
+            (self.demand.by_block.get(&key), self.holdings.held.get(&key).copied())
+        else {
+            return;
+        };
+        let (Some(run), view) = (&self.up.outlook.run, self.up.view()) else { return };
+        let (usable, whole) = match key {
+            // Bytes that only one node has could still be replaced, so nothing is computed from them.
+            Key::Input { frame, source } => {
+                let Some(entry) = view.sources.get(source) else { return };
+                let name = |len| block_name(&run.graph, entry, frame, len);
+                (name(held.item.settled), name(held.item.label.len))
+            }
+            Key::Snapshot { position, chunk } => {
+                let Some(name) = super::snapshots::chunk_name(run, position, chunk) else { return };
+                (name.clone(), name)
+            }
+            Key::Table { .. } => return,
+        };
+        let partner =
+            held.partner.filter(|&partner| view.roster.vouches_for(partner)).map(|partner| partner.node);
+        let is_ours = |want: &Want| {
+            usable.contains(&want.name) && partner.is_none_or(|node| !want.ahead.contains(&node))
+        };
+        let askers: Vec<Asker> =
+            askers.iter().copied().filter(|asker| is_ours(&self.demand.wants[asker])).collect();
+        if askers.is_empty()
+            || held.item.label.run != run.id
+            || held.item.label.len != run.graph.bytes(&whole)
+        {
+            return;
+        }
+        let Some(bytes) = self.holdings.bytes(key) else { return };
+        let part = Part { name: whole, bytes };
+        for asker in askers {
+            self.answer(asker, cut_out(&part, &self.demand.wants[&asker].name), None);
+        }
+    }
+
+    fn answer(&mut self, asker: Asker, bytes: Bytes, epoch: Option<u64>) {
+        let (link, id) = asker;
+        let crc = if link == MYSELF { 0 } else { checksum(&bytes) };
+        self.up.send_with(link, Message::Answer { id, crc, epoch }, bytes);
+        self.cancel(asker);
+    }
+}
+
+fn cut_out(part: &Part, name: &Name) -> Bytes {
+    part.stretch(name).unwrap_or_else(|| {
+        let mut buffer = Buffer::new(part.bytes.len() / part.name.elements() * name.elements());
+        part.copy_into(name, &mut buffer);
+        buffer.freeze()
+    })
+}

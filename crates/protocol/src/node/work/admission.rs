@@ -1,0 +1,44 @@
+//! One memory budget for the tasks of all plans, so that an overlap cannot double it.
+//!
+//! Each piece may always admit its oldest task, and evicts its youngest to pay for it. The oldest work in the
+//! cluster therefore always has memory, which is why pulling cannot deadlock.
+
+use super::{Phase, Work};
+use crate::Job;
+use crate::uplink::Uplink;
+
+/// A holder's input is on its own disk, so reading further ahead than this gains nothing.
+const HOLDER_READ_AHEAD: usize = 2;
+
+impl Work {
+    pub fn admit(&mut self, up: &mut Uplink, most_bytes: usize) {
+        let share = most_bytes / self.lanes.len().max(1);
+        let lanes = self.lanes.iter().filter(|(_, lane)| !lane.waiting.is_empty()).map(|(&key, _)| key);
+        for key @ (epoch, _) in lanes.collect::<Vec<_>>() {
+            if up.view().plans.log.iter().skip(1).any(|entry| entry.epoch == epoch && entry.held) {
+                continue;
+            }
+            while let Some(lane) = self.lanes.get(&key)
+                && let Some(&task) = lane.waiting.first()
+            {
+                let entry = &self.entries[&Job { epoch, task }];
+                let is_deep = entry.home.is_some() && lane.admitted.len() >= self.cores + HOLDER_READ_AHEAD;
+                let fits = lane.bytes + entry.bytes <= share && !is_deep;
+                let is_running =
+                    |&&task: &&_| matches!(self.entries[&Job { epoch, task }].phase, Phase::Running { .. });
+                let youngest = lane
+                    .admitted
+                    .iter()
+                    .rfind(|task| !is_running(task))
+                    .filter(|young| young.unit > task.unit);
+                match youngest {
+                    Some(&young) if !fits => self.enter(up, Job { epoch, task: young }, Phase::Waiting),
+                    _ if fits || lane.admitted.first().is_none_or(|&oldest| task < oldest) => {
+                        self.enter(up, Job { epoch, task }, Phase::Gathering);
+                    }
+                    _ => break,
+                }
+            }
+        }
+    }
+}

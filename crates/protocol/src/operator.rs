@@ -1,0 +1,141 @@
+//! The client that controls and watches: it makes requests, and puts tables on two nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+
+use crate::block::{Hash, Item, Key, Label, TABLE_CHUNK};
+use crate::machine::ms;
+use crate::outlook::{Build, Outlook};
+use crate::report::ClientReport;
+use crate::request::{Reply, Request};
+use crate::uplink::{News, Uplink};
+use crate::view::RunId;
+use crate::{Link, Machine, Message, Net, Time};
+
+const CHUNKS_IN_FLIGHT: usize = 8;
+/// A node that has stored nothing for this long is passed over.
+const PATIENCE: Duration = ms(3000);
+const RETRY: Duration = ms(100);
+
+pub struct Operator {
+    up: Uplink,
+    uploads: BTreeMap<Label, Upload>,
+    /// Nodes to pass over, and until when.
+    shunned: BTreeMap<NodeId, Time>,
+}
+
+struct Upload {
+    bytes: Bytes,
+    sent: BTreeMap<NodeId, Time>,
+    stored: BTreeSet<NodeId>,
+}
+
+impl Operator {
+    pub fn new(build: Build, seed: u64) -> Operator {
+        Operator { up: Uplink::new(build, seed), uploads: BTreeMap::new(), shunned: BTreeMap::new() }
+    }
+
+    pub fn outlook(&self) -> &Outlook {
+        &self.up.outlook
+    }
+
+    pub fn request(&mut self, request: Request) -> u64 {
+        self.up.request(request)
+    }
+
+    pub fn reply(&mut self, id: u64) -> Option<Result<Reply, String>> {
+        self.up.reply(id)
+    }
+
+    /// For a table version that the controller has been told of. The other nodes fetch it from each other.
+    pub fn upload(&mut self, run: RunId, hash: Hash, table: Bytes) {
+        for (chunk, start) in (0..table.len()).step_by(TABLE_CHUNK).enumerate() {
+            let bytes = table.slice(start..table.len().min(start + TABLE_CHUNK));
+            let label = Label::new(run, Key::Table { hash, chunk }, 0, &bytes);
+            self.uploads.insert(label, Upload { bytes, sent: BTreeMap::new(), stored: BTreeSet::new() });
+        }
+    }
+
+    pub fn uploading(&self) -> bool {
+        !self.uploads.is_empty()
+    }
+
+    fn send_chunks(&mut self) {
+        let (now, view) = (self.up.now, self.up.view());
+        let is_listed =
+            |key| matches!(key, Key::Table { hash, .. } if view.tables.iter().any(|t| t.hash == hash));
+        self.uploads.retain(|label, upload| {
+            upload.stored.len() < 2 && view.run_id() == Some(label.run) && is_listed(label.key)
+        });
+        self.shunned.retain(|_, until| now < *until);
+        let usable = |node: &NodeId| !self.up.peers.is_lost(*node) && !self.shunned.contains_key(node);
+        let nodes: Vec<NodeId> = view.roster.serving().filter(usable).take(4).collect();
+        for (&label, upload) in self.uploads.iter_mut().take(CHUNKS_IN_FLIGHT) {
+            for (node, _) in upload.sent.extract_if(.., |_, sent| now >= *sent + PATIENCE) {
+                self.shunned.insert(node, now + PATIENCE);
+            }
+            for &node in nodes.iter().filter(|node| !self.shunned.contains_key(node)) {
+                let is_needed = upload.sent.len() + upload.stored.len() < 2;
+                if is_needed && !upload.stored.contains(&node) && !upload.sent.contains_key(&node) {
+                    upload.sent.insert(node, now);
+                    self.up.send_with(
+                        Link::Node(node),
+                        Message::Put(Item { label, settled: 0 }),
+                        upload.bytes.clone(),
+                    );
+                }
+            }
+            upload.sent.keys().for_each(|&node| self.up.watch(node));
+        }
+    }
+}
+
+impl Machine for Operator {
+    type Effect = Net;
+
+    fn receive(&mut self, now: Time, link: Link, message: Message, _: Bytes) {
+        let (Some(message), Link::Node(node)) = (self.up.receive(now, link, message), link) else { return };
+        let (Message::Stored { label, .. } | Message::Refused { label, .. }) = message else { return };
+        let Some(upload) = self.uploads.get_mut(&label) else { return };
+        upload.sent.remove(&node);
+        match message {
+            Message::Stored { .. } => drop(upload.stored.insert(node)),
+            _ => drop(self.shunned.insert(node, now + RETRY)),
+        }
+    }
+
+    fn lost(&mut self, now: Time, link: Link) {
+        self.up.lost(now, link);
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.up.tick(now);
+        if self.up.beat_is_due() {
+            self.up.beat_as_client(ClientReport::Nothing);
+        }
+    }
+
+    fn next_tick(&self) -> Time {
+        self.up.next_tick()
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Net> {
+        self.up.advance(now);
+        while let Some(news) = self.up.news.pop_front() {
+            if let News::Lost(node) = news {
+                self.uploads.values_mut().for_each(|upload| _ = upload.sent.remove(&node));
+            }
+        }
+        if self.up.out.is_empty() && self.uploading() {
+            self.send_chunks();
+        }
+        self.up.out.pop_front()
+    }
+
+    fn address(&self, node: NodeId) -> Option<&str> {
+        self.up.address(node)
+    }
+}

@@ -1,0 +1,97 @@
+//! A view, together with what each process works out from it for itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use retune_compiler::{Bounds, Compiled};
+use retune_graph::{Front, Graph, Name, Program, StreamId};
+
+use crate::Nodes;
+use crate::frames::snapshot_names;
+use crate::view::{RunId, View};
+
+/// Makes a program's graph. It is handed in so that protocols need not know the stage library.
+pub type Build = fn(&Program) -> Result<Arc<Graph>, String>;
+
+pub struct Outlook {
+    pub view: View,
+    pub run: Option<Running>,
+    pub(crate) build: Build,
+}
+
+pub struct Running {
+    pub id: RunId,
+    pub graph: Arc<Graph>,
+    pub hedging: bool,
+    /// By epoch: those in the log, and the one proposed.
+    pub plans: BTreeMap<u64, Arc<Compiled>>,
+    pub bounds: Bounds,
+    pub floor: Front,
+    pub ingested: Front,
+    /// The blocks of the snapshot at the floor.
+    pub(crate) snapshot: Vec<Name>,
+    /// All there will ever be, once any input has ended.
+    end: Option<Front>,
+}
+
+impl Outlook {
+    pub(crate) fn new(view: View, build: Build) -> Outlook {
+        let mut outlook = Outlook { view, run: None, build };
+        outlook.refresh();
+        outlook
+    }
+
+    /// Call after every change of the view.
+    pub(crate) fn refresh(&mut self) {
+        let (view, old) = (&self.view, self.run.take());
+        let Some(run) = &*view.run else { return };
+        let (graph, mut compiled) = match old.filter(|old| old.id == run.id) {
+            Some(old) => (old.graph, old.plans),
+            None => match (self.build)(&run.program) {
+                Ok(graph) => (graph, BTreeMap::new()),
+                Err(error) => {
+                    return tracing::error!(error, "this build of retune cannot run the cluster's program");
+                }
+            },
+        };
+        let plans = view.plans.log.iter().chain(&view.plans.proposed).filter_map(|entry| {
+            let compile = || Compiled::new(graph.clone(), (*entry.plan).clone()).ok().map(Arc::new);
+            Some((entry.epoch, compiled.remove(&entry.epoch).or_else(compile)?))
+        });
+        let plans = plans.collect();
+        let end_of = |input| view.sources.iter().filter(|s| s.input == input).filter_map(|s| s.end).min();
+        let ends: Vec<u64> = (0..graph.inputs.len()).map(|input| end_of(input).unwrap_or(u64::MAX)).collect();
+        let floor = view.marks.floor;
+        self.run = Some(Running {
+            id: run.id,
+            hedging: run.hedging,
+            plans,
+            floor: graph.front(floor, &ends),
+            ingested: graph.front(view.marks.ingested, &ends),
+            snapshot: if floor.0 > 0 { snapshot_names(&graph, floor, &ends) } else { Vec::new() },
+            end: ends.iter().any(|&end| end != u64::MAX).then(|| {
+                // An open input is not a limit, but a finite stand-in keeps the arithmetic round loops honest.
+                graph.front(retune_graph::Position(1 << 56), &ends)
+            }),
+            bounds: Bounds { floor, ends },
+            graph,
+        });
+    }
+
+    pub fn candidates(&self, frame: u64) -> Nodes {
+        self.view.placements.candidates(&self.view.roster, frame)
+    }
+}
+
+impl Running {
+    /// How many tokens a stream can have at most, going by the ends that are known.
+    pub fn length(&self, stream: StreamId) -> u64 {
+        self.end.as_ref().map_or(u64::MAX, |end| self.graph.written(end, stream))
+    }
+
+    /// Whether all the input that `name` depends on is known to be acknowledged.
+    pub(crate) fn is_computable(&self, name: &Name) -> bool {
+        let is_state = matches!(self.graph[name.stream].writer, retune_graph::Writer::State(_));
+        name.tokens.end <= self.graph.written(&self.ingested, name.stream) + u64::from(is_state)
+    }
+}

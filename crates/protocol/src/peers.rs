@@ -1,0 +1,119 @@
+//! Our own opinion of the nodes that we have dialled. A wrong one costs only time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use crate::machine::{Time, ms};
+
+/// How long a node that we wait on may say nothing before it is pinged.
+const QUIET: Duration = ms(60);
+/// How long a ping may go unanswered before work is asked of someone else. A core that is throttled in
+/// periods of 100 ms must not look dead.
+const SILENT: Duration = ms(200);
+/// After a partition TCP can take minutes to try again; a fresh connection does not.
+const HOPELESS: Duration = ms(4000);
+const REDIAL: Duration = ms(200);
+/// Worth telling the controller of.
+const ACCUSED: Duration = ms(3000);
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    /// Those with a ping out or a link lost: the only ones that a tick looks at.
+    uneasy: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard: Time,
+    pinged: Option<Time>,
+    /// When to dial again.
+    lost: Option<Time>,
+    silent_since: Option<Time>,
+}
+
+pub(crate) enum Chore {
+    Ping(NodeId),
+    HangUp(NodeId),
+    FellSilent(NodeId),
+}
+
+impl Peers {
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.lost.is_some())
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.silent_since.is_some())
+    }
+
+    pub fn silent_for(&self, now: Time, node: NodeId) -> Duration {
+        self.peers.get(&node).and_then(|peer| peer.silent_since).map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn accused(&self, now: Time) -> Vec<NodeId> {
+        self.uneasy.iter().copied().filter(|&node| self.silent_for(now, node) > ACCUSED).collect()
+    }
+
+    pub fn known(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.peers.keys().copied()
+    }
+
+    /// Returns whether its link had been lost.
+    pub fn heard(&mut self, now: Time, node: NodeId) -> bool {
+        self.uneasy.remove(&node);
+        let old = self.peers.insert(node, Peer { heard: now, ..Peer::default() });
+        old.is_some_and(|old| old.lost.is_some())
+    }
+
+    pub fn lose(&mut self, now: Time, node: NodeId) {
+        let peer = self.peers.entry(node).or_default();
+        *peer = Peer {
+            lost: Some(now + REDIAL),
+            pinged: None,
+            silent_since: peer.silent_since.or(Some(now)),
+            ..*peer
+        };
+        self.uneasy.insert(node);
+    }
+
+    /// It has restarted, so its past says nothing about it.
+    pub fn pardon(&mut self, now: Time, node: NodeId) {
+        self.peers.insert(node, Peer { lost: Some(now), silent_since: Some(now), ..Peer::default() });
+        self.uneasy.insert(node);
+    }
+
+    /// Says that we are waiting on `node`. Returns whether to ping it.
+    pub fn watch(&mut self, now: Time, node: NodeId) -> bool {
+        let peer = self.peers.entry(node).or_default();
+        let ping = peer.pinged.is_none() && peer.lost.is_none() && now >= peer.heard + QUIET;
+        if ping {
+            peer.pinged = Some(now);
+            self.uneasy.insert(node);
+        }
+        ping
+    }
+
+    /// `lull` is how long this process itself has just been held up, which is nobody else's fault.
+    pub fn tick(&mut self, now: Time, lull: Duration, is_alive: impl Fn(NodeId) -> bool) -> Vec<Chore> {
+        let mut chores = Vec::new();
+        for &node in &self.uneasy {
+            let peer = self.peers.get_mut(&node).expect("an uneasy peer is a peer");
+            if let Some(pinged) = &mut peer.pinged {
+                *pinged = now.min(*pinged + lull);
+                if now >= *pinged + HOPELESS {
+                    chores.push(Chore::HangUp(node));
+                } else if now >= *pinged + SILENT && peer.silent_since.is_none() {
+                    peer.silent_since = Some(now);
+                    chores.push(Chore::FellSilent(node));
+                }
+            } else if peer.lost.is_some_and(|redial| now >= redial) && is_alive(node) {
+                peer.pinged = Some(now);
+                chores.push(Chore::Ping(node));
+            }
+        }
+        chores
+    }
+}

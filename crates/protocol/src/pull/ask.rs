@@ -1,0 +1,100 @@
+//! One name that is being asked for: ask, wait, ask the next.
+
+use retune_compiler::NodeId;
+use smallvec::SmallVec;
+
+use crate::dice::mix;
+use crate::route::{Origin, Route};
+use crate::uplink::Uplink;
+use crate::{Link, Message, Nodes, Time, Via, Want};
+
+pub(super) struct Ask<T> {
+    pub id: u64,
+    pub tag: T,
+    pub origin: Origin,
+    pub route: Route,
+    /// The route's nodes, and any stand-ins after them.
+    nodes: Nodes,
+    /// How many of them are no longer relied on. Their requests still stand: the first answer wins.
+    given_up: usize,
+    pub width: usize,
+    /// Who has the request, and how many had been given up when it was sent.
+    sent: SmallVec<[(NodeId, usize); 3]>,
+    pub asked: Time,
+    /// When something no older was first answered, or when we last gave a node up.
+    pub overtaken: Option<Time>,
+}
+
+impl<T> Ask<T> {
+    pub fn new(id: u64, tag: T, origin: Origin, route: Route, now: Time) -> Ask<T> {
+        let (nodes, width) = (route.nodes.clone(), route.width);
+        Ask {
+            id,
+            tag,
+            origin,
+            route,
+            nodes,
+            given_up: 0,
+            width,
+            sent: SmallVec::new(),
+            asked: now,
+            overtaken: None,
+        }
+    }
+
+    pub fn relied_on(&self) -> Option<NodeId> {
+        self.nodes.get(self.given_up).copied()
+    }
+
+    pub fn nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
+    /// Turns to the next node, if there is one.
+    pub fn give_up(&mut self, up: &mut Uplink) -> bool {
+        let is_next = self.given_up + 1 < self.nodes.len();
+        if is_next {
+            self.given_up += 1;
+            self.overtaken = self.overtaken.map(|_| up.now);
+            self.send(up);
+        }
+        is_next
+    }
+
+    /// Passes over silent nodes, and brings what each node has been told up to date.
+    pub fn send(&mut self, up: &mut Uplink) {
+        let (Some(via), Some(run)) = (self.route.via, &up.outlook.run) else { return };
+        let (run, hedging) = (run.id, run.hedging);
+        let is_out = |node| if hedging { up.peers.is_silent(node) } else { up.peers.is_lost(node) };
+        if let (Via::Job(job), true) = (via, self.nodes.iter().all(|&node| is_out(node))) {
+            // Any node can run any task. All who want this shard try the same stand-ins in the same order.
+            let others = up.view().roster.serving().filter(|node| !is_out(*node));
+            let shard = (job.task.piece as u64) << 48 | (job.task.shard as u64) << 32;
+            self.nodes.extend(others.min_by_key(|node| mix(shard | u64::from(node.0))));
+        }
+        while self.given_up + 1 < self.nodes.len() && is_out(self.nodes[self.given_up]) {
+            self.given_up += 1;
+        }
+        for (rank, &node) in self.nodes.iter().enumerate().take(self.given_up + self.width) {
+            let told = (node, self.given_up.min(rank));
+            if self.sent.contains(&told) || up.peers.is_lost(node) {
+                continue;
+            }
+            self.sent.retain(|(other, _)| *other != node);
+            self.sent.push(told);
+            let (name, ahead) = (self.route.name.clone(), self.nodes[told.1..rank].into());
+            let want = Want { id: self.id, run, layout: up.view().layout(), name, via, ahead };
+            up.send(Link::Node(node), Message::Want(want));
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.sent.retain(|(other, _)| *other != node);
+    }
+
+    pub fn cancel(&self, up: &mut Uplink) {
+        for &(node, _) in &self.sent {
+            up.send(Link::Node(node), Message::Cancel { id: self.id });
+        }
+    }
+}

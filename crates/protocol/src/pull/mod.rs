@@ -1,0 +1,252 @@
+//! Pulling by name, for consumers and nodes alike.
+//!
+//! Stragglers, crashes and switches all come down to asking someone else for the same name.
+
+mod ask;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+use retune_graph::{Name, Part, StreamId};
+
+use self::ask::Ask;
+use crate::block::{Key, checksum};
+use crate::machine::ms;
+use crate::report::Waiting;
+use crate::route::{Origin, Route, Router};
+use crate::uplink::{News, Uplink};
+use crate::view::CANDIDATES;
+use crate::{Time, Via};
+
+/// An answer is late once it trails its peers by this, plus a multiple of what is usual.
+const LEAST_PATIENCE: Duration = ms(250);
+/// With no peers to compare with, by this.
+const LONGEST_PATIENCE: Duration = ms(2000);
+/// How long a block that was due on this node is waited for before its other candidates are asked.
+const LOCAL_PATIENCE: Duration = ms(120);
+/// Hedges earned by each answer, and the most that can be saved up. Overload must not breed more work.
+const HEDGE_RATE: f64 = 0.08;
+const HEDGE_BURST: f64 = 32.0;
+
+/// `T` tags the asks that belong together.
+pub(crate) struct Puller<T> {
+    asks: BTreeMap<u64, Ask<T>>,
+    by_tag: BTreeSet<(T, u64)>,
+    lanes: BTreeMap<StreamId, Lane>,
+    next_id: u64,
+    hedges: f64,
+}
+
+/// The asks for one stream, which are each other's peers.
+#[derive(Default)]
+struct Lane {
+    /// By first token.
+    order: BTreeSet<(u64, u64)>,
+    /// The first token of the newest answer: ever, and since the last tick.
+    newest: u64,
+    just_answered: Option<u64>,
+    usual_lateness: Duration,
+    /// The first token that is waited for, and since when.
+    head: Option<(u64, Time)>,
+}
+
+impl<T: Copy + Ord> Puller<T> {
+    pub fn new() -> Puller<T> {
+        Puller {
+            asks: BTreeMap::new(),
+            by_tag: BTreeSet::new(),
+            lanes: BTreeMap::new(),
+            next_id: 0,
+            hedges: HEDGE_BURST,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.asks.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.asks.len()
+    }
+
+    fn tagged(&self, tag: T) -> impl Iterator<Item = u64> + '_ {
+        self.by_tag.range((tag, 0)..=(tag, u64::MAX)).map(|&(_, id)| id)
+    }
+
+    pub fn is_waiting(&self, tag: T) -> bool {
+        self.tagged(tag).next().is_some()
+    }
+
+    /// Answers will cover `name` exactly once.
+    pub fn want(&mut self, up: &mut Uplink, tag: T, origin: Origin, name: &Name) {
+        for route in routes(up, origin, name) {
+            self.add(up, tag, origin, route);
+        }
+    }
+
+    fn add(&mut self, up: &mut Uplink, tag: T, origin: Origin, route: Route) {
+        self.next_id += 1;
+        let mut ask = Ask::new(self.next_id, tag, origin, route, up.now);
+        ask.send(up);
+        self.lanes
+            .entry(ask.route.name.stream)
+            .or_default()
+            .order
+            .insert((ask.route.name.tokens.start, ask.id));
+        self.by_tag.insert((tag, ask.id));
+        self.asks.insert(ask.id, ask);
+    }
+
+    fn remove(&mut self, id: u64) -> Ask<T> {
+        let ask = self.asks.remove(&id).expect("only asks that exist are removed");
+        self.by_tag.remove(&(ask.tag, id));
+        self.lanes.entry(ask.route.name.stream).or_default().order.remove(&(ask.route.name.tokens.start, id));
+        ask
+    }
+
+    pub fn cancel(&mut self, up: &mut Uplink, tag: T) {
+        for id in self.tagged(tag).collect::<Vec<_>>() {
+            self.remove(id).cancel(up);
+        }
+    }
+
+    /// Ids go on rising, so that a late answer from an earlier run matches nothing.
+    pub fn clear(&mut self, up: &mut Uplink) {
+        self.asks.values().for_each(|ask| ask.cancel(up));
+        *self = Puller { next_id: self.next_id, ..Puller::new() };
+    }
+
+    /// Returns the value unless it is a repeat or damaged.
+    pub fn answer(
+        &mut self,
+        up: &mut Uplink,
+        from: NodeId,
+        id: u64,
+        crc: u32,
+        bytes: Bytes,
+    ) -> Option<(T, Part)> {
+        let ask = self.asks.get_mut(&id)?;
+        ask.forget(from);
+        let expected = up.outlook.run.as_ref()?.graph.bytes(&ask.route.name);
+        if bytes.len() != expected || (up.me != Some(from) && checksum(&bytes) != crc) {
+            tracing::warn!(node = up.view().roster.name(from), "an answer arrived damaged");
+            ask.send(up);
+            return None;
+        }
+        let ask = self.remove(id);
+        ask.cancel(up);
+        let (first, lane) =
+            (ask.route.name.tokens.start, self.lanes.entry(ask.route.name.stream).or_default());
+        lane.newest = lane.newest.max(first);
+        lane.just_answered = lane.just_answered.max(Some(first));
+        let lateness = ask.overtaken.map_or(Duration::ZERO, |since| up.now - since);
+        lane.usual_lateness = (lane.usual_lateness * 31 + lateness) / 32;
+        self.hedges = HEDGE_BURST.min(self.hedges + HEDGE_RATE);
+        Some((ask.tag, Part { name: ask.route.name, bytes }))
+    }
+
+    pub fn hear(&mut self, up: &mut Uplink, news: &News) {
+        match *news {
+            News::Lost(node) | News::Back(node) | News::Silent(node) => {
+                for ask in self.asks.values_mut().filter(|ask| ask.nodes().contains(&node)) {
+                    if matches!(news, News::Lost(_)) {
+                        ask.forget(node);
+                    }
+                    ask.send(up);
+                }
+            }
+            News::View(ref old) => {
+                let (view, marks) = (up.view(), &up.view().marks);
+                let is_sequential = up.outlook.run.as_ref().is_some_and(|run| run.graph.is_sequential());
+                let snapshot_moved = (marks.floor, &marks.snapshot) != (old.marks.floor, &old.marks.snapshot);
+                if view.layout() != old.layout() || (is_sequential && snapshot_moved) {
+                    self.reroute(up);
+                }
+            }
+        }
+    }
+
+    /// For whoever pulls, this is the whole of a switch.
+    fn reroute(&mut self, up: &mut Uplink) {
+        for id in self.asks.keys().copied().collect::<Vec<_>>() {
+            let ask = &self.asks[&id];
+            let routes = routes(up, ask.origin, &ask.route.name);
+            if routes.as_slice() != std::slice::from_ref(&ask.route) {
+                // The new request goes first, so that a node that gets both does not drop work in between.
+                let old = self.remove(id);
+                routes.into_iter().for_each(|route| self.add(up, old.tag, old.origin, route));
+                old.cancel(up);
+            }
+        }
+    }
+
+    /// Looks only at asks that should have been answered by now. The rest stand ahead of the data.
+    pub fn tick(&mut self, up: &mut Uplink) {
+        let (now, has_controller) = (up.now, up.has_controller());
+        for lane in self.lanes.values_mut() {
+            let just_answered = lane.just_answered.take();
+            let Some(&(first, _)) = lane.order.first() else { continue };
+            let (_, head_since) =
+                *lane.head.insert(lane.head.filter(|head| head.0 == first).unwrap_or((first, now)));
+            let patience = LEAST_PATIENCE + lane.usual_lateness * 4;
+            let is_stuck = now >= head_since + LONGEST_PATIENCE;
+            for &(token, id) in lane.order.range(..=(lane.newest.max(first), u64::MAX)) {
+                let ask = self.asks.get_mut(&id).expect("a lane lists asks");
+                let Some(run) = &up.outlook.run else { return };
+                let is_input = matches!(ask.route.via, Some(Via::Block(Key::Input { .. })));
+                let exists = run.is_computable(&ask.route.name) || !has_controller;
+                if just_answered >= Some(token) {
+                    ask.overtaken.get_or_insert(now);
+                }
+                let is_late =
+                    ask.overtaken.is_some_and(|since| now >= since + patience) && (exists || !is_input);
+                if is_stuck && exists && token == first {
+                    lane.head = Some((first, now));
+                    ask.give_up(up);
+                } else if is_late && run.hedging && self.hedges >= 1.0 && ask.give_up(up) {
+                    self.hedges -= 1.0;
+                } else if is_input && ask.width < CANDIDATES && now >= ask.asked + LOCAL_PATIENCE {
+                    ask.width = CANDIDATES;
+                    ask.send(up);
+                }
+                match ask.relied_on() {
+                    Some(node) if !up.peers.is_silent(node) => up.watch(node),
+                    _ => {
+                        ask.nodes().iter().for_each(|&node| up.watch(node));
+                        ask.send(up);
+                    }
+                }
+            }
+        }
+    }
+
+    /// What has been waited for longest among the values whose input is known to exist, blocks first.
+    pub fn waiting(&self, up: &Uplink) -> Option<Waiting> {
+        let run = up.outlook.run.as_ref()?;
+        let heads =
+            self.lanes.values().filter_map(|lane| Some((&self.asks[&lane.order.first()?.1], lane.head?.1)));
+        let is_block = |ask: &Ask<T>| matches!(ask.route.via, Some(Via::Block(_)));
+        let heads = heads.filter(|(ask, _)| run.is_computable(&ask.route.name));
+        let (ask, _) = heads.min_by_key(|&(ask, since)| (!is_block(ask), since))?;
+        let (Name { stream, tokens, region }, stream_name) =
+            (&ask.route.name, &run.graph[ask.route.name.stream].name);
+        let kind = match ask.route.via {
+            Some(Via::Block(Key::Snapshot { .. })) => "the snapshot of",
+            Some(Via::Block(_)) => "stored input",
+            _ => "tokens",
+        };
+        Some(Waiting {
+            position: run.graph.position_of(*stream, tokens.start),
+            what: format!("{kind} `{stream_name}` {tokens:?} {:?}", region.0),
+            on: ask.nodes().to_vec(),
+            waited: up.now - ask.asked,
+        })
+    }
+}
+
+fn routes(up: &Uplink, origin: Origin, name: &Name) -> Vec<Route> {
+    let router = up.outlook.run.as_ref().map(|run| Router { outlook: &up.outlook, run, me: up.me });
+    router.map_or(Vec::new(), |router| router.route(origin, name))
+}

@@ -1,0 +1,152 @@
+//! Whom to ask for a name. This is all that a plan means to anyone who wants something.
+
+use retune_compiler::{NodeId, TaskId};
+use retune_graph::{Name, Position, Writer, overlap};
+
+use crate::block::Key;
+use crate::frames::{frame_of, frame_tokens, input_width, source_region};
+use crate::outlook::{Outlook, Running};
+use crate::view::CANDIDATES;
+use crate::{Job, Nodes, Via};
+
+/// Why a name is wanted, which decides the plan that it is asked under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// By a consumer: the log's cuts decide.
+    Output,
+    /// By a task of this epoch.
+    Need { epoch: u64 },
+    /// As part of the carry at `position`: by the next task of `epoch`, or else for a snapshot.
+    Carry { position: Position, epoch: Option<u64> },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Route {
+    pub name: Name,
+    /// `None` while there is no way yet, for want of a plan or a source.
+    pub via: Option<Via>,
+    pub nodes: Nodes,
+    /// How many of them to ask at once. Holders are asked together, as they can tell who should answer.
+    pub width: usize,
+}
+
+pub(crate) struct Router<'a> {
+    pub outlook: &'a Outlook,
+    pub run: &'a Running,
+    pub me: Option<NodeId>,
+}
+
+impl Router<'_> {
+    /// The routes cover `name` exactly once, less any output beyond the end of the stream.
+    pub fn route(&self, origin: Origin, name: &Name) -> Vec<Route> {
+        let routes = match (origin, self.run.graph[name.stream].writer) {
+            (_, Writer::Input(input)) => self.input(input, name),
+            (Origin::Output, _) => self.output(name),
+            (Origin::Need { epoch }, _) => self.written(epoch, name),
+            (Origin::Carry { position, epoch }, _) => self.carry(position, epoch, name),
+        };
+        routes.unwrap_or_else(|| vec![Route { name: name.clone(), via: None, nodes: Nodes::new(), width: 0 }])
+    }
+
+    fn input(&self, input: usize, name: &Name) -> Option<Vec<Route>> {
+        let graph = &self.run.graph;
+        let sources =
+            self.outlook.view.sources.iter().enumerate().filter(|(_, source)| source.input == input);
+        if sources.clone().map(|(_, source)| source.range.len()).sum::<usize>() < input_width(graph, input) {
+            return None;
+        }
+        let mut routes = Vec::new();
+        for frame in frame_of(graph, input, name.tokens.start)..=frame_of(graph, input, name.tokens.end - 1) {
+            let Some(tokens) = overlap(&frame_tokens(graph, input, frame), &name.tokens) else { continue };
+            let mut nodes = self.outlook.candidates(frame);
+            let rank = nodes.iter().position(|&node| Some(node) == self.me);
+            if let Some(rank) = rank {
+                nodes[..=rank].rotate_right(1);
+            }
+            // A block that is due here nearly always comes, so the others need not be bothered yet.
+            let width = if rank.is_some_and(|rank| rank < 2) { 1 } else { CANDIDATES };
+            for (source, entry) in sources.clone() {
+                if let Some(region) = source_region(graph, entry).overlap(&name.region) {
+                    let name = Name { stream: name.stream, tokens: tokens.clone(), region };
+                    let via = Some(Via::Block(Key::Input { frame, source }));
+                    routes.push(Route { name, via, nodes: nodes.clone(), width });
+                }
+            }
+        }
+        Some(routes)
+    }
+
+    fn output(&self, name: &Name) -> Option<Vec<Route>> {
+        let (graph, log) = (&self.run.graph, &self.outlook.view.plans.log);
+        log.first()?;
+        let cut = |index: usize| match log.get(index) {
+            Some(_) if index == 0 => 0,
+            Some(entry) => graph.written(&graph.front(entry.cut, &self.run.bounds.ends), name.stream),
+            None => self.run.length(name.stream),
+        };
+        let mut routes = Vec::new();
+        for (index, entry) in log.iter().enumerate() {
+            if let Some(tokens) = overlap(&(cut(index)..cut(index + 1)), &name.tokens) {
+                routes.extend(self.written(entry.epoch, &Name { tokens, ..name.clone() })?);
+            }
+        }
+        Some(routes)
+    }
+
+    fn written(&self, epoch: u64, name: &Name) -> Option<Vec<Route>> {
+        let graph = &self.run.graph;
+        let saved = match graph[name.stream].writer {
+            Writer::Stage(stage) if graph[stage].is_sequential() => {
+                graph.written(&self.run.floor, name.stream)
+            }
+            _ => 0,
+        };
+        let within = |range| overlap(&range, &name.tokens).map(|tokens| Name { tokens, ..name.clone() });
+        let mut routes = within(0..saved).map_or(Some(Vec::new()), |old| self.snapshot(&old))?;
+        if let Some(new) = within(saved..u64::MAX) {
+            routes.extend(self.jobs(epoch, self.run.plans.get(&epoch)?.makers(&new)));
+        }
+        Some(routes)
+    }
+
+    /// Carry comes from whichever plan ran up to `position`. That is all there is to handing over state.
+    fn carry(&self, position: Position, own: Option<u64>, name: &Name) -> Option<Vec<Route>> {
+        if position <= self.run.bounds.floor {
+            return self.snapshot(name).filter(|_| position == self.run.bounds.floor);
+        }
+        let log = &self.outlook.view.plans.log;
+        let before = log.iter().rfind(|entry| entry.cut < position).or(log.first())?.epoch;
+        let carriers = |epoch| Some((epoch, self.run.plans.get(&epoch)?.carriers(name, position)?));
+        let (epoch, tasks) = carriers(before).or_else(|| carriers(own?))?;
+        let mut routes = self.jobs(epoch, tasks);
+        if own == Some(epoch) {
+            // Whoever is asked for a unit also does the ones before it: a stand-in catches up by itself.
+            routes.iter_mut().for_each(|route| route.nodes = self.me.into_iter().collect());
+        }
+        Some(routes)
+    }
+
+    fn snapshot(&self, name: &Name) -> Option<Vec<Route>> {
+        let view = &self.outlook.view;
+        let routes = self.run.snapshot.iter().enumerate().filter_map(|(chunk, stored)| {
+            let via = Some(Via::Block(Key::Snapshot { position: view.marks.floor, chunk }));
+            let nodes =
+                view.marks.snapshot.iter().copied().filter(|&node| view.roster.is_alive(node)).collect();
+            Some(Route { name: stored.overlap(name)?, via, nodes, width: 1 })
+        });
+        let routes: Vec<Route> = routes.collect();
+        (routes.iter().map(|route| route.name.elements()).sum::<usize>() == name.elements()).then_some(routes)
+    }
+
+    fn jobs(&self, epoch: u64, tasks: Vec<(TaskId, Name)>) -> Vec<Route> {
+        let (plan, roster) = (&self.run.plans[&epoch], &self.outlook.view.roster);
+        let routes = tasks.into_iter().map(|(task, name)| {
+            let (nodes, width) = match plan.nodes(task) {
+                Some(nodes) => (nodes.iter().copied().filter(|&node| roster.is_alive(node)).collect(), 1),
+                None => (self.outlook.candidates(plan.home_frame(task)), CANDIDATES),
+            };
+            Route { name, via: Some(Via::Job(Job { epoch, task })), nodes, width }
+        });
+        routes.collect()
+    }
+}

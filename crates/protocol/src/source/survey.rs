@@ -1,0 +1,100 @@
+//! How a restarted source learns what its earlier incarnations left, so that it never contradicts them.
+//!
+//! Any two nodes can acknowledge a block, so all nodes but one must answer. A node that is in doubt may have
+//! lost its disk, so it counts as that one, unless every node has answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use crate::block::{Item, Key, Label, Receipt, SourceId};
+use crate::machine::ms;
+use crate::uplink::Uplink;
+use crate::view::{RunId, State};
+use crate::{Link, Message, Time};
+
+const ASK_AGAIN: Duration = ms(500);
+
+#[derive(Default)]
+pub(super) struct Survey {
+    answers: BTreeMap<NodeId, (Receipt, Vec<Item>)>,
+    asked: BTreeMap<NodeId, Time>,
+    /// Doubts that stood at any time since we began. A block may have moved past us while one was cleared.
+    doubted: BTreeSet<NodeId>,
+    /// The highest that any node has trimmed to.
+    pub first_frame: u64,
+}
+
+/// The block that stands at one frame.
+#[derive(Clone)]
+pub(super) struct Finding {
+    pub label: Label,
+    pub nodes: Vec<NodeId>,
+    pub is_settled: bool,
+}
+
+impl Survey {
+    pub fn answer(&mut self, node: NodeId, receipt: Receipt, items: Vec<Item>, first_frame: u64) {
+        self.first_frame = self.first_frame.max(first_frame);
+        self.answers.insert(node, (receipt, items));
+    }
+
+    /// Asks whoever has not answered, and returns the findings by frame once enough have.
+    pub fn advance(
+        &mut self,
+        up: &mut Uplink,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+    ) -> Option<BTreeMap<u64, Finding>> {
+        let roster = up.view().roster.clone();
+        if self.doubted.iter().any(|&node| roster.get(node).is_some_and(|member| member.doubt.is_none())) {
+            *self = Survey::default();
+        }
+        self.doubted.extend(roster.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node));
+        self.answers
+            .retain(|_, (receipt, _)| receipt.roster > roster.changed || roster.vouches_for(receipt.holder));
+        let mut missing = BTreeSet::new();
+        for (node, member) in
+            roster.iter().filter(|(_, member)| member.state != State::Down || member.doubt.is_some())
+        {
+            match self.answers.get(&node) {
+                Some((receipt, _)) if receipt.roster <= roster.changed => continue,
+                Some((receipt, _)) => up.need_view(Link::Node(node), receipt.roster),
+                None if member.state == State::Down => {}
+                None if self.asked.get(&node).is_some_and(|&asked| up.now < asked + ASK_AGAIN) => {
+                    up.watch(node)
+                }
+                None => {
+                    self.asked.insert(node, up.now);
+                    up.send(Link::Node(node), Message::Survey { run, source, incarnation });
+                }
+            }
+            missing.insert(node);
+        }
+        // A node that is only slow is waited for, or blocks that it shares might look single and be written again.
+        let are_absent = missing.iter().all(|&node| !roster.is_alive(node) || up.peers.is_silent(node));
+        (missing.is_empty() || (are_absent && missing.union(&self.doubted).count() == 1))
+            .then(|| self.findings())
+    }
+
+    fn findings(&self) -> BTreeMap<u64, Finding> {
+        let mut findings: BTreeMap<u64, Finding> = BTreeMap::new();
+        for (&node, (_, items)) in &self.answers {
+            for &Item { label, settled } in items {
+                let Key::Input { frame, .. } = label.key else { continue };
+                let new = || Finding { label, nodes: Vec::new(), is_settled: false };
+                let finding = findings.entry(frame).or_insert_with(new);
+                if label.supersedes(&finding.label) {
+                    *finding = new();
+                }
+                if label == finding.label {
+                    finding.nodes.push(node);
+                    finding.is_settled |= settled == label.len;
+                }
+            }
+        }
+        findings
+    }
+}

@@ -1,0 +1,248 @@
+//! One incarnation's pen: cuts tokens into blocks, and checks them against whatever is there already.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+use retune_graph::Graph;
+
+use super::copies::Copies;
+use super::survey::Finding;
+use crate::block::{Key, Label, SourceId};
+use crate::failure::Failure;
+use crate::frames::{frame_of, frame_tokens};
+use crate::machine::ms;
+use crate::uplink::Uplink;
+use crate::view::RunId;
+use crate::{Link, Message, Time};
+
+const FETCH_AGAIN: Duration = ms(500);
+const FETCHES: usize = 4;
+
+/// Who is writing what.
+#[derive(Clone)]
+pub(super) struct Identity {
+    pub run: RunId,
+    pub graph: Arc<Graph>,
+    pub input: usize,
+    pub source: SourceId,
+    pub incarnation: u32,
+    pub token_bytes: usize,
+}
+
+pub(super) struct Writer {
+    pub id: Identity,
+    pub copies: Copies,
+    /// What earlier incarnations left, by frame.
+    found: BTreeMap<u64, Finding>,
+    /// Found frames that are yet to be written again under our own number, which is what makes them final.
+    adopting: BTreeSet<u64>,
+    /// Found blocks whose bytes we need, with when to ask next; and those bytes.
+    fetching: BTreeMap<u64, Time>,
+    fetched: BTreeMap<u64, Bytes>,
+    /// Tokens that exist from the start without a gap.
+    pub extent: u64,
+    /// Tokens that are on two nodes from the start without a gap, and the bytes that are in later frames.
+    pub settled: u64,
+    settled_beyond: BTreeMap<u64, usize>,
+    /// The caller's next token, and the first that has not been checked against what was found.
+    pub cursor: u64,
+    pub checked: u64,
+    /// The caller's bytes of the frame that the cursor is in.
+    open: Vec<Bytes>,
+    /// Where the caller began.
+    begun: u64,
+    /// Frames, or their beginnings, in order.
+    sealed: VecDeque<(u64, Bytes)>,
+}
+
+impl Writer {
+    /// Returns the writer, and the first frame that it may write.
+    pub fn new(id: Identity, found: BTreeMap<u64, Finding>, first_frame: u64) -> (Writer, u64) {
+        let held = |frame| found.get(&frame).map_or(0, |finding| (finding.label.len / id.token_bytes) as u64);
+        let is_whole = |frame| id.tokens(frame).start + held(frame) == id.tokens(frame).end;
+        let is_final =
+            |frame| found.get(&frame).is_none_or(|finding| finding.is_settled || finding.nodes.len() > 1);
+        let short = (first_frame..).find(|&frame| !is_whole(frame)).expect("only so much was found");
+        let from = (first_frame..short).find(|&frame| !is_final(frame)).unwrap_or(short);
+        let writer = Writer {
+            copies: Copies::default(),
+            adopting: found.range(from..).map(|(&frame, _)| frame).collect(),
+            fetching: BTreeMap::new(),
+            fetched: BTreeMap::new(),
+            extent: id.tokens(short).start + held(short),
+            settled: id.tokens(from).start,
+            settled_beyond: BTreeMap::new(),
+            cursor: 0,
+            checked: 0,
+            open: Vec::new(),
+            begun: 0,
+            sealed: VecDeque::new(),
+            found,
+            id,
+        };
+        (writer, from)
+    }
+
+    pub fn begin(&mut self, token: u64) {
+        (self.begun, self.cursor, self.checked) = (token, token, token);
+    }
+
+    pub fn frame_rest(&self) -> u64 {
+        self.id.tokens(self.id.frame_of(self.cursor)).end - self.cursor
+    }
+
+    pub fn unsettled_bytes(&self) -> usize {
+        self.copies.bytes + self.sealed.iter().map(|(_, bytes)| bytes.len()).sum::<usize>()
+    }
+
+    pub fn push(&mut self, mut bytes: Bytes) {
+        assert!(bytes.len().is_multiple_of(self.id.token_bytes), "a source is given whole tokens");
+        while !bytes.is_empty() {
+            let rest = self.frame_rest();
+            let tokens = rest.min((bytes.len() / self.id.token_bytes) as u64);
+            self.open.push(bytes.split_to(tokens as usize * self.id.token_bytes));
+            self.cursor += tokens;
+            if tokens == rest {
+                self.flush();
+                self.open.clear();
+            }
+        }
+    }
+
+    pub fn flush(&mut self) {
+        if self.open.len() > 1 {
+            self.open = vec![join(&self.open)];
+        }
+        if let Some(bytes) = self.open.first() {
+            self.sealed.push_back((self.id.frame_of(self.cursor - 1), bytes.clone()));
+        }
+    }
+
+    pub fn fetched(&mut self, frame: u64, label: Label, bytes: Bytes) {
+        // A block that we have since made longer still begins with what was found.
+        if let Some(found) =
+            self.found.get(&frame).map(|finding| finding.label).filter(|found| found.len <= label.len)
+            && bytes.get(..found.len).is_some_and(|start| found.describes(start))
+            && self.fetching.remove(&frame).is_some()
+        {
+            self.fetched.insert(frame, bytes.slice(..found.len));
+        }
+    }
+
+    pub fn advance(&mut self, up: &mut Uplink) -> Result<(), Failure> {
+        let (first_frame, limit) = (up.view().marks.first_frame, up.view().marks.limit);
+        if self.found.first_key_value().is_some_and(|(&frame, _)| frame < first_frame) {
+            self.found = self.found.split_off(&first_frame);
+            self.adopting = self.adopting.split_off(&first_frame);
+            self.fetching = self.fetching.split_off(&first_frame);
+        }
+        while let Some((frame, bytes)) = self.sealed.front().cloned()
+            && (frame < first_frame || self.write(up, frame, &bytes)?)
+        {
+            self.sealed.pop_front();
+            self.checked =
+                self.begun.max(self.id.tokens(frame).start) + (bytes.len() / self.id.token_bytes) as u64;
+        }
+        for frame in self.adopting.iter().copied().take(FETCHES).collect::<Vec<_>>() {
+            if let Some(bytes) = self.contents(up, frame) {
+                self.put(frame, bytes);
+            }
+        }
+        let current = self.id.frame_of(self.checked);
+        self.fetched.retain(|&frame, _| frame == current);
+
+        self.copies.drop_before(first_frame);
+        for (frame, label) in self.copies.advance(up, limit.0.div_ceil(self.id.graph.frame)) {
+            self.settled_beyond.insert(frame, label.len);
+        }
+        self.settled = self.settled.max(self.id.tokens(first_frame).start);
+        while let Some((&frame, &len)) = self.settled_beyond.first_key_value()
+            && self.id.tokens(frame).start <= self.settled
+        {
+            self.settled_beyond.remove(&frame);
+            self.settled = self.settled.max(self.id.tokens(frame).start + (len / self.id.token_bytes) as u64);
+        }
+        Ok(())
+    }
+
+    /// Returns false if it must wait for a found block's bytes.
+    fn write(&mut self, up: &mut Uplink, frame: u64, ours: &Bytes) -> Result<bool, Failure> {
+        let Some(found) = self.found.get(&frame).map(|finding| finding.label) else {
+            self.put(frame, ours.clone());
+            return Ok(true);
+        };
+        let first = self.id.tokens(frame).start;
+        let skipped = self.begun.saturating_sub(first) as usize * self.id.token_bytes;
+        let (agrees, whole) = if skipped == 0 && ours.len() >= found.len {
+            (found.describes(&ours[..found.len]), ours.clone())
+        } else {
+            let Some(theirs) = self.contents(up, frame) else { return Ok(false) };
+            let shared = ours.len().min(found.len - skipped);
+            (theirs[skipped..][..shared] == ours[..shared], join(&[theirs.clone(), ours.slice(shared..)]))
+        };
+        if !agrees {
+            return Err(Failure::Different { first, end: first + (found.len / self.id.token_bytes) as u64 });
+        }
+        if whole.len() > found.len || self.adopting.contains(&frame) {
+            self.put(frame, whole);
+        }
+        Ok(true)
+    }
+
+    fn put(&mut self, frame: u64, bytes: Bytes) {
+        self.adopting.remove(&frame);
+        if self.copies.label(frame).is_none_or(|sent| sent.len < bytes.len()) {
+            self.copies.add(
+                frame,
+                Label::new(self.id.run, self.id.key(frame), self.id.incarnation, &bytes),
+                bytes,
+            );
+        }
+    }
+
+    /// The bytes of a found block, which are asked for if need be.
+    fn contents(&mut self, up: &mut Uplink, frame: u64) -> Option<Bytes> {
+        if let Some(bytes) = self.fetched.get(&frame) {
+            return Some(bytes.clone());
+        }
+        let next_try = self.fetching.entry(frame).or_default();
+        if up.now >= *next_try {
+            let is_first = std::mem::replace(next_try, up.now + FETCH_AGAIN).is_zero();
+            let candidates = if is_first { Default::default() } else { up.outlook.candidates(frame) };
+            let nodes = self.found[&frame].nodes.iter().chain(&candidates).copied();
+            let nodes: Vec<_> = nodes.filter(|&node| !up.peers.is_lost(node)).collect();
+            if let Some(node) = up.dice.pick(nodes.into_iter()) {
+                up.send(Link::Node(node), Message::Fetch { run: self.id.run, key: self.id.key(frame) });
+                up.watch(node);
+            }
+        }
+        None
+    }
+}
+
+impl Identity {
+    pub fn tokens(&self, frame: u64) -> Range<u64> {
+        frame_tokens(&self.graph, self.input, frame)
+    }
+
+    fn frame_of(&self, token: u64) -> u64 {
+        frame_of(&self.graph, self.input, token)
+    }
+
+    fn key(&self, frame: u64) -> Key {
+        Key::Input { frame, source: self.source }
+    }
+}
+
+fn join(pieces: &[Bytes]) -> Bytes {
+    let mut buffer = Buffer::new(pieces.iter().map(Bytes::len).sum());
+    pieces.iter().fold(0, |at, piece| {
+        buffer[at..][..piece.len()].copy_from_slice(piece);
+        at + piece.len()
+    });
+    buffer.freeze()
+}
