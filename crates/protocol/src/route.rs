@@ -6,7 +6,7 @@ use retune_graph::{Name, Position, Writer, overlap};
 use crate::block::Key;
 use crate::frames::{frame_of, frame_tokens, input_width, source_region};
 use crate::outlook::{Outlook, Running};
-use crate::view::CANDIDATES;
+use crate::view::{CANDIDATES, PlanEntry};
 use crate::{Job, Nodes, Via};
 
 /// Why a name is wanted, which decides the plan that it is asked under.
@@ -115,7 +115,10 @@ impl Router<'_> {
             return self.snapshot(name).filter(|_| position == self.run.bounds.floor);
         }
         let log = &self.outlook.view.plans.log;
-        let before = log.iter().rfind(|entry| entry.cut < position).or(log.first())?.epoch;
+        // Never from a later plan than the asker's: that one may be waiting for the asker's own carry at the cut.
+        let ran_before =
+            |entry: &&PlanEntry| entry.cut < position && own.is_none_or(|own| entry.epoch <= own);
+        let before = log.iter().rfind(ran_before).or(log.first())?.epoch;
         let carriers = |epoch| Some((epoch, self.run.plans.get(&epoch)?.carriers(name, position)?));
         let (epoch, tasks) = carriers(before).or_else(|| carriers(own?))?;
         let mut routes = self.jobs(epoch, tasks);
