@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_net::ClusterFile;
+use retune_client::{Client, ClusterFile};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -31,6 +31,12 @@ impl ClusterArgs {
             bail!(help = "add -c DIR/cluster.toml, or set RETUNE_CLUSTER", "no cluster was named");
         }
         Ok(file)
+    }
+
+    pub fn with_client<T>(&self, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+        start_logging("warn");
+        let file = self.file()?;
+        runtime(async { work(Client::new(&file).into_diagnostic()?).await })
     }
 }
 

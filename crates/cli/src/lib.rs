@@ -1,9 +1,13 @@
 //! The `retune` command, as a library so that the Python package can embed it.
 
-pub mod cluster;
+mod cluster;
 mod commands;
 mod files;
 mod program;
+mod progress;
+mod slice;
+mod text;
+mod units;
 
 use std::ffi::OsString;
 

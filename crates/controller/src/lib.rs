@@ -1,3 +1,6 @@
 //! The controller as a process: its state machine, given a network and a durable store.
 
+mod serve;
 pub mod store;
+
+pub use serve::{Error, serve};

@@ -219,7 +219,7 @@ impl Consumer {
             answered: from,
             confirmed: from,
             commits: Vec::new(),
-            committed: from,
+            committed: 0,
             parts: BTreeMap::new(),
             ready: VecDeque::new(),
             progressed: self.up.now,

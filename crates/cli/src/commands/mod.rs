@@ -1,10 +1,24 @@
 //! One file for each command.
 
 mod check;
+mod controller;
+mod drain;
+mod feed;
+mod forget;
 mod init;
 mod plan;
+mod read;
 mod reference;
 mod run;
+mod set;
+mod status;
+mod stop;
+mod submit;
+mod switch;
+mod tables;
+mod tune;
+mod unsubscribe;
+mod why;
 
 use clap::{Parser, Subcommand};
 
@@ -31,6 +45,34 @@ enum Command {
     Reference(reference::Reference),
     /// Make the configuration and credentials of a cluster on several machines
     Init(init::Init),
+    /// Run a controller
+    Controller(controller::Controller),
+    /// Start a program on the cluster
+    Submit(submit::Submit),
+    /// Send a file or the synthetic sky to an input
+    Feed(feed::Feed),
+    /// Write an output to a file, until the stream ends
+    Read(read::Read),
+    /// Show what the cluster is doing, and what it is waiting for
+    Status(status::Status),
+    /// Show the controller's recent decisions
+    Why(why::Why),
+    /// Move to a different plan, without stopping
+    Switch(switch::Switch),
+    /// Pause or release the tuner
+    Tune(tune::Tune),
+    /// Change a table from some position on
+    Set(set::Set),
+    /// List every version of every table
+    Tables(tables::Tables),
+    /// Move a node's work and copies away, for maintenance
+    Drain(drain::Drain),
+    /// Stop waiting for a node that is gone for good, and for anything that only it had
+    Forget(forget::Forget),
+    /// Stop holding output for a subscription
+    Unsubscribe(unsubscribe::Unsubscribe),
+    /// End the program, and discard all its data
+    Stop(stop::Stop),
 }
 
 impl Cli {
@@ -41,6 +83,20 @@ impl Cli {
             Command::Run(command) => command.run(),
             Command::Reference(command) => command.run(),
             Command::Init(command) => command.run(),
+            Command::Controller(command) => command.run(&self.cluster),
+            Command::Submit(command) => command.run(&self.cluster),
+            Command::Feed(command) => command.run(&self.cluster),
+            Command::Read(command) => command.run(&self.cluster),
+            Command::Status(command) => command.run(&self.cluster),
+            Command::Why(command) => command.run(&self.cluster),
+            Command::Switch(command) => command.run(&self.cluster),
+            Command::Tune(command) => command.run(&self.cluster),
+            Command::Set(command) => command.run(&self.cluster),
+            Command::Tables(command) => command.run(&self.cluster),
+            Command::Drain(command) => command.run(&self.cluster),
+            Command::Forget(command) => command.run(&self.cluster),
+            Command::Unsubscribe(command) => command.run(&self.cluster),
+            Command::Stop(command) => command.run(&self.cluster),
         }
     }
 }

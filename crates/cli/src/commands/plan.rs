@@ -8,6 +8,7 @@ use miette::{IntoDiagnostic, Result, WrapErr};
 use retune_compiler::{Compiled, Layout, Machine, Machines, NodeId, Proposal, best_where};
 
 use crate::program::ProgramArgs;
+use crate::units::{bytes, rate};
 
 #[derive(clap::Args)]
 pub struct Plan {
@@ -108,13 +109,4 @@ fn positive(word: &str) -> Result<f64, String> {
         .ok()
         .filter(|number: &f64| number.is_finite() && *number > 0.0)
         .ok_or("expected a number above 0".into())
-}
-
-fn bytes(word: &str) -> Result<f64, String> {
-    let size: bytesize::ByteSize = word.parse().map_err(|_| "expected a size such as 500MB or 2GiB")?;
-    Ok(size.0 as f64)
-}
-
-fn rate(word: &str) -> Result<f64, String> {
-    bytes(word.trim_end_matches("/s")).map_err(|_| "expected a rate such as 200MB/s".into())
 }

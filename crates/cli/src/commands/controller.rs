@@ -1,0 +1,73 @@
+//! `retune controller`
+
+use std::path::PathBuf;
+
+use miette::{IntoDiagnostic, Result, WrapErr, bail};
+use retune_controller::store::{EtcdAccess, EtcdTls, Store};
+use retune_net::{Listener, Security};
+
+use crate::cluster::{ClusterArgs, runtime, start_logging};
+
+#[derive(clap::Args)]
+pub struct Controller {
+    /// Needed if the cluster has several controllers
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// Unique among the cluster's controllers [default: host name and address]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where the only controller of a cluster keeps its records, if not in etcd
+    #[arg(long, required_unless_present = "etcd")]
+    dir: Option<PathBuf>,
+    /// The members of the etcd in which the controllers keep their records
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    etcd: Vec<String>,
+    /// For etcd over TLS: its authority, and our certificate and key
+    #[arg(long, num_args = 3, value_names = ["CA.pem", "CERT.pem", "KEY.pem"], requires = "etcd")]
+    etcd_tls: Vec<PathBuf>,
+}
+
+impl Controller {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        start_logging("info");
+        let file = cluster.file()?;
+        let address = match (self.listen, file.controllers.as_slice()) {
+            (Some(address), _) => address,
+            (None, [only]) => only.clone(),
+            (None, all) => bail!(help = "add --listen HOST:PORT", "which of {} is this?", all.join(", ")),
+        };
+        if self.etcd.is_empty() && file.controllers.len() > 1 {
+            bail!(help = "add --etcd URL,URL,URL", "several controllers need a store that they share");
+        }
+        let tls = match self.etcd_tls.as_slice() {
+            [authority, certificate, key] => Some(EtcdTls {
+                authority: read(authority)?,
+                certificate: read(certificate)?,
+                key: read(key)?,
+            }),
+            _ => None,
+        };
+        let security = Security::new(&file).into_diagnostic()?;
+        runtime(async {
+            let listener = Listener::bind(&address, &security).await.into_diagnostic()?;
+            let store = match self.dir.filter(|_| self.etcd.is_empty()) {
+                Some(dir) => Store::embedded(dir),
+                None => {
+                    let name = self.name.unwrap_or_else(|| format!("{}/{address}", host_name()));
+                    let cluster = file.name.as_deref().unwrap_or("default");
+                    Store::etcd(EtcdAccess { members: self.etcd, tls }, cluster, &name)
+                }
+            };
+            let Err(error) = retune_controller::serve(listener, security, address, store).await;
+            Err(error).into_diagnostic()
+        })
+    }
+}
+
+fn read(path: &PathBuf) -> Result<Vec<u8>> {
+    std::fs::read(path).into_diagnostic().wrap_err_with(|| format!("cannot read {}", path.display()))
+}
+
+fn host_name() -> String {
+    nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into()
+}

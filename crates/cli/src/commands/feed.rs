@@ -1,0 +1,64 @@
+//! `retune feed`
+
+use std::path::PathBuf;
+
+use miette::{IntoDiagnostic, Result, bail};
+use retune_client::{Feed as Feeding, Samples, SourceOptions};
+
+use crate::cluster::ClusterArgs;
+use crate::progress::{byte_counter, explaining, waiting};
+use crate::slice::SliceArgs;
+use crate::units::rate;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("samples").required(true))]
+pub struct Feed {
+    input: String,
+    /// Append this file to the stream. If its last feed was interrupted, go on with that one instead
+    #[arg(long, value_name = "FILE.npy", group = "samples")]
+    from: Option<PathBuf>,
+    /// Feed the synthetic sky with this seed; for an input that is not antennas, noise
+    #[arg(long, value_name = "SEED", group = "samples")]
+    sky: Option<u64>,
+    /// Stop the sky once the stream is this long [default: never]
+    #[arg(long, value_name = "SAMPLES", conflicts_with = "from")]
+    until: Option<u64>,
+    /// Send by the clock, such as 200MB/s [default: as fast as the cluster takes it]
+    #[arg(long, value_parser = rate)]
+    rate: Option<f64>,
+    /// End the stream afterwards
+    #[arg(long)]
+    close: bool,
+    /// Begin at this sample of the stream. Whatever is there already must be the same
+    #[arg(long, value_name = "SAMPLE")]
+    at: Option<u64>,
+    #[command(flatten)]
+    slice: SliceArgs,
+}
+
+impl Feed {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        cluster.with_client(async |client| {
+            let graph = client.graph().await.into_diagnostic()?;
+            let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
+            let slice = self.slice.slice();
+            if let Some(axis) = slice.0.keys().find(|axis| shape.axis(axis) != Some(0)) {
+                bail!("`{}` is {shape}, and is fed in slices of its first axis, not of `{axis}`", self.input);
+            }
+            let range = slice.0.values().next().cloned();
+            // A file that will not do must not cost a running source its place.
+            let samples = match (&self.from, self.sky) {
+                (Some(path), _) => Samples::file(path, shape, &slice),
+                (None, seed) => Samples::sky(seed.unwrap_or(0), input, shape, &slice, self.until),
+            };
+            let samples = samples.into_diagnostic()?;
+            let options = SourceOptions { range, ..SourceOptions::default() };
+            let source = waiting(&client, client.source(&self.input, options)).await;
+            let feeding =
+                Feeding::begin(source.into_diagnostic()?, samples, self.at).await.into_diagnostic()?;
+            let bar = byte_counter(feeding.bytes_left());
+            let feed = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
+            explaining(&client, &bar, feed).await.into_diagnostic()
+        })
+    }
+}

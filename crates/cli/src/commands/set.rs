@@ -1,0 +1,37 @@
+//! `retune set`
+
+use miette::{IntoDiagnostic, Result, bail};
+use retune_graph::{Position, suggest};
+
+use crate::cluster::ClusterArgs;
+use crate::program::assignment;
+use crate::progress::waiting;
+
+#[derive(clap::Args)]
+pub struct Set {
+    /// The table, and the file with its new contents
+    #[arg(value_name = "TABLE=FILE.npy", value_parser = assignment)]
+    table: (String, String),
+    /// The position from which it takes effect [default: the earliest possible]
+    #[arg(long, value_name = "SAMPLE")]
+    at: Option<u64>,
+}
+
+impl Set {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        let (name, path) = self.table;
+        cluster.with_client(async |client| {
+            let graph = client.graph().await.into_diagnostic()?;
+            let Some(table) = graph.table(&name) else {
+                let help = suggest(&name, graph.tables.iter().map(|table| table.name.as_str()));
+                bail!(help = help, "the program has no table `{name}`");
+            };
+            let bytes = retune_stages::read_table(path.as_ref(), &graph[table].shape)?;
+            let origin = std::path::absolute(&path).into_diagnostic()?.display().to_string();
+            let set = client.set_table(&name, bytes, &origin, self.at.map(Position));
+            let from = waiting(&client, set).await.into_diagnostic()?;
+            println!("{name} changes at position {}", from.0);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,106 @@
+//! `retune status`
+
+use bytesize::ByteSize;
+use miette::{IntoDiagnostic, Result};
+use retune_client::status::{self, NodeStatus, RunStatus};
+
+use crate::cluster::ClusterArgs;
+use crate::text::{columns, print};
+
+#[derive(clap::Args)]
+pub struct Status {
+    /// Print everything, for programs to read
+    #[arg(long)]
+    json: bool,
+}
+
+impl Status {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        let status = cluster.with_client(async |client| client.status().await.into_diagnostic())?;
+        print(&if self.json {
+            serde_json::to_string_pretty(&status).into_diagnostic()? + "\n"
+        } else {
+            describe(&status)
+        })
+    }
+}
+
+fn describe(status: &status::Status) -> String {
+    let up = status.nodes.iter().filter(|node| node.state == "up").count();
+    let mut lines = vec![format!(
+        "{}; {up} of {} nodes up; led by {}",
+        status.state,
+        status.nodes.len(),
+        status.controller
+    )];
+    lines.extend(status.run.iter().flat_map(summary));
+    if status.single_copies > 0 {
+        lines.push(format!("blocks with only one copy: {}", status.single_copies));
+    }
+    lines.extend(status.waiting_for.iter().map(|what| format!("waiting for {what}")));
+    let mut parts = vec![lines.join("\n") + "\n"];
+    parts.extend(status.run.iter().flat_map(clients));
+    parts.push(nodes(&status.nodes));
+    parts.join("\n")
+}
+
+fn summary(run: &RunStatus) -> Vec<String> {
+    let mut lines = vec![
+        format!("run {} of {}; the tuner is {}", run.id, run.program, if run.tuning { "on" } else { "off" }),
+        format!(
+            "in {}/s, out {}/s, backlog {}",
+            bytes(run.ingest_rate as u64),
+            bytes(run.output_rate as u64),
+            bytes(run.backlog_bytes)
+        ),
+        format!("positions: confirmed {}, acknowledged {}, admitted {}", run.floor, run.ingested, run.limit),
+    ];
+    lines.extend(run.horizon.map(|horizon| format!("tables are final before position {horizon}")));
+    lines.extend(
+        run.plans.iter().map(|plan| format!("epoch {} from {}: {}", plan.epoch, plan.cut, plan.summary)),
+    );
+    lines.extend(run.preparing.map(|epoch| format!("epoch {epoch} is being prepared")));
+    lines.extend(run.fault.iter().map(|fault| format!("halted: {fault}")));
+    lines
+}
+
+fn clients(run: &RunStatus) -> Vec<String> {
+    let presence = |connected| if connected { "connected" } else { "away" }.to_string();
+    let sources = run.sources.iter().map(|source| {
+        let state = source.end.map_or(presence(source.connected), |_| "closed".into());
+        [
+            format!("{} {}..{}", source.input, source.range.0, source.range.1),
+            source.acknowledged.to_string(),
+            state,
+        ]
+    });
+    let subscriptions = run
+        .subscriptions
+        .iter()
+        .map(|it| [it.name.clone(), it.output.clone(), it.confirmed.to_string(), presence(it.connected)]);
+    let tables = [
+        (!run.sources.is_empty()).then(|| columns(["SOURCE", "ACKNOWLEDGED", "STATE"], sources)),
+        (!run.subscriptions.is_empty())
+            .then(|| columns(["SUBSCRIPTION", "OUTPUT", "CONFIRMED", "STATE"], subscriptions)),
+    ];
+    tables.into_iter().flatten().collect()
+}
+
+fn nodes(nodes: &[NodeStatus]) -> String {
+    let rows = nodes.iter().map(|node| {
+        [
+            node.name.clone(),
+            node.state.clone() + if node.catching_up { ", catching up" } else { "" },
+            format!("{:.0}%", node.share * 100.0),
+            node.blocks.to_string(),
+            bytes(node.stored_bytes),
+            bytes(node.memory_bytes),
+            node.address.clone(),
+        ]
+    });
+    columns(["NODE", "STATE", "SHARE", "BLOCKS", "DISK", "MEMORY", "ADDRESS"], rows)
+}
+
+fn bytes(count: u64) -> String {
+    ByteSize(count).display().si().to_string()
+}

@@ -1,0 +1,64 @@
+//! `retune switch`
+
+use std::path::{Path, PathBuf};
+
+use miette::{IntoDiagnostic, Result, WrapErr};
+use retune_client::Target;
+use retune_compiler::{Layout, Plan};
+use retune_graph::Graph;
+
+use crate::cluster::ClusterArgs;
+use crate::progress::waiting;
+
+#[derive(clap::Args)]
+pub struct Switch {
+    #[command(flatten)]
+    plan: PlanArgs,
+    /// Finish the old plan before the new one starts. Only for comparison: it stalls output
+    #[arg(long)]
+    stop_the_world: bool,
+}
+
+/// The words that choose a plan. With none, the controller chooses.
+#[derive(clap::Args)]
+pub struct PlanArgs {
+    /// Give this node no work and no new input; may be repeated
+    #[arg(long, value_name = "NODE")]
+    without: Vec<String>,
+    /// Use this layout: dealt, held-turn, corner-turn or unfused
+    #[arg(long, conflicts_with = "plan")]
+    layout: Option<Layout>,
+    /// Use exactly this plan, as `retune plan --save` writes it
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
+}
+
+impl Switch {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        cluster.with_client(async |client| {
+            let graph = client.graph().await.into_diagnostic()?;
+            let switch =
+                retune_client::Switch { stop_the_world: self.stop_the_world, ..self.plan.switch(&graph)? };
+            let (epoch, cut) = waiting(&client, client.switch(switch)).await.into_diagnostic()?;
+            println!("epoch {epoch} has taken over from position {}", cut.0);
+            Ok(())
+        })
+    }
+}
+
+impl PlanArgs {
+    pub fn switch(self, graph: &Graph) -> Result<retune_client::Switch> {
+        let to = match (self.layout, self.plan) {
+            (Some(layout), _) => Target::Layout(layout.to_string()),
+            (None, Some(path)) => Target::Plan(
+                read_plan(&path, graph).wrap_err_with(|| format!("cannot use {}", path.display()))?,
+            ),
+            (None, None) => Target::Best,
+        };
+        Ok(retune_client::Switch { to, without: self.without, stop_the_world: false })
+    }
+}
+
+fn read_plan(path: &Path, graph: &Graph) -> Result<Plan> {
+    Plan::parse(&std::fs::read_to_string(path).into_diagnostic()?, graph).into_diagnostic()
+}

@@ -1,0 +1,45 @@
+//! What a person sees while a command waits for the cluster. None of it appears unless on a terminal.
+
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use retune_client::Client;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// Counts bytes, out of `total` if that is known.
+pub fn byte_counter(total: Option<u64>) -> ProgressBar {
+    let template = match total {
+        Some(_) => "{bar:30} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}  {wide_msg}",
+        None => "{decimal_bytes}, {decimal_bytes_per_sec}  {wide_msg}",
+    };
+    styled(total.map_or_else(ProgressBar::no_length, ProgressBar::new), template)
+}
+
+/// Does `work`, and if that takes long says what the cluster is waiting for.
+pub async fn waiting<T>(client: &Client, work: impl Future<Output = T>) -> T {
+    explaining(client, &styled(ProgressBar::no_length(), "{wide_msg}"), work).await
+}
+
+/// The same, beside a bar.
+pub async fn explaining<T>(client: &Client, bar: &ProgressBar, work: impl Future<Output = T>) -> T {
+    let explain = async {
+        while !bar.is_hidden() {
+            tokio::time::sleep(LOOK_EVERY).await;
+            bar.set_message(match client.status().await {
+                Ok(status) => {
+                    status.waiting_for.first().map_or(String::new(), |what| format!("waiting for {what}"))
+                }
+                Err(error) => error.to_string(),
+            });
+        }
+        std::future::pending().await
+    };
+    let result = tokio::select! { result = work => result, never = explain => never };
+    bar.finish_and_clear();
+    result
+}
+
+fn styled(bar: ProgressBar, template: &str) -> ProgressBar {
+    bar.with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+}

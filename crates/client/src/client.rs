@@ -1,0 +1,141 @@
+//! Operating a cluster.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use retune_graph::{Graph, Position};
+use retune_net::{ClusterFile, Security};
+use retune_protocol::request::{Reply, Request, Switch};
+use retune_protocol::status::{Decision, Status};
+use retune_protocol::view::{RunId, View};
+use retune_protocol::{Failure, Operator};
+use retune_shell::build;
+
+use crate::driver::{Access, Driver};
+use crate::{Error, Result};
+
+/// Long enough for etcd and then the controllers each to elect a leader.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// Cheap to clone. A request that is dropped before its reply may still be carried out.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) access: Access,
+    pub(crate) operator: Arc<Driver<Operator>>,
+    /// How long a request, or the opening of a source or consumer, goes on with no controller in reach.
+    pub patience: Duration,
+}
+
+impl Client {
+    /// Connects to the cluster that a `cluster.toml` describes.
+    pub async fn open(path: impl AsRef<Path>) -> Result<Client> {
+        Client::connect(&ClusterFile::read(path.as_ref())?).await
+    }
+
+    /// Returns once the leading controller has answered.
+    pub async fn connect(file: &ClusterFile) -> Result<Client> {
+        let client = Client::new(file)?;
+        client.until(|operator| Ok((operator.outlook().view.version() > 0).then_some(()))).await?;
+        Ok(client)
+    }
+
+    /// Connects in the background.
+    pub fn new(file: &ClusterFile) -> Result<Client> {
+        let access = Access { controllers: file.controllers.clone(), security: Security::new(file)? };
+        let operator = Arc::new(Driver::start(&access, Operator::new(build, rand::random())));
+        Ok(Client { access, operator, patience: PATIENCE })
+    }
+
+    /// What the controller has committed, as of a moment ago.
+    pub fn view(&self) -> View {
+        self.operator.look(|operator| operator.outlook().view.clone())
+    }
+
+    /// The program that is running.
+    pub async fn graph(&self) -> Result<Arc<Graph>> {
+        Ok(self.run().await?.1)
+    }
+
+    /// Asks the controller, so that a run which has only just begun or ended is not missed.
+    pub async fn run(&self) -> Result<(RunId, Arc<Graph>)> {
+        self.status().await?;
+        let run = self
+            .operator
+            .look(|operator| operator.outlook().run.as_ref().map(|run| (run.id, run.graph.clone())));
+        run.ok_or(Failure::NoRun.into())
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        match self.request(Request::Status).await? {
+            Reply::Status(status) => Ok(*status),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The controller's recent decisions.
+    pub async fn why(&self) -> Result<Vec<Decision>> {
+        match self.request(Request::Why).await? {
+            Reply::Why(decisions) => Ok(decisions),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Returns the new plan's epoch and cut, once it has taken over.
+    pub async fn switch(&self, switch: Switch) -> Result<(u64, Position)> {
+        match self.request(Request::Switch(switch)).await? {
+            Reply::Switched { epoch, cut } => Ok((epoch, cut)),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Pauses or releases the tuner. Dead nodes are routed round either way.
+    pub async fn tune(&self, on: bool) -> Result<()> {
+        self.order(Request::Tune { on }).await
+    }
+
+    /// Returns once the node can be turned off without loss or delay.
+    pub async fn drain(&self, node: &str) -> Result<()> {
+        self.order(Request::Drain { node: node.into(), undo: false }).await
+    }
+
+    /// Puts a drained node back in service.
+    pub async fn undrain(&self, node: &str) -> Result<()> {
+        self.order(Request::Drain { node: node.into(), undo: true }).await
+    }
+
+    /// Stops waiting for a node that is gone for good.
+    pub async fn forget(&self, node: &str) -> Result<()> {
+        self.order(Request::Forget { node: node.into() }).await
+    }
+
+    /// Stops holding output for a subscription.
+    pub async fn unsubscribe(&self, name: &str) -> Result<()> {
+        self.order(Request::Unsubscribe { name: name.into() }).await
+    }
+
+    /// Ends the run and discards all its data, read or not.
+    pub async fn stop(&self) -> Result<()> {
+        self.order(Request::Stop).await
+    }
+
+    pub(crate) async fn order(&self, request: Request) -> Result<()> {
+        self.request(request).await.map(drop)
+    }
+
+    pub(crate) async fn request(&self, request: Request) -> Result<Reply> {
+        let id = self.operator.act(|operator| operator.request(request));
+        self.until(|operator| operator.reply(id).transpose().map_err(Error::Rejected)).await
+    }
+
+    pub(crate) async fn until<T>(
+        &self,
+        attempt: impl FnMut(&mut Operator) -> Result<Option<T>>,
+    ) -> Result<T> {
+        self.operator.until_or_alone(self.patience, attempt).await
+    }
+}
+
+pub(crate) fn unexpected(reply: Reply) -> Error {
+    Error::Rejected(format!("the controller's reply does not fit the request: {reply:?}"))
+}

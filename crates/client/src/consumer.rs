@@ -1,0 +1,106 @@
+//! Reading one slice of one output, in order and once.
+
+use retune_graph::{Shape, Slice};
+use retune_protocol::view::RunId;
+use retune_protocol::{Consumer as Machine, Delivery};
+use retune_shell::build;
+
+use crate::driver::Driver;
+use crate::endpoint::{check_slice, find_output};
+use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
+
+#[derive(Clone, Debug)]
+pub struct ConsumerOptions {
+    /// Created if it is new. Consumers that read side by side need one each.
+    pub subscription: String,
+    pub slice: Slice,
+    /// The first token. If not given, the first that the subscription has not confirmed.
+    pub from: Option<u64>,
+    /// How much may be fetched ahead of [`Consumer::next`].
+    pub buffered_bytes: usize,
+}
+
+impl Default for ConsumerOptions {
+    fn default() -> ConsumerOptions {
+        let subscription = DEFAULT_SUBSCRIPTION.into();
+        ConsumerOptions { subscription, slice: Slice::default(), from: None, buffered_bytes: 256 << 20 }
+    }
+}
+
+/// Once open, it waits out any outage.
+pub struct Consumer {
+    driver: Driver<Machine>,
+    run: RunId,
+    shape: Shape,
+    position: u64,
+    confirmed: u64,
+}
+
+impl Client {
+    /// Returns once the subscription is durable.
+    pub async fn consumer(&self, output: &str, options: ConsumerOptions) -> Result<Consumer> {
+        let ConsumerOptions { subscription, slice, from, buffered_bytes } = options;
+        let (run, graph) = self.run().await?;
+        let whole = find_output(&graph, output)?.1;
+        check_slice(whole, &slice)?;
+        let shape = whole.sliced(&slice);
+        let machine = Machine::new(&subscription, output, slice, from, buffered_bytes, build, rand::random());
+        let driver = Driver::start(&self.access, machine);
+        let position =
+            driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.position())).await?;
+        if driver.look(|consumer| consumer.outlook().view.run_id()) != Some(run) {
+            return Err(Error::Rejected("another program was submitted meanwhile; try again".into()));
+        }
+        Ok(Consumer { driver, run, shape, position, confirmed: 0 })
+    }
+}
+
+impl Consumer {
+    pub fn run(&self) -> RunId {
+        self.run
+    }
+
+    /// Of one token of this slice.
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// The number of the next token.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// The next tokens, or nothing at the end of the stream. Loses nothing if cancelled.
+    pub async fn next(&mut self) -> Result<Option<Delivery>> {
+        let take = |consumer: &mut Machine| match consumer.take() {
+            Some(delivery) => Ok(Some(Some(delivery))),
+            None if consumer.ended() => Ok(Some(None)),
+            None => sound(consumer).map(|_| None),
+        };
+        let delivery = self.driver.until(take).await?;
+        self.position += delivery.as_ref().map_or(0, |delivery| delivery.count);
+        Ok(delivery)
+    }
+
+    /// Lets the cluster forget the tokens before `index`, so make them safe first. It goes no further than
+    /// what has been delivered, and takes effect in the background.
+    pub fn confirm(&mut self, index: u64) {
+        self.confirmed = self.confirmed.max(index.min(self.position));
+        self.driver.act(|consumer| consumer.confirm(self.confirmed));
+    }
+
+    /// Returns once all that has been confirmed is durable with the controller.
+    pub async fn commit(&mut self) -> Result<()> {
+        self.driver.act(Machine::commit);
+        let confirmed = self.confirmed;
+        self.driver
+            .until(|consumer| {
+                if consumer.committed() >= confirmed { Ok(Some(())) } else { sound(consumer).map(|_| None) }
+            })
+            .await
+    }
+}
+
+fn sound(consumer: &Machine) -> Result<&Machine> {
+    consumer.failure().map_or(Ok(consumer), |failure| Err(failure.clone().into()))
+}

@@ -1,0 +1,162 @@
+//! A machine that runs in the background, and that its handle can act on and wait for.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use retune_net::{Limits, LinkError, Security};
+use retune_protocol::{Link, Machine, Net, Time};
+use retune_shell::{Clock, Event, Links};
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+
+use crate::{Error, Result};
+
+/// Where the cluster is, and what to show it.
+#[derive(Clone)]
+pub struct Access {
+    pub controllers: Vec<String>,
+    pub security: Security,
+}
+
+pub struct Driver<M> {
+    shared: Arc<Shared<M>>,
+    controllers: String,
+    clock: Clock,
+    task: AbortHandle,
+}
+
+struct Shared<M> {
+    state: Mutex<State<M>>,
+    /// The handle has given the machine something to do.
+    work: Notify,
+    /// The machine has heard something, or ticked.
+    news: Notify,
+}
+
+struct State<M> {
+    machine: M,
+    contact: Contact,
+}
+
+/// How things stand with the controllers.
+#[derive(Default)]
+struct Contact {
+    heard_at: Option<Time>,
+    last_loss: Option<String>,
+    denial: Option<String>,
+}
+
+impl Contact {
+    fn observe(&mut self, event: &Event, now: Time) {
+        match event {
+            Event::Message { link: Link::Controller, .. } => {
+                (self.heard_at, self.last_loss) = (Some(now), None)
+            }
+            Event::Lost { why: LinkError::Forbidden(reason), .. } => self.denial = Some(reason.clone()),
+            // Later on this is more likely a stranger on a dead controller's port than a fault of ours.
+            Event::Lost { link: Link::Controller, why: LinkError::Refused(reason) }
+                if self.heard_at.is_none() =>
+            {
+                self.denial = Some(reason.clone());
+            }
+            Event::Lost { link: Link::Controller, why } => self.last_loss = Some(why.to_string()),
+            _ => {}
+        }
+    }
+}
+
+impl<M: Machine<Effect = Net> + Send + 'static> Driver<M> {
+    pub fn start(access: &Access, machine: M) -> Driver<M> {
+        // The machines bound what they send, and what they ask for.
+        let limits = Limits { outbox_bytes: usize::MAX, ..Limits::default() };
+        let links = Links::new(access.security.clone(), &access.controllers, limits);
+        let state = Mutex::new(State { machine, contact: Contact::default() });
+        let shared = Arc::new(Shared { state, work: Notify::new(), news: Notify::new() });
+        let clock = links.clock();
+        let task = tokio::spawn(shared.clone().drive(links)).abort_handle();
+        Driver { shared, controllers: access.controllers.join(", "), clock, task }
+    }
+
+    pub fn look<T>(&self, look: impl FnOnce(&M) -> T) -> T {
+        look(&self.shared.lock().machine)
+    }
+
+    pub fn act<T>(&self, act: impl FnOnce(&mut M) -> T) -> T {
+        let result = act(&mut self.shared.lock().machine);
+        self.shared.work.notify_one();
+        result
+    }
+
+    /// Tries `attempt` after each piece of news until it gives something.
+    pub async fn until<T>(&self, attempt: impl FnMut(&mut M) -> Result<Option<T>>) -> Result<T> {
+        self.until_or_alone(Duration::MAX, attempt).await
+    }
+
+    /// The same, but gives up once no controller has spoken for as long as `patience`.
+    pub async fn until_or_alone<T>(
+        &self,
+        patience: Duration,
+        mut attempt: impl FnMut(&mut M) -> Result<Option<T>>,
+    ) -> Result<T> {
+        let began = self.clock.now();
+        loop {
+            let news = self.shared.news.notified();
+            {
+                let State { machine, contact } = &mut *self.shared.lock();
+                if let Some(reason) = &contact.denial {
+                    return Err(Error::Denied(reason.clone()));
+                }
+                if let Some(result) = attempt(machine)? {
+                    self.shared.work.notify_one();
+                    return Ok(result);
+                }
+                if self.clock.now() - contact.heard_at.unwrap_or(began).max(began) > patience {
+                    let why = contact.last_loss.clone().unwrap_or_else(|| "no reply".into());
+                    return Err(Error::Unreachable { controllers: self.controllers.clone(), why });
+                }
+            }
+            news.await;
+        }
+    }
+}
+
+impl<M> Drop for Driver<M> {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl<M: Machine<Effect = Net>> Shared<M> {
+    fn lock(&self) -> MutexGuard<'_, State<M>> {
+        self.state.lock().expect("the client's state machine has panicked")
+    }
+
+    async fn drive(self: Arc<Self>, mut links: Links) -> Infallible {
+        /// If the machine panics, those who wait for it must find out.
+        struct Farewell<'a>(&'a Notify);
+        impl Drop for Farewell<'_> {
+            fn drop(&mut self) {
+                self.0.notify_waiters();
+            }
+        }
+        let _farewell = Farewell(&self.news);
+        let clock = links.clock();
+        let mut event = None;
+        loop {
+            let deadline = {
+                let State { machine, contact } = &mut *self.lock();
+                links.deliver_watched(event, machine, |event| contact.observe(event, clock.now()));
+                while let Some(effect) = machine.poll(clock.now()) {
+                    links.perform(effect, machine);
+                }
+                machine.next_tick()
+            };
+            self.news.notify_waiters();
+            event = tokio::select! {
+                event = links.next(deadline) => event,
+                _ = self.work.notified() => None,
+            };
+        }
+    }
+}

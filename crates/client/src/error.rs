@@ -1,0 +1,38 @@
+//! What can go wrong for good. Trouble that passes is retried and never seen here.
+
+use retune_graph::Diagnostic;
+use retune_net::SetupError;
+use retune_protocol::Failure;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+    #[error("no leading controller answers at {controllers} ({why}); is the cluster up?")]
+    Unreachable { controllers: String, why: String },
+    /// The credentials, the release or the cluster's name do not fit.
+    #[error("refused: {0}")]
+    Denied(String),
+    /// The controller's own words.
+    #[error("{0}")]
+    Rejected(String),
+    /// The caller asked for something that the program does not have or allow.
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    Program(#[from] Box<Diagnostic>),
+    #[error(transparent)]
+    Npy(#[from] retune_formats::npy::Error),
+    #[error("cannot write {}: {reason}", path.display())]
+    Write { path: std::path::PathBuf, reason: std::io::Error },
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+impl Error {
+    pub(crate) fn unknown<'a>(what: &str, name: &str, known: impl IntoIterator<Item = &'a str>) -> Error {
+        Error::Invalid(format!("the program has no {what} `{name}`; {}", retune_graph::suggest(name, known)))
+    }
+}

@@ -1,0 +1,48 @@
+//! The client library. A [`Client`] operates a cluster, and opens a [`Source`] to feed an input or a
+//! [`Consumer`] to read an output. A [`Feed`] and a [`Recording`] join those to files.
+//!
+//! Each has a task of its own on the current tokio runtime, which rides out lost nodes and changes of
+//! leader unasked. Dropping a handle at any moment is as safe as a crash.
+//!
+//! ```no_run
+//! # async fn example(samples: bytes::Bytes) -> retune_client::Result<()> {
+//! let client = retune_client::Client::open("cluster.toml").await?;
+//! let mut source = client.source("antennas", Default::default()).await?;
+//! source.send(samples).await?;
+//! source.close().await?;
+//!
+//! let mut consumer = client.consumer("beams", Default::default()).await?;
+//! while let Some(delivery) = consumer.next().await? {
+//!     println!("{} bytes from output {} on", delivery.bytes.len(), delivery.first);
+//!     consumer.confirm(delivery.first + delivery.count);
+//! }
+//! consumer.commit().await
+//! # }
+//! ```
+
+mod client;
+mod consumer;
+mod driver;
+mod endpoint;
+mod error;
+mod feed;
+mod recording;
+mod samples;
+mod source;
+mod submit;
+
+pub use client::Client;
+pub use consumer::{Consumer, ConsumerOptions};
+pub use endpoint::{find_input, find_output};
+pub use error::{Error, Result};
+pub use feed::Feed;
+pub use recording::Recording;
+pub use retune_net::ClusterFile;
+pub use retune_protocol::request::{Switch, Target};
+pub use retune_protocol::{Delivery, Failure, status, view};
+pub use samples::Samples;
+pub use source::{Receipts, Source, SourceOptions};
+pub use submit::SubmitOptions;
+
+/// The subscription that holds every output unless others are asked for.
+pub const DEFAULT_SUBSCRIPTION: &str = "default";

@@ -1,0 +1,98 @@
+//! What a [`Feed`](crate::Feed) sends: a file, or the seeded sky.
+
+use std::ops::Range;
+use std::path::Path;
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+use retune_formats::npy::Reader;
+use retune_formats::{Noise, Sky};
+use retune_graph::{Elem, Region, Shape, Slice};
+
+use crate::Result;
+use crate::endpoint::check_slice;
+
+/// How many stretches of a file, and how much of each, go into its digest.
+const PROBES: u64 = 256;
+const PROBE_BYTES: usize = 16 << 10;
+
+/// Tokens of one slice of an input's first axis.
+pub struct Samples {
+    origin: Origin,
+    whole: Shape,
+    region: Region,
+}
+
+enum Origin {
+    File { reader: Reader, holds_more: bool },
+    Sky { sky: Sky, until: Option<u64> },
+    Noise { noise: Noise, until: Option<u64> },
+}
+
+impl Samples {
+    /// The file may hold just the slice, or `whole` tokens.
+    pub fn file(path: &Path, whole: &Shape, slice: &Slice) -> Result<Samples> {
+        check_slice(whole, slice)?;
+        let origin = match Reader::open(path, &whole.sliced(slice)) {
+            Ok(reader) => Origin::File { reader, holds_more: false },
+            Err(error) => {
+                Origin::File { reader: Reader::open(path, whole).map_err(|_| error)?, holds_more: true }
+            }
+        };
+        Ok(Samples { origin, whole: whole.clone(), region: whole.region(slice) })
+    }
+
+    /// A function of the position, so sources with one seed agree however they are sliced or restarted.
+    /// An input that is not a line of antennas gets noise.
+    pub fn sky(seed: u64, input: usize, whole: &Shape, slice: &Slice, until: Option<u64>) -> Result<Samples> {
+        check_slice(whole, slice)?;
+        let origin = match (whole.elem, whole.axes.as_slice()) {
+            (Elem::Ci8, [antennas]) => Origin::Sky { sky: Sky::new(seed, antennas.len), until },
+            _ => Origin::Noise { noise: Noise::new(seed, input), until },
+        };
+        Ok(Samples { origin, whole: whole.clone(), region: whole.region(slice) })
+    }
+
+    /// How many there are, if they end.
+    pub(crate) fn tokens(&self) -> Option<u64> {
+        match &self.origin {
+            Origin::File { reader, .. } => Some(reader.tokens()),
+            Origin::Sky { until, .. } | Origin::Noise { until, .. } => *until,
+        }
+    }
+
+    /// Tells a file from others without reading all of it. The sky has none.
+    pub(crate) fn digest(&self) -> Result<Option<String>> {
+        let Origin::File { reader, .. } = &self.origin else { return Ok(None) };
+        let (tokens, stretch) = (reader.tokens(), PROBE_BYTES.div_ceil(self.whole.bytes()) as u64);
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&tokens.to_le_bytes());
+        for probe in 0..=PROBES {
+            let first = tokens.saturating_sub(stretch) * probe / PROBES;
+            hasher.update(&self.read(first..tokens.min(first + stretch))?);
+        }
+        Ok(Some(hasher.finalize().to_hex()[..32].into()))
+    }
+
+    pub(crate) fn read(&self, tokens: Range<u64>) -> Result<Bytes> {
+        let count = (tokens.end - tokens.start) as usize;
+        let token_bytes = self.region.elements() * self.whole.elem.bytes();
+        let mut buffer = Buffer::new(count * token_bytes);
+        match &self.origin {
+            Origin::File { reader, holds_more: false } => reader.read_into(tokens.start, &mut buffer)?,
+            Origin::File { reader, holds_more: true } => {
+                let mut all = Buffer::new(count * self.whole.bytes());
+                reader.read_into(tokens.start, &mut all)?;
+                let skipped = self.region.0[0].start * (self.whole.bytes() / self.whole.axes[0].len);
+                for (token, whole) in
+                    buffer.chunks_exact_mut(token_bytes).zip(all.chunks_exact(self.whole.bytes()))
+                {
+                    token.copy_from_slice(&whole[skipped..][..token_bytes]);
+                }
+            }
+            Origin::Sky { sky, .. } => sky.fill(tokens.start, self.region.0[0].clone(), &mut buffer),
+            Origin::Noise { noise, .. } => noise.fill(&self.whole, tokens.start, &self.region, &mut buffer),
+        }
+        Ok(buffer.freeze())
+    }
+}

@@ -1,0 +1,188 @@
+//! Feeding one slice of one input.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use retune_graph::Shape;
+use retune_protocol::Source as Machine;
+use retune_shell::build;
+
+use crate::driver::Driver;
+use crate::{Client, Error, Result, find_input};
+
+#[derive(Clone, Debug)]
+pub struct SourceOptions {
+    /// Along the input's first axis. All of it, if not given.
+    pub range: Option<Range<usize>>,
+    /// How much may be held, unacknowledged, before [`Source::send`] waits.
+    pub unacknowledged_bytes: usize,
+}
+
+impl Default for SourceOptions {
+    fn default() -> SourceOptions {
+        SourceOptions { range: None, unacknowledged_bytes: 256 << 20 }
+    }
+}
+
+/// Opening one ends any earlier source of the same slice. Once open, it waits out any outage.
+pub struct Source {
+    receipts: Receipts,
+    shape: Shape,
+    note: String,
+    position: u64,
+    begun: bool,
+}
+
+/// How far a source's tokens are synced on two nodes. Another task can watch this while the source sends.
+#[derive(Clone)]
+pub struct Receipts(Arc<Driver<Machine>>);
+
+impl Client {
+    /// Returns once it is known what earlier sources of this slice left behind.
+    pub async fn source(&self, input: &str, options: SourceOptions) -> Result<Source> {
+        let graph = self.graph().await?;
+        let mut shape = find_input(&graph, input)?.1.clone();
+        if let Some(range) = &options.range {
+            match shape.axes.first_mut() {
+                Some(axis) if !range.is_empty() && range.end <= axis.len => axis.len = range.len(),
+                _ => {
+                    return Err(Error::Invalid(format!(
+                        "`{input}` is {shape}, whose first axis has no {range:?}"
+                    )));
+                }
+            }
+        }
+        let machine = Machine::new(input, options.range, options.unacknowledged_bytes, build, rand::random());
+        let driver = Driver::start(&self.access, machine);
+        let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await?;
+        let receipts = Receipts(Arc::new(driver));
+        Ok(Source { receipts, shape, note: found.note, position: found.extent, begun: false })
+    }
+}
+
+impl Source {
+    /// Of one token of this slice.
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// The number of the next token. At first, how many the cluster already has.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// What was last given to [`Source::mark`], by this source or an earlier one.
+    pub fn note(&self) -> &str {
+        &self.note
+    }
+
+    pub fn receipts(&self) -> Receipts {
+        self.receipts.clone()
+    }
+
+    /// Goes back to an earlier token, before anything is sent. Bytes other than those already there are refused.
+    pub fn seek(&mut self, token: u64) -> Result<()> {
+        if self.begun {
+            return Err(Error::Invalid("a source can only seek before it has sent anything".into()));
+        }
+        if token > self.position {
+            let end = self.position;
+            return Err(Error::Invalid(format!(
+                "the input has {end} tokens, so starting at {token} would leave a gap"
+            )));
+        }
+        self.position = token;
+        self.begin();
+        Ok(())
+    }
+
+    /// How many tokens are left of the current frame. A whole frame in one piece is sent without a copy.
+    pub fn frame_rest(&mut self) -> u64 {
+        self.begin().look(Machine::frame_rest)
+    }
+
+    /// Returns once there was room for all these tokens. Nothing leaves until its frame is full or flushed.
+    /// If this is cancelled, [`Source::position`] says how far it got.
+    pub async fn send(&mut self, mut tokens: Bytes) -> Result<()> {
+        let token_bytes = self.shape.bytes();
+        if !tokens.len().is_multiple_of(token_bytes) {
+            let (bytes, shape) = (tokens.len(), &self.shape);
+            return Err(Error::Invalid(format!(
+                "{bytes} bytes are not whole tokens of {shape}, each {token_bytes}"
+            )));
+        }
+        while !tokens.is_empty() {
+            let push = |source: &mut Machine| {
+                Ok(sound(source)?.has_room().then(|| {
+                    let count = source.frame_rest().min((tokens.len() / token_bytes) as u64);
+                    source.push(tokens.split_to(count as usize * token_bytes));
+                    count
+                }))
+            };
+            self.position += self.begin().until(push).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the frame that has been begun, without waiting. It is sent again, whole, when it is full.
+    pub fn dispatch(&mut self) {
+        self.begin().act(Machine::flush);
+    }
+
+    /// Returns once all that was sent is acknowledged.
+    pub async fn flush(&mut self) -> Result<()> {
+        self.dispatch();
+        self.receipts.reach(self.position).await.map(drop)
+    }
+
+    /// Flushes, and leaves a note with the controller for whoever opens this slice next.
+    pub async fn mark(&mut self, note: &str) -> Result<()> {
+        self.commit(note, false).await
+    }
+
+    /// Flushes, and ends the stream here. With several sources, it ends where the shortest does.
+    pub async fn close(&mut self) -> Result<()> {
+        self.commit(&self.note.clone(), true).await
+    }
+
+    async fn commit(&mut self, note: &str, end: bool) -> Result<()> {
+        let driver = self.begin();
+        driver.act(|source| source.mark(note.into(), end));
+        driver.until(|source| Ok(sound(source)?.marked().then_some(()))).await?;
+        self.note = note.into();
+        Ok(())
+    }
+
+    fn begin(&mut self) -> &Driver<Machine> {
+        if !std::mem::replace(&mut self.begun, true) {
+            self.receipts.0.act(|source| source.begin(self.position));
+        }
+        &self.receipts.0
+    }
+}
+
+impl Receipts {
+    /// Every token before this is safe.
+    pub fn acknowledged(&self) -> u64 {
+        self.0.look(Machine::acknowledged)
+    }
+
+    /// Waits until token number `token` is acknowledged, and returns how many are.
+    pub async fn beyond(&self, token: u64) -> Result<u64> {
+        self.reach(token.saturating_add(1)).await
+    }
+
+    async fn reach(&self, count: u64) -> Result<u64> {
+        self.0
+            .until(|source| match source.acknowledged() {
+                acknowledged if acknowledged >= count => Ok(Some(acknowledged)),
+                _ => sound(source).map(|_| None),
+            })
+            .await
+    }
+}
+
+fn sound(source: &Machine) -> Result<&Machine> {
+    source.failure().map_or(Ok(source), |failure| Err(failure.clone().into()))
+}

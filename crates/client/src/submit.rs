@@ -1,0 +1,135 @@
+//! The requests that come with tables: starting a run, and changing a table in it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_graph::{Position, TableId};
+use retune_protocol::Failure;
+use retune_protocol::request::{Reply, Request, Submission, Switch};
+use retune_protocol::view::{Run, RunId, TableEntry};
+use retune_stages::{Loaded, check_table};
+
+use crate::client::unexpected;
+use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
+
+/// The program is one value in the control store, and etcd takes 1.5 MiB in a commit.
+const PROGRAM_BYTES: usize = 512 << 10;
+
+#[derive(Clone, Debug)]
+pub struct SubmitOptions {
+    /// A promise that no table will change, which lets output go on with no controller at all.
+    pub fixed_tables: bool,
+    /// How soon a change of table can act, and so how long output goes on with no controller.
+    pub lead: Duration,
+    pub hedging: bool,
+    pub tune: bool,
+    pub first_plan: Switch,
+    /// Every output is held for each of these from the start.
+    pub subscriptions: Vec<String>,
+    /// How long input is kept after it is needed, as far as the disks allow.
+    pub keep: Duration,
+}
+
+impl Default for SubmitOptions {
+    fn default() -> SubmitOptions {
+        SubmitOptions {
+            fixed_tables: false,
+            lead: Run::USUAL_LEAD,
+            hedging: true,
+            tune: true,
+            first_plan: Switch::default(),
+            subscriptions: vec![DEFAULT_SUBSCRIPTION.into()],
+            keep: Duration::ZERO,
+        }
+    }
+}
+
+impl Client {
+    /// Returns once the tables are safe on the nodes and the first plan runs.
+    pub async fn submit(&self, loaded: &Loaded, options: SubmitOptions) -> Result<RunId> {
+        let SubmitOptions { fixed_tables, lead, hedging, tune, first_plan, subscriptions, keep } = options;
+        let program = loaded.program.clone();
+        if program.includes.values().chain([&program.text]).map(String::len).sum::<usize>() > PROGRAM_BYTES {
+            let problem = format!("the program is over {PROGRAM_BYTES} bytes; move its tables to .npy files");
+            return Err(Error::Invalid(problem));
+        }
+        let contents = loaded.tables().map_err(Box::new)?;
+        let tables = contents.iter().enumerate().map(|(table, bytes)| {
+            let file = loaded.table_file(TableId(table));
+            entry(table, bytes, file.map_or("the program".into(), |file| file.display().to_string()))
+        });
+        let tables: Vec<_> = tables.collect();
+        let outputs = 0..loaded.graph.outputs.len();
+        let subscriptions =
+            subscriptions.iter().flat_map(|name| outputs.clone().map(|output| (name.clone(), output)));
+
+        let id = RunId(rand::random());
+        let lead = (!fixed_tables && !tables.is_empty()).then_some(lead);
+        let run = Run { id, program, lead, hedging, keep };
+        let submission = Submission {
+            run,
+            tables: tables.clone(),
+            subscriptions: subscriptions.collect(),
+            first_plan,
+            tune,
+        };
+        self.order(Request::Submit(submission)).await?;
+        for (entry, bytes) in tables.iter().zip(contents) {
+            self.operator.act(|operator| operator.upload(id, entry.hash, bytes));
+        }
+        self.until_running(id).await.map(|()| id)
+    }
+
+    async fn until_running(&self, id: RunId) -> Result<()> {
+        self.until(|operator| match &operator.outlook().view {
+            view if view.run_id() != Some(id) => Err(Failure::Stopped.into()),
+            view => match &view.marks.fault {
+                Some(fault) => Err(Failure::Halted(fault.clone()).into()),
+                None => Ok((!view.plans.log.is_empty()).then_some(())),
+            },
+        })
+        .await
+    }
+
+    /// Gives a table new contents from position `at`, or from the earliest possible, which it returns.
+    /// `origin` is for people who read the history.
+    pub async fn set_table(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        origin: &str,
+        at: Option<Position>,
+    ) -> Result<Position> {
+        let (run, graph) = self.run().await?;
+        let names = graph.tables.iter().map(|table| table.name.as_str());
+        let table = graph.table(name).ok_or_else(|| Error::unknown("table", name, names))?;
+        let (wanted, given) = (graph[table].shape.bytes(), bytes.len());
+        if given != wanted {
+            let shape = &graph[table].shape;
+            return Err(Error::Invalid(format!(
+                "`{name}` is {shape}, which takes {wanted} bytes and not {given}"
+            )));
+        }
+        check_table(&bytes, &graph[table].shape).map_err(Box::new)?;
+
+        let entry = entry(table.0, &bytes, origin.into());
+        let hash = entry.hash;
+        self.order(Request::StageTable { run, entry }).await?;
+        self.operator.act(|operator| operator.upload(run, hash, bytes));
+        match self.request(Request::SetTable { run, table: table.0, hash, at }).await? {
+            Reply::TableSet { from } => Ok(from),
+            other => Err(unexpected(other)),
+        }
+    }
+}
+
+fn entry(table: usize, bytes: &[u8], origin: String) -> TableEntry {
+    TableEntry {
+        table,
+        hash: blake3::hash(bytes).into(),
+        bytes: bytes.len(),
+        origin,
+        from: None,
+        expired: false,
+    }
+}

@@ -1,0 +1,79 @@
+//! Standing by and leading, in turn. A machine lives for one term of office and starts from the store alone.
+
+use std::convert::Infallible;
+
+use retune_net::{Limits, Listener, Security};
+use retune_protocol::controller::{Controller, Effect};
+use retune_protocol::view::View;
+use retune_protocol::{Machine, Time};
+use retune_shell::{Event, Links, build};
+
+use crate::store::{Records, Store, StoreError, StoreEvent};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("cannot read the control store ({0}); was it written by another release of retune?")]
+    Unreadable(String),
+}
+
+/// Runs until the store fails. `address` is how people should know this controller.
+pub async fn serve(
+    listener: Listener,
+    security: Security,
+    address: String,
+    mut store: Store,
+) -> Result<Infallible, Error> {
+    // No bulk bytes pass through a controller.
+    let limits =
+        Limits { body_bytes: 0, intake_bytes: 64 << 20, outbox_bytes: 64 << 20, ..Limits::default() };
+    let mut links = Links::new(security.always_encrypted(), &[], limits);
+    links.listen(listener);
+    loop {
+        let records = stand_by(&mut links, &mut store).await?;
+        let view = View::from_entries(&records).map_err(|error| Error::Unreadable(error.to_string()))?;
+        tracing::info!(version = view.version(), "leading");
+        let (pid, seed) = (std::process::id(), rand::random());
+        let controller = Controller::new(view, address.clone(), pid, build, seed, links.now());
+        lead(controller, &mut links, &mut store).await?;
+        tracing::warn!("no longer leading");
+        let callers: Vec<_> = links.open().map(|(link, _)| link).collect();
+        callers.into_iter().for_each(|link| links.close(link));
+    }
+}
+
+/// Hangs up on every caller, which then tries the next controller.
+async fn stand_by(links: &mut Links, store: &mut Store) -> Result<Records, StoreError> {
+    loop {
+        tokio::select! {
+            event = store.next() => if let StoreEvent::Elected(records) = event? {
+                return Ok(records);
+            },
+            event = links.next(Time::MAX) => if let Some(Event::Message { link, .. }) = event {
+                links.close(link);
+            },
+        }
+    }
+}
+
+async fn lead(mut controller: Controller, links: &mut Links, store: &mut Store) -> Result<(), StoreError> {
+    loop {
+        while let Some(effect) = controller.poll(links.now()) {
+            match effect {
+                Effect::Net(effect) => links.perform(effect, &controller),
+                // The store has a version of its own, which only this term's commits can have moved.
+                Effect::Commit { entries, .. } => store.commit(entries),
+            }
+        }
+        tokio::select! {
+            biased;
+            event = store.next() => match event? {
+                StoreEvent::Committed => controller.committed(links.now()),
+                StoreEvent::Deposed => return Ok(()),
+                StoreEvent::Elected(_) => unreachable!("elected while leading"),
+            },
+            event = links.next(controller.next_tick()) => links.deliver(event, &mut controller),
+        }
+    }
+}
