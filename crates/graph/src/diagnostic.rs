@@ -8,6 +8,8 @@ use miette::{GraphicalReportHandler, GraphicalTheme, LabeledSpan, NamedSource, S
 /// Bytes of a source file.
 pub type Span = Range<usize>;
 
+const LONGEST_QUOTED_LINE: usize = 10_000;
+
 #[derive(Clone, Debug)]
 pub struct Diagnostic(Box<Details>);
 
@@ -42,8 +44,17 @@ impl Diagnostic {
                 *span = text.floor_char_boundary(span.start)..text.ceil_char_boundary(span.end);
             }
             self.0.source = Some(NamedSource::new(name, text.to_owned()));
+            if !self.is_quotable() {
+                self.0.message += &format!(" ({name}, line {})", self.line().unwrap_or(1));
+            }
         }
         self
+    }
+
+    /// Quoting an endless line helps nobody, and its columns are more than `format!` can pad to.
+    fn is_quotable(&self) -> bool {
+        let text = self.0.source.as_ref().map_or("", |source| source.inner());
+        self.0.labels.is_empty() || text.lines().all(|line| line.len() <= LONGEST_QUOTED_LINE)
     }
 
     /// The culprit's line, counting from one.
@@ -74,7 +85,7 @@ impl miette::Diagnostic for Diagnostic {
     }
 
     fn source_code(&self) -> Option<&dyn SourceCode> {
-        Some(self.0.source.as_ref()?)
+        Some(self.0.source.as_ref().filter(|_| self.is_quotable())?)
     }
 
     fn labels(&self) -> Option<Box<dyn Iterator<Item = LabeledSpan> + '_>> {

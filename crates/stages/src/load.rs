@@ -84,7 +84,11 @@ impl Loaded {
 /// The contents of a table from a `.npy` file, which must have its shape and only finite values.
 pub fn read_table(path: &Path, shape: &Shape) -> Result<Bytes, Diagnostic> {
     let bytes = npy::read_table(path, shape).map_err(|error| {
-        Diagnostic::new(format!("cannot use {} as a table", path.display())).help(error.problem.to_string())
+        let help = match &error.problem {
+            npy::Problem::Io(problem) => format!("{problem}; check the path"),
+            problem => problem.to_string(),
+        };
+        Diagnostic::new(format!("cannot use {} as a table", path.display())).help(help)
     })?;
     check_table(&bytes, shape)?;
     Ok(bytes)

@@ -3,7 +3,7 @@
 use num_integer::Integer;
 
 use super::Builder;
-use crate::{Diagnostic, Graph, Read, StageId};
+use crate::{Diagnostic, Graph, Read};
 
 /// How many reads to look at before giving up, for a period can be astronomically long.
 const PATIENCE: usize = 10_000_000;
@@ -33,18 +33,18 @@ enum Outcome {
 }
 
 struct Loop<'a> {
-    stages: Vec<usize>,
+    stages: &'a [usize],
     /// Sorted by reader.
     links: Vec<Link<'a>>,
     /// The firings of each stage after which the loop is as it was.
     period: Option<Vec<u128>>,
 }
 
-pub(super) fn check(graph: &Graph, builder: &Builder) -> Result<(), Diagnostic> {
+pub(super) fn check(graph: &Graph, order: &[usize], builder: &Builder) -> Result<(), Diagnostic> {
     let mut patience = PATIENCE;
-    for first in (0..graph.stages.len()).filter(|&stage| graph.stages[stage].on_loop == Some(StageId(stage)))
-    {
-        let circuit = Loop::new(graph, StageId(first));
+    let groups = order.chunk_by(|&a, &b| graph.stages[a].on_loop == graph.stages[b].on_loop);
+    for stages in groups.filter(|stages| graph.stages[stages[0]].on_loop.is_some()) {
+        let circuit = Loop::new(graph, stages);
         match circuit.run((0, 0), &mut patience) {
             Outcome::Live => {}
             Outcome::Stuck(firings) => return Err(circuit.deadlock(builder, &firings, &mut patience)),
@@ -52,7 +52,7 @@ pub(super) fn check(graph: &Graph, builder: &Builder) -> Result<(), Diagnostic> 
                 return Err(Diagnostic::new(
                     "this loop's period is too long to show that it never deadlocks",
                 )
-                .at(builder.stages[first].span.clone(), "")
+                .at(builder.stages[stages[0]].span.clone(), "")
                 .help("give it a much longer `delay`, or use rates with more factors in common"));
             }
         }
@@ -60,14 +60,13 @@ pub(super) fn check(graph: &Graph, builder: &Builder) -> Result<(), Diagnostic> 
     Ok(())
 }
 
-impl Loop<'_> {
-    fn new(graph: &Graph, first: StageId) -> Loop<'_> {
-        let stages: Vec<usize> =
-            (0..graph.stages.len()).filter(|&s| graph.stages[s].on_loop == Some(first)).collect();
+impl<'a> Loop<'a> {
+    fn new(graph: &'a Graph, stages: &'a [usize]) -> Loop<'a> {
         let mut links = vec![];
         for (reader, &stage) in stages.iter().enumerate() {
             for (port, read) in graph.stages[stage].reads.iter().enumerate() {
-                let writer = graph.writer(read.stream).and_then(|stage| stages.binary_search(&stage.0).ok());
+                let writer =
+                    graph.writer(read.stream).and_then(|stage| stages.iter().position(|&it| it == stage.0));
                 links.extend(writer.map(|writer| Link {
                     reader,
                     writer,
@@ -77,7 +76,7 @@ impl Loop<'_> {
                 }));
             }
         }
-        Loop { period: period(graph, &stages), stages, links }
+        Loop { period: period(graph, stages), stages, links }
     }
 
     /// Fires greedily, with `extra.1` more initial tokens on link `extra.0`.
@@ -126,7 +125,7 @@ impl Loop<'_> {
         // The edge to mend is the one with a delay already, or else the one that points backwards.
         let mend = circle.iter().max_by_key(|&&link| {
             let link = &self.links[link];
-            (link.read.delay, link.writer.saturating_sub(link.reader))
+            (link.read.delay, self.stages[link.writer].saturating_sub(self.stages[link.reader]))
         });
         let mend = *mend.expect("a circle has a link");
         let declared = |link: usize| &builder.stages[self.stages[self.links[link].reader]];

@@ -8,7 +8,7 @@ mod sizes;
 
 use std::collections::BTreeMap;
 
-pub(crate) use order::ancestors;
+pub(crate) use order::{ancestors, unreached};
 pub use sizes::MAX_BYTES;
 pub(crate) use sizes::{check_definition, check_size};
 
@@ -105,7 +105,7 @@ impl Builder {
         let mut graph = self.connect()?;
         let order = order::find(&mut graph, self)?;
         rates::solve(&mut graph, self)?;
-        liveness::check(&graph, self)?;
+        liveness::check(&graph, &order, self)?;
         graph.frame = frame::choose(&graph, self)?;
         Ok(order::apply(graph, &order))
     }

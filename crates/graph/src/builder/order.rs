@@ -1,7 +1,7 @@
 //! Finds the loops, and an order in which writers come before their readers.
 
 use super::Builder;
-use crate::{Diagnostic, Graph, Read, StageId, Writer};
+use crate::{Diagnostic, Graph, Read, Span, StageId, Writer};
 
 /// For each stage, which stages have a path to it, given each stage's direct writers.
 pub(crate) fn ancestors(writers: &[Vec<usize>]) -> Vec<Vec<bool>> {
@@ -66,13 +66,12 @@ fn check_use(
         all.clone().filter(|&s| reads(s).any(|w| matches!(w, Writer::Input(_)))).collect();
     let exits: Vec<StageId> = graph.outputs.iter().filter_map(|output| graph.writer(output.stream)).collect();
     for (stage, declared) in builder.stages.iter().enumerate().rev() {
-        let error = |message: String| Diagnostic::new(message).at(declared.span.clone(), "");
         if !entries.iter().any(|&entry| feeds(entry, stage)) {
-            return Err(error(format!("no input reaches `{}`", declared.name))
-                .help("input is what drives a loop, so let one of its stages read from outside it"));
+            return Err(unreached(&declared.name, &declared.span));
         }
         if !exits.iter().any(|exit| feeds(stage, exit.0)) {
-            return Err(error(format!("no output depends on `{}`", declared.name))
+            return Err(Diagnostic::new(format!("no output depends on `{}`", declared.name))
+                .at(declared.span.clone(), "")
                 .help("read it in another stage, name it under [outputs], or remove it"));
         }
     }
@@ -84,6 +83,12 @@ fn check_use(
         }
     }
     Ok(())
+}
+
+pub(crate) fn unreached(stage: &str, span: &Span) -> Diagnostic {
+    Diagnostic::new(format!("no input reaches `{stage}`"))
+        .at(span.clone(), "")
+        .help("input is what drives a loop, so let one of its stages read from outside it")
 }
 
 /// Renumbers the stages.

@@ -99,7 +99,7 @@ fn inconsistent(
         "the rates at `{}` are inconsistent, so tokens would pile up for ever",
         declared.name
     ))
-    .at(span(port), format!("`{}` has {has} tokens for each position, but {wanted} are read", name(port)))
+    .at(span(port), format!("`{}` is written at rate {has}, but read at rate {wanted}", name(port)))
     .at(span(known), format!("`{}` sets the pace", name(known)))
     .help(format!("change a rate on the way here, or pass `{}` through {cure}", name(port)))
 }

@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use super::Library;
 use super::convert::element;
 use super::layout::{Layout, ReadLayout, StageLayout};
-use super::tables::{self, Contents};
-use crate::builder::{ancestors, check_definition, unknown_stream};
+use super::tables::{self, Contents, Listed};
+use crate::builder::{ancestors, check_definition, unknown_stream, unreached};
 use crate::{Bounds, Definition, Diagnostic, Edge, Program, Signal, Site};
 
-/// Bounds that still grow after this many rounds are taken to fill their type.
+/// Bounds that still grow after this many rounds are doubled, so that they soon meet a limit or overflow.
 const EXACT_ROUNDS: usize = 3;
-const ROUNDS: usize = 12;
+/// By now doubling has crossed any type, and all feedback is taken to fill its own.
+const DOUBLING_ROUNDS: usize = 70;
+const ROUNDS: usize = 80;
 
 pub(crate) struct Defined {
     pub definition: Definition,
@@ -30,7 +32,7 @@ struct Inference<'a> {
     library: &'a Library,
     /// For each read of each stage, the stage that writes it.
     writers: Vec<Vec<Option<usize>>>,
-    ancestors: Vec<Vec<bool>>,
+    listed: Listed,
     /// By stage and read.
     guesses: BTreeMap<(usize, usize), Signal>,
 }
@@ -45,13 +47,13 @@ pub(crate) fn define_all(
     let writer = |read: &ReadLayout| numbers.get(read.writer()).copied();
     let writers: Vec<Vec<_>> =
         layout.stages.iter().map(|stage| stage.reads.iter().map(writer).collect()).collect();
-    let ancestors =
-        ancestors(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
-    let mut inference = Inference { program, layout, library, writers, ancestors, guesses: BTreeMap::new() };
+    let order = order(layout, &writers)?;
+    let mut inference =
+        Inference { program, layout, library, writers, listed: Listed::default(), guesses: BTreeMap::new() };
     let mut round = 0;
     loop {
         round += 1;
-        let (defined, signals) = inference.round()?;
+        let (defined, signals) = inference.round(&order)?;
         match inference.improve(&signals, round)? {
             None => return Ok(defined),
             Some(read) if round == ROUNDS => {
@@ -64,13 +66,39 @@ pub(crate) fn define_all(
     }
 }
 
+/// Each stage comes when its reads are all known; or else when the unknown ones are feedback that can be guessed.
+fn order(layout: &Layout, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>, Diagnostic> {
+    let above = ancestors(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
+    let (mut order, mut placed) = (vec![], vec![false; writers.len()]);
+    while order.len() < writers.len() {
+        let open = || (0..writers.len()).filter(|&stage| !placed[stage]);
+        let unknown = |stage: usize| {
+            let reads = writers[stage].iter().zip(&layout.stages[stage].reads);
+            reads.filter_map(|(writer, read)| Some((writer.filter(|&writer| !placed[writer])?, read)))
+        };
+        let feedback = |stage: &usize| unknown(*stage).all(|(writer, _)| above[writer][*stage]);
+        let stated = |stage: &usize| unknown(*stage).all(|(_, read)| read.token.is_some());
+        let entered = |stage: &usize| unknown(*stage).count() < writers[*stage].len();
+        let next = open()
+            .find(|&stage| unknown(stage).next().is_none())
+            .or_else(|| open().filter(stated).find(feedback))
+            .or_else(|| open().filter(entered).find(feedback));
+        let Some(next) = next else {
+            let stage = &layout.stages[open().find(feedback).expect("a first loop has only feedback left")];
+            return Err(unreached(&stage.name, &stage.span));
+        };
+        placed[next] = true;
+        order.push(next);
+    }
+    Ok(order)
+}
+
 impl<'a> Inference<'a> {
-    fn round(&mut self) -> Result<(Vec<Defined>, Signals), Diagnostic> {
+    fn round(&mut self, order: &[usize]) -> Result<(Vec<Defined>, Signals), Diagnostic> {
         let inputs = self.layout.inputs.iter().map(|(name, shape, _)| (name.clone(), shape.clone().into()));
         let mut signals: Signals = inputs.collect();
         let mut defined: Vec<Option<Defined>> = self.layout.stages.iter().map(|_| None).collect();
-        while defined.iter().any(Option::is_none) {
-            let stage = self.next(&defined)?;
+        for &stage in order {
             let known: Vec<bool> =
                 self.writers[stage].iter().map(|w| w.is_none_or(|w| defined[w].is_some())).collect();
             let next = self.define(stage, &known, &signals)?;
@@ -79,31 +107,6 @@ impl<'a> Inference<'a> {
             defined[stage] = Some(next);
         }
         Ok((defined.into_iter().flatten().collect(), signals))
-    }
-
-    /// A stage whose reads are all known; or else one whose unknown reads are feedback that can be guessed.
-    fn next(&self, defined: &[Option<Defined>]) -> Result<usize, Diagnostic> {
-        let open = || (0..defined.len()).filter(|&stage| defined[stage].is_none());
-        let unknown = |stage: usize| {
-            let reads = self.writers[stage].iter().zip(&self.layout.stages[stage].reads);
-            reads.filter_map(|(writer, read)| {
-                Some((writer.filter(|&writer| defined[writer].is_none())?, read))
-            })
-        };
-        let feedback = |stage: &usize| unknown(*stage).all(|(writer, _)| self.ancestors[writer][*stage]);
-        let stated = |stage: &usize| unknown(*stage).all(|(_, read)| read.token.is_some());
-        let entered = |stage: &usize| unknown(*stage).count() < self.writers[*stage].len();
-        let next = open()
-            .find(|&stage| unknown(stage).next().is_none())
-            .or_else(|| open().filter(feedback).find(stated))
-            .or_else(|| open().filter(feedback).find(entered));
-        next.ok_or_else(|| {
-            let stage =
-                &self.layout.stages[open().find(feedback).expect("a first loop has only feedback left")];
-            Diagnostic::new(format!("no input reaches `{}`", stage.name))
-                .at(stage.span.clone(), "")
-                .help("input is what drives a loop, so let one of its stages read from outside it")
-        })
     }
 
     fn define(&mut self, stage: usize, known: &[bool], signals: &Signals) -> Result<Defined, Diagnostic> {
@@ -149,7 +152,7 @@ impl<'a> Inference<'a> {
     }
 
     fn consult(
-        &self,
+        &mut self,
         stage: &StageLayout,
         reads: &[Signal],
         edges: Vec<Edge>,
@@ -171,7 +174,8 @@ impl<'a> Inference<'a> {
             return Err(site.wrong_read_count(definition.reads.len()));
         }
         check_definition(&definition).map_err(|error| error.at(stage.span.clone(), ""))?;
-        let tables = definition.tables.iter().map(|port| tables::choose(&site, port, self.program));
+        let tables =
+            definition.tables.iter().map(|port| tables::choose(&site, port, self.program, &mut self.listed));
         let tables = tables.collect::<Result<_, _>>()?;
         site.reject_unasked()?;
         Ok(Defined { definition, edges, tables })
@@ -183,15 +187,17 @@ impl<'a> Inference<'a> {
         for (&(stage, port), guess) in &mut self.guesses {
             let read = &self.layout.stages[stage].reads[port];
             let real = find(read, signals)?;
+            let room = Bounds::of(real.shape.elem);
             if real.shape != guess.shape {
                 *guess = real.clone();
+            } else if round == DOUBLING_ROUNDS {
+                guess.bounds = room;
             } else if real.shape.elem.is_float() || guess.bounds.contains(real.bounds) {
                 continue;
             } else {
-                guess.bounds = guess.bounds.union(real.bounds);
-            }
-            if round > EXACT_ROUNDS {
-                guess.bounds = Bounds::of(guess.shape.elem);
+                let growth = if round > EXACT_ROUNDS { 2 } else { 1 };
+                guess.bounds =
+                    guess.bounds.union(real.bounds).union(guess.bounds.times(growth)).clamped(room);
             }
             wrong = Some(read);
         }

@@ -6,6 +6,9 @@ use super::expression::{Number, evaluate};
 use super::tree::{self, Data, Entry, Section, Value, is_name_char};
 use crate::{Diagnostic, Span, suggest};
 
+/// Every stage may use a parameter, so a long one could cost its length many times over.
+const MOST_BYTES: usize = 4096;
+
 #[derive(Default)]
 pub struct Parameters(BTreeMap<String, Parameter>);
 
@@ -24,6 +27,13 @@ impl Parameters {
     ) -> Result<Parameters, Diagnostic> {
         let mut parameters = Parameters::default();
         for entry in section.entries() {
+            if entry.value.span.len() > MOST_BYTES {
+                return Err(Diagnostic::new(format!(
+                    "a parameter may be at most {MOST_BYTES} characters long"
+                ))
+                .at(entry.span.clone(), "")
+                .help("list long contents under [tables]"));
+            }
             let setting = defines.get(&entry.key);
             let value = match setting {
                 Some(setting) => parameters.setting(entry, setting)?,

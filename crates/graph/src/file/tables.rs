@@ -1,10 +1,11 @@
 //! Which table a stage uses, and where its first contents come from.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 
 use super::convert::element;
 use super::{Parameters, Value};
-use crate::{Diagnostic, Generator, Program, Shape, Site, Span, TablePort, nearest};
+use crate::{Diagnostic, Elem, Generator, Program, Shape, Site, Span, TablePort, nearest};
 
 #[derive(Clone)]
 pub enum Contents {
@@ -18,12 +19,16 @@ pub enum Contents {
     },
 }
 
+/// Listed contents that have been read, by table and layout, since many stages may share one long list.
+pub(crate) type Listed = HashMap<(String, Elem, Vec<usize>), Generator>;
+
 /// A stage's argument names a table under `[tables]`, or gives contents for a table of the stage's own.
 /// Without the argument, the stage takes the table that is called as the argument is, if there is one.
 pub(crate) fn choose(
     site: &Site<'_>,
     port: &TablePort,
     program: &Program,
+    known: &mut Listed,
 ) -> Result<(String, Contents), Diagnostic> {
     let given = site.value(&port.argument);
     let shared =
@@ -60,7 +65,12 @@ pub(crate) fn choose(
             return Err(Diagnostic::new(format!("there is no table `{word}`")).at(span, "").help(help));
         }
         (_, value) => {
-            Contents::Generated(listed(value.expect("matched above"), &port.shape, site.parameters)?)
+            let (value, shape) = (value.expect("matched above"), &port.shape);
+            let key = (name.clone(), shape.elem, shape.axes.iter().map(|axis| axis.len).collect());
+            Contents::Generated(match known.entry(key) {
+                Entry::Occupied(entry) => entry.get().clone(),
+                Entry::Vacant(entry) => entry.insert(listed(value, shape, site.parameters)?).clone(),
+            })
         }
     };
     Ok((name, contents))
