@@ -135,7 +135,7 @@ impl Layout {
 
     fn controller(&self, index: usize) -> Process {
         let controller = self.retune(Role::Controller, index, self.saved.controllers[index]);
-        let members: Vec<_> = self.saved.etcd.iter().map(|&(port, _)| self.url(port)).collect();
+        let members = self.etcd_urls();
         if members.is_empty() { controller } else { controller.flag("etcd", members.join(",")) }
     }
 
@@ -151,7 +151,9 @@ impl Layout {
         let members = self.saved.etcd.iter().enumerate();
         let members =
             members.map(|(index, &(_, peer))| format!("{}={}", Role::Etcd.name(index), self.url(peer)));
-        Process::new(&self.dir, Role::Etcd, index, self.address(client), vec!["etcd".into()])
+        // With pre-vote, a member that returns from isolation does not depose the leader.
+        let words = vec!["etcd".into(), "--pre-vote".into()];
+        Process::new(&self.dir, Role::Etcd, index, self.address(client), words)
             .flag("listen-client-urls", self.url(client))
             .flag("advertise-client-urls", self.url(client))
             .flag("listen-peer-urls", self.url(peer))
@@ -164,6 +166,15 @@ impl Layout {
             .flag("snapshot-count", 10_000)
             .flag("logger", "zap")
             .flag("log-level", "warn")
+    }
+
+    /// Where clients reach each member. Empty without etcd.
+    pub fn etcd_urls(&self) -> Vec<String> {
+        self.saved.etcd.iter().map(|&(client, _)| self.url(client)).collect()
+    }
+
+    pub(crate) fn etcd_peer_url(&self, member: usize) -> String {
+        self.url(self.saved.etcd[member].1)
     }
 
     fn address(&self, port: u16) -> SocketAddr {

@@ -11,6 +11,7 @@
 //! started it, and a stranger that inherits its pid is never mistaken for it.
 
 mod allowance;
+mod etcd;
 mod layout;
 mod process;
 mod running;
@@ -43,6 +44,10 @@ pub enum Error {
     NotReady { names: String, logs: PathBuf },
     #[error("process {0} was killed and does not end; it may be waiting for a disk")]
     Undying(u32),
+    #[error("cannot bring a member back into etcd: {0}")]
+    Etcd(String),
+    #[error(transparent)]
+    Client(#[from] retune_client::Error),
     #[error(transparent)]
     ClusterFile(#[from] retune_net::SetupError),
 }

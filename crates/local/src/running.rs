@@ -131,6 +131,6 @@ mod tests {
     fn a_process_that_cannot_start_is_quoted() {
         let dir = tempfile::tempdir().unwrap();
         let layout = idlers(dir.path()).launched_by(["sh", "-c", "echo no luck; exit 1", "sh"]);
-        assert!(layout.up(Vec::new).unwrap_err().to_string().ends_with("no luck"));
+        assert!(layout.up().unwrap_err().to_string().ends_with("no luck"));
     }
 }

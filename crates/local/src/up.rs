@@ -2,12 +2,16 @@
 
 use std::collections::HashMap;
 use std::net::TcpStream;
+use std::panic::resume_unwind;
 use std::process::Child;
-use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use retune_client::Client;
+use retune_net::ClusterFile;
+use tokio::time::{sleep, timeout};
+
 use crate::layout::take_turn;
-use crate::{Error, Layout, Process, Result, Role, Running, running};
+use crate::{Error, Layout, Process, Result, Role, Running, at, etcd, running};
 
 /// How long nothing may get readier.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -19,6 +23,7 @@ struct Charge {
     process: Process,
     life: Life,
     starts: u32,
+    ready: bool,
 }
 
 enum Life {
@@ -31,24 +36,15 @@ enum Life {
 impl Layout {
     /// Starts every process that is not running, and returns how many those were once all are ready.
     ///
-    /// `joined` asks the controller for the name and pid of each node that it takes for alive. It should give
-    /// up after a second or so, with an empty list. After a failure, what was started is stopped again.
-    pub fn up(&self, joined: impl FnMut() -> Vec<(String, u32)>) -> Result<usize> {
+    /// After a failure the rest is left running, unless not even one node came up.
+    pub fn up(&self) -> Result<usize> {
         let _turn = take_turn(self.dir())?;
-        let processes = self.processes();
-        let mut found: HashMap<_, _> = running::find(&processes).into_iter().collect();
-        let charge = |(index, process)| {
-            let life = found.remove(&index).map_or(Life::Due(Instant::now()), Life::Found);
-            Charge { process, life, starts: 0 }
+        let run = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.map_err(at(self.dir()))?.block_on(self.bring_up())
         };
-        let mut charges: Vec<_> = processes.into_iter().enumerate().map(charge).collect();
-
-        let result = self.tend(&mut charges, joined);
-        let started: Vec<_> = charges.into_iter().filter(|it| it.starts > 0).map(|it| it.process).collect();
-        if result.is_err() {
-            running::kill(&started)?;
-        }
-        result.map(|()| started.len())
+        // On a thread of its own, as the caller's may be inside a runtime already.
+        std::thread::scope(|scope| scope.spawn(run).join()).unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     /// Ends every process, and says how many were running. The data stays.
@@ -57,12 +53,45 @@ impl Layout {
         running::kill(&self.processes())
     }
 
-    fn tend(&self, charges: &mut [Charge], mut joined: impl FnMut() -> Vec<(String, u32)>) -> Result<()> {
+    async fn bring_up(&self) -> Result<usize> {
+        let processes = self.processes();
+        let mut found: HashMap<_, _> = running::find(&processes).into_iter().collect();
+        let emptied = etcd::emptied(&processes).filter(|member| !found.contains_key(member));
+        let charge = |(index, process)| {
+            let life = found.remove(&index).map_or(Life::Due(Instant::now()), Life::Found);
+            Charge { process, life, starts: 0, ready: false }
+        };
+        let mut charges: Vec<_> = processes.into_iter().enumerate().map(charge).collect();
+
+        let result = self.tend_all(&mut charges, emptied).await;
+        let is_of_use = charges.iter().any(|charge| charge.ready && charge.process.role == Role::Node);
+        let started: Vec<_> = charges.into_iter().filter(|it| it.starts > 0).map(|it| it.process).collect();
+        if result.is_err() && !is_of_use {
+            running::kill(&started)?;
+        }
+        result.map(|()| started.len())
+    }
+
+    async fn tend_all(&self, charges: &mut Vec<Charge>, emptied: Option<usize>) -> Result<()> {
+        let client = Client::new(&ClusterFile::read(&self.cluster_file())?)?;
+        if let Some(member) = emptied {
+            let charge = charges.remove(member);
+            self.tend(charges, &client).await?;
+            etcd::readmit(self, member)?;
+            charges
+                .push(Charge { process: charge.process.flag("initial-cluster-state", "existing"), ..charge });
+        }
+        self.tend(charges, &client).await?;
+        etcd::promote_learners(self)
+    }
+
+    async fn tend(&self, charges: &mut [Charge], client: &Client) -> Result<()> {
         let (mut fewest, mut since) = (usize::MAX, Instant::now());
         loop {
             charges.iter_mut().try_for_each(Charge::keep_running)?;
-            let joined: HashMap<_, _> = joined().into_iter().collect();
-            let late: Vec<_> = charges.iter().filter(|charge| !charge.is_ready(&joined)).collect();
+            let joined = joined(client).await;
+            charges.iter_mut().for_each(|charge| charge.ready = charge.is_ready(&joined));
+            let late: Vec<_> = charges.iter().filter(|charge| !charge.ready).collect();
             if late.is_empty() {
                 return Ok(());
             } else if late.len() < fewest {
@@ -73,9 +102,24 @@ impl Layout {
                 names.extend((late.len() > 5).then(|| format!("{} more", late.len() - 5)));
                 return Err(Error::NotReady { names: names.join(", "), logs: self.dir().join("logs") });
             }
-            sleep(Duration::from_millis(20));
+            // The status of a large cluster is large, and the controller has its nodes to welcome.
+            sleep(Duration::from_millis(20) + Duration::from_micros(200) * charges.len() as u32).await;
         }
     }
+}
+
+/// The pid of each node that the controller has heard from and welcomed.
+async fn joined(client: &Client) -> HashMap<String, u32> {
+    let Ok(Ok(status)) = timeout(Duration::from_secs(1), client.status()).await else {
+        return HashMap::new();
+    };
+    let is_present = |state: &str| matches!(state, "up" | "draining" | "drained");
+    status
+        .nodes
+        .into_iter()
+        .filter(|node| is_present(&node.state))
+        .map(|node| (node.name, node.pid))
+        .collect()
 }
 
 impl Charge {

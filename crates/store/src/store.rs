@@ -281,13 +281,6 @@ impl Reader {
         }
     }
 
-    /// The next label in order, or the first of all. A scrub walks the store with this.
-    pub fn label_after(&self, label: &[u8]) -> Option<Label> {
-        let places = self.places();
-        let mut later = places.range(label.to_vec()..).map(|(next, _)| next).filter(|next| *next != label);
-        later.next().or(places.keys().next()).cloned()
-    }
-
     fn places(&self) -> MutexGuard<'_, BTreeMap<Label, Place>> {
         self.places.lock().expect("the index is consistent")
     }

@@ -2,10 +2,12 @@
 
 mod check;
 mod controller;
+mod down;
 mod drain;
 mod feed;
 mod forget;
 mod init;
+mod node;
 mod plan;
 mod read;
 mod reference;
@@ -18,6 +20,7 @@ mod switch;
 mod tables;
 mod tune;
 mod unsubscribe;
+mod up;
 mod why;
 
 use clap::{Parser, Subcommand};
@@ -43,8 +46,14 @@ enum Command {
     Run(run::Run),
     /// Run a program on files, plainly and sequentially
     Reference(reference::Reference),
+    /// Start a cluster on this machine, or whatever part of it is down
+    Up(up::Up),
+    /// Stop every process of a cluster on this machine
+    Down(down::Down),
     /// Make the configuration and credentials of a cluster on several machines
     Init(init::Init),
+    /// Run a node
+    Node(node::Node),
     /// Run a controller
     Controller(controller::Controller),
     /// Start a program on the cluster
@@ -82,7 +91,10 @@ impl Cli {
             Command::Plan(command) => command.run(),
             Command::Run(command) => command.run(),
             Command::Reference(command) => command.run(),
+            Command::Up(command) => command.run(),
+            Command::Down(command) => command.run(),
             Command::Init(command) => command.run(),
+            Command::Node(command) => command.run(&self.cluster),
             Command::Controller(command) => command.run(&self.cluster),
             Command::Submit(command) => command.run(&self.cluster),
             Command::Feed(command) => command.run(&self.cluster),

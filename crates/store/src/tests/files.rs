@@ -23,7 +23,6 @@ fn records_of_every_size_outlive_the_process() {
     let (store, found) = Store::open(dir.path(), 1 << 30).unwrap();
     assert_eq!((found.labels.len(), found.damaged), (group.len(), false));
     assert!(group.iter().all(|record| store.read(&record.label).unwrap() == *record));
-    assert_eq!(store.reader().label_after(&group[0].label).as_ref(), Some(&group[1].label));
 }
 
 #[test]

@@ -1,0 +1,21 @@
+//! `retune down`
+
+use std::path::PathBuf;
+
+use miette::{IntoDiagnostic, Result};
+use retune_local::Layout;
+
+#[derive(clap::Args)]
+pub struct Down {
+    /// The folder that `retune up` was given. Its data stays, and `retune up` goes on from there
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl Down {
+    pub fn run(self) -> Result<()> {
+        let stopped = Layout::open(&self.dir).and_then(|layout| layout.down()).into_diagnostic()?;
+        println!("processes stopped: {stopped}");
+        Ok(())
+    }
+}

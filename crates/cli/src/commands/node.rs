@@ -1,0 +1,89 @@
+//! `retune node`
+
+use std::path::{Path, PathBuf};
+
+use bytesize::ByteSize;
+use miette::{IntoDiagnostic, Result, WrapErr, miette};
+use retune_local::Allowance;
+use retune_node::{Settings, host_name};
+
+use crate::cluster::{ClusterArgs, runtime, start_logging};
+
+#[derive(clap::Args)]
+pub struct Node {
+    /// A TOML file with any of the settings below, such as `memory = "8GiB"`. Flags win over it
+    #[arg(long, value_name = "node.toml")]
+    settings: Option<PathBuf>,
+    #[command(flatten)]
+    flags: Given,
+}
+
+#[derive(clap::Args, serde::Deserialize, Default)]
+#[serde(deny_unknown_fields)]
+struct Given {
+    /// Where it keeps its blocks
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// What the cluster calls it, now and after every restart [default: HOST-FOLDER]
+    #[arg(long)]
+    name: Option<String>,
+    /// Beyond loopback this needs the credentials from `retune init` [default: 127.0.0.1:0]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// Where others reach it [default: where it listens]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// What it would fail together with. Copies of a block avoid sharing one [default: the machine's name]
+    #[arg(long)]
+    host: Option<String>,
+    /// How many tasks it runs at once [default: one for each core]
+    #[arg(long)]
+    cores: Option<usize>,
+    /// The most memory that it uses [default: two thirds of the machine's, up to 32GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// The most disk that it uses [default: half of what is free, up to 1TiB]
+    #[arg(long, value_name = "SIZE")]
+    disk: Option<ByteSize>,
+}
+
+impl Node {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        let file = self.settings.as_deref().map(read).transpose()?.unwrap_or_default();
+        let flags = self.flags;
+        let dir = flags.dir.or(file.dir);
+        let dir =
+            dir.ok_or_else(|| miette!(help = "add --dir FOLDER", "a node needs a folder for its data"))?;
+        let dir = std::path::absolute(dir).into_diagnostic()?;
+        let (usual, folder) = (Allowance::share(1, &dir), dir.file_name().unwrap_or_default().display());
+        let settings = Settings {
+            cluster: cluster.file()?,
+            name: flags.name.or(file.name).unwrap_or_else(|| format!("{}-{folder}", host_name())),
+            host: flags.host.or(file.host).unwrap_or_else(host_name),
+            listen: flags.listen.or(file.listen).unwrap_or("127.0.0.1:0".into()),
+            advertise: flags.advertise.or(file.advertise),
+            cores: flags.cores.or(file.cores).unwrap_or(usual.cores),
+            memory_bytes: flags.memory.or(file.memory).map_or(usual.memory_bytes, |size| size.0),
+            disk_bytes: flags.disk.or(file.disk).map_or(usual.disk_bytes, |size| size.0),
+            dir,
+        };
+        start_logging("info");
+        abort_on_panic();
+        runtime(async { match retune_node::serve(settings).await.into_diagnostic()? {} })
+    }
+}
+
+fn read(path: &Path) -> Result<Given> {
+    let text = std::fs::read_to_string(path).into_diagnostic();
+    let given = text.and_then(|text| toml::from_str(&text).into_diagnostic());
+    given.wrap_err_with(|| format!("cannot use the settings in {}", path.display()))
+}
+
+/// The cluster mends a dead node by itself, but not one that lives on without one of its threads.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,51 @@
+//! `retune up`
+
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use miette::{IntoDiagnostic, Result};
+use retune_local::{Layout, Role, Wish};
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// How many nodes. On a cluster that exists, a larger number adds some [default: as before, or 4]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    nodes: Option<u16>,
+    /// Where the cluster keeps its data and logs
+    #[arg(long)]
+    dir: PathBuf,
+    /// Run three controllers on three members of etcd, so that any one of either may fail
+    #[arg(long)]
+    etcd: bool,
+    /// For each node that is started [default: as before, or a share of the machine]
+    #[arg(long)]
+    cores: Option<usize>,
+    /// Likewise, such as 2GiB
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Likewise
+    #[arg(long, value_name = "SIZE")]
+    disk: Option<ByteSize>,
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let usual = if Layout::open(&self.dir).is_ok() { 0 } else { 4 };
+        let wish = Wish {
+            nodes: self.nodes.map_or(usual, usize::from),
+            etcd: self.etcd,
+            cores: self.cores,
+            memory_bytes: self.memory.map(|size| size.0),
+            disk_bytes: self.disk.map(|size| size.0),
+        };
+        let layout = Layout::create(&self.dir, &wish).into_diagnostic()?;
+        let started = layout.up().into_diagnostic()?;
+        let nodes = layout.processes().iter().filter(|process| process.role == Role::Node).count();
+        if nodes == 1 {
+            eprintln!("warning: input is acknowledged only when it is on two nodes, so one node takes none");
+        }
+        println!("nodes up: {nodes}; processes started: {started}");
+        println!("next: retune -c {} submit PROGRAM", self.dir.join("cluster.toml").display());
+        Ok(())
+    }
+}

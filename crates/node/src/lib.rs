@@ -1,0 +1,44 @@
+//! A node: [`retune_protocol::node::Node`] on real sockets, disks and threads. It decides nothing itself.
+//!
+//! ```text
+//!                        ┌─► writer     groups of blocks, one sync each
+//! sockets ◄─► the shell ─┼─► reader     blocks that are no longer in memory
+//!                 ▲      ├─► workers    one task each, at a lower priority
+//!                 │      └─► preparer   the kernels of coming plans, likewise
+//!                 └── events ──┘
+//! ```
+//!
+//! The shell's thread never waits for anything but its next event. The queues between threads have no bound
+//! of their own, because all that is in them is charged to the state machine's memory budget.
+
+mod meters;
+mod reader;
+mod settings;
+mod shell;
+mod tables;
+mod workers;
+mod writer;
+
+use std::path::PathBuf;
+
+use retune_protocol::node::Event;
+
+pub use settings::{Settings, host_name};
+pub use shell::serve;
+
+/// How the other threads answer. A send fails only while the node is stopping.
+type Events = tokio::sync::mpsc::UnboundedSender<Event>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use {}: {reason}", dir.display())]
+    Store { dir: PathBuf, reason: retune_store::Error },
+    #[error("{0}")]
+    Allowance(&'static str),
+    #[error(transparent)]
+    Network(#[from] retune_net::SetupError),
+}
+
+fn spawn(name: &str, body: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().name(name.into()).spawn(body).expect("the system allows one more thread");
+}

@@ -1,0 +1,69 @@
+//! What a node is told when it starts, and how it shares out its memory.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use retune_net::{ClusterFile, Limits};
+use retune_protocol::view::Profile;
+
+use crate::Error;
+
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub cluster: ClusterFile,
+    /// The cluster knows the node by this, across restarts and changes of address.
+    pub name: String,
+    /// Nodes with the same host are expected to fail together.
+    pub host: String,
+    pub listen: String,
+    /// Where others dial it, if that is not where it listens.
+    pub advertise: Option<String>,
+    pub dir: PathBuf,
+    pub cores: usize,
+    /// For the whole process.
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+impl Settings {
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let demands = [
+            (self.cores >= 1, "a node needs at least one core"),
+            (self.memory_bytes >= 48 * MIB, "a node needs at least 48 MiB of memory"),
+            (self.disk_bytes >= 4 * MIB, "a node needs at least 4 MiB of disk"),
+        ];
+        demands.into_iter().find(|(met, _)| !met).map_or(Ok(()), |(_, demand)| Err(Error::Allowance(demand)))
+    }
+
+    pub(crate) fn limits(&self) -> Limits {
+        Limits { intake_bytes: (self.memory_bytes / 16).min(256 * MIB) as usize, ..Limits::default() }
+    }
+
+    /// What the state machine may count on: the allowances, less what the shell needs beside it.
+    pub(crate) fn profile(&self, bound: SocketAddr) -> Profile {
+        // It leaves a quarter of its memory unspoken for, which covers the intake and idle buffers.
+        let program_and_stacks = 20 * MIB;
+        let journal_and_padding = self.disk_bytes / 32 + MIB / 4;
+        let dialled = if bound.ip().is_unspecified() {
+            format!("{}:{}", host_name(), bound.port())
+        } else {
+            bound.to_string()
+        };
+        Profile {
+            name: self.name.clone(),
+            address: self.advertise.clone().unwrap_or(dialled),
+            host: self.host.clone(),
+            pid: std::process::id(),
+            dir: std::path::absolute(&self.dir).unwrap_or(self.dir.clone()).display().to_string(),
+            cores: self.cores,
+            memory_bytes: self.memory_bytes - program_and_stacks,
+            disk_bytes: self.disk_bytes - journal_and_padding,
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The loop round the state machine: events in, effects out.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use crossbeam_channel::Sender;
+use retune_net::{Listener, Security};
+use retune_protocol::block::Label;
+use retune_protocol::node::{Effect, Event, Memo, Node};
+use retune_protocol::report::Meters;
+use retune_protocol::{Machine, Time};
+use retune_shell::Links;
+use retune_store::Store;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+use crate::workers::Workers;
+use crate::writer::{Change, Writer};
+use crate::{Error, Settings, meters, reader};
+
+const METER_EVERY: Duration = Duration::from_millis(50);
+
+/// Runs a node for ever. Give it a runtime with one thread, and make a panic end the process.
+///
+/// There is no orderly shutdown, because whatever a node has promised is already on its disk.
+pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
+    settings.check()?;
+    let security = Security::new(&settings.cluster)?;
+    let memo_file = retune_store::Memo::in_folder(&settings.dir);
+    let (store, labels, memo) = recover(&settings, &memo_file)
+        .map_err(|reason| Error::Store { dir: settings.dir.clone(), reason })?;
+    let listener = Listener::bind(&settings.listen, &security).await?;
+    let profile = settings.profile(listener.address());
+    tracing::info!(name = profile.name, address = profile.address, blocks = labels.len(), "started");
+
+    let mut links = Links::new(security, &settings.cluster.controllers, settings.limits());
+    links.listen(listener);
+    let (answers, events) = unbounded_channel();
+    let shell = Shell {
+        node: Node::new(profile, memo, labels, retune_shell::build, rand::random()),
+        links,
+        events,
+        workers: Workers::start(settings.cores, &store.reader(), &answers),
+        reads: reader::start(store.reader(), answers.clone()),
+        writer: Writer::start(store, memo_file, answers),
+        metered: None,
+        refusal: None,
+        disk_trouble: None,
+    };
+    Ok(shell.run().await)
+}
+
+fn recover(
+    settings: &Settings,
+    memo: &retune_store::Memo,
+) -> retune_store::Result<(Store, Vec<Label>, Option<Memo>)> {
+    let (mut store, found) = Store::open(&settings.dir, settings.disk_bytes)?;
+    if found.damaged {
+        tracing::warn!("the store is damaged; what is missing will be copied from other nodes");
+    }
+    let decode = |(label, _): &(Vec<u8>, u64)| {
+        Label::decode(label).or_else(|| {
+            store.free(label);
+            None
+        })
+    };
+    let labels = found.labels.iter().filter_map(decode).collect();
+    let memo = match memo.load() {
+        Err(retune_store::Error::Corrupt) => {
+            tracing::warn!("the memo is damaged, so this node will believe any controller");
+            None
+        }
+        other => other?.and_then(|bytes| postcard::from_bytes(&bytes).ok()),
+    };
+    Ok((store, labels, memo))
+}
+
+struct Shell {
+    node: Node,
+    links: Links,
+    events: UnboundedReceiver<Event>,
+    workers: Workers,
+    reads: Sender<Label>,
+    writer: Writer,
+    metered: Option<Time>,
+    /// What the log last said of each, so that it is said once.
+    refusal: Option<String>,
+    disk_trouble: Option<String>,
+}
+
+impl Shell {
+    async fn run(mut self) -> Infallible {
+        loop {
+            let from_network = tokio::select! {
+                event = self.links.next(self.node.next_tick()) => event,
+                Some(event) = self.events.recv() => {
+                    self.handle(event);
+                    None
+                }
+            };
+            while let Ok(event) = self.events.try_recv() {
+                self.handle(event);
+            }
+            self.meter();
+            self.links.deliver(from_network, &mut self.node);
+            while let Some(effect) = self.node.poll(self.links.now()) {
+                self.perform(effect);
+            }
+            if let Some(why) = changed(&mut self.refusal, self.node.refusal()) {
+                tracing::warn!("not following the controller: {why}");
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match &event {
+            Event::Finished { ticket, .. } => self.workers.finished(*ticket),
+            Event::Written(_, result) => {
+                if let Some(why) = changed(&mut self.disk_trouble, result.as_ref().err().map(String::as_str))
+                {
+                    tracing::warn!("cannot store a block: {why}");
+                }
+            }
+            _ => {}
+        }
+        self.node.handle(self.links.now(), event);
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        match effect {
+            Effect::Net(net) => self.links.perform(net, &self.node),
+            Effect::Write(label, bytes) => self.writer.send(Change::Write(label, bytes)),
+            Effect::Free(label) => self.writer.send(Change::Free(label)),
+            Effect::Remember(memo) => self.writer.send(Change::Remember(memo)),
+            Effect::Read(label) => self.reads.send(label).expect("the reader outlives the shell"),
+            Effect::Prepare { run, shards, tables } => self.workers.prepare(run, shards, tables),
+            Effect::Run(work) => self.workers.run(work),
+            Effect::Abandon { ticket } => self.workers.abandon(ticket),
+        }
+    }
+
+    /// Just before a tick, which may report the readings.
+    fn meter(&mut self) {
+        let now = self.links.now();
+        if now < self.node.next_tick() || self.metered.is_some_and(|last| now < last + METER_EVERY) {
+            return;
+        }
+        self.metered = Some(now);
+        let traffic = self.links.total();
+        self.node.meter(Meters {
+            processor: meters::process_time(),
+            resident_bytes: meters::resident_bytes(),
+            received_bytes: traffic.received_bytes,
+            sent_bytes: traffic.sent_bytes,
+            send_blocked: traffic.blocked,
+            disk_busy: self.writer.busy(),
+        });
+    }
+}
+
+/// `now`, if it is news.
+fn changed<'a>(last: &mut Option<String>, now: Option<&'a str>) -> Option<&'a str> {
+    if last.as_deref() == now {
+        return None;
+    }
+    *last = now.map(String::from);
+    now
+}

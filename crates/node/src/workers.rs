@@ -1,0 +1,128 @@
+//! The threads that compute: one for each core, and one that builds kernels ahead of need.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, Sender};
+use retune_compiler::Compiled;
+use retune_exec::{Scratch, Stopped, Workshop};
+use retune_graph::Slice;
+use retune_protocol::node::{Event, Outcome, TableIndex, Work};
+use retune_protocol::view::RunId;
+use retune_store::Reader;
+
+use crate::meters::thread_time;
+use crate::tables::StoredTables;
+use crate::{Events, spawn};
+
+/// On a shared core this leaves the network and the disk three quarters of the time, if they want it.
+const NICENESS: i32 = 5;
+/// An idle worker gives up its scratch memory after this long.
+const IDLE: Duration = Duration::from_secs(2);
+
+type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
+type Order = (Arc<Workshop>, Work, Arc<AtomicBool>);
+
+pub struct Workers {
+    orders: Sender<Order>,
+    preparations: Sender<(Arc<Workshop>, Shards, Arc<TableIndex>)>,
+    run: Option<RunId>,
+    workshop: Arc<Workshop>,
+    /// By ticket, for each task that has not been answered.
+    abandoned: HashMap<u64, Arc<AtomicBool>>,
+}
+
+impl Workers {
+    pub fn start(cores: usize, store: &Reader, events: &Events) -> Workers {
+        let (orders, queue) = crossbeam_channel::unbounded();
+        for index in 0..cores {
+            let (queue, store, events) = (queue.clone(), store.clone(), events.clone());
+            spawn_yielding(&format!("worker{index}"), move || work(&queue, &store, &events));
+        }
+        let (preparations, queue) =
+            crossbeam_channel::unbounded::<(Arc<Workshop>, Shards, Arc<TableIndex>)>();
+        let (store, events) = (store.clone(), events.clone());
+        spawn_yielding("preparer", move || {
+            for (workshop, shards, index) in queue {
+                let _ = events.send(prepare(&workshop, &shards, &StoredTables::new(&index, &store)));
+            }
+        });
+        Workers { orders, preparations, run: None, workshop: Arc::default(), abandoned: HashMap::new() }
+    }
+
+    pub fn prepare(&mut self, run: Option<RunId>, shards: Shards, tables: Arc<TableIndex>) {
+        let workshop = self.workshop(run);
+        self.preparations.send((workshop, shards, tables)).expect("the preparer outlives the shell");
+    }
+
+    pub fn run(&mut self, work: Work) {
+        let (workshop, abandoned) = (self.workshop(Some(work.run)), Arc::<AtomicBool>::default());
+        self.abandoned.insert(work.ticket, abandoned.clone());
+        self.orders.send((workshop, work, abandoned)).expect("the workers outlive the shell");
+    }
+
+    pub fn abandon(&self, ticket: u64) {
+        self.abandoned.get(&ticket).inspect(|abandoned| abandoned.store(true, Relaxed));
+    }
+
+    pub fn finished(&mut self, ticket: u64) {
+        self.abandoned.remove(&ticket);
+    }
+
+    /// Kernels are known by their stages' numbers, which mean something else in another run.
+    fn workshop(&mut self, run: Option<RunId>) -> Arc<Workshop> {
+        if run != self.run {
+            (self.run, self.workshop) = (run, Arc::default());
+        }
+        self.workshop.clone()
+    }
+}
+
+/// A thread that gives way to those that answer peers.
+fn spawn_yielding(name: &str, body: impl FnOnce() + Send + 'static) {
+    spawn(name, || {
+        // On Linux this affects the calling thread alone.
+        let _ = rustix::process::nice(NICENESS);
+        body();
+    });
+}
+
+fn work(queue: &Receiver<Order>, store: &Reader, events: &Events) {
+    for first in queue {
+        let mut scratch = Scratch::default();
+        for order in [first].into_iter().chain(std::iter::from_fn(|| queue.recv_timeout(IDLE).ok())) {
+            let _ = events.send(fulfil(order, store, &mut scratch));
+        }
+    }
+}
+
+/// Takes the order by value, so that its inputs are let go before anyone hears that it is done.
+fn fulfil((workshop, work, abandoned): Order, store: &Reader, scratch: &mut Scratch) -> Event {
+    let (start, used) = (Instant::now(), thread_time());
+    let (tables, abandoned) = (StoredTables::new(&work.tables, store), || abandoned.load(Relaxed));
+    let outcome = match workshop.run(&work.plan, &work.task, &work.given, &tables, scratch, &abandoned) {
+        Ok(parts) => Outcome::Made(parts),
+        Err(Stopped::Abandoned) => Outcome::Abandoned,
+        Err(Stopped::NoTable(hash)) => Outcome::Unreadable(hash),
+        Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
+    };
+    Event::Finished {
+        ticket: work.ticket,
+        outcome,
+        elapsed: start.elapsed(),
+        processor: thread_time() - used,
+    }
+}
+
+fn prepare(workshop: &Workshop, shards: &Shards, tables: &StoredTables) -> Event {
+    let shards: Vec<_> = shards.iter().map(|(plan, piece, slice)| (&**plan, *piece, slice)).collect();
+    workshop.keep_only(&shards, tables);
+    let unreadable =
+        shards.iter().find_map(|&(plan, piece, slice)| match workshop.prepare(plan, piece, slice, tables) {
+            Err(Stopped::NoTable(hash)) => Some(hash),
+            _ => None,
+        });
+    Event::Prepared { unreadable }
+}

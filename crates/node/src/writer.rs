@@ -1,0 +1,200 @@
+//! The thread that changes the disk. Blocks that arrive during one sync share the next.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use retune_protocol::block::Label;
+use retune_protocol::node::{Event, Memo};
+use retune_store::{Record, Store};
+
+use crate::{Events, spawn};
+
+/// A larger group would save next to nothing, and its first block waits for its last.
+const GROUP_BYTES: usize = 16 << 20;
+const SHRINK_EVERY: Duration = Duration::from_secs(15);
+
+pub enum Change {
+    Write(Label, Bytes),
+    Free(Label),
+    Remember(Memo),
+}
+
+pub struct Writer {
+    changes: Sender<Change>,
+    busy_nanoseconds: Arc<AtomicU64>,
+}
+
+impl Writer {
+    pub fn start(store: Store, memo: retune_store::Memo, events: Events) -> Writer {
+        let (changes, queue) = crossbeam_channel::unbounded();
+        let busy_nanoseconds = Arc::<AtomicU64>::default();
+        let disk = Disk { store, memo, unsaved: None, events, busy_nanoseconds: busy_nanoseconds.clone() };
+        spawn("writer", move || disk.run(queue));
+        Writer { changes, busy_nanoseconds }
+    }
+
+    pub fn send(&self, change: Change) {
+        self.changes.send(change).expect("the writer outlives the shell");
+    }
+
+    pub fn busy(&self) -> Duration {
+        Duration::from_nanos(self.busy_nanoseconds.load(Relaxed))
+    }
+}
+
+struct Disk {
+    store: Store,
+    memo: retune_store::Memo,
+    unsaved: Option<Memo>,
+    events: Events,
+    busy_nanoseconds: Arc<AtomicU64>,
+}
+
+impl Disk {
+    fn run(mut self, queue: Receiver<Change>) {
+        let (mut next, mut shrink_at) = (None, Instant::now() + SHRINK_EVERY);
+        loop {
+            if Instant::now() >= shrink_at {
+                // A failure here shows again at the next write, which is where it matters.
+                let _ = self.store.shrink();
+                self.save_memo();
+                shrink_at = Instant::now() + SHRINK_EVERY;
+            }
+            let first = match next.take().map_or_else(|| queue.recv_deadline(shrink_at), Ok) {
+                Ok(change) => change,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            let (start, mut batch) = (Instant::now(), Batch::default());
+            next = [first].into_iter().chain(queue.try_iter()).find_map(|change| batch.add(change));
+            self.apply(batch.changes);
+            self.busy_nanoseconds.fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
+        }
+    }
+
+    /// As if one by one, except that a memo may be saved sooner and a block freed later.
+    fn apply(&mut self, mut changes: Vec<Change>) {
+        changes.retain(|change| {
+            let Change::Remember(memo) = change else { return true };
+            self.unsaved = Some(*memo);
+            false
+        });
+        self.save_memo();
+
+        let leading = changes.iter().take_while(|change| matches!(change, Change::Free(_))).count();
+        let rest = changes.split_off(leading);
+        changes.iter().for_each(|change| self.finish(change, &Ok(())));
+        match self.write(&rest) {
+            // Some may fit, above all after the frees among them.
+            Err(retune_store::Error::Full) if rest.len() > 1 => {
+                rest.into_iter().for_each(|it| self.apply(vec![it]))
+            }
+            result => {
+                let result = result.map_err(|error| error.to_string());
+                rest.iter().for_each(|change| self.finish(change, &result));
+            }
+        }
+    }
+
+    fn write(&mut self, changes: &[Change]) -> retune_store::Result<()> {
+        let record = |change: &Change| match change {
+            Change::Write(label, bytes) => {
+                Some(Record { label: label.encode(), payload: bytes.clone(), checksum: label.crc })
+            }
+            _ => None,
+        };
+        let group: Vec<_> = changes.iter().filter_map(record).collect();
+        if group.is_empty() { Ok(()) } else { self.store.write(&group) }
+    }
+
+    fn finish(&mut self, change: &Change, written: &Result<(), String>) {
+        match change {
+            Change::Write(label, _) => _ = self.events.send(Event::Written(*label, written.clone())),
+            Change::Free(label) => self.store.free(&label.encode()),
+            Change::Remember(_) => {}
+        }
+    }
+
+    /// A memo that cannot be saved is tried again before each later change.
+    fn save_memo(&mut self) {
+        if let Some(memo) = self.unsaved.take()
+            && let Err(error) = self.memo.save(&postcard::to_stdvec(&memo).expect("plain data"))
+        {
+            tracing::debug!(%error, "cannot save the memo");
+            self.unsaved = Some(memo);
+        }
+    }
+}
+
+/// Changes that can share one sync.
+#[derive(Default)]
+struct Batch {
+    changes: Vec<Change>,
+    bytes: usize,
+}
+
+impl Batch {
+    /// Hands back a change that has to wait for the next batch.
+    fn add(&mut self, change: Change) -> Option<Change> {
+        if let Change::Write(label, bytes) = &change {
+            // Frees are put off until after the sync, and one of them would take this block with it.
+            let was_freed =
+                self.changes.iter().any(|earlier| matches!(earlier, Change::Free(freed) if freed == label));
+            if was_freed || self.bytes >= GROUP_BYTES {
+                return Some(change);
+            }
+            self.bytes += bytes.len().max(retune_buffer::PAGE * 4);
+        }
+        self.changes.push(change);
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_protocol::block::Key;
+    use retune_protocol::view::RunId;
+
+    use super::*;
+
+    /// Queues all the changes before the writer sees any. Gives the outcome of each write, and the frames kept.
+    fn apply(changes: &[(&str, u64)], block_bytes: usize) -> (Vec<bool>, Vec<u64>) {
+        let dir = tempfile::tempdir().unwrap();
+        let bytes = Bytes::from(vec![7; block_bytes]);
+        let label = |frame| Label::new(RunId(1), Key::Input { frame, source: 0 }, 1, &bytes);
+        let (sender, queue) = crossbeam_channel::unbounded();
+        for &(verb, frame) in changes {
+            let change = if verb == "write" {
+                Change::Write(label(frame), bytes.clone())
+            } else {
+                Change::Free(label(frame))
+            };
+            sender.send(change).unwrap();
+        }
+        drop(sender);
+
+        let (store, memo) =
+            (Store::open(dir.path(), 3 << 20).unwrap().0, retune_store::Memo::in_folder(dir.path()));
+        let (reader, (events, mut answers)) = (store.reader(), tokio::sync::mpsc::unbounded_channel());
+        Disk { store, memo, unsaved: None, events, busy_nanoseconds: Arc::default() }.run(queue);
+        let outcomes =
+            std::iter::from_fn(|| answers.try_recv().ok()).map(|it| matches!(it, Event::Written(_, Ok(()))));
+        (outcomes.collect(), (0..9).filter(|&frame| reader.read(&label(frame).encode()).is_ok()).collect())
+    }
+
+    #[test]
+    fn writes_and_frees_of_one_block_keep_their_order() {
+        let changes =
+            [("write", 0), ("write", 1), ("free", 0), ("free", 1), ("write", 1), ("free", 2), ("write", 2)];
+        assert_eq!(apply(&changes, 100), (vec![true; 4], vec![1, 2]));
+    }
+
+    #[test]
+    fn a_group_that_is_too_large_is_stored_as_far_as_it_fits() {
+        let changes = [("write", 0), ("write", 1), ("write", 2), ("free", 0), ("write", 3)];
+        assert_eq!(apply(&changes, 1 << 20), (vec![true, true, false, true], vec![1, 3]));
+    }
+}
