@@ -19,8 +19,12 @@ pub const UNPACKED: &[Package] = &[
 ];
 
 /// Installed in the system. Only tests with `privileged` in their names may use these.
-pub const PRIVILEGED: &[Package] =
-    &[package("fuse3", "fusermount3"), package("iproute2", "ip"), package("nftables", "nft")];
+pub const PRIVILEGED: &[Package] = &[
+    package("fuse3", "fusermount3"),
+    package("iproute2", "ip"),
+    package("iptables", "iptables-restore"),
+    package("faketime", "faketime"),
+];
 
 /// Installed in `target/venv`, whose `python3` comes first on the tests' `PATH`.
 pub const PYTHON: &[&str] = &["maturin>=1.9,<2", "numpy>=2,<3", "pytest>=8,<10", "scipy>=1.13,<2"];

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod commands;
+mod display;
 mod files;
 mod program;
 mod progress;

@@ -46,6 +46,11 @@ impl Sky {
         draw(draw(self.seed, 2), antenna as u64).is_multiple_of(DEAD_ONE_IN)
     }
 
+    /// The samples by which the pulse at a frequency, from -0.5 to 0.5 cycles a sample, trails that at the top.
+    pub fn pulse_delay(&self, frequency: f64) -> f64 {
+        (self.pulse.end - self.pulse.start) as f64 * (4.0 / (frequency + 1.5).powi(2) - 1.0) / 3.0
+    }
+
     /// Fills `into`, as `[samples][antennas][2]`, from sample number `first` on.
     pub fn fill(&self, first: u64, antennas: Range<usize>, into: &mut [u8]) {
         let shape = Shape::new(Elem::Ci8, &[("antenna", self.antennas)]);

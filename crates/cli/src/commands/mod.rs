@@ -1,7 +1,9 @@
 //! One file for each command.
 
+mod bench;
 mod check;
 mod controller;
+mod demo;
 mod down;
 mod drain;
 mod feed;
@@ -82,6 +84,10 @@ enum Command {
     Unsubscribe(unsubscribe::Unsubscribe),
     /// End the program, and discard all its data
     Stop(stop::Stop),
+    /// Measure a scenario on real processes, and check every output
+    Bench(Box<bench::Bench>),
+    /// Run a small cluster through a slowdown, a switch and a crash, and verify it
+    Demo(demo::Demo),
 }
 
 impl Cli {
@@ -109,6 +115,8 @@ impl Cli {
             Command::Forget(command) => command.run(&self.cluster),
             Command::Unsubscribe(command) => command.run(&self.cluster),
             Command::Stop(command) => command.run(&self.cluster),
+            Command::Bench(command) => command.run(&self.cluster),
+            Command::Demo(command) => command.run(),
         }
     }
 }

@@ -1,0 +1,224 @@
+//! `retune bench`
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use miette::{IntoDiagnostic, Result, bail};
+use retune_harness::checker::{Checker, Share};
+use retune_harness::job::Job;
+use retune_harness::outside::cores::Cores;
+use retune_harness::part::{self, Part};
+use retune_harness::report::Report;
+use retune_harness::scenario::{Offer, Scenario};
+use retune_harness::trial::Trial;
+use retune_harness::who::Who;
+use retune_harness::{Machine, bench, record};
+use tempfile::TempDir;
+
+use crate::cluster::ClusterArgs;
+use crate::display::{explain, watching};
+use crate::program::assignment;
+
+#[derive(clap::Args)]
+pub struct Bench {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Picks the samples, the victims and every schedule [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+    /// Report every second as well
+    #[arg(long)]
+    timeline: bool,
+    /// Keep the records and logs in this folder [default: only after a failure]
+    #[arg(long, value_name = "DIR")]
+    records: Option<PathBuf>,
+    /// Use only these cores, as in 0-15 [default: all that this process may]
+    #[arg(long)]
+    cores: Option<Cores>,
+    /// Put data folders on disk under this one [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    #[command(flatten)]
+    changes: Changes,
+    #[command(flatten)]
+    apart: Apart,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Variants of the scenario")]
+struct Changes {
+    /// Such as 500MB/s, or 70% of the undisturbed rate, or `sustained` to search for it
+    #[arg(long)]
+    rate: Option<Offer>,
+    /// Leave out slowdowns, pauses and faults
+    #[arg(long)]
+    undisturbed: bool,
+    /// Keep data folders in memory
+    #[arg(long)]
+    in_memory: bool,
+    /// Seconds to measure for. Under 60, a rate does not count as sustained
+    #[arg(long, value_name = "SECONDS")]
+    hold: Option<f64>,
+    /// Seconds before the measured part
+    #[arg(long, value_name = "SECONDS")]
+    warm_up: Option<f64>,
+    /// Use so many nodes
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// Start from this layout or plan file
+    #[arg(long)]
+    plan: Option<String>,
+    /// Freeze the plan
+    #[arg(long)]
+    no_tuner: bool,
+    /// Never repeat late work
+    #[arg(long)]
+    no_hedging: bool,
+    /// Switch by stopping, draining and restarting, as a yardstick
+    #[arg(long)]
+    stop_the_world: bool,
+    /// Set a parameter of the program
+    #[arg(short = 'D', value_name = "NAME=VALUE", value_parser = assignment)]
+    defines: Vec<(String, String)>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "One part at a time, against the cluster that -c names")]
+struct Apart {
+    /// conductor, source0, consumer0 and so on; meter, checker, report
+    #[arg(long, requires_all = ["seed", "records"])]
+    role: Option<Role>,
+    /// When the first sample falls due, in seconds since 1970
+    #[arg(long, requires = "role", value_name = "TIME")]
+    start: Option<f64>,
+    /// For a checker: which of how many shares to check, as in 3/8
+    #[arg(long, requires = "role")]
+    share: Option<Share>,
+    /// For a meter: a process on this machine, as in node3=4711
+    #[arg(long, requires = "role", value_name = "NAME=PID", value_parser = watched)]
+    watch: Vec<(Who, u32)>,
+    #[arg(long, requires = "role", hide = true)]
+    other_bytes: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Role {
+    Conductor,
+    Client(Who),
+    Meter,
+    Checker,
+    Report,
+}
+
+impl Bench {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        let scenario =
+            Scenario::read(&self.scenario).and_then(|it| self.changes.apply(it)).map_err(explain)?;
+        let seed = self.seed.unwrap_or_else(new_seed);
+        let mut machine = Machine::this().map_err(explain)?;
+        machine.cores = self.cores.clone().unwrap_or(machine.cores);
+        machine.scratch = self.scratch.clone().unwrap_or(machine.scratch);
+        if let Some((role, records)) = self.apart.role.zip(self.records.as_deref()) {
+            let job = Job::new(&scenario).map_err(explain)?;
+            let trial = Trial::new(scenario, Arc::new(job), seed).map_err(explain)?;
+            return self.play(role, &trial, records, &machine, cluster);
+        }
+
+        let mut temporary = TempDir::with_prefix("retune-records-").into_diagnostic()?;
+        let records =
+            std::path::absolute(self.records.as_deref().unwrap_or(temporary.path())).into_diagnostic()?;
+        let outcome = watching(|observer| bench::Bench::run(&scenario, seed, &machine, &records, observer));
+        outcome.and_then(|report| self.print(report)).inspect_err(|_| {
+            if bench::Bench::folder(&records, 0).exists() {
+                temporary.disable_cleanup(self.records.is_none());
+                eprintln!("seed {seed}; records and logs are in {}", records.display());
+            }
+        })
+    }
+
+    fn play(
+        &self,
+        role: Role,
+        trial: &Trial,
+        records: &Path,
+        machine: &Machine,
+        cluster: &ClusterArgs,
+    ) -> Result<()> {
+        let part = || {
+            let start = self.apart.start.context("this role needs --start");
+            start.map(|start| Part { trial, records, start }).map_err(explain)
+        };
+        match role {
+            Role::Conductor => part()?.conductor(&cluster.file()?).map_err(explain),
+            Role::Client(who) => {
+                part()?.client(who, &cluster.file()?, self.apart.other_bytes).map_err(explain)
+            }
+            Role::Meter => part()?.meter(&self.apart.watch).map_err(explain),
+            Role::Checker => watching(|observer| {
+                std::fs::create_dir_all(records)?;
+                let checker = Checker { trial, frames: trial.frames(), record: &record::merge(records)? };
+                checker.run(self.apart.share.unwrap_or_default(), &machine.cores, records, observer)
+            }),
+            Role::Report => self.print(part::report(trial, records).map_err(explain)?),
+        }
+    }
+
+    fn print(&self, mut report: Report) -> Result<()> {
+        report.timeline.retain(|_| self.timeline);
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(&report).into_diagnostic()?),
+            false => print!("{report}"),
+        }
+        if !report.passed {
+            bail!("a promise was broken, an expectation was missed, or no rate was sustained");
+        }
+        Ok(())
+    }
+}
+
+impl Changes {
+    fn apply(&self, scenario: Scenario) -> anyhow::Result<Scenario> {
+        let mut scenario = if self.undisturbed { scenario.undisturbed() } else { scenario };
+        let Scenario { cluster, load, define, switches, .. } = &mut scenario;
+        load.rate = self.rate.unwrap_or(load.rate);
+        load.hold = self.hold.unwrap_or(load.hold);
+        load.warm_up = self.warm_up.unwrap_or(load.warm_up);
+        cluster.nodes = self.nodes.unwrap_or(cluster.nodes);
+        cluster.plan = self.plan.clone().or(cluster.plan.take());
+        cluster.in_memory |= self.in_memory;
+        cluster.tuner &= !self.no_tuner;
+        cluster.hedging &= !self.no_hedging;
+        switches.iter_mut().for_each(|switches| switches.stop_the_world |= self.stop_the_world);
+        define.extend(self.defines.iter().map(|(name, value)| (name.clone(), value.as_str().into())));
+        scenario.validate().map(|()| scenario)
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Role, Self::Err> {
+        Ok(match word {
+            "conductor" => Role::Conductor,
+            "meter" => Role::Meter,
+            "checker" => Role::Checker,
+            "report" => Role::Report,
+            _ => Role::Client(word.parse().map_err(|_| "see --help for the roles")?),
+        })
+    }
+}
+
+fn watched(word: &str) -> Result<(Who, u32), String> {
+    let (name, pid) = assignment(word)?;
+    Ok((name.parse()?, pid.parse().map_err(|_| format!("`{pid}` is no process id"))?))
+}
+
+/// Short enough to type again.
+pub fn new_seed() -> u64 {
+    rand::random_range(0..1_000_000)
+}

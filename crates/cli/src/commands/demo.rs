@@ -1,0 +1,52 @@
+//! `retune demo`
+
+use std::path::PathBuf;
+
+use miette::{Result, bail};
+use retune_harness::Machine;
+use retune_harness::demo;
+
+use crate::display::{explain, watching};
+
+#[derive(clap::Args)]
+pub struct Demo {
+    /// Where to leave the picture of the pulse
+    #[arg(long, default_value = "pulse.png")]
+    picture: PathBuf,
+    /// Picks the sky, and the nodes that suffer [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl Demo {
+    pub fn run(self) -> Result<()> {
+        println!(
+            "Four nodes turn a synthetic sky into beams. One will slow down, the plan will change, one will crash."
+        );
+        let seed = self.seed.unwrap_or_else(super::bench::new_seed);
+        let machine = Machine { private_network: false, ..Machine::this().map_err(explain)? };
+        let demo::Demo { report, pulse, true_beam } =
+            watching(|observer| demo::run(seed, &machine, &self.picture, observer))?;
+        let Some(pulse) = pulse else { bail!("the demo went wrong:\n{report}") };
+
+        let (measures, outputs) = (&report.measures, report.outputs);
+        let milliseconds = |seconds: f64| format!("{:.0} ms", seconds * 1e3);
+        println!();
+        for switch in measures.switches.iter().filter(|switch| switch.requested) {
+            println!("The switch held output up for {}.", milliseconds(switch.stall));
+        }
+        for fault in &measures.faults {
+            println!("The crash of {} held it up for {}.", fault.on[0], milliseconds(fault.stall));
+        }
+        let (beam, strength) = (pulse.beam, pulse.strengths[pulse.beam]);
+        if beam != true_beam {
+            bail!("the pulse was found in beam {beam}, but lies in beam {true_beam} (seed {seed})");
+        }
+        println!(
+            "The pulse is in beam {beam}, as it should be, at {strength:.0} sigma: see {}",
+            self.picture.display()
+        );
+        println!("{} of {} outputs matched the reference, bit for bit.", outputs.matched, outputs.delivered);
+        Ok(())
+    }
+}

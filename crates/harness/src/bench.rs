@@ -1,0 +1,157 @@
+//! A whole benchmark on this machine: the trials that it takes, the check of them all, and the report.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+
+use crate::checker::Checker;
+use crate::conductor::{Manner, conduct};
+use crate::job::Job;
+use crate::judge::{Audit, History, Measures};
+use crate::progress::{Observer, Progress};
+use crate::record::{self, Entry, Event};
+use crate::report::{Attempt, Report, speed};
+use crate::rig::Machine;
+use crate::scenario::{ByteRate, Load, Offer, Scenario};
+use crate::search;
+use crate::trial::Trial;
+
+/// Seconds of warm-up and of measurement, in a probe and in a trial that only narrows the search.
+const PROBE: (f64, f64) = (3.0, 6.0);
+const SHORT: (f64, f64) = (5.0, 15.0);
+/// A probe's sources wait only for its gate.
+const BOUNDLESS: ByteRate = ByteRate(1e13);
+
+pub struct Bench<'a> {
+    machine: &'a Machine,
+    observer: &'a Observer<'a>,
+    /// Each trial has a folder in it.
+    records: &'a Path,
+    job: Arc<Job>,
+    seed: u64,
+    done: Vec<Finished>,
+}
+
+struct Finished {
+    trial: Trial,
+    record: Vec<Entry>,
+    attempt: Attempt,
+}
+
+impl<'a> Bench<'a> {
+    pub fn run(
+        scenario: &Scenario,
+        seed: u64,
+        machine: &'a Machine,
+        records: &'a Path,
+        observer: &'a Observer<'a>,
+    ) -> Result<Report> {
+        let job = Arc::new(Job::new(scenario)?);
+        let mut bench = Bench { machine, observer, records, job, seed, done: vec![] };
+        match scenario.load.rate {
+            Offer::Fixed(rate) => bench.attempt(scenario, rate, Manner::Complete).map(drop)?,
+            Offer::Share(share) => {
+                let rate = ByteRate(share * bench.undisturbed_rate(scenario)?);
+                bench.attempt(scenario, rate, Manner::Complete)?;
+            }
+            Offer::Sustained => {
+                if let Some(rate) = bench.narrow(scenario)? {
+                    search::confirm(rate, |rate| bench.holds(scenario, rate))?;
+                }
+            }
+        }
+        let mut report = bench.judge()?;
+        report.searched = scenario.load.rate == Offer::Sustained;
+        report.passed &= report.rate.is_some() || !report.searched;
+        Ok(report)
+    }
+
+    /// Where trial number `index` leaves its record.
+    pub fn folder(records: &Path, index: usize) -> PathBuf {
+        records.join(format!("trial{index}"))
+    }
+
+    /// With switches among named plans, that of the slowest plan.
+    fn undisturbed_rate(&mut self, scenario: &Scenario) -> Result<f64> {
+        let mut calm = Scenario { switches: None, ..scenario.undisturbed() };
+        calm.load.steps.clear();
+        let mut plans: Vec<_> =
+            scenario.switches.iter().flat_map(|it| it.plans.iter().cloned().map(Some)).collect();
+        plans.sort();
+        plans.dedup();
+        calm.cluster.tuner &= plans.is_empty();
+        plans.extend(plans.is_empty().then(|| scenario.cluster.plan.clone()));
+        plans.into_iter().try_fold(f64::MAX, |slowest, plan| {
+            calm.cluster.plan = plan;
+            Ok(slowest.min(self.narrow(&calm)?.context("the undisturbed cluster held no rate at all")?))
+        })
+    }
+
+    /// The highest rate that short trials hold.
+    fn narrow(&mut self, scenario: &Scenario) -> Result<Option<f64>> {
+        let probe = self.attempt(&shortened(scenario, PROBE), BOUNDLESS, Manner::Probe)?.delivered_rate;
+        let short = shortened(scenario, SHORT);
+        search::narrow(probe, |rate| self.holds(&short, rate))
+    }
+
+    fn holds(&mut self, scenario: &Scenario, rate: f64) -> Result<bool> {
+        Ok(self.attempt(scenario, ByteRate(rate), Manner::Hopeful)?.shortfalls.is_empty())
+    }
+
+    fn attempt(&mut self, scenario: &Scenario, rate: ByteRate, manner: Manner) -> Result<&Attempt> {
+        let offered_rate = (manner != Manner::Probe).then_some(rate.0);
+        let heading = offered_rate.map_or("probing".into(), |rate| format!("offering {}", speed(rate)));
+        self.observer.tell(Progress::Heading(heading));
+
+        // Clients read the scenario from a file, so the trial is made from that same file.
+        let folder = Bench::folder(self.records, self.done.len());
+        let load = Load { rate: Offer::Fixed(rate), ..scenario.load.clone() };
+        std::fs::create_dir_all(self.records)?;
+        std::fs::create_dir(&folder)
+            .with_context(|| format!("cannot make {}; name a new folder", folder.display()))?;
+        std::fs::write(
+            record::scenario_file(&folder),
+            toml::to_string(&Scenario { load, ..scenario.clone() })?,
+        )?;
+        let trial =
+            Trial::new(Scenario::read(&record::scenario_file(&folder))?, self.job.clone(), self.seed)?;
+
+        conduct(&trial, manner, self.machine, &folder, self.observer)?;
+        let record = record::merge(&folder)?;
+        let history = History::new(&trial, &record);
+        let (delivered_rate, hold) = (history.delivered_rate(), scenario.load.hold);
+        let shortfalls = if manner == Manner::Probe { vec![] } else { Measures::of(&history).shortfalls };
+        let attempt = Attempt { offered_rate, delivered_rate, hold, shortfalls };
+        self.observer.tell(Progress::Outcome(attempt.to_string()));
+        self.done.push(Finished { trial, record, attempt });
+        Ok(&self.done[self.done.len() - 1].attempt)
+    }
+
+    /// All trials have the same samples, so one run in this process checks every output of them all.
+    fn judge(&self) -> Result<Report> {
+        self.observer.tell(Progress::Heading("checking every output".into()));
+        let (last, earlier) = self.done.split_last().expect("there was a trial");
+        let reached = self.done.iter().flat_map(|it| &it.record).filter_map(|entry| match &entry.event {
+            Event::Got(got) => {
+                Some(self.job.frame_of(&self.job.consumers[got.consumer], got.tokens.start) + 1)
+            }
+            _ => None,
+        });
+        let folder = self.records.join("answers");
+        let checker =
+            Checker { trial: &last.trial, frames: reached.max().unwrap_or(0), record: &last.record };
+        checker.run(Default::default(), &self.machine.cores, &folder, self.observer)?;
+        let answers = record::merge(&folder)?;
+
+        let mut audit = Audit::default();
+        earlier.iter().for_each(|it| audit.absorb(Audit::of(&History::new(&it.trial, &it.record), &answers)));
+        let trials = self.done.iter().map(|it| it.attempt.clone()).collect();
+        Ok(Report { trials, ..Report::new(&last.trial, &last.record, &answers, audit) })
+    }
+}
+
+fn shortened(scenario: &Scenario, (warm_up, hold): (f64, f64)) -> Scenario {
+    let (warm_up, hold) = (warm_up.min(scenario.load.warm_up), hold.min(scenario.load.hold));
+    Scenario { load: Load { warm_up, hold, ..scenario.load.clone() }, ..scenario.clone() }
+}

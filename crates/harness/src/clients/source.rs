@@ -1,0 +1,124 @@
+//! A source sends its slice by the clock, whatever the cluster does, and never sends again what was
+//! acknowledged.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use retune_client::{Client, ClusterFile, Source, SourceOptions};
+
+use super::gate::Gate;
+use super::{persist, recollect};
+use crate::job::Tap;
+use crate::judge::DEADLINE;
+use crate::record::{Event, Log};
+use crate::trial::Trial;
+use crate::who::Role;
+
+const MOST_UNACKNOWLEDGED: f64 = 4e9;
+const FORGERS_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Sender<'a> {
+    pub trial: &'a Trial,
+    pub number: usize,
+    pub cluster: &'a ClusterFile,
+    pub records: &'a Path,
+    pub log: &'a Log,
+}
+
+impl Sender<'_> {
+    pub async fn run(&self) -> Result<()> {
+        let source = self.number;
+        let (_client, mut handle) = self.open().await?;
+        self.log.note(Event::Adopted { source, upto: handle.position() });
+        let receipts = handle.receipts();
+        let mut noted = None;
+        let mut note = |upto| {
+            if noted.replace(upto) != Some(upto) {
+                self.log.note(Event::Acknowledged { source, upto });
+            }
+        };
+        let listen = async {
+            loop {
+                let upto = receipts.acknowledged();
+                note(upto);
+                if receipts.beyond(upto).await.is_err() {
+                    // The sending half reports the error.
+                    std::future::pending::<()>().await;
+                }
+            }
+        };
+        let send = async {
+            self.send_all(&mut handle).await?;
+            anyhow::Ok(handle.close().await?)
+        };
+        tokio::select! {
+            () = listen => {}
+            sent = send => sent?,
+        }
+        note(receipts.acknowledged());
+        self.log.note(Event::Closed { source });
+        Ok(())
+    }
+
+    async fn send_all(&self, handle: &mut Source) -> Result<()> {
+        let (Trial { job, timetable, .. }, gate) = (self.trial, Gate::of(self.records));
+        for frame in job.frame_of(self.tap(), handle.position())..self.trial.frames() {
+            let tokens = handle.position()..job.tokens_in(self.tap(), frame).end;
+            let block = self.trial.block(self.tap(), tokens.clone());
+            self.log.clock.until(timetable.due((frame + 1) * job.graph().frame)).await;
+            gate.pass(frame).await;
+            handle.send(block).await?;
+            self.log.note(Event::Sent { source: self.number, upto: tokens.end });
+        }
+        Ok(())
+    }
+
+    /// Offers other bytes for the last block that an earlier life had acknowledged.
+    pub async fn forge(&self) -> Result<()> {
+        let (job, source) = (&self.trial.job, self.number);
+        let acknowledged =
+            recollect(self.records, Role::Source.number(source))?.filter_map(|event| match event {
+                Event::Acknowledged { upto, .. } => upto.checked_sub(1),
+                _ => None,
+            });
+        let Some(last) = acknowledged.max() else { return Ok(()) };
+        let tokens = job.tokens_in(self.tap(), job.frame_of(self.tap(), last)).start..last + 1;
+        let liar = Trial { seed: !self.trial.seed, ..self.trial.clone() };
+        let (client, mut handle) = self.open().await?;
+        let attempt = async {
+            handle.seek(tokens.start)?;
+            handle.send(liar.block(self.tap(), tokens.clone())).await?;
+            handle.flush().await?;
+            // Below the floor there is nothing left to compare with, and nothing left to harm.
+            let floor = client.status().await?.run.map_or(0, |run| run.floor);
+            anyhow::Ok(floor <= job.position_of(self.tap(), tokens.start))
+        };
+        let accepted = matches!(tokio::time::timeout(FORGERS_PATIENCE, attempt).await, Ok(Ok(true)));
+        self.log.note(Event::Forged { source, tokens, accepted });
+        Ok(())
+    }
+
+    async fn open(&self) -> Result<(Client, Source)> {
+        let Trial { job, scenario, rate, .. } = self.trial;
+        let tap = self.tap();
+        // The library must not hold the source up before the deadline would count against it anyway.
+        let own_rate =
+            rate.0 / job.bytes_per_position() * job.tokens_per_position(tap) * tap.shape.bytes() as f64;
+        let room = (own_rate * DEADLINE).min(MOST_UNACKNOWLEDGED) as usize;
+        persist(self.log, scenario.load.window().end, async || {
+            let client = Client::connect(self.cluster).await?;
+            let options = SourceOptions {
+                range: tap.range(),
+                unacknowledged_bytes: room.max(SourceOptions::default().unacknowledged_bytes),
+            };
+            let handle = client.source(&job.graph().inputs[tap.endpoint].name, options).await?;
+            Ok((client, handle))
+        })
+        .await
+    }
+
+    fn tap(&self) -> &Tap {
+        &self.trial.job.sources[self.number]
+    }
+}

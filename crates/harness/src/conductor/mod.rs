@@ -1,0 +1,188 @@
+//! Plays the operator: submits the program, asks for switches, and writes down what the cluster shows.
+
+mod follower;
+mod local;
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use retune_client::status::Status;
+use retune_client::{Client, DEFAULT_SUBSCRIPTION, SubmitOptions, Switch, Target};
+use retune_compiler::Plan;
+use tokio::sync::watch;
+
+pub use local::{Manner, conduct};
+
+use crate::record::{Event, Log};
+use crate::scenario::{Moment, SwitchStep};
+use crate::timetable::sleep;
+use crate::trial::Trial;
+use crate::who::{Role, Who};
+
+const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Conductor<'a> {
+    trial: &'a Trial,
+    client: &'a Client,
+    pub log: &'a Log,
+    /// The latest requested switch, and how far it has come.
+    moment: watch::Sender<(usize, SwitchStep)>,
+    leader: Cell<u32>,
+}
+
+pub async fn submit(trial: &Trial, client: &Client) -> Result<()> {
+    let cluster = &trial.scenario.cluster;
+    let options = SubmitOptions {
+        fixed_tables: cluster.fixed_tables,
+        hedging: cluster.hedging,
+        tune: cluster.tuner,
+        first_plan: Switch { to: target(trial, cluster.plan.as_deref())?, ..Switch::default() },
+        ..SubmitOptions::default()
+    };
+    client
+        .submit(&trial.job.loaded, options)
+        .await
+        .map(drop)
+        .context("the cluster would not take the program")
+}
+
+/// A plan file, a layout by name, or else the cluster's own choice.
+fn target(trial: &Trial, plan: Option<&str>) -> Result<Target> {
+    Ok(match plan {
+        Some(file) if Path::new(file).is_file() => {
+            let plan = Plan::parse(&std::fs::read_to_string(file)?, trial.job.graph());
+            Target::Plan(plan.with_context(|| format!("cannot use the plan {file}"))?)
+        }
+        Some(layout) => Target::Layout(layout.into()),
+        None => Target::Best,
+    })
+}
+
+impl<'a> Conductor<'a> {
+    pub fn new(trial: &'a Trial, client: &'a Client, log: &'a Log) -> Conductor<'a> {
+        Conductor {
+            trial,
+            client,
+            log,
+            moment: watch::Sender::new((0, SwitchStep::Retire)),
+            leader: Cell::new(0),
+        }
+    }
+
+    /// Goes on for as long as it is awaited.
+    pub async fn observe(&self) {
+        tokio::join!(self.watch_plans(), self.watch_status());
+    }
+
+    /// The view is pushed to every client, so looking often costs the cluster nothing.
+    async fn watch_plans(&self) {
+        let mut seen = self.client.view().plans.log.last().map_or(0, |plan| plan.epoch);
+        loop {
+            for plan in &self.client.view().plans.log {
+                if plan.epoch > seen {
+                    seen = plan.epoch;
+                    self.log.note(Event::Epoch { epoch: plan.epoch, cut: plan.cut.0 });
+                    self.advance(SwitchStep::Prepare, SwitchStep::Commit);
+                }
+            }
+            sleep(0.003).await;
+        }
+    }
+
+    async fn watch_status(&self) {
+        let mut work = WorkCount::default();
+        loop {
+            if let Ok(Ok(status)) = tokio::time::timeout(STATUS_PATIENCE, self.client.status()).await {
+                self.leader.set(status.controller_pid);
+                self.log.note(work.add(&status));
+                let subscriptions = status.run.iter().flat_map(|run| &run.subscriptions);
+                let has = |name: &str| subscriptions.clone().any(|subscription| subscription.name == name);
+                let mut consumers = Role::Consumer.first(self.trial.job.consumers.len());
+                if has(DEFAULT_SUBSCRIPTION) && consumers.all(|who| has(&who.to_string())) {
+                    // It has held the output until each had its own. If this fails, the next round tries again.
+                    let _ =
+                        tokio::time::timeout(STATUS_PATIENCE, self.client.unsubscribe(DEFAULT_SUBSCRIPTION))
+                            .await;
+                }
+            }
+            sleep(0.25).await;
+        }
+    }
+
+    pub async fn request_switches(&self) -> Result<()> {
+        let Some(switches) = &self.trial.scenario.switches else { return Ok(()) };
+        let mut plans = switches.plans.iter().cycle();
+        for number in 1..=switches.count {
+            let to = target(self.trial, plans.next().map(String::as_str))?;
+            let switch = Switch { to, stop_the_world: switches.stop_the_world, ..Switch::default() };
+            self.log.clock.until(switches.first + (number - 1) as f64 * switches.every).await;
+            self.enter(number, SwitchStep::Prepare);
+            match self.client.switch(switch).await {
+                Ok(_) => {
+                    // The reply may overtake the view, whose news must be put down to this switch.
+                    let commit = self.reach(Moment { switch: number, step: SwitchStep::Commit });
+                    let _ = tokio::time::timeout(STATUS_PATIENCE, commit).await;
+                    self.enter(number, SwitchStep::Retire);
+                }
+                Err(error) => self.failed(format!("switch {number}"), error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the switches have come so far, or further.
+    pub async fn reach(&self, moment: Moment) {
+        let _ = self.moment.subscribe().wait_for(|&now| now >= (moment.switch, moment.step)).await;
+    }
+
+    /// Tells it that a consumer has just got something.
+    pub fn output_came(&self) {
+        self.advance(SwitchStep::Commit, SwitchStep::Overlap);
+    }
+
+    /// The process of the controller that last answered.
+    pub fn leader(&self) -> u32 {
+        self.leader.get()
+    }
+
+    /// Takes a node out of service, or puts it back.
+    pub async fn drain(&self, node: Who, out: bool) {
+        let name = node.to_string();
+        let outcome = if out { self.client.drain(&name).await } else { self.client.undrain(&name).await };
+        outcome.unwrap_or_else(|error| self.failed(format!("the drain of {node}"), error));
+    }
+
+    fn advance(&self, from: SwitchStep, to: SwitchStep) {
+        let (number, step) = *self.moment.borrow();
+        if step == from {
+            self.enter(number, to);
+        }
+    }
+
+    fn enter(&self, number: usize, step: SwitchStep) {
+        self.log.note(Event::Switch { number, step });
+        self.moment.send_replace((number, step));
+    }
+
+    fn failed(&self, what: String, error: retune_client::Error) {
+        self.log.note(Event::RequestFailed { what, why: error.to_string() });
+    }
+}
+
+/// Busy and wasted seconds of each life of each node, since a node's counters restart with it.
+#[derive(Default)]
+struct WorkCount(HashMap<(String, u32), (Duration, Duration)>);
+
+impl WorkCount {
+    fn add(&mut self, status: &Status) -> Event {
+        for node in &status.nodes {
+            let (busy, wasted) = self.0.entry((node.name.clone(), node.pid)).or_default();
+            (*busy, *wasted) = (node.usage.busy.max(*busy), node.usage.wasted.max(*wasted));
+        }
+        let done = self.0.values().map(|life| life.0.as_secs_f64()).sum();
+        Event::Work { done, repeated: self.0.values().map(|life| life.1.as_secs_f64()).sum() }
+    }
+}

@@ -1,0 +1,120 @@
+//! What each switch and each fault cost.
+
+use std::ops::Range;
+
+use serde::Serialize;
+
+use super::series::{highest, quantile};
+use super::{DEADLINE, History};
+use crate::record::Event;
+use crate::scenario::{Kind, SwitchStep};
+use crate::who::Who;
+
+/// Seconds for which a failure may still be felt once it is over, or once its victim is dead for good.
+const AFTERMATH: f64 = 10.0;
+/// How long before its commit a switch is taken to begin, if nobody asked for it.
+const UNSEEN_PREPARATION: f64 = 1.0;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SwitchMeasure {
+    pub epoch: u64,
+    pub cut: u64,
+    pub requested: bool,
+    /// From the request until every consumer has passed the cut.
+    pub during: Range<f64>,
+    /// From the commit until every consumer has an output of the new plan.
+    pub takeover: f64,
+    pub stall: f64,
+    /// The worst delay in it, over the median of the second before.
+    pub delay_rise: f64,
+    /// Whether a fault, a pause or a slowdown may have had a hand in its stall.
+    pub disturbed: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultMeasure {
+    pub kind: Kind,
+    pub on: Vec<Who>,
+    pub began: f64,
+    pub ended: Option<f64>,
+    pub inside_switch: bool,
+    /// These two run until the next fault begins.
+    pub stall: f64,
+    /// From its beginning until delay was last over 2 s.
+    pub recovery: f64,
+}
+
+impl History<'_> {
+    pub(super) fn switches(&self) -> Vec<SwitchMeasure> {
+        let (disturbances, mut asked) = (self.disturbances(), None);
+        let switches = self.events().filter_map(|(at, event)| match *event {
+            Event::Switch { step: SwitchStep::Prepare, .. } => {
+                asked = Some(at);
+                None
+            }
+            Event::Epoch { epoch, cut } => Some((asked.take(), at, epoch, cut)),
+            _ => None,
+        });
+        let measure = |(asked, committed, epoch, cut): (Option<f64>, f64, u64, u64)| {
+            let during = asked.unwrap_or(committed - UNSEEN_PREPARATION)..self.passed(cut).max(committed);
+            // Retiring the old plan, and the first units of the new, may still stall what comes next.
+            let felt = during.start..during.end + super::SWITCH_STALL;
+            let before = quantile(self.delays(&(felt.start - 1.0..felt.start)), 0.5);
+            SwitchMeasure {
+                epoch,
+                cut,
+                requested: asked.is_some(),
+                takeover: during.end - committed,
+                stall: self.stall(&felt),
+                delay_rise: (highest(self.delays(&felt)) - before).max(0.0),
+                disturbed: disturbances.iter().any(|times| times.start < felt.end && times.end > felt.start),
+                during,
+            }
+        };
+        switches.map(measure).collect()
+    }
+
+    /// Every time at which something done from outside could stall output.
+    fn disturbances(&self) -> Vec<Range<f64>> {
+        let faults = self.faults(&[]).into_iter().filter(|fault| fault.kind.is_failure()).map(|fault| {
+            let dead = matches!(fault.kind, Kind::Kill { .. } | Kind::PowerLoss {}).then_some(fault.began);
+            fault.began..fault.ended.or(dead).unwrap_or(self.end) + AFTERMATH
+        });
+        let others = self.events().filter_map(|(at, event)| match *event {
+            Event::Paused { seconds, .. } => Some(at..at + seconds + DEADLINE),
+            Event::Slowed { who, speed, .. } if speed < 1.0 => {
+                let next = |(later, event): &(f64, &Event)| {
+                    *later > at && matches!(event, Event::Slowed { who: same, .. } if *same == who)
+                };
+                Some(at..self.events().find(next).map_or(self.end, |(until, _)| until) + DEADLINE)
+            }
+            _ => None,
+        });
+        faults.chain(others).collect()
+    }
+
+    pub(super) fn faults(&self, switches: &[SwitchMeasure]) -> Vec<FaultMeasure> {
+        let began = self.events().filter_map(|(at, event)| match event {
+            Event::FaultBegan { fault, kind, on } => Some((at, *fault, kind, on)),
+            _ => None,
+        });
+        let began: Vec<_> = began.collect();
+        let measure = |&(at, fault, kind, on): &(f64, usize, &Kind, &Vec<Who>)| {
+            let next = began.iter().map(|other| other.0).find(|&other| other > at + 0.1).unwrap_or(f64::MAX);
+            let end = Event::FaultEnded { fault, on: on.clone() };
+            let late = self.arrivals().iter().flatten().filter(|it| it.delay() > DEADLINE && it.due < next);
+            FaultMeasure {
+                kind: kind.clone(),
+                on: on.clone(),
+                began: at,
+                ended: self.events().find(|(_, event)| **event == end).map(|(ended, _)| ended),
+                inside_switch: switches
+                    .iter()
+                    .any(|switch| (switch.during.start..switch.during.end + 0.1).contains(&at)),
+                stall: self.stall(&(at..next)),
+                recovery: highest(late.map(|arrival| arrival.at - at)),
+            }
+        };
+        began.iter().map(measure).collect()
+    }
+}

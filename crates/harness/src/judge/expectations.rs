@@ -1,0 +1,63 @@
+//! A scenario's own targets, and whether it did all that it says.
+
+use serde::Serialize;
+
+use super::series::highest;
+use super::{History, Measures};
+use crate::record::Event;
+use crate::scenario::SwitchStep;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Expectation {
+    pub what: &'static str,
+    pub limit: f64,
+    pub measured: f64,
+    pub met: bool,
+}
+
+pub fn expectations(history: &History, measures: &Measures) -> Vec<Expectation> {
+    let scenario = &history.trial.scenario;
+    let expect = &scenario.expect;
+    let zero_if = |wanted: bool| wanted.then_some(0.0);
+    let happened = |wanted: &dyn Fn(&Event) -> bool| history.events().any(|(_, event)| wanted(event));
+    // A scenario that quietly did less than it says would prove nothing.
+    let asked = scenario.switches.as_ref().map_or(0, |switches| switches.count);
+    let unswitched = (1..=asked)
+        .filter(|&number| !happened(&|it| *it == Event::Switch { number, step: SwitchStep::Retire }));
+    let began =
+        |index: usize| happened(&|it| matches!(it, Event::FaultBegan { fault, .. } if *fault == index));
+    let unstruck = (0..scenario.faults.len()).filter(|&index| !began(index));
+    let failed = history.events().filter(|(_, event)| matches!(event, Event::RequestFailed { .. }));
+    let late_switches = measures.switches.iter().filter(|switch| switch.during.end > scenario.load.warm_up);
+    let cases = [
+        ("requested switches not completed", zero_if(asked > 0), unswitched.count() as f64),
+        ("faults not imposed", zero_if(!scenario.faults.is_empty()), unstruck.count() as f64),
+        ("requests that failed", zero_if(asked > 0 || !scenario.faults.is_empty()), failed.count() as f64),
+        ("bytes refused", zero_if(expect.nothing_refused), measures.refused_bytes),
+        ("ways in which the rate was not held", zero_if(expect.sustained), measures.shortfalls.len() as f64),
+        ("p99 delay", expect.p99_delay, measures.delay.p99),
+        ("longest stall", expect.stall, measures.longest_stall),
+        (
+            "longest stall in a switch",
+            expect.switch_stall,
+            highest(measures.switches.iter().map(|it| it.stall)),
+        ),
+        ("slowest takeover", expect.takeover, highest(measures.switches.iter().map(|it| it.takeover))),
+        ("slowest recovery", expect.recovery, highest(measures.faults.iter().map(|it| it.recovery))),
+        (
+            "switches after warm-up",
+            expect.most_switches.map(|most| most as f64),
+            late_switches.count() as f64,
+        ),
+        ("repeated work", expect.repeated_work, measures.repeated_work.unwrap_or(f64::INFINITY)),
+        (
+            "peak memory",
+            expect.within_memory.then_some(scenario.cluster.memory.0 as f64),
+            measures.peak_memory as f64,
+        ),
+    ];
+    let judge = |(what, limit, measured): (_, Option<f64>, f64)| {
+        limit.map(|limit| Expectation { what, limit, measured, met: measured <= limit })
+    };
+    cases.into_iter().filter_map(judge).collect()
+}

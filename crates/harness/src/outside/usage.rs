@@ -1,0 +1,31 @@
+//! What the kernel says that a process or a network has used.
+
+use std::fs::read_to_string;
+
+/// Linux reports processor time in hundredths of a second on every architecture.
+const TICKS: f64 = 100.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    pub cpu: f64,
+    pub memory: u64,
+    pub peak: u64,
+}
+
+/// `None` once the process has ended.
+pub fn of_process(pid: u32) -> Option<Usage> {
+    let stat = read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The name comes in brackets, and may hold anything. User and system time are 12th and 13th after it.
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks = times.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()?;
+    let status = read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let bytes = |key| Some(status.split_once(key)?.1.split_whitespace().next()?.parse::<u64>().ok()? * 1024);
+    Some(Usage { cpu: ticks / TICKS, memory: bytes("VmRSS:")?, peak: bytes("VmHWM:")? })
+}
+
+/// Bytes sent, headers included, on the chosen interfaces of this thread's network.
+pub fn of_network(counts: impl Fn(&str) -> bool) -> u64 {
+    let table = read_to_string("/proc/thread-self/net/dev").unwrap_or_default();
+    let rows = table.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| counts(name.trim()));
+    rows.filter_map(|(_, counters)| counters.split_whitespace().nth(8)?.parse::<u64>().ok()).sum()
+}

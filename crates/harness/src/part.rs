@@ -1,0 +1,119 @@
+//! The parts of a trial, to be started one by one against a cluster that may span many machines.
+//!
+//! All are given the same scenario, seed and start time, and never talk to each other. Their records
+//! are then put in one folder, from which the report is made.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use retune_client::{Client, ClusterFile};
+
+use crate::clients::{consumer, source::Sender};
+use crate::conductor::{Conductor, submit};
+use crate::judge::Audit;
+use crate::outside::cores::Cores;
+use crate::outside::usage;
+use crate::record::{self, CONDUCTOR, Event, Log};
+use crate::report::Report;
+use crate::timetable::{Clock, sleep};
+use crate::trial::Trial;
+use crate::who::{Role, Who};
+
+pub struct Part<'a> {
+    pub trial: &'a Trial,
+    pub records: &'a Path,
+    /// The Unix time at which the first sample falls due.
+    pub start: f64,
+}
+
+impl Part<'_> {
+    /// A source or a consumer. With `other_bytes`, a source first tries to replace what it sent before.
+    pub fn client(&self, who: Who, cluster: &ClusterFile, other_bytes: bool) -> Result<()> {
+        let Part { trial, records, .. } = *self;
+        let known = who.role.is_client() && trial.everyone(who.role).any(|other| other == who);
+        ensure!(known, "the scenario has no source or consumer called {who}");
+        let log = &self.log(who)?;
+        let work = async {
+            if who.role == Role::Consumer {
+                return consumer::run(trial, who.number, cluster, records, log).await;
+            }
+            let sender = Sender { trial, number: who.number, cluster, records, log };
+            if other_bytes {
+                sender.forge().await?;
+            }
+            sender.run().await
+        };
+        let outcome = crate::runtime()?.block_on(work);
+        outcome.inspect_err(|error| log.note(Event::Rejected { client: who, why: format!("{error:#}") }))
+    }
+
+    /// Submits the program, asks for the switches and notes every new plan, until the run has ended.
+    pub fn conductor(&self, cluster: &ClusterFile) -> Result<()> {
+        let advice = "pass --undisturbed, and impose them by other means";
+        ensure!(
+            !self.trial.scenario.is_disturbed(),
+            "slowdowns and faults need a cluster of our own; {advice}"
+        );
+        let log = self.log(CONDUCTOR)?;
+        crate::runtime()?.block_on(async {
+            let client = Client::connect(cluster).await?;
+            submit(self.trial, &client).await?;
+            ensure!(
+                log.clock.now() < 0.0,
+                "the program was not running until after --start; give a later time"
+            );
+            let (conductor, load) = (Conductor::new(self.trial, &client, &log), &self.trial.scenario.load);
+            let agenda = async {
+                conductor.request_switches().await?;
+                log.clock.until(load.window().end).await;
+                while !client.status().await.is_ok_and(|status| status.state == "ended") {
+                    sleep(0.25).await;
+                }
+                Ok(())
+            };
+            tokio::select! {
+                outcome = agenda => outcome,
+                () = conductor.observe() => Ok(()),
+                () = log.clock.until(load.window().end + load.patience) => Ok(()),
+            }
+        })
+    }
+
+    /// Measures these processes and this machine's network, until the measured part is over. The machine's
+    /// cores count as the cluster's unless all the processes are clients.
+    pub fn meter(&self, processes: &[(Who, u32)]) -> Result<()> {
+        ensure!(!processes.is_empty(), "name the processes to measure, as in --watch node3=PID");
+        let machine = processes[0].0.to_string();
+        let log = self.log(format_args!("meter-{machine}"))?;
+        let serves = processes.iter().any(|(who, _)| !who.role.is_client());
+        log.note(Event::Setting {
+            cores: if serves { Cores::inherited()?.0.len() } else { 0 },
+            notes: vec![],
+        });
+        while log.clock.now() < self.trial.scenario.load.window().end + 1.0 {
+            for &(who, pid) in processes {
+                usage::of_process(pid).into_iter().for_each(|usage| log.note(Event::usage(who, usage)));
+            }
+            log.note(Event::Network { machine: machine.clone(), bytes: usage::of_network(|_| true) });
+            std::thread::sleep(std::time::Duration::from_millis(250));
+        }
+        Ok(())
+    }
+
+    fn log(&self, writer: impl std::fmt::Display) -> Result<Log> {
+        Log::open(self.records, writer, Clock::starting_at(self.start))
+    }
+}
+
+/// The report on all the records under a folder, the checkers' among them.
+pub fn report(trial: &Trial, records: &Path) -> Result<Report> {
+    let record = record::merge(records)?;
+    let (sources, consumers) = (trial.job.sources.len(), trial.job.consumers.len());
+    let fits = record.iter().all(|entry| match entry.event {
+        Event::Acknowledged { source, .. } | Event::Adopted { source, .. } => source < sources,
+        Event::Received { consumer, .. } => consumer < consumers,
+        _ => true,
+    });
+    ensure!(fits, "the records under {} are of another scenario", records.display());
+    Ok(Report::new(trial, &record, &record, Audit::default()))
+}

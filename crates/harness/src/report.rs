@@ -1,0 +1,227 @@
+//! The report, for people and as JSON.
+
+use std::fmt::{self, Display, Formatter};
+
+use serde::Serialize;
+
+use crate::judge::*;
+use crate::record::Entry;
+use crate::scenario::FULL_HOLD;
+use crate::trial::Trial;
+use crate::who::list;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub seed: u64,
+    pub nodes: usize,
+    pub warm_up: f64,
+    pub hold: f64,
+    pub disturbed: bool,
+    pub in_memory: bool,
+    /// Whether the rate was held for too short a time to count as sustained.
+    pub shortened: bool,
+    /// Whether the rate is the outcome of a search, and not one that was asked for.
+    pub searched: bool,
+    /// The offered rate if it was held, in bytes a second.
+    pub rate: Option<f64>,
+    pub rate_per_core: Option<f64>,
+    #[serde(flatten)]
+    pub measures: Measures,
+    pub outputs: Checked,
+    pub promises: Vec<Verdict>,
+    pub expectations: Vec<Expectation>,
+    /// Every trial on the way, in order.
+    pub trials: Vec<Attempt>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub timeline: Vec<Second>,
+    pub passed: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Attempt {
+    /// `None` for a probe, whose sources keep pace with the output.
+    pub offered_rate: Option<f64>,
+    pub delivered_rate: f64,
+    pub hold: f64,
+    pub shortfalls: Vec<String>,
+}
+
+impl Report {
+    /// `earlier` is what was found in other trials on the way to this one.
+    pub fn new(trial: &Trial, record: &[Entry], answers: &[Entry], earlier: Audit) -> Report {
+        let (scenario, history) = (&trial.scenario, History::new(trial, record));
+        let measures = Measures::of(&history);
+        let mut audit = Audit::of(&history, answers);
+        audit.absorb(earlier);
+        let (promises, expectations) = (audit.verdicts(&measures), expectations(&history, &measures));
+        let kept = promises.iter().all(|verdict| verdict.outcome != Outcome::Broken);
+        let rate = (measures.held() && kept).then_some(trial.rate.0);
+        Report {
+            seed: trial.seed,
+            nodes: scenario.cluster.nodes,
+            warm_up: scenario.load.warm_up,
+            hold: scenario.load.hold,
+            disturbed: scenario.is_disturbed(),
+            in_memory: scenario.cluster.in_memory,
+            shortened: scenario.load.hold < FULL_HOLD,
+            searched: false,
+            rate,
+            rate_per_core: rate.filter(|_| measures.cores > 0).map(|rate| rate / measures.cores as f64),
+            measures,
+            outputs: audit.checked,
+            passed: kept && expectations.iter().all(|it| it.met),
+            promises,
+            expectations,
+            trials: vec![],
+            timeline: timeline(&history),
+        }
+    }
+
+    fn headline(&self) -> String {
+        let Measures { offered_rate, cores, shortfalls, .. } = &self.measures;
+        let per_core = self.rate_per_core.map(|rate| format!(", {} a core over {cores} cores", speed(rate)));
+        let outcome = match self.rate {
+            Some(_) if self.shortened => format!("held for {} s: too short to count as sustained", self.hold),
+            Some(_) => format!("sustained for {} s", self.hold),
+            None if shortfalls.is_empty() => "does not count: a promise was broken".into(),
+            None => format!("offered, and not held: {}", shortfalls.join("; ")),
+        };
+        format!("{}{}, {outcome}", speed(*offered_rate), per_core.unwrap_or_default())
+    }
+
+    fn figures(&self) -> Vec<(&'static str, String)> {
+        let it = &self.measures;
+        let known = |value: Option<f64>| value.map_or("unknown".into(), |value| format!("{value:.2}"));
+        let worst =
+            |of: fn(&SwitchMeasure) -> f64| milliseconds(it.switches.iter().map(of).fold(0.0, f64::max));
+        let mut switches = format!("{}", it.switches.len());
+        if !it.switches.is_empty() {
+            switches += &format!(
+                ", {} on request; at worst: stall {}, rise in delay {}, commit to first output {}",
+                it.switches.iter().filter(|switch| switch.requested).count(),
+                worst(|switch| switch.stall),
+                worst(|switch| switch.delay_rise),
+                worst(|switch| switch.takeover),
+            );
+        }
+        let folders =
+            if self.in_memory { "in memory, so they would not survive a power cut" } else { "on disk" };
+        let calm = if self.disturbed { "disturbed" } else { "undisturbed" };
+        vec![
+            ("cluster", format!("{} nodes, {calm}; data folders {folders}; seed {}", self.nodes, self.seed)),
+            ("rate", self.headline()),
+            ("delivered", speed(it.delivered_rate)),
+            ("delay", format!("{}; trend {:+.0} ms", it.delay, it.delay_growth * 1e3)),
+            ("acknowledgement", it.acknowledgement.to_string()),
+            ("longest stall", milliseconds(it.longest_stall)),
+            ("refused", format!("{} ({} in warm-up)", size(it.refused_bytes), size(it.refused_in_warm_up))),
+            ("switches", switches),
+            (
+                "peak memory",
+                format!(
+                    "{} a node; last third over first {}",
+                    size(it.peak_memory as f64),
+                    known(it.memory_creep)
+                ),
+            ),
+            (
+                "processor",
+                format!(
+                    "{} core-s a GB; clients {} more; busiest controller {:.2} cores",
+                    known(it.cpu_per_gb),
+                    known(it.client_cpu_per_gb),
+                    it.controller_load
+                ),
+            ),
+            ("network", format!("{} bytes for each input byte", known(it.network_per_byte))),
+            (
+                "repeated work",
+                it.repeated_work.map_or("unknown".into(), |share| format!("{:.1}%", share * 100.0)),
+            ),
+        ]
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if !self.timeline.is_empty() {
+            writeln!(f, "second  in MB out MB  delay    ack  stall  cores mem MB")?;
+            self.timeline.iter().try_for_each(|second| writeln!(f, "{second}"))?;
+            writeln!(f)?;
+        }
+        let mut row = |label: &str, text: &dyn Display| writeln!(f, "{label:<16} {text}");
+        self.trials.iter().filter(|_| self.trials.len() > 1).try_for_each(|trial| row("trial", trial))?;
+        self.figures().iter().try_for_each(|(label, text)| row(label, text))?;
+        self.measures.faults.iter().try_for_each(|fault| row("fault", fault))?;
+        self.measures.notes.iter().try_for_each(|note| row("note", note))?;
+        for Verdict { number, promise, outcome, evidence } in &self.promises {
+            let word = match outcome {
+                Outcome::Kept => "kept",
+                Outcome::Broken => "BROKEN",
+                Outcome::Untested => "not tested",
+            };
+            row(&format!("promise {number}"), &format!("{word}: {promise}"))?;
+            evidence.iter().try_for_each(|line| row("", &format!("  {line}")))?;
+        }
+        self.expectations.iter().try_for_each(|Expectation { what, limit, measured, met }| {
+            let measured = (measured * 1e3).round() / 1e3;
+            row(if *met { "met" } else { "MISSED" }, &format!("{what}: {measured}, of at most {limit}"))
+        })
+    }
+}
+
+impl Display for Attempt {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self.offered_rate {
+            None => write!(f, "a probe delivered {}", speed(self.delivered_rate)),
+            Some(rate) if self.shortfalls.is_empty() => {
+                write!(f, "{} for {} s: held", speed(rate), self.hold)
+            }
+            Some(rate) => write!(f, "{} for {} s: {}", speed(rate), self.hold, self.shortfalls.join("; ")),
+        }
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let [p50, p99, max] = [self.p50, self.p99, self.max].map(milliseconds);
+        write!(f, "p50 {p50}, p99 {p99}, max {max}")
+    }
+}
+
+impl Display for FaultMeasure {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let inside = if self.inside_switch { ", inside a switch" } else { "" };
+        let (on, stall) = (list(&self.on), milliseconds(self.stall));
+        write!(f, "at {:.1} s{inside}: {} ({on}); stall {stall}", self.began, self.kind)?;
+        if self.recovery > 0.0 {
+            write!(f, ", delay back under {DEADLINE} s after {:.1} s", self.recovery)?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Second {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let [taken, given, memory] =
+            [self.acknowledged_bytes, self.delivered_bytes, self.memory].map(|it| it / 1e6);
+        let Second { start, delay, acknowledgement, stall, busy, .. } = self;
+        write!(
+            f,
+            "{start:6} {taken:6.0} {given:6.0} {delay:6.2} {acknowledgement:6.2} {stall:6.2} {busy:6.1}"
+        )?;
+        write!(f, " {memory:6.0}  {}", self.events.join("; "))
+    }
+}
+
+pub fn speed(rate: f64) -> String {
+    format!("{}/s", size(rate))
+}
+
+fn size(bytes: f64) -> String {
+    format!("{:.1} MB", bytes / 1e6)
+}
+
+fn milliseconds(seconds: f64) -> String {
+    format!("{:.0} ms", seconds * 1e3)
+}

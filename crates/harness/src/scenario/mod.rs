@@ -1,0 +1,253 @@
+//! The scenario file: what runs, on what, under which load and which troubles. docs/benchmarks.md has
+//! every setting. All times are seconds since the sources started.
+
+mod fault;
+mod load;
+mod slowdown;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+pub use fault::*;
+pub use load::*;
+pub use slowdown::*;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub program: PathBuf,
+    /// The program's `-D` settings.
+    #[serde(default)]
+    pub define: BTreeMap<String, toml::Value>,
+    /// Whether sources send the synthetic sky, and not its much cheaper load-test form.
+    #[serde(default)]
+    pub sky: bool,
+    pub cluster: Cluster,
+    #[serde(default)]
+    pub load: Load,
+    #[serde(default)]
+    pub sources: Vec<Group>,
+    #[serde(default)]
+    pub consumers: Vec<Group>,
+    /// Whether consumers leave what they got beside the record, as `.npy` files.
+    #[serde(default)]
+    pub keep_output: bool,
+    #[serde(default, rename = "slowdown")]
+    pub slowdowns: Vec<Slowdown>,
+    pub pauses: Option<Pauses>,
+    pub switches: Option<Switches>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub expect: Expect,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Cluster {
+    pub nodes: usize,
+    /// Cores, memory and disk are each node's allowance.
+    pub cores: usize,
+    pub memory: ByteSize,
+    pub disk: ByteSize,
+    /// Whether each node is held to cores of its own.
+    pub pinned: bool,
+    pub in_memory: bool,
+    pub etcd: bool,
+    pub tuner: bool,
+    pub hedging: bool,
+    pub fixed_tables: bool,
+    /// The first plan: a layout, or a plan file.
+    pub plan: Option<String>,
+}
+
+impl Default for Cluster {
+    fn default() -> Cluster {
+        Cluster {
+            nodes: 3,
+            cores: 1,
+            memory: ByteSize::gb(2),
+            disk: ByteSize::gb(4),
+            pinned: true,
+            in_memory: false,
+            etcd: false,
+            tuner: true,
+            hedging: true,
+            fixed_tables: false,
+            plan: None,
+        }
+    }
+}
+
+/// Sources that share an input, or consumers that share an output, each taking a slice of one axis.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Group {
+    /// The program's first, if not given.
+    #[serde(alias = "input", alias = "output")]
+    pub stream: Option<String>,
+    /// The token's first, if not given.
+    pub axis: Option<String>,
+    /// One number for each client: its share of the axis.
+    pub shares: Vec<usize>,
+    /// Instead of `shares`: so many equal ones.
+    pub count: Option<usize>,
+}
+
+/// Switches on request. Each waits for its time, and for the one before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Switches {
+    pub count: usize,
+    pub first: f64,
+    pub every: f64,
+    /// Layouts or plan files, taken in turn. With none, the cluster chooses.
+    #[serde(default)]
+    pub plans: Vec<String>,
+    /// Stop, drain and restart, as a yardstick for the live switch.
+    #[serde(default)]
+    pub stop_the_world: bool,
+}
+
+/// Targets beyond the promises. A miss fails the run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Expect {
+    pub nothing_refused: bool,
+    pub sustained: bool,
+    pub p99_delay: Option<f64>,
+    pub stall: Option<f64>,
+    /// In any switch, however disturbed.
+    pub switch_stall: Option<f64>,
+    /// From each commit until every consumer has an output of the new plan.
+    pub takeover: Option<f64>,
+    /// From the start of each fault until delay is back under 2 s.
+    pub recovery: Option<f64>,
+    /// After warm-up.
+    pub most_switches: Option<usize>,
+    pub repeated_work: Option<f64>,
+    /// Whether each node's peak memory must stay within its allowance.
+    pub within_memory: bool,
+}
+
+impl Scenario {
+    /// Paths in the file are taken from its own folder.
+    pub fn read(path: &Path) -> Result<Scenario> {
+        Scenario::read_at(path, 0)
+    }
+
+    pub fn parse(text: &str, folder: &Path) -> Result<Scenario> {
+        Scenario::parse_at(text, folder, 0)
+    }
+
+    fn read_at(path: &Path, depth: usize) -> Result<Scenario> {
+        let read = || {
+            let folder = std::path::absolute(path)?.with_file_name("");
+            Scenario::parse_at(&std::fs::read_to_string(path)?, &folder, depth)
+        };
+        read().with_context(|| format!("cannot use the scenario {}", path.display()))
+    }
+
+    fn parse_at(text: &str, folder: &Path, depth: usize) -> Result<Scenario> {
+        let mut settings: toml::Table = toml::from_str(text)?;
+        let mut scenario: Scenario = match settings.remove("extends") {
+            // From the text, so that an error shows its line.
+            None => toml::from_str(text)?,
+            Some(base) => {
+                let base = folder.join(base.as_str().context("`extends` names a scenario file")?);
+                ensure!(depth < 16, "the scenarios extend each other in a circle");
+                let mut base = toml::Table::try_from(Scenario::read_at(&base, depth + 1)?)?;
+                overlay(&mut base, settings);
+                base.try_into()?
+            }
+        };
+        scenario.program = folder.join(&scenario.program);
+        let anchor = |text: &mut String| {
+            if folder.join(&*text).is_file() {
+                *text = folder.join(&*text).display().to_string();
+            }
+        };
+        scenario.cluster.plan.iter_mut().for_each(anchor);
+        scenario.switches.iter_mut().flat_map(|switches| &mut switches.plans).for_each(anchor);
+        for value in scenario.define.values_mut() {
+            if let toml::Value::String(text) = value {
+                anchor(text);
+            }
+        }
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        ensure!(self.cluster.nodes >= 2, "two copies need two nodes; raise `cluster.nodes`");
+        ensure!(self.cluster.cores >= 1, "`cluster.cores` must be 1 or more");
+        self.load.validate()?;
+        self.slowdowns.iter().try_for_each(Slowdown::validate)?;
+        self.pauses.iter().try_for_each(Pauses::validate)?;
+        let slowed: usize = self.slowdowns.iter().map(|slowdown| slowdown.nodes).sum();
+        ensure!(
+            slowed <= self.cluster.nodes,
+            "the slowdowns take {slowed} nodes, which is more than there are"
+        );
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.validate(self).with_context(|| format!("in fault number {}", index + 1))?;
+        }
+        Ok(())
+    }
+
+    pub fn defines(&self) -> BTreeMap<String, String> {
+        let text = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), String::from);
+        self.define.iter().map(|(name, value)| (name.clone(), text(value))).collect()
+    }
+
+    /// The same with no slowdowns, pauses or faults.
+    pub fn undisturbed(&self) -> Scenario {
+        Scenario { slowdowns: vec![], pauses: None, faults: vec![], ..self.clone() }
+    }
+
+    pub fn is_disturbed(&self) -> bool {
+        !self.slowdowns.is_empty() || self.pauses.is_some() || !self.faults.is_empty()
+    }
+
+    /// Those that are added later included.
+    pub fn most_nodes(&self) -> usize {
+        self.cluster.nodes + self.faults.iter().map(Fault::added).sum::<usize>()
+    }
+
+    /// A time by which every fault is over, if the switches keep their times.
+    pub fn latest_fault(&self) -> f64 {
+        let last_switch = self.switches.as_ref().map_or(0.0, |it| it.first + it.count as f64 * it.every);
+        let ends = self.faults.iter().map(|Fault { at, during, lasting, apart, .. }| {
+            let turns = apart.unwrap_or(0.0) * self.cluster.nodes as f64;
+            during.map_or(0.0, |_| last_switch) + at + turns + lasting.unwrap_or(0.0)
+        });
+        ends.fold(0.0, f64::max)
+    }
+
+    /// Controllers, and as many members of etcd if there is one.
+    pub fn controllers(&self) -> usize {
+        if self.cluster.etcd { 3 } else { 1 }
+    }
+}
+
+/// Tables merge, `false` removes a table, and anything else replaces what was there.
+fn overlay(base: &mut toml::Table, changes: toml::Table) {
+    for (key, change) in changes {
+        match (base.get_mut(&key), change) {
+            (Some(toml::Value::Table(base)), toml::Value::Table(changes)) => overlay(base, changes),
+            (Some(toml::Value::Table(_)), toml::Value::Boolean(false)) => drop(base.remove(&key)),
+            (_, change) => drop(base.insert(key, change)),
+        }
+    }
+}
+
+/// Randomness for one purpose, so that a change to one part of a scenario leaves the others' draws alone.
+pub fn dice(seed: u64, purpose: impl std::fmt::Display) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(*blake3::hash(format!("{seed} {purpose}").as_bytes()).as_bytes())
+}

@@ -1,0 +1,162 @@
+//! The checks can fail: a flawless record is made up, and then spoilt in one way at a time.
+
+use retune_harness::judge::{Audit, Outcome};
+use retune_harness::record::{Digest, Entry, Event};
+use retune_harness::report::Report;
+use retune_harness::scenario::{Disk, Kind, SwitchStep};
+use retune_harness::trial::Trial;
+use retune_harness::who::Role;
+
+use crate::small;
+
+/// Ten frames a second for a minute, each with one output.
+fn trial() -> Trial {
+    small(
+        "define = { integrate = 1024 }\nconsumers = []\nload = { rate = '20971520B/s', warm_up = 1, hold = 60 }",
+    )
+}
+
+/// Each frame is acknowledged 50 ms after it is due, and its output comes after 200 ms.
+fn flawless(trial: &Trial) -> Vec<Entry> {
+    let (job, mut record) = (&trial.job, vec![]);
+    let mut note = |at, event| record.push(Entry { at, event });
+    note(0.0, Event::Subscribed { consumer: 0, from: 0 });
+    for frame in 0..trial.frames() {
+        let due = (frame + 1) as f64 / 10.0;
+        for (source, tap) in job.sources.iter().enumerate() {
+            note(due + 0.05, Event::Acknowledged { source, upto: job.tokens_in(tap, frame).end });
+        }
+        let tokens = job.tokens_in(&job.consumers[0], frame);
+        if !tokens.is_empty() {
+            let digest = Digest { consumer: 0, tokens: tokens.clone(), hash: frame.to_string() };
+            note(due + 0.2, Event::Received { consumer: 0, tokens });
+            note(due + 0.2, Event::Got(digest.clone()));
+            note(0.0, Event::Expected(digest));
+        }
+    }
+    (0..job.sources.len()).for_each(|source| note(62.0, Event::Closed { source }));
+    note(62.0, Event::Ended { consumer: 0 });
+    record
+}
+
+fn judged(spoil: impl FnOnce(&mut Vec<Entry>)) -> Report {
+    let trial = trial();
+    let mut record = flawless(&trial);
+    spoil(&mut record);
+    Report::new(&trial, &record, &record, Audit::default())
+}
+
+fn broken(spoil: impl FnOnce(&mut Vec<Entry>)) -> Vec<usize> {
+    let report = judged(spoil);
+    let broken: Vec<_> =
+        report.promises.iter().filter(|it| it.outcome == Outcome::Broken).map(|it| it.number).collect();
+    assert_eq!(report.passed, broken.is_empty());
+    broken
+}
+
+fn delivers(entry: &Entry) -> bool {
+    matches!(entry.event, Event::Received { .. } | Event::Got(_))
+}
+
+/// Holds up whatever should have happened in `during` until its end.
+fn hold_up(record: &mut [Entry], during: std::ops::Range<f64>, which: fn(&Entry) -> bool) {
+    record
+        .iter_mut()
+        .filter(|entry| which(entry) && during.contains(&entry.at))
+        .for_each(|entry| entry.at = during.end);
+}
+
+fn with_switch(record: &mut Vec<Entry>) {
+    record.push(Entry { at: 30.0, event: Event::Switch { number: 1, step: SwitchStep::Prepare } });
+    record.push(Entry { at: 30.1, event: Event::Epoch { epoch: 2, cut: 303 << 16 } });
+}
+
+fn with_kill(record: &mut Vec<Entry>, disk: Disk) {
+    let on = vec![Role::Node.number(1)];
+    record.push(Entry {
+        at: 29.9,
+        event: Event::FaultBegan { fault: 0, kind: Kind::Kill { disk }, on: on.clone() },
+    });
+    record.push(Entry { at: 31.0, event: Event::FaultEnded { fault: 0, on } });
+}
+
+fn close(a: f64, b: f64) -> bool {
+    (a - b).abs() < 0.011
+}
+
+#[test]
+fn a_flawless_record_is_sustained() {
+    let report = judged(with_switch);
+    assert!(report.passed && report.rate.is_some() && !report.shortened, "{report}");
+    assert_eq!((report.outputs.delivered, report.outputs.matched), (609, 609));
+    // An output's last sample lies just inside the next frame, and waits for that frame to be sent.
+    assert!(close(report.measures.delay.p99, 0.3) && close(report.measures.longest_stall, 0.0));
+    assert!(close(report.measures.delivered_rate / report.measures.offered_rate, 1.0));
+}
+
+#[test]
+fn a_wrong_or_unchecked_output_is_caught() {
+    let first =
+        |record: &[Entry], which: fn(&Event) -> bool| record.iter().position(|it| which(&it.event)).unwrap();
+    let other = Digest { consumer: 0, tokens: 0..1, hash: "other".into() };
+    assert_eq!(broken(|it| it.push(Entry { at: 0.0, event: Event::Plain(other.clone()) })), [2]);
+    assert_eq!(broken(|it| drop(it.remove(first(it, |event| matches!(event, Event::Expected(_)))))), [2]);
+    let wrong = |record: &mut Vec<Entry>| {
+        let index = first(record, |event| matches!(event, Event::Got(_)));
+        record[index].event = Event::Got(other.clone());
+    };
+    assert_eq!(broken(wrong), [2]);
+    assert_eq!(broken(|it| _ = (wrong(it), with_kill(it, Disk::Stale))), [2, 4, 5]);
+}
+
+#[test]
+fn a_repeat_or_a_gap_is_caught() {
+    let middle =
+        |record: &[Entry]| record.iter().position(|entry| delivers(entry) && entry.at > 30.0).unwrap();
+    assert_eq!(broken(|it| it.insert(middle(it), it[middle(it)].clone())), [2]);
+    assert_eq!(broken(|it| drop(it.remove(middle(it)))), [2]);
+}
+
+#[test]
+fn lost_input_is_caught() {
+    assert_eq!(broken(|it| it.retain(|entry| !delivers(entry) || entry.at < 50.0)), [1, 2]);
+    assert_eq!(broken(|it| it.push(Entry { at: 9.0, event: Event::Adopted { source: 1, upto: 0 } })), [1, 2]);
+}
+
+#[test]
+fn a_hang_a_crash_and_a_forgery_are_caught() {
+    assert_eq!(broken(|it| it.retain(|entry| entry.at < 50.02)), [1, 2, 4]);
+    let died = Event::Died { who: Role::Node.number(0), how: "panic".into() };
+    assert_eq!(broken(|it| it.push(Entry { at: 9.0, event: died })), [4]);
+    let forged = Event::Forged { source: 0, tokens: 0..9, accepted: true };
+    assert_eq!(broken(|it| it.push(Entry { at: 9.0, event: forged })), [2]);
+}
+
+#[test]
+fn a_stall_counts_against_a_switch_unless_something_failed() {
+    let stalled = |seconds: f64| {
+        move |it: &mut Vec<Entry>| _ = (with_switch(it), hold_up(it, 30.15..30.2 + seconds, delivers))
+    };
+    assert!(close(judged(stalled(0.4)).measures.switches[0].stall, 0.4));
+    assert_eq!(broken(stalled(0.4)), [0; 0]);
+    assert_eq!(broken(stalled(0.6)), [3]);
+    assert_eq!(broken(|it| _ = (stalled(0.6)(it), with_kill(it, Disk::Intact))), [0; 0]);
+}
+
+#[test]
+fn late_acknowledgements_are_refusals() {
+    let acknowledges = |entry: &Entry| matches!(entry.event, Event::Acknowledged { .. });
+    let report = judged(|it| hold_up(it, 20.1..22.5, acknowledges));
+    assert!(close(report.measures.refused_bytes / report.measures.offered_rate, 0.5));
+    assert!(report.passed && report.rate.is_none());
+    assert!(judged(|it| hold_up(it, 20.1..21.9, acknowledges)).rate.is_some());
+}
+
+#[test]
+fn a_rising_or_long_delay_is_not_sustained_but_a_hump_is() {
+    let rising =
+        judged(|it| it.iter_mut().filter(|entry| delivers(entry)).for_each(|entry| entry.at *= 1.01));
+    assert!(close(rising.measures.delay_growth, 0.6) && rising.rate.is_none());
+    assert!(judged(|it| hold_up(it, 20.0..23.0, delivers)).rate.is_none());
+    assert!(judged(|it| hold_up(it, 55.0..56.5, delivers)).rate.is_some());
+}
