@@ -5,7 +5,7 @@
 //! [`Multiplier`] has its own answer to that.
 
 use super::prefetch::Prefetch;
-use super::product::{Wide, height};
+use super::product::{UNROLL, Wide, height};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
 use super::voltages::Voltages;
@@ -33,6 +33,7 @@ pub trait BeamSink<S: Simd> {
 pub struct Beamformer<'a, S: Simd, M> {
     simd: S,
     panels: usize,
+    quads: usize,
     multiplier: M,
     sums: Sums<'a, S>,
 }
@@ -41,7 +42,13 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
     pub fn new(simd: S, layout: Layout, spectra: usize, scratch: &mut Scratch<'a>) -> Self {
         let spectra = spectra.next_multiple_of(height::<S>());
         let multiplier = M::new(simd, layout.quads, spectra / TILE, scratch);
-        Beamformer { simd, panels: layout.panels, multiplier, sums: [(); 3].map(|()| scratch.take(spectra)) }
+        Beamformer {
+            simd,
+            panels: layout.panels,
+            quads: layout.quads,
+            multiplier,
+            sums: [(); 3].map(|()| scratch.take(spectra)),
+        }
     }
 
     /// Hands `sink` the beams of the first `spectra` of `voltages`.
@@ -55,15 +62,17 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
     ) -> Result<(), Abandoned> {
         // Spectra that only fill up the last block are rubbish, and so are their beams, which nobody sees.
         let (tiles, padded) = (spectra.div_ceil(TILE), spectra.next_multiple_of(height::<S>()));
+        let steps = 3 * self.panels * (padded / height::<S>()) * (self.quads / UNROLL);
         let mut prefetch = Prefetch::default();
         for channel in 0..weights.channels() {
             poll.check()?;
             self.multiplier.load(voltages, channel, tiles, weights.sums_fit(channel));
-            prefetch.clear();
-            if channel + 1 < weights.channels() {
-                prefetch.all(weights.channel(channel + 1));
-                voltages.prefetch(tiles, channel + 1, &mut prefetch);
-            }
+            prefetch.plan(steps, |prefetch| {
+                if channel + 1 < weights.channels() {
+                    voltages.prefetch(tiles, channel + 1, prefetch);
+                    prefetch.all(weights.channel(channel + 1));
+                }
+            });
             for panel in 0..self.panels {
                 let sums = self.sums.each_mut().map(|sums| &mut sums[..padded]);
                 self.multiplier.multiply(&weights.panel(channel, panel), sums, &mut prefetch);

@@ -6,11 +6,11 @@
 //!
 //! The instruction wants one side unsigned, so 128 is added to every voltage, and sums start from what undoes that.
 
-use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
+use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::beamformer::{Multiplier, Sums, combine};
 use super::prefetch::Prefetch;
-use super::product::{Column, Wide, product};
+use super::product::{Column, UNROLL, Wide, product};
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
 use super::voltages::Voltages;
@@ -51,10 +51,7 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
             || {
                 self.wrap_count = weight_sums_fit.then_some(0);
                 for tile in 0..tiles {
-                    for (group, record) in voltages.records(tile, channel).enumerate() {
-                        let at = tile * self.quads * size_of::<Column>() + group * size_of::<S::Words>();
-                        self.load_record(record, at);
-                    }
+                    self.load_tile(voltages, channel, tile);
                 }
             },
         )
@@ -96,33 +93,29 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
 }
 
 impl<S: Simd> ByBytes<'_, S> {
-    /// Puts a record at byte `at` of each array of voltages.
     #[inline(always)]
-    fn load_record(&mut self, record: &Complex<S::Words>, at: usize) {
-        let [re, im]: Complex<&[i8]> = [cast_slice(bytes_of(&record[0])), cast_slice(bytes_of(&record[1]))];
-        let (mut biased, mut wrapped) = ([record[0]; 3], 0);
-        let bytes: &mut [u8] = cast_slice_mut(&mut biased);
-        for (byte, (&r, &i)) in re.iter().zip(im).enumerate() {
-            bytes[byte] = r as u8 ^ BIAS;
-            bytes[re.len() + byte] = i as u8 ^ BIAS;
-            bytes[2 * re.len() + byte] = r.wrapping_add(i) as u8 ^ BIAS;
-            wrapped |= r.wrapping_add(i) ^ r.saturating_add(i);
+    fn load_tile(&mut self, voltages: &Voltages<S>, channel: usize, tile: usize) {
+        let (simd, columns) = (self.simd, tile * self.quads..(tile + 1) * self.quads);
+        let [re, im, sums] = &mut self.voltages;
+        let (re, im): (&mut [S::Words], &mut [S::Words]) =
+            (cast_slice_mut(&mut re[columns.clone()]), cast_slice_mut(&mut im[columns.clone()]));
+        let bias = simd.splat_word(i32::from_le_bytes([BIAS; QUAD]));
+        for ((re, im), record) in re.iter_mut().zip(&mut *im).zip(voltages.records(tile, channel)) {
+            (*re, *im) = (simd.xor(record[0], bias), simd.xor(record[1], bias));
         }
-        for (voltages, biased) in self.voltages.iter_mut().zip(&biased) {
-            cast_slice_mut(voltages)[at..][..re.len()].copy_from_slice(bytes_of(biased));
-        }
-        if wrapped != 0 && self.wrap_count.is_some() {
-            self.note_wraps(re, im, at);
-        }
-    }
 
-    #[cold]
-    fn note_wraps(&mut self, re: &[i8], im: &[i8], at: usize) {
-        for byte in (0..re.len()).filter(|&byte| re[byte].checked_add(im[byte]).is_none()) {
-            self.wrap_count = self.wrap_count.filter(|&count| count < self.wraps.len()).map(|count| {
-                self.wraps[count] = at + byte;
-                count + 1
-            });
+        let Some(count) = self.wrap_count else { return };
+        let (re, im): (&[u8], &[u8]) = (cast_slice(re), cast_slice(im));
+        let mut wrapped = 0;
+        for ((sum, &re), &im) in
+            cast_slice_mut::<_, u8>(&mut sums[columns.clone()]).iter_mut().zip(re).zip(im)
+        {
+            *sum = re.wrapping_add(im) ^ BIAS;
+            wrapped |= wraps(re, im);
+        }
+        if wrapped != 0 {
+            let found = list_wraps(re, im, columns.start * size_of::<Column>(), &mut self.wraps[count..]);
+            self.wrap_count = found.map(|found| count + found);
         }
     }
 
@@ -139,6 +132,33 @@ impl<S: Simd> ByBytes<'_, S> {
             *sum = if too_small { simd.add_words(*sum, error) } else { simd.sub_words(*sum, error) };
         }
     }
+}
+
+/// Not zero if the sum of two biased parts does not fit a byte.
+#[inline(always)]
+fn wraps(re: u8, im: u8) -> i8 {
+    let (re, im) = ((re ^ BIAS) as i8, (im ^ BIAS) as i8);
+    re.wrapping_add(im) ^ re.saturating_add(im)
+}
+
+/// Lists the bytes whose sums wrap, counting from `first`, and says how many they are unless `list` is too short.
+#[inline(always)]
+fn list_wraps(re: &[u8], im: &[u8], first: usize, list: &mut [usize]) -> Option<usize> {
+    const STRETCH: usize = UNROLL * size_of::<Column>();
+    let mut count = 0;
+    for (stretch, (re, im)) in re.as_chunks::<STRETCH>().0.iter().zip(im.as_chunks::<STRETCH>().0).enumerate()
+    {
+        let mut wrapped = 0u64;
+        for byte in 0..STRETCH {
+            wrapped |= u64::from(wraps(re[byte], im[byte]) != 0) << byte;
+        }
+        while wrapped != 0 {
+            *list.get_mut(count)? = first + stretch * STRETCH + wrapped.trailing_zeros() as usize;
+            count += 1;
+            wrapped &= wrapped - 1;
+        }
+    }
+    Some(count)
 }
 
 fn accumulate<S: Simd>(

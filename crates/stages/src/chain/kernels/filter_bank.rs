@@ -5,8 +5,8 @@ use std::ops::Range;
 use retune_graph::Window;
 
 use super::fft::{self, Grid, Point};
-use super::prefetch::Prefetch;
-use super::samples::{Group, Samples};
+use super::prefetch::{Prefetch, draw_near};
+use super::samples::{Group, Samples, place};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
 use super::{Abandoned, Poll};
@@ -38,7 +38,11 @@ pub struct FilterBank<'a, S: Simd> {
 
 /// The coefficients, with the filter in the order of use: `[point][tap]`.
 pub struct Filter {
+    /// A bound on either part of any spectrum, with room for rounding.
+    pub greatest: f64,
     taps: Vec<f32>,
+    /// Where a tile keeps the samples of each point.
+    places: Vec<usize>,
     twiddles: Vec<Complex<f32>>,
 }
 
@@ -47,9 +51,14 @@ impl Filter {
         let Coefficients { channels, filter, twiddles } = coefficients;
         let taps =
             (0..*channels).flat_map(|point| filter[reversed(point, *channels)..].iter().step_by(*channels));
-        Filter { taps: taps.copied().collect(), twiddles: twiddles.clone() }
+        let places = (0..*channels).map(|point| place(reversed(point, *channels))).collect();
+        let greatest = 2.0 * 128.0 * filter.iter().map(|h| f64::from(h.abs())).sum::<f64>();
+        Filter { greatest, taps: taps.copied().collect(), places, twiddles: twiddles.clone() }
     }
 }
+
+/// Roughly how often a tile's filter, FFT and sink let a prefetch take a step.
+const STEPS_PER_CHANNEL: usize = 5;
 
 /// How many tiles of samples one tile of spectra reads.
 const fn depth(taps: usize) -> usize {
@@ -59,7 +68,7 @@ const fn depth(taps: usize) -> usize {
 impl<'a, S: Simd> FilterBank<'a, S> {
     pub fn new(simd: S, channels: usize, taps: usize, scratch: &mut Scratch<'a>) -> Self {
         let grid = Grid::new(channels);
-        let (samples, points) = (scratch.take(depth(taps) * channels), scratch.take(grid.len()));
+        let (samples, points) = (scratch.take(depth(taps) * place(channels)), scratch.take(grid.len()));
         FilterBank { simd, channels, taps, grid, samples, points }
     }
 
@@ -76,20 +85,21 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         let tokens = spectra.start * channels as u64..(spectra.end + self.taps as u64 - 1) * channels as u64;
         let start_of = |tile: usize| tokens.start + (tile * TILE * channels) as u64;
         let tiles = ((spectra.end - spectra.start) as usize).div_ceil(TILE);
-        let (mut strips, mut prefetch) = (Group::default(), Prefetch::default());
+        let (groups, slot_len) = (window.name.region.0[0].len().div_ceil(S::LANES), place(channels));
+        let mut prefetch = Prefetch::default();
 
-        for group in 0..window.name.region.0[0].len().div_ceil(S::LANES) {
+        for group in 0..groups {
             poll.check()?;
-            strips.select(window, group * S::LANES..(group + 1) * S::LANES, &tokens);
+            let samples = Group::new(window, group * S::LANES..(group + 1) * S::LANES, &tokens);
             for newest in 0..tiles + depth - 1 {
-                let slot = &mut self.samples[newest % depth * channels..][..channels];
+                let slot = &mut self.samples[newest % depth * slot_len..][..slot_len];
                 simd.enter(
                     #[inline(always)]
-                    || strips.gather::<S>(start_of(newest), slot),
+                    || samples.gather::<S>(start_of(newest), channels, slot),
                 );
                 let Some(tile) = newest.checked_sub(depth - 1) else { continue };
-                prefetch.clear();
-                strips.prefetch(start_of(newest + 1)..start_of(newest + 2), &mut prefetch);
+                let next = start_of(newest + 1)..start_of(newest + 2);
+                prefetch.plan(STEPS_PER_CHANNEL * channels, |prefetch| samples.prefetch(next, prefetch));
                 self.tile(filter, group, tile, sink, &mut prefetch);
             }
         }
@@ -132,26 +142,34 @@ impl<'a, S: Simd> FilterBank<'a, S> {
     #[inline(always)]
     fn filter_row(&mut self, filter: &Filter, taps: usize, tile: usize, row: usize, prefetch: &mut Prefetch) {
         let FilterBank { simd, channels, grid, .. } = *self;
+        let (depth, slot_len) = (depth(taps), place(channels));
         let ring = &*self.samples;
-        let oldest = tile % depth(taps) * channels;
+        let oldest = tile % depth;
+        let slot = |age: usize| {
+            &ring[(if oldest + age < depth { oldest + age } else { oldest + age - depth }) * slot_len..]
+                [..slot_len]
+        };
         let points = &mut self.points[grid.index(row, 0)..][..grid.columns];
         let coefficients = filter.taps[row * grid.columns * taps..].chunks_exact(taps);
+        let places = &filter.places[row * grid.columns..];
         for (column, (point, coefficients)) in points.iter_mut().zip(coefficients).enumerate() {
             prefetch.step();
-            let mut at = oldest + reversed(row * grid.columns + column, channels);
+            let at = places[column];
+            // The processor cannot foresee reads in bit-reversed order.
+            if let Some(&later) = places.get(column + 2) {
+                (0..depth).for_each(|age| draw_near(slot(age).as_ptr().wrapping_add(later)));
+            }
             let mut sums = [[simd.splat(0.0); 2]; TILE];
-            for slot in 0..depth(taps) {
-                for (row, [low, high]) in ring[at].iter().enumerate() {
+            for age in 0..depth {
+                for (row, [low, high]) in slot(age)[at].iter().enumerate() {
                     let x = [simd.floats_of(low), simd.floats_of(high)];
                     for (spectrum, sums) in sums.iter_mut().enumerate() {
-                        if let Some(&h) = coefficients.get((slot * TILE + row).wrapping_sub(spectrum)) {
+                        if let Some(&h) = coefficients.get((age * TILE + row).wrapping_sub(spectrum)) {
                             let h = simd.splat(h);
                             *sums = [simd.mul_add(h, x[0], sums[0]), simd.mul_add(h, x[1], sums[1])];
                         }
                     }
                 }
-                at += channels;
-                at -= if at >= ring.len() { ring.len() } else { 0 };
             }
             for (point, sums) in point.iter_mut().zip(sums) {
                 *point = simd.unzip(sums);

@@ -59,20 +59,20 @@ impl<S: Simd> Recipe for Pipeline<S> {
     }
 
     fn seconds(&self) -> f64 {
-        // Nanoseconds for each element, as `cargo bench` measures them with AVX-512 at 3 GHz.
+        // Nanoseconds for each element, fitted to AVX-512 at 3 GHz with three real products for a complex one.
         let voltages = self.antennas.next_multiple_of(S::LANES) as f64 * self.channels as f64;
-        let front = self.channelize().map_or(0.8, |op| {
+        let front = self.channelize().map_or(1.1, |op| {
             let operations = 20.0 + 2.0 * op.taps as f64 + 3.0 * f64::from(op.channels.ilog2());
             let written = match (self.corrects, self.beams) {
-                (false, _) => 1.5,
-                (true, None) => 0.8,
+                (false, _) => 0.9,
+                (true, None) => 0.6,
                 (true, Some(_)) => 0.0,
             };
-            0.25 + 0.011 * operations * S::FLOAT_COST + written
+            0.4 + 0.014 * operations * S::FLOAT_COST + written
         });
         let beams = self.beams.map_or(0, |beams| beams.next_multiple_of(width::<S>())) as f64;
-        let after_beams = if self.integrate.is_some() { 0.2 } else { 3.0 };
-        let back = beams * (0.009 * S::DOT_COST * voltages + after_beams * self.channels as f64);
+        let after_beams = if self.integrate.is_some() { 0.3 } else { 3.5 };
+        let back = beams * (0.0093 * S::DOT_COST * voltages + after_beams * self.channels as f64);
         (front * voltages + back) * self.spectra_per_firing() as f64 * 1e-9
     }
 
@@ -90,17 +90,19 @@ impl<S: Simd> Recipe for Pipeline<S> {
     }
 
     fn resident_bytes(&self) -> usize {
-        let filter = self.channelize().map_or(0, |op| op.channels * (op.taps + 1) * size_of::<f32>());
+        let filter = self.channelize().map_or(0, |op| op.channels * (op.taps + 3) * size_of::<f32>());
         let gains = if self.corrects { Gains::bytes::<S>(self.antennas, self.channels) } else { 0 };
         self.layout().map_or(0, |layout| layout.bytes::<S>(self.channels)).saturating_add(filter + gains)
     }
 
     fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel> {
         let Pipeline { simd, antennas, channels, .. } = *self;
+        let filter = self.channelize().map(|op| Filter::new(op.coefficients()));
+        let corrected = filter.as_ref().filter(|_| self.corrects);
         Box::new(Built {
             pipeline: self.clone(),
-            filter: self.channelize().map(|op| Filter::new(op.coefficients())),
-            gains: self.corrects.then(|| Gains::new::<S>(&tables[0], antennas, channels)),
+            gains: corrected.map(|filter| Gains::new::<S>(&tables[0], antennas, channels, filter.greatest)),
+            filter,
             weights: self.beams.map(|beams| Weights::new(simd, &tables[tables.len() - 1], antennas, beams)),
         })
     }

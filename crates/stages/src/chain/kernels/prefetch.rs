@@ -1,4 +1,4 @@
-//! Fetches what the next stretch of work will read, one cache line at a time, in the shadow of arithmetic.
+//! Fetches what the next stretch of work will read, a little at a time, in the shadow of arithmetic.
 //!
 //! A core can wait for only a dozen lines or so. Asking for more at once stalls it, so inner loops call
 //! [`Prefetch::step`] at an even pace.
@@ -7,12 +7,18 @@
 
 use super::scratch::CACHE_LINE;
 
-/// Addresses at equal distances. They are hints, and are never read.
+/// Progress through a run is counted in fractions of a place, with this many bits.
+const FRACTION: u32 = 16;
+
+/// Places at equal distances, each of two addresses. They are hints, and are never read.
 #[derive(Clone, Copy, Default)]
 struct Run {
-    address: usize,
+    first: usize,
     stride: usize,
-    left: usize,
+    /// From a place's first address to its second.
+    reach: usize,
+    done: usize,
+    end: usize,
 }
 
 #[derive(Default)]
@@ -20,46 +26,64 @@ pub struct Prefetch {
     current: Run,
     /// The last comes next.
     waiting: Vec<Run>,
+    pace: usize,
 }
 
 impl Prefetch {
-    /// Forgets what has not been fetched, because its time has come.
-    pub fn clear(&mut self) {
-        self.current.left = 0;
+    /// Drops what has not been fetched, and spreads what `ask` asks for over the next `steps`.
+    pub fn plan(&mut self, steps: usize, ask: impl FnOnce(&mut Prefetch)) {
+        self.current = Run::default();
         self.waiting.clear();
+        ask(self);
+        self.waiting.reverse();
+        let total: usize = self.waiting.iter().map(|run| run.end).sum();
+        self.pace = total.div_ceil(steps.max(1)).min(1 << FRACTION);
     }
 
-    /// Asks for the lines at `first` and at multiples of `stride` bytes after it, `count` in all.
-    /// The latest request is served first.
-    pub fn strided<T>(&mut self, first: *const T, stride: usize, count: usize) {
-        if count > 0 {
-            self.waiting.push(Run { address: first.addr(), stride, left: count });
-        }
+    /// Asks for `count` places of `bytes` each, at most two lines' worth, that are `stride` bytes apart.
+    pub fn strided<T>(&mut self, first: *const T, bytes: usize, stride: usize, count: usize) {
+        let (first, end) = (first.addr(), count << FRACTION);
+        self.waiting.push(Run { first, stride, reach: bytes - 1, done: 0, end });
     }
 
     pub fn all<T>(&mut self, values: &[T]) {
-        self.strided(values.as_ptr(), CACHE_LINE, size_of_val(values).div_ceil(CACHE_LINE));
+        let pair = 2 * CACHE_LINE;
+        self.strided(values.as_ptr(), CACHE_LINE + 1, pair, size_of_val(values).div_ceil(pair));
     }
 
     #[inline(always)]
     pub fn step(&mut self) {
-        if self.current.left == 0 {
+        if self.current.done >= self.current.end {
             let Some(next) = self.waiting.pop() else { return };
             self.current = next;
         }
-        hint(self.current.address);
-        self.current.address = self.current.address.wrapping_add(self.current.stride);
-        self.current.left = self.current.left.wrapping_sub(1);
+        // A pace below one repeats places, which costs less than a branch that skips them.
+        let Run { first, stride, reach, done, .. } = self.current;
+        let address = first.wrapping_add((done >> FRACTION).wrapping_mul(stride));
+        hint::<false>(address);
+        hint::<false>(address.wrapping_add(reach));
+        self.current.done = done.wrapping_add(self.pace);
+    }
+}
+
+/// Moves `value` from the core's large cache to its nearest. It need not exist.
+#[inline(always)]
+pub fn draw_near<T>(value: *const T) {
+    for line in 0..size_of::<T>().div_ceil(CACHE_LINE) {
+        hint::<true>(value.addr().wrapping_add(line * CACHE_LINE));
     }
 }
 
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn hint(address: usize) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-    // SAFETY: every x86-64 processor has the instruction, and it accepts any address.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::without_provenance(address)) }
+fn hint<const NEAREST: bool>(address: usize) {
+    use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+    let address = std::ptr::without_provenance(address);
+    // SAFETY: every x86-64 processor has the instructions, and they accept any address.
+    unsafe {
+        if NEAREST { _mm_prefetch::<_MM_HINT_T0>(address) } else { _mm_prefetch::<_MM_HINT_T1>(address) }
+    }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn hint(_address: usize) {}
+fn hint<const NEAREST: bool>(_address: usize) {}

@@ -16,6 +16,14 @@ pub type Samples<S> = [Sample<S>; TILE];
 
 const ANTENNA_BYTES: usize = 2;
 
+/// Few enough samples that they stay in the nearest cache while every strip adds its lanes.
+const STRETCH: usize = 128;
+
+/// Where a tile keeps a sample. A spare place after each stretch spreads the filter's reads over cache sets.
+pub fn place(sample: usize) -> usize {
+    sample + sample / STRETCH
+}
+
 /// What one part holds of the group.
 struct Strip<'a> {
     tokens: Range<u64>,
@@ -25,18 +33,16 @@ struct Strip<'a> {
     lanes: Range<usize>,
 }
 
-#[derive(Default)]
 pub struct Group<'a> {
     strips: Vec<Strip<'a>>,
 }
 
 impl<'a> Group<'a> {
-    /// Turns to `antennas`, counted from the window's first, and to `tokens`.
-    pub fn select(&mut self, window: &Window<'a>, antennas: Range<usize>, tokens: &Range<u64>) {
+    /// `tokens` of those of `antennas` that exist, counting from the window's first.
+    pub fn new(window: &Window<'a>, antennas: Range<usize>, tokens: &Range<u64>) -> Group<'a> {
         let all = &window.name.region.0[0];
         let antennas = all.start + antennas.start..all.end.min(all.start + antennas.end);
-        self.strips.clear();
-        self.strips.extend(window.parts.iter().filter_map(|part| {
+        let strips = Vec::from_iter(window.parts.iter().filter_map(|part| {
             let held = part.name.region.0.first().filter(|_| part.name.stream == window.name.stream)?;
             let (shared, tokens) = (overlap(held, &antennas)?, overlap(&part.name.tokens, tokens)?);
             let skipped = (tokens.start - part.name.tokens.start) as usize * held.len();
@@ -48,48 +54,47 @@ impl<'a> Group<'a> {
             })
         }));
         let covered: u64 =
-            self.strips.iter().map(|s| (s.tokens.end - s.tokens.start) * s.lanes.len() as u64).sum();
+            strips.iter().map(|s| (s.tokens.end - s.tokens.start) * s.lanes.len() as u64).sum();
         assert_eq!(
             covered,
             (tokens.end - tokens.start) * antennas.len() as u64,
             "parts must cover a window once"
         );
+        Group { strips }
     }
 
     /// Asks for `tokens`.
     pub fn prefetch(&self, tokens: Range<u64>, prefetch: &mut Prefetch) {
         for strip in &self.strips {
-            let Some((bytes, count)) = strip.within(&tokens) else { continue };
-            let step = strip.stride.max(CACHE_LINE);
-            prefetch.strided(bytes.as_ptr(), step, (count * strip.stride).div_ceil(step));
+            let Some(held) = overlap(&strip.tokens, &tokens) else { continue };
+            let (bytes, count) = (strip.bytes_from(held.start), (held.end - held.start) as usize);
+            let width = strip.lanes.len() * ANTENNA_BYTES;
+            match strip.stride < width + CACHE_LINE {
+                true => prefetch.all(&bytes[..(count - 1) * strip.stride + width]),
+                false => prefetch.strided(bytes.as_ptr(), width, strip.stride, count),
+            }
         }
     }
 
     /// Fills a tile with the rows from token `first` on. Rows and lanes that do not exist keep their rubbish.
     #[inline(always)]
-    pub fn gather<S: Simd>(&self, first: u64, tile: &mut [Samples<S>]) {
-        // Few enough samples that they stay in the nearest cache while every strip adds its lanes.
-        const STRETCH: usize = 128;
-        let channels = tile.len();
-        for (stretch, samples) in tile.chunks_mut(STRETCH).enumerate() {
-            for row in 0..TILE {
-                let start = first + (row * channels + stretch * STRETCH) as u64;
-                for strip in &self.strips {
-                    let Some((from, count)) = strip.within(&(start..start + samples.len() as u64)) else {
+    pub fn gather<S: Simd>(&self, first: u64, channels: usize, tile: &mut [Samples<S>]) {
+        for (stretch, samples) in tile.chunks_mut(STRETCH + 1).enumerate() {
+            let samples = &mut samples[..STRETCH.min(channels)];
+            let start = first + (stretch * STRETCH) as u64;
+            let all_rows = start..start + ((TILE - 1) * channels + samples.len()) as u64;
+            for strip in &self.strips {
+                if strip.tokens.start <= all_rows.start && all_rows.end <= strip.tokens.end {
+                    strip.copy::<S, TILE>(all_rows.start, channels, samples, 0);
+                    continue;
+                }
+                for row in 0..TILE {
+                    let start = start + (row * channels) as u64;
+                    let Some(held) = overlap(&strip.tokens, &(start..start + samples.len() as u64)) else {
                         continue;
                     };
-                    let to = &mut samples[strip.tokens.start.saturating_sub(start) as usize..][..count];
-                    let offset = row * size_of::<Sample<S>>() + strip.lanes.start * ANTENNA_BYTES;
-                    // Copies of a length known to the compiler are a move or two, not a call.
-                    macro_rules! copy_lanes {
-                        ($($lanes:literal)*) => {
-                            match strip.lanes.len() {
-                                $($lanes => copy::<S, { $lanes * ANTENNA_BYTES }>(from, strip.stride, to, offset),)*
-                                _ => unreachable!("no group is wider"),
-                            }
-                        };
-                    }
-                    copy_lanes!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+                    let samples = &mut samples[(held.start - start) as usize..(held.end - start) as usize];
+                    strip.copy::<S, 1>(held.start, channels, samples, row);
                 }
             }
         }
@@ -97,25 +102,57 @@ impl<'a> Group<'a> {
 }
 
 impl<'a> Strip<'a> {
-    /// Where those of `tokens` that it has begin, and how many they are.
     #[inline(always)]
-    fn within(&self, tokens: &Range<u64>) -> Option<(&'a [u8], usize)> {
-        let shared = overlap(&self.tokens, tokens)?;
-        let skipped = (shared.start - self.tokens.start) as usize;
-        Some((&self.bytes[skipped * self.stride..], (shared.end - shared.start) as usize))
+    fn bytes_from(&self, token: u64) -> &'a [u8] {
+        &self.bytes[(token - self.tokens.start) as usize * self.stride..]
+    }
+
+    /// Fills its lanes of `ROWS` rows of `samples`, from `first_row` on, beginning with `token`.
+    #[inline(always)]
+    fn copy<S: Simd, const ROWS: usize>(
+        &self,
+        token: u64,
+        channels: usize,
+        samples: &mut [Samples<S>],
+        first_row: usize,
+    ) {
+        let offset = first_row * size_of::<Sample<S>>() + self.lanes.start * ANTENNA_BYTES;
+        let (from, strides) = (self.bytes_from(token), [self.stride, self.stride * channels]);
+        // A copy whose length the compiler knows is a move or two, not a call.
+        macro_rules! with_known_length {
+            ($($lanes:literal)*) => {
+                match self.lanes.len() {
+                    $($lanes => copy::<S, ROWS, { $lanes * ANTENNA_BYTES }>(from, strides, samples, offset),)*
+                    _ => unreachable!("no group is wider"),
+                }
+            };
+        }
+        with_known_length!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
     }
 }
 
 #[allow(unsafe_code)] // With narrow parts, a bounds check for each copy would take longer than the copy.
 #[inline(always)]
-fn copy<S: Simd, const BYTES: usize>(from: &[u8], stride: usize, to: &mut [Samples<S>], offset: usize) {
-    let reach = (to.len() - 1).saturating_mul(stride).saturating_add(BYTES);
-    assert!(reach <= from.len() && offset + BYTES <= size_of::<Samples<S>>());
-    for (index, samples) in to.iter_mut().enumerate() {
-        // SAFETY: the assertion covers the furthest read and write, and any bytes are valid samples.
-        unsafe {
-            let to = std::ptr::from_mut(samples).cast::<u8>().add(offset);
-            to.copy_from_nonoverlapping(from.as_ptr().add(index.unchecked_mul(stride)), BYTES);
+fn copy<S: Simd, const ROWS: usize, const BYTES: usize>(
+    from: &[u8],
+    [sample_stride, row_stride]: [usize; 2],
+    to: &mut [Samples<S>],
+    offset: usize,
+) {
+    let last = |count: usize, stride: usize| (count - 1) as u128 * stride as u128;
+    assert!(last(to.len(), sample_stride) + last(ROWS, row_stride) + BYTES as u128 <= from.len() as u128);
+    assert!(
+        last(ROWS, size_of::<Sample<S>>()) + offset as u128 + BYTES as u128
+            <= size_of::<Samples<S>>() as u128
+    );
+    for (sample, to) in to.iter_mut().enumerate() {
+        for row in 0..ROWS {
+            // SAFETY: the assertions cover the furthest read and write, and any bytes are valid samples.
+            unsafe {
+                let from = from.as_ptr().add(sample * sample_stride + row * row_stride);
+                let to = std::ptr::from_mut(to).cast::<u8>().add(offset + row * size_of::<Sample<S>>());
+                to.copy_from_nonoverlapping(from, BYTES);
+            }
         }
     }
 }

@@ -45,10 +45,10 @@ impl<S: Simd> Recipe for Tokenwise<S> {
 
     fn seconds(&self) -> f64 {
         let nanoseconds = match self.stage {
-            Light::Correct => 1.0 + 0.1 * S::FLOAT_COST,
+            Light::Correct => 1.0 + 0.03 * S::FLOAT_COST,
             Light::Detect { integrate } => 1.2 * integrate as f64 + 2.0,
-            Light::Baseline => 0.6,
-            Light::Peak(_) => 0.3,
+            Light::Baseline => 1.0,
+            Light::Peak(_) => 0.2,
         };
         nanoseconds * self.elements as f64 * 1e-9
     }

@@ -22,7 +22,9 @@ enum Set {
     #[cfg(target_arch = "x86_64")]
     Avx512(Avx512),
     #[cfg(target_arch = "x86_64")]
-    Avx2(Avx2),
+    AvxVnni(Avx2<true>),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(Avx2<false>),
     Portable,
 }
 
@@ -32,6 +34,8 @@ impl Variant {
         let sets = [
             #[cfg(target_arch = "x86_64")]
             Avx512::detect().map(Set::Avx512),
+            #[cfg(target_arch = "x86_64")]
+            Avx2::detect().map(Set::AvxVnni),
             #[cfg(target_arch = "x86_64")]
             Avx2::detect().map(Set::Avx2),
             Some(Set::Portable),
@@ -59,6 +63,8 @@ impl Variant {
             #[cfg(target_arch = "x86_64")]
             Set::Avx512(_) => "avx512",
             #[cfg(target_arch = "x86_64")]
+            Set::AvxVnni(_) => "avx-vnni",
+            #[cfg(target_arch = "x86_64")]
             Set::Avx2(_) => "avx2",
             Set::Portable => "portable",
         }
@@ -69,6 +75,8 @@ impl Variant {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             Set::Avx512(simd) => recipe(simd, chain),
+            #[cfg(target_arch = "x86_64")]
+            Set::AvxVnni(simd) => recipe(simd, chain),
             #[cfg(target_arch = "x86_64")]
             Set::Avx2(simd) => recipe(simd, chain),
             Set::Portable => recipe(Portable, chain),

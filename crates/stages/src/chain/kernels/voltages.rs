@@ -7,9 +7,10 @@ use bytemuck::{bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
 use retune_buffer::Buffer;
 use retune_graph::{Name, Window, gather};
 
+use super::fft::Grid;
 use super::filter_bank::{Spectra, SpectraSink};
 use super::prefetch::Prefetch;
-use super::scratch::{CACHE_LINE, Scratch};
+use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
 use super::{Abandoned, Poll};
 use crate::chain::Complex;
@@ -55,11 +56,13 @@ impl<'a, S: Simd> Voltages<'a, S> {
     }
 
     pub fn prefetch(&self, tiles: usize, channel: usize, prefetch: &mut Prefetch) {
-        let (first, stride) =
-            (bytes_of(&self.records[channel]), (self.channels + 1) * size_of::<Record<S>>());
-        for line in first.chunks(CACHE_LINE) {
-            prefetch.strided(line.as_ptr(), stride, tiles * self.groups());
-        }
+        let stride = (self.channels + 1) * size_of::<Record<S>>();
+        prefetch.strided(
+            &raw const self.records[channel],
+            size_of::<Record<S>>(),
+            stride,
+            tiles * self.groups(),
+        );
     }
 
     /// Takes `spectra` from a stream of voltages.
@@ -140,26 +143,35 @@ fn pack<S: Simd>(rows: &[Complex<u8>], stride: usize, records: &mut [Record<S>],
     }
 }
 
-/// The gains as vectors, `[group][channel]`. Lanes past the last antenna are zero.
-pub struct Gains(Buffer);
+/// The gains as vectors, in the order of use: `[group][column][row]`. Lanes past the last antenna are zero.
+pub struct Gains {
+    vectors: Buffer,
+    /// Whether some product could be NaN or too large for a word.
+    wild: bool,
+}
 
 impl Gains {
     pub fn bytes<S: Simd>(antennas: usize, channels: usize) -> usize {
         antennas.div_ceil(S::LANES) * channels * size_of::<Complex<S::Floats>>()
     }
 
-    pub fn new<S: Simd>(table: &[u8], antennas: usize, channels: usize) -> Gains {
+    /// No part of a spectrum is further from zero than `greatest`.
+    pub fn new<S: Simd>(table: &[u8], antennas: usize, channels: usize, greatest: f64) -> Gains {
         let mut buffer = Buffer::zeroed(Gains::bytes::<S>(antennas, channels));
         let vectors: &mut [Complex<S::Floats>] = cast_slice_mut(&mut buffer);
-        let gains: &[Complex<[u8; 4]>] = cast_slice(table);
+        let (gains, grid): (&[Complex<[u8; 4]>], _) = (cast_slice(table), Grid::new(channels));
         for (antenna, gains) in gains.chunks(channels).enumerate() {
-            for (vector, gain) in vectors[antenna / S::LANES * channels..].iter_mut().zip(gains) {
+            for (channel, gain) in gains.iter().enumerate() {
+                let place = channel % grid.columns * grid.rows + channel / grid.columns;
+                let vector = &mut vectors[antenna / S::LANES * channels + place];
                 for (part, gain) in vector.iter_mut().zip(gain) {
                     bytes_of_mut(part).as_chunks_mut().0[antenna % S::LANES] = *gain;
                 }
             }
         }
-        Gains(buffer)
+        let tame =
+            |&part: &[u8; 4]| 2.0 * greatest * f64::from(f32::from_le_bytes(part).abs()) < f64::from(1 << 30);
+        Gains { vectors: buffer, wild: !gains.as_flattened().iter().all(tame) }
     }
 }
 
@@ -174,23 +186,29 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, '_, S> {
     fn take(&mut self, simd: S, spectra: &Spectra<S>, column: usize, prefetch: &mut Prefetch) {
         let Spectra { group, tile, grid, points } = *spectra;
         let span = self.voltages.span(tile, group);
-        let gains = &cast_slice::<u8, Complex<S::Floats>>(&self.gains.0)[group * span.len()..][..span.len()];
-        let records = &mut self.voltages.records[span];
+        let gains =
+            &cast_slice::<u8, Complex<S::Floats>>(&self.gains.vectors)[group * span.len()..][..span.len()];
+        let (records, wild) = (&mut self.voltages.records[span], self.gains.wild);
         simd.enter(
             #[inline(always)]
             || {
                 for row in 0..grid.rows {
                     let channel = row * grid.columns + column;
-                    let [gr, gi] = gains[channel];
+                    let [gr, gi] = gains[column * grid.rows + row];
                     let (mut re, mut im) = ([gr; TILE], [gi; TILE]);
                     for (spectrum, &[xr, xi]) in points[grid.index(row, column)].iter().enumerate() {
                         re[spectrum] = simd.mul_sub(xr, gr, simd.mul(xi, gi));
                         im[spectrum] = simd.mul_add(xr, gi, simd.mul(xi, gr));
                     }
+                    if wild {
+                        for part in re.iter_mut().chain(&mut im) {
+                            *part = simd.limit(*part);
+                        }
+                    }
+                    prefetch.step();
                     simd.stream(&mut records[channel][0], simd.quantize(re));
                     simd.stream(&mut records[channel][1], simd.quantize(im));
                 }
-                let _ = &prefetch;
             },
         );
     }

@@ -1,4 +1,4 @@
-//! AVX2 with FMA: Intel since Haswell, AMD since Zen.
+//! AVX2 with FMA: Intel since Haswell, AMD since Zen. Recent processors without AVX-512 add VNNI to it.
 
 #![allow(unsafe_code)] // Intrinsics.
 
@@ -7,21 +7,24 @@ use std::arch::x86_64::*;
 use super::{Simd, TILE, intrinsics};
 
 #[derive(Clone, Copy)]
-pub struct Avx2(());
+pub struct Avx2<const VNNI: bool>(());
 
-impl Avx2 {
-    pub fn detect() -> Option<Avx2> {
-        (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(Avx2(()))
+impl<const VNNI: bool> Avx2<VNNI> {
+    pub fn detect() -> Option<Self> {
+        let present = is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("fma")
+            && (!VNNI || is_x86_feature_detected!("avxvnni"));
+        present.then_some(Avx2(()))
     }
 }
 
-impl Simd for Avx2 {
+impl<const VNNI: bool> Simd for Avx2<VNNI> {
     const LANES: usize = 8;
     const MANY_REGISTERS: bool = false;
-    // Its one instruction for bytes saturates at 16 bits.
-    const DOTS_BYTES: bool = false;
-    const FLOAT_COST: f64 = 1.7;
-    const DOT_COST: f64 = 5.0;
+    // AVX2's own product of bytes saturates at 16 bits.
+    const DOTS_BYTES: bool = VNNI;
+    const FLOAT_COST: f64 = 2.0;
+    const DOT_COST: f64 = if VNNI { 2.3 } else { 5.0 };
 
     type Floats = __m256;
     type Words = __m256i;
@@ -33,8 +36,12 @@ impl Simd for Avx2 {
         fn compiled<R>(code: impl FnOnce() -> R) -> R {
             code()
         }
+        #[target_feature(enable = "avx2,fma,avxvnni")]
+        fn compiled_with_vnni<R>(code: impl FnOnce() -> R) -> R {
+            code()
+        }
         // SAFETY: `detect` found these features.
-        unsafe { compiled(code) }
+        unsafe { if VNNI { compiled_with_vnni(code) } else { compiled(code) } }
     }
 
     intrinsics! {
@@ -48,6 +55,7 @@ impl Simd for Avx2 {
         splat_word(word: i32) -> __m256i = _mm256_set1_epi32;
         add_words(a: __m256i, b: __m256i) -> __m256i = _mm256_add_epi32;
         sub_words(a: __m256i, b: __m256i) -> __m256i = _mm256_sub_epi32;
+        xor(a: __m256i, b: __m256i) -> __m256i = _mm256_xor_si256;
         end_streaming() -> () = _mm_sfence;
     }
 
@@ -67,16 +75,20 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn quantize(self, spectra: [__m256; TILE]) -> __m256i {
+    fn limit(self, x: __m256) -> __m256 {
         // SAFETY: as above.
         unsafe {
-            let mut words = [_mm256_setzero_si256(); TILE];
-            for (words, x) in words.iter_mut().zip(spectra) {
-                // What is too negative converts to the least word, so only the top needs a limit here.
-                let limited = _mm256_min_ps(x, _mm256_set1_ps(127.0));
-                *words = _mm256_cvtps_epi32(_mm256_and_ps(_mm256_cmp_ps::<_CMP_ORD_Q>(x, x), limited));
-            }
-            let [a, b, c, d] = words;
+            let number = _mm256_and_ps(_mm256_cmp_ps::<_CMP_ORD_Q>(x, x), x);
+            _mm256_max_ps(_mm256_min_ps(number, self.splat(127.0)), self.splat(-127.0))
+        }
+    }
+
+    #[inline(always)]
+    fn quantize(self, [a, b, c, d]: [__m256; TILE]) -> __m256i {
+        // SAFETY: as above.
+        unsafe {
+            let (a, b) = (_mm256_cvtps_epi32(a), _mm256_cvtps_epi32(b));
+            let (c, d) = (_mm256_cvtps_epi32(c), _mm256_cvtps_epi32(d));
             let bytes = _mm256_packs_epi16(_mm256_packs_epi32(a, b), _mm256_packs_epi32(c, d));
             _mm256_max_epi8(bytes, _mm256_set1_epi8(-127))
         }
@@ -85,7 +97,13 @@ impl Simd for Avx2 {
     #[inline(always)]
     fn dot(self, sums: __m256i, v: __m256i, w: __m256i) -> __m256i {
         // SAFETY: as above.
-        unsafe { _mm256_add_epi32(sums, _mm256_madd_epi16(v, w)) }
+        unsafe {
+            if VNNI {
+                _mm256_dpbusd_avx_epi32(sums, v, w)
+            } else {
+                _mm256_add_epi32(sums, _mm256_madd_epi16(v, w))
+            }
+        }
     }
 
     #[inline(always)]

@@ -52,6 +52,7 @@ impl Simd for Avx512 {
         splat_word(word: i32) -> __m512i = _mm512_set1_epi32;
         add_words(a: __m512i, b: __m512i) -> __m512i = _mm512_add_epi32;
         sub_words(a: __m512i, b: __m512i) -> __m512i = _mm512_sub_epi32;
+        xor(a: __m512i, b: __m512i) -> __m512i = _mm512_xor_si512;
         dot(sums: __m512i, v: __m512i, w: __m512i) -> __m512i = _mm512_dpbusd_epi32;
         end_streaming() -> () = _mm_sfence;
     }
@@ -73,16 +74,20 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn quantize(self, spectra: [__m512; TILE]) -> __m512i {
+    fn limit(self, x: __m512) -> __m512 {
         // SAFETY: as above.
         unsafe {
-            let mut words = [_mm512_setzero_si512(); TILE];
-            for (words, x) in words.iter_mut().zip(spectra) {
-                // What is too negative converts to the least word, so only the top needs a limit here.
-                let limited = _mm512_min_ps(x, _mm512_set1_ps(127.0));
-                *words = _mm512_maskz_cvtps_epi32(_mm512_cmp_ps_mask::<_CMP_ORD_Q>(x, x), limited);
-            }
-            let [a, b, c, d] = words;
+            let number = _mm512_maskz_mov_ps(_mm512_cmp_ps_mask::<_CMP_ORD_Q>(x, x), x);
+            _mm512_max_ps(_mm512_min_ps(number, self.splat(127.0)), self.splat(-127.0))
+        }
+    }
+
+    #[inline(always)]
+    fn quantize(self, [a, b, c, d]: [__m512; TILE]) -> __m512i {
+        // SAFETY: as above.
+        unsafe {
+            let (a, b) = (_mm512_cvtps_epi32(a), _mm512_cvtps_epi32(b));
+            let (c, d) = (_mm512_cvtps_epi32(c), _mm512_cvtps_epi32(d));
             let bytes = _mm512_packs_epi16(_mm512_packs_epi32(a, b), _mm512_packs_epi32(c, d));
             _mm512_max_epi8(bytes, _mm512_set1_epi8(-127))
         }

@@ -55,13 +55,16 @@ pub trait Simd: Copy + Send + Sync + 'static {
     fn floats_of(self, signed: &Self::Bytes) -> Self::Floats;
     /// The even lanes of both vectors, and the odd lanes.
     fn unzip(self, pair: [Self::Floats; 2]) -> [Self::Floats; 2];
-    /// Rounds to voltages as `correct` does. The bytes are in the order `[quad][spectrum][antenna]`.
+    /// Clamps to ±127, and turns NaN into zero.
+    fn limit(self, x: Self::Floats) -> Self::Floats;
+    /// Rounds values that fit words to voltages, as `correct` does, in the order `[quad][spectrum][antenna]`.
     fn quantize(self, spectra: [Self::Floats; TILE]) -> Self::Words;
 
     fn splat_word(self, word: i32) -> Self::Words;
     /// Wraps, as do all operations on words.
     fn add_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn sub_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    fn xor(self, a: Self::Words, b: Self::Words) -> Self::Words;
     /// Adds to each word of `sums` the dot product of the pieces of a word of `v` and a word of `w`.
     /// Bytes of `v` are unsigned, and those of `w` signed.
     fn dot(self, sums: Self::Words, v: Self::Words, w: Self::Words) -> Self::Words;

@@ -1,8 +1,9 @@
-//! Vectors as plain arrays, for the compiler to map onto whatever the processor has.
+//! Vectors of 128 bits, for any processor. Floats are plain arrays, because only `f32::mul_add` is always fused.
 
 use std::array::from_fn;
 
 use bytemuck::cast;
+use wide::{i16x8, i32x4};
 
 use super::{QUAD, Simd, TILE};
 
@@ -11,13 +12,13 @@ pub struct Portable;
 
 const LANES: usize = 4;
 type Floats = [f32; LANES];
-type Words = [i32; LANES];
+type Words = i32x4;
 
-/// Defines operations that treat each lane alone.
+/// Defines operations on floats that treat each lane alone.
 macro_rules! lanewise {
-    ($($name:ident($($argument:ident),*) -> $type:ty = $lane:expr;)*) => {$(
+    ($($name:ident($($argument:ident),*) = $lane:expr;)*) => {$(
         #[inline(always)]
-        fn $name(self, $($argument: $type),*) -> $type {
+        fn $name(self, $($argument: Floats),*) -> Floats {
             from_fn(|lane| {
                 $(let $argument = $argument[lane];)*
                 $lane
@@ -31,7 +32,7 @@ impl Simd for Portable {
     const MANY_REGISTERS: bool = cfg!(target_arch = "aarch64");
     const DOTS_BYTES: bool = false;
     // The x86 baseline has no fused multiply-add, so each one is a call.
-    const FLOAT_COST: f64 = if cfg!(target_arch = "x86_64") { 100.0 } else { 4.0 };
+    const FLOAT_COST: f64 = if cfg!(target_arch = "x86_64") { 140.0 } else { 4.0 };
     const DOT_COST: f64 = 12.0;
 
     type Floats = Floats;
@@ -44,14 +45,13 @@ impl Simd for Portable {
     }
 
     lanewise! {
-        add(a, b) -> Floats = a + b;
-        sub(a, b) -> Floats = a - b;
-        mul(a, b) -> Floats = a * b;
-        mul_add(a, b, c) -> Floats = a.mul_add(b, c);
-        mul_sub(a, b, c) -> Floats = a.mul_add(b, -c);
-        neg_mul_add(a, b, c) -> Floats = (-a).mul_add(b, c);
-        add_words(a, b) -> Words = a.wrapping_add(b);
-        sub_words(a, b) -> Words = a.wrapping_sub(b);
+        add(a, b) = a + b;
+        sub(a, b) = a - b;
+        mul(a, b) = a * b;
+        mul_add(a, b, c) = a.mul_add(b, c);
+        mul_sub(a, b, c) = a.mul_add(b, -c);
+        neg_mul_add(a, b, c) = (-a).mul_add(b, c);
+        limit(x) = limit(x);
     }
 
     #[inline(always)]
@@ -76,20 +76,33 @@ impl Simd for Portable {
 
     #[inline(always)]
     fn splat_word(self, word: i32) -> Words {
-        [word; LANES]
+        Words::splat(word)
+    }
+
+    #[inline(always)]
+    fn add_words(self, a: Words, b: Words) -> Words {
+        a + b
+    }
+
+    #[inline(always)]
+    fn sub_words(self, a: Words, b: Words) -> Words {
+        a - b
+    }
+
+    #[inline(always)]
+    fn xor(self, a: Words, b: Words) -> Words {
+        a ^ b
     }
 
     #[inline(always)]
     fn dot(self, sums: Words, v: Words, w: Words) -> Words {
-        let (v, w): ([i16; 2 * LANES], [i16; 2 * LANES]) = (cast(v), cast(w));
-        let products: [i32; 2 * LANES] = from_fn(|half| i32::from(v[half]) * i32::from(w[half]));
-        self.add_words(sums, from_fn(|lane| products[2 * lane].wrapping_add(products[2 * lane + 1])))
+        sums + cast::<_, i16x8>(v).dot(cast(w))
     }
 
     #[inline(always)]
     fn add_squares(self, sums: [Words; 2], words: Words) -> [Words; 2] {
         let sums: [[u64; LANES / 2]; 2] = cast(sums);
-        let square = |lane: usize| u64::from(words[lane].unsigned_abs()).pow(2);
+        let square = |lane: usize| u64::from(words.to_array()[lane].unsigned_abs()).pow(2);
         cast::<[[u64; LANES / 2]; 2], _>(from_fn(|odd| from_fn(|at| sums[odd][at] + square(2 * at + odd))))
     }
 }
@@ -99,6 +112,10 @@ impl Simd for Portable {
 pub fn voltage(x: f32) -> i8 {
     // Floats from 2²³ to 2²⁴ are whole numbers. So this sum rounds, and leaves the result in its low bits.
     const WHOLE: f32 = (3 << 22) as f32;
-    let limited = if x.is_nan() { 0.0 } else { x.clamp(-127.0, 127.0) };
-    (limited + WHOLE).to_bits() as i8
+    (limit(x) + WHOLE).to_bits() as i8
+}
+
+#[inline(always)]
+fn limit(x: f32) -> f32 {
+    if x.is_nan() { 0.0 } else { x.clamp(-127.0, 127.0) }
 }
