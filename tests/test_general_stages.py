@@ -1,4 +1,4 @@
-"""The general stages against NumPy and SciPy, through `retune reference`."""
+"""The general stages against NumPy and SciPy, through `retune reference` and `retune run`."""
 
 import os
 import subprocess
@@ -103,12 +103,15 @@ CASES = [
 
 
 def reference(folder, program, inputs, output, *settings):
-    command = [RETUNE, "reference", program, "--output", f"{output}={folder}/out.npy", *settings]
+    """The reference's output, which the compiled program must match bit for bit."""
+    words = [program, *settings]
     for name, values in inputs.items():
         np.save(folder / f"{name}.npy", values)
-        command += ["--input", f"{name}={folder}/{name}.npy"]
-    subprocess.run(command, check=True)
-    return np.load(folder / "out.npy")
+        words += ["--input", f"{name}={folder}/{name}.npy"]
+    subprocess.run([RETUNE, "reference", *words, "--output", f"{output}={folder}/plain.npy"], check=True)
+    subprocess.run([RETUNE, "run", *words, "--output", f"{output}={folder}/run.npy", "--threads", "3"], check=True)
+    assert (folder / "run.npy").read_bytes() == (folder / "plain.npy").read_bytes()
+    return np.load(folder / "plain.npy")
 
 
 @pytest.mark.parametrize("kind, reads, arguments, expected", CASES, ids=[" ".join(case[:3]) for case in CASES])
