@@ -40,7 +40,7 @@ snapshot while nothing ever pulled it along.
   tokens one stage. The search now follows the loop's order.
 - Found while writing those cases, before they ran to that point: 1,000 stages that share a list of 400,000 coefficients
   would each have kept a copy (1.6 GB). Listed tables are now read once, and a parameter is limited to 4 KiB.
-- The suite mutates 40,000 programs a word at a time. FUZZRESULT
+- The suite mutates 40,000 programs a word at a time. One run of 1,500,000 (`FUZZ_CASES`) found no panic.
 
 The timeline and the copy routine were checked against the interpreter on 1,000 random graphs, and against a copy of one
 element at a time on 5,000 boxes. Neither had a bug.

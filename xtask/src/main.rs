@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
-use xshell::{Shell, cmd};
+use xshell::{Cmd, Shell, cmd};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask", about)]
@@ -70,13 +70,13 @@ impl Step {
     fn run(self, sh: &Shell, target: &Path, privileged: bool) -> Result<()> {
         let skip: &[&str] = if privileged { &[] } else { &["--skip", "privileged"] };
         match self {
-            Step::Format => cmd!(sh, "cargo fmt --all --check").run()?,
-            Step::Lints => cmd!(sh, "cargo clippy --workspace --all-targets -- -D warnings").run()?,
+            Step::Format => build(cmd!(sh, "cargo fmt --all --check"))?,
+            Step::Lints => build(cmd!(sh, "cargo clippy --workspace --all-targets -- -D warnings"))?,
             Step::Rust if tools::works(sh, "nextest") => {
-                cmd!(sh, "cargo nextest run --workspace -- {skip...}").run()?
+                build(cmd!(sh, "cargo nextest run --workspace -- {skip...}"))?
             }
-            Step::Rust => cmd!(sh, "cargo test --workspace --tests --no-fail-fast -- {skip...}").run()?,
-            Step::Docs => cmd!(sh, "cargo test --workspace --doc --quiet").run()?,
+            Step::Rust => build(cmd!(sh, "cargo test --workspace --tests --no-fail-fast -- {skip...}"))?,
+            Step::Docs => build(cmd!(sh, "cargo test --workspace --doc --quiet"))?,
             Step::Python => python_tests(sh, target, privileged)?,
         }
         Ok(())
@@ -89,12 +89,20 @@ fn python_tests(sh: &Shell, target: &Path, privileged: bool) -> Result<()> {
     if folders.is_empty() {
         return Ok(());
     }
-    cmd!(sh, "cargo build --package retune").run()?;
+    build(cmd!(sh, "cargo build --package retune"))?;
     if sh.path_exists("python/pyproject.toml") {
         let _inside = sh.push_dir("python");
-        cmd!(sh, "maturin develop").run()?;
+        build(cmd!(sh, "maturin develop"))?;
     }
     let skip: &[&str] = if privileged { &[] } else { &["-k", "not privileged"] };
     let pytest = cmd!(sh, "python3 -m pytest -q -p no:cacheprovider {skip...} {folders...}");
     Ok(pytest.env("RETUNE", target.join("debug/retune")).run()?)
+}
+
+/// Runs a command without what `cargo run` set for this crate. Some build scripts watch those variables,
+/// so they would rebuild half the workspace after every plain `cargo build`.
+fn build(command: Cmd<'_>) -> xshell::Result<()> {
+    let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    let ours = names.filter(|name| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_"));
+    ours.fold(command, Cmd::env_remove).run()
 }
