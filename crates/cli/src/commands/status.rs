@@ -16,7 +16,9 @@ pub struct Status {
 
 impl Status {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        let status = cluster.with_client(async |client| client.status().await.into_diagnostic())?;
+        let mut status = cluster.with_client(async |client| client.status().await.into_diagnostic())?;
+        // Shorter names first, so that node2 comes before node10.
+        status.nodes.sort_by_key(|node| (node.name.len(), node.name.clone()));
         print(&if self.json {
             serde_json::to_string_pretty(&status).into_diagnostic()? + "\n"
         } else {

@@ -17,13 +17,13 @@ fn nodes(status: &Value) -> &[Value] {
 }
 
 /// Output of input that had not been acknowledged when this was called is computed, read and confirmed.
-fn await_progress(local: &Local) {
+pub fn await_progress(local: &Local) {
     let ingested = local.status()["run"]["ingested"].as_u64().unwrap();
     local.wait_for("the floor to rise", |status| floor(status) > ingested);
 }
 
 /// Runs `events` while input flows and output is read, and then checks every output.
-fn under_load(local: &Local, chain: Chain, events: impl FnOnce()) {
+pub fn under_load(local: &Local, chain: Chain, events: impl FnOnce()) {
     local.retune(&format!("submit {}", chain.words()));
     let (readers, source) = (local.read(chain), Trickle::start(local));
     await_progress(local);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use retune_formats::{Noise, npy};
 use retune_graph::{Elem, Shape};
-use retune_local::Layout;
+use retune_local::{Layout, Wish};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -47,6 +47,12 @@ impl Chain {
         format!("{}.toml -D {}", self.0, SMALL.join(" -D "))
     }
 
+    pub fn load(self) -> retune_stages::Loaded {
+        let defines = SMALL.map(|define| define.split_once('=').unwrap());
+        retune_stages::load(&self.path(), defines.map(|(name, value)| (name.to_owned(), value.to_owned())))
+            .unwrap()
+    }
+
     pub fn outputs(self) -> &'static [&'static str] {
         if self.0 == "search" { &["beams", "peaks"] } else { &["beams"] }
     }
@@ -59,11 +65,23 @@ impl Chain {
 impl Local {
     /// `flags` are those of `retune up`.
     pub fn up(flags: &str) -> Local {
+        let local = Local::empty();
+        local.retune(&format!("up --dir cluster {flags}"));
+        local
+    }
+
+    /// With its files written, and nothing started.
+    pub fn laid_out(nodes: usize, etcd: bool) -> Local {
+        let local = Local::empty();
+        Layout::create(&local.path("cluster"), &Wish { nodes, etcd, ..Wish::default() }).unwrap();
+        local
+    }
+
+    fn empty() -> Local {
         let local = Local { dir: tempfile::tempdir().unwrap(), commands: AtomicUsize::new(0) };
         for chain in [Chain::STANDARD, Chain::SEARCH] {
             fs::copy(chain.path(), local.path(&format!("{}.toml", chain.0))).unwrap();
         }
-        local.retune(&format!("up --dir cluster {flags}"));
         local
     }
 
@@ -94,6 +112,12 @@ impl Local {
     /// Demands success, and returns what it printed.
     pub fn retune(&self, line: &str) -> String {
         self.start(line).finish()
+    }
+
+    /// Demands failure, and returns the complaint as one line.
+    pub fn refusal(&self, line: &str) -> String {
+        let complaint = self.start(line).outcome().expect_err(line);
+        complaint.split_whitespace().filter(|word| !["│", "|"].contains(word)).collect::<Vec<_>>().join(" ")
     }
 
     pub fn status(&self) -> Value {
@@ -153,10 +177,16 @@ impl Pending {
         self.outcome().unwrap_or_else(|error| panic!("`retune {line}` failed:\n{error}"))
     }
 
+    pub fn finish_with_bytes(self) -> Vec<u8> {
+        let stdout = self.stdout.clone();
+        self.finish();
+        fs::read(stdout).unwrap()
+    }
+
     /// What it printed, on standard error if it failed.
     pub fn outcome(mut self) -> Result<String, String> {
         wait_for(&format!("`retune {}` to end", self.line), || self.child.try_wait().unwrap().is_some());
-        let read = |path| fs::read_to_string(path).unwrap();
+        let read = |path| String::from_utf8_lossy(&fs::read(path).unwrap()).into_owned();
         if self.child.wait().unwrap().success() { Ok(read(&self.stdout)) } else { Err(read(&self.stderr)) }
     }
 }

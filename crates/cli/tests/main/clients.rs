@@ -1,0 +1,170 @@
+//! Feeding and reading: in slices, in parts, killed and started again.
+
+use std::fs;
+use std::ops::Range;
+
+use retune_formats::npy::{Reader, Writer};
+use retune_graph::{Elem, Shape};
+
+use crate::local::{Chain, Local, wait_for};
+
+const CHAIN: Chain = Chain::STANDARD;
+
+fn running(flags: &str, tokens: u64) -> Local {
+    let local = Local::up("--nodes 3");
+    local.make_input(tokens, tokens);
+    local.retune(&format!("submit {} {flags}", CHAIN.words()));
+    local
+}
+
+fn beams(count: usize) -> Shape {
+    Shape::new(Elem::F32, &[("beam", count), ("channel", 64)])
+}
+
+fn contents(local: &Local, file: &str, shape: &Shape) -> Vec<u8> {
+    let reader = Reader::open(local.path(file), shape).unwrap();
+    reader.read(0..reader.tokens()).unwrap().into()
+}
+
+/// Copies some tokens of `in.npy` to a file of their own.
+fn excerpt(local: &Local, file: &str, tokens: Range<u64>) {
+    let shape = CHAIN.input_shape();
+    let mut writer = Writer::create(local.path(file), &shape).unwrap();
+    writer.append(&Reader::open(local.path("in.npy"), &shape).unwrap().read(tokens).unwrap()).unwrap();
+    writer.finish().unwrap();
+}
+
+fn acknowledged(local: &Local) -> u64 {
+    local.status()["run"]["sources"][0]["acknowledged"].as_u64().unwrap_or(0)
+}
+
+#[track_caller]
+fn assert_refused(local: &Local, line: &str, words: &str) {
+    let refusal = local.refusal(line);
+    assert!(refusal.contains(words), "`retune {line}` said: {refusal}");
+}
+
+#[test]
+fn each_feed_appends_even_the_same_file_in_the_middle_of_a_frame() {
+    let local = running("", 100_003);
+    excerpt(&local, "a.npy", 0..40_001);
+    excerpt(&local, "b.npy", 40_001..100_003);
+    let shape = CHAIN.input_shape();
+    let mut whole = Writer::create(local.path("in.npy"), &shape).unwrap();
+    for (file, flags) in [("a.npy", ""), ("a.npy", ""), ("b.npy", "--close")] {
+        local.retune(&format!("feed antennas --from {file} {flags}"));
+        whole.append(&contents(&local, file, &shape)).unwrap();
+    }
+    whole.finish().unwrap();
+    local.retune("feed antennas --from b.npy --close");
+    assert_refused(&local, "feed antennas --from a.npy", "closed");
+    local.check(CHAIN, local.read(CHAIN), "reference");
+}
+
+#[test]
+fn a_killed_feed_and_a_killed_reader_go_on_with_nothing_doubled_or_missing() {
+    let local = running("", 4_000_000);
+    let written = || Reader::open(local.path("beams.npy"), &beams(8)).map_or(0, |file| file.tokens());
+    for _ in 0..3 {
+        let (fed, read) = (acknowledged(&local), written());
+        let _killed = (local.start("feed antennas --from in.npy --rate 10MB/s --close"), local.read(CHAIN));
+        wait_for("both to get further", || {
+            let now = acknowledged(&local);
+            now == 4_000_000 || now > fed && written() > read
+        });
+    }
+    local.retune("feed antennas --from in.npy --close");
+    local.check(CHAIN, local.read(CHAIN), "run");
+    // A file that is complete stays so.
+    local.check(CHAIN, local.read(CHAIN), "run");
+}
+
+#[test]
+fn a_position_keeps_its_content() {
+    let local = running("", 100_000);
+    excerpt(&local, "start.npy", 0..60_000);
+    excerpt(&local, "end.npy", 50_000..100_000);
+    local.retune("feed antennas --from start.npy");
+    assert_refused(&local, "feed antennas --from end.npy --at 49999", "other bytes");
+    assert_refused(&local, "feed antennas --from end.npy --at 60001", "gap");
+    local.retune("feed antennas --from end.npy --at 50000 --close");
+    local.check(CHAIN, local.read(CHAIN), "reference");
+}
+
+#[test]
+fn uneven_sources_and_sliced_readers_add_up_to_the_whole() {
+    let local = running("--subscription default --subscription low --subscription piped", 300_000);
+    let low = local.start("read beams --subscription low --slice beam=0..3 --to low.npy");
+    let piped = local.start("read beams --subscription piped --slice beam=7 --to -");
+    let feeds = ["0..1", "1..5", "5..16"].map(|antennas| {
+        local.start(&format!("feed antennas --from in.npy --slice antenna={antennas} --close"))
+    });
+    local.check(CHAIN, local.read(CHAIN), "reference");
+    feeds.into_iter().chain([low]).for_each(|command| drop(command.finish()));
+
+    let (all, beam) = (contents(&local, "beams.npy", &beams(8)), beams(1).bytes());
+    let part = |beams: Range<usize>| -> Vec<u8> {
+        all.chunks(8 * beam).flat_map(|token| &token[beams.start * beam..beams.end * beam]).copied().collect()
+    };
+    assert!(contents(&local, "low.npy", &beams(3)) == part(0..3));
+    assert!(piped.finish_with_bytes() == part(7..8));
+}
+
+#[test]
+fn the_sky_is_the_same_however_it_is_fed_and_a_new_run_starts_a_new_file() {
+    let local = Local::up("--nodes 3");
+    let ways = [
+        &["--until 150000 --close"][..],
+        &[
+            "--until 777 --slice antenna=0..9",
+            "--until 150000 --slice antenna=9..16 --close",
+            "--until 150000 --slice antenna=0..9 --close",
+        ],
+    ];
+    let [whole, pieced] = ways.map(|feeds| {
+        local.retune(&format!("submit {}", CHAIN.words()));
+        feeds.iter().for_each(|flags| drop(local.retune(&format!("feed antennas --sky 5 {flags}"))));
+        local.retune("read beams --to beams.npy");
+        assert_eq!(local.status()["run"]["subscriptions"][0]["confirmed"], 146);
+        local.retune("stop");
+        contents(&local, "beams.npy", &beams(8))
+    });
+    assert!(whole.len() == 146 * beams(8).bytes() && whole == pieced);
+}
+
+#[test]
+fn output_that_cannot_be_read_again_is_never_overwritten() {
+    let local = running("", 100_000);
+    local.retune("feed antennas --from in.npy --close");
+    local.retune("read beams --to beams.npy");
+    fs::copy(local.path("beams.npy"), local.path("copy.npy")).unwrap();
+    assert_refused(&local, "read beams --to copy.npy", "cannot be read again");
+    assert_refused(&local, "read beams --to beams.npy --slice beam=1", "cannot be read again");
+    assert!(contents(&local, "copy.npy", &beams(8)) == contents(&local, "beams.npy", &beams(8)));
+    local.check(CHAIN, local.read(CHAIN), "reference");
+}
+
+#[test]
+fn mistakes_are_explained() {
+    let local = Local::up("--nodes 2");
+    local.make_input(1, 1000);
+    for line in ["feed antennas --from in.npy", "read beams --to out.npy", "switch", "set gains=in.npy"] {
+        assert_refused(&local, line, "no program is running");
+    }
+    let submit = format!("submit {} --fixed-tables", CHAIN.words());
+    local.retune(&submit);
+    assert_refused(&local, &submit, "stop");
+    assert_refused(&local, "feed antenas --from in.npy", "`antennas`");
+    assert_refused(&local, "feed antennas --from nothing.npy", "nothing.npy");
+    assert_refused(&local, "feed antennas --from in.npy --slice antenna=8..17", "no part of");
+    assert_refused(&local, "read beams --to out.npy --slice baem=1", "no part of");
+    assert_refused(&local, "set gains=in.npy", "complex64");
+    assert_refused(&local, "switch --without node7", "node7");
+    assert_refused(&local, "drain node7", "node7");
+
+    let reader = local.start("read beams --to out.npy");
+    local.wait_for("the reader", |status| status["run"]["subscriptions"][0]["connected"] == true);
+    assert_refused(&local, "read beams --to out.npy", "another reader");
+    local.retune("stop");
+    assert!(reader.outcome().unwrap_err().contains("stopped"));
+}
