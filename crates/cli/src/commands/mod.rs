@@ -15,6 +15,7 @@ mod read;
 mod reference;
 mod run;
 mod set;
+mod sim;
 mod status;
 mod stop;
 mod submit;
@@ -88,6 +89,8 @@ enum Command {
     Bench(Box<bench::Bench>),
     /// Run a small cluster through a slowdown, a switch and a crash, and verify it
     Demo(demo::Demo),
+    /// Simulate clusters with random programs, plans and faults, and check every promise
+    Sim(sim::Sim),
 }
 
 impl Cli {
@@ -117,6 +120,7 @@ impl Cli {
             Command::Stop(command) => command.run(&self.cluster),
             Command::Bench(command) => command.run(&self.cluster),
             Command::Demo(command) => command.run(),
+            Command::Sim(command) => command.run(),
         }
     }
 }

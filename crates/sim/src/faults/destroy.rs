@@ -1,0 +1,103 @@
+//! Faults that destroy data. They stay within the promises: no last copy goes, unless the cluster said it had none.
+
+use std::time::Duration;
+
+use retune_protocol::block::Label;
+use retune_protocol::status::Status;
+
+use super::Return;
+use crate::chance::ms;
+use crate::observer::{Loss, Promise};
+use crate::world::{Host, Image, World};
+
+impl World {
+    /// The worst that would come of giving a node this disk instead of its own.
+    fn loss(&self, node: usize, instead: &Image) -> Option<(Loss, Label)> {
+        let lost = self.disks[node].image.blocks.keys().filter(|label| instead.read(label).is_none());
+        let losses = lost
+            .map(|&label| (self.observer.loss(node, label, &self.disks, &self.control.records.view), label));
+        losses.max().filter(|&(loss, _)| loss > Loss::Nothing)
+    }
+
+    /// Two must be left to hold the copies.
+    pub(super) fn has_a_node_to_spare(&self) -> bool {
+        let draining = self.mischief.draining.values().filter(|&&until| until > self.now()).count();
+        self.disks.len() > 2 + self.mischief.gone.len() + draining
+    }
+
+    pub(super) fn crash_node(&mut self, node: usize, has_power: bool, disk: Return, duration: Duration) {
+        let Some(&pid) = self.network.listeners.get(&Host::Node(node)) else { return };
+        self.kill(pid, has_power);
+        let instead = if disk == Return::Stale { self.disks[node].backup.clone() } else { Image::default() };
+        if disk != Return::Intact && self.loss(node, &instead).is_none() {
+            self.note(format_args!("FAULT n{node} loses its disk"));
+            self.disks[node].replace(instead);
+            self.mischief.destroyed.insert(node, self.processes.len());
+            self.tally.disks_destroyed += 1;
+            if disk == Return::Never && self.has_a_node_to_spare() {
+                self.mischief.gone.insert(node);
+                return;
+            }
+        }
+        self.restart(pid, has_power, duration);
+    }
+
+    pub(super) fn flip_bits(&mut self, node: usize) -> Option<()> {
+        let labels: Vec<Label> = self.disks[node].image.blocks.keys().copied().collect();
+        for _ in 0..self.chance.within(1..=labels.len().clamp(1, 8)) {
+            // Tables and snapshots come last, and are few.
+            let start = if self.chance.odds(0.3) { labels.len().saturating_sub(3) } else { 0 };
+            let label = self.chance.pick(labels.get(start..).filter(|rest| !rest.is_empty())?);
+            if self.observer.loss(node, label, &self.disks, &self.control.records.view) == Loss::Nothing {
+                self.note(format_args!("FAULT n{node} has a flipped bit in {label:?}"));
+                self.disks[node].image.rotten.insert(label);
+                self.mischief.has_rot = true;
+            }
+        }
+        Some(())
+    }
+
+    /// Whether `status` can know of all the damage so far. It cannot know of a flipped bit that nobody has read.
+    fn is_informed(&self, status: &Status) -> bool {
+        let knows = |(node, &first): (&usize, &usize)| {
+            let found = status.nodes.iter().find(|other| other.name == format!("n{node}"));
+            found.is_some_and(|other| other.pid as usize >= first || other.state == "down")
+        };
+        !self.mischief.has_rot && self.mischief.destroyed.iter().all(knows)
+    }
+
+    pub fn heard_status(&mut self, status: Status) {
+        let is_settled = |node: &retune_protocol::status::NodeStatus| !node.catching_up;
+        if status.single_copies == 0
+            && status.nodes.iter().all(is_settled)
+            && self.is_informed(&status)
+            && let Some(node) = self.mischief.trusting.take()
+        {
+            (0..self.disks.len())
+                .for_each(|node| self.must_be_dispensable(node, "status counts no single copies"));
+            self.crash_node(node, true, Return::Empty, ms(500));
+        }
+        self.observer.status = status;
+    }
+
+    pub fn drained(&mut self, node: usize) {
+        let is_only_damage = self.mischief.destroyed.is_empty() && !self.mischief.has_rot;
+        if self.mischief.draining.get(&node).is_some_and(|&until| self.now() < until)
+            && self.mischief.rolled_back.is_none()
+        {
+            if is_only_damage {
+                self.must_be_dispensable(node, "it was drained");
+            }
+            self.crash_node(node, true, Return::Empty, ms(500));
+        }
+    }
+
+    fn must_be_dispensable(&mut self, node: usize, claim: &str) {
+        if let Some((Loss::Certain, label)) = self.loss(node, &Image::default()) {
+            self.observer.violate(
+                Promise::TwoCopies,
+                format!("n{node} has the last copy of {:?}, though {claim}", label.key),
+            );
+        }
+    }
+}

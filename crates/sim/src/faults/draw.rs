@@ -1,0 +1,88 @@
+//! Draws a scenario's faults. Each scenario keeps to a few kinds, so that rare pairs of them meet often.
+
+use super::{Fault, Return, Target};
+use crate::Scenario;
+use crate::chance::{Chance, ms};
+use crate::scenario::{Step, When};
+
+const KINDS: u32 = 27;
+
+pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
+    let duration = scenario.programs.iter().map(|workload| workload.duration()).sum::<std::time::Duration>();
+    let kinds: Vec<u32> = (0..chance.within(1..=8)).map(|_| chance.within(0..KINDS)).collect();
+    let mut faults = vec![(When::After(duration * chance.within(0..50) / 100), Fault::Backup)];
+    let mut last = When::After(ms(0));
+    for _ in 0..chance.within(1..=10) {
+        last = match (chance.within(0..10), last) {
+            (0..4, _) => When::Switch(
+                chance.pick(&[Step::Requested, Step::Proposed, Step::Committed, Step::Retired]),
+                chance.within(0..3),
+            ),
+            // Hard on the heels of the last one, while the cluster is recovering.
+            (4..7, When::After(delay)) => When::After(delay + chance.spread(ms(3000))),
+            (4..7, same) => same,
+            _ => When::After(duration * chance.within(0..110) / 100),
+        };
+        let kind = chance.pick(&kinds);
+        faults.push((last, fault(kind, scenario.nodes, chance)));
+    }
+    if chance.odds(0.03) {
+        faults.push((When::After(duration * chance.within(50..100) / 100), Fault::RollBack));
+    }
+    faults
+}
+
+fn target(nodes: usize, chance: &mut Chance) -> Target {
+    match chance.within(0..12) {
+        0..7 => Target::Node(chance.within(0..nodes)),
+        7 => Target::Leader,
+        8..10 => Target::Source(chance.within(0..6)),
+        10 => Target::Consumer(chance.within(0..6)),
+        _ => chance.pick(&[Target::Leader, Target::Operator]),
+    }
+}
+
+fn fault(kind: u32, nodes: usize, chance: &mut Chance) -> Fault {
+    let (node, any, has_power) = (chance.within(0..nodes), target(nodes, chance), chance.odds(0.5));
+    let duration = if chance.odds(0.5) { chance.spread(ms(8000)) } else { chance.millis(200..5000) };
+    let outage = if chance.odds(0.05) { ms(60_000) } else { duration };
+    match kind {
+        0..2 => Fault::Crash { target: any, has_power, disk: Return::Intact, duration },
+        2..5 => {
+            let disk =
+                chance.pick(&[Return::Stale, Return::Stale, Return::Empty, Return::Empty, Return::Never]);
+            Fault::Crash { target: Target::Node(node), has_power, disk, duration }
+        }
+        5 => Fault::PowerCut(duration),
+        6 => Fault::Pause(any, duration),
+        7 => Fault::Isolate(any, duration),
+        8 => Fault::Partition(duration),
+        9 => Fault::OneWay { target: any, is_mute: has_power, duration },
+        10 => Fault::CutLink(any, target(nodes, chance), duration),
+        11 => Fault::SlowLinks(any, duration),
+        12 => Fault::BreakConnections(any),
+        13 => Fault::FullDisk(node, duration),
+        14 => Fault::FailingSyncs(node, duration),
+        15 => Fault::FlipBits(node),
+        16 => Fault::TrustStatus(node),
+        17 => chance.pick(&[
+            Fault::Depose,
+            Fault::Crash { target: Target::Leader, has_power, disk: Return::Intact, duration },
+        ]),
+        18 => Fault::UncertainCommits(duration),
+        19 => chance.pick(&[Fault::StoreOutage(outage), Fault::ControllersDown(outage)]),
+        20..23 => Fault::RestartSource {
+            feed: chance.within(0..2),
+            contradicts: chance.odds(0.7),
+            zombie: has_power.then_some(duration),
+        },
+        23 => {
+            let crash =
+                Fault::Crash { target: Target::Consumer(node), has_power, disk: Return::Intact, duration };
+            chance.pick(&[Fault::StopReading(node, duration), crash])
+        }
+        24 => Fault::Drain(node, chance.millis(1000..8000)),
+        25 => Fault::RollingRestart(duration / 4),
+        _ => Fault::AddNode,
+    }
+}

@@ -1,0 +1,333 @@
+//! What can go wrong. Each fault mends itself after a while, so in the end everything is healed.
+
+mod destroy;
+mod draw;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use retune_protocol::Time;
+
+pub use self::draw::draw;
+use crate::chance::ms;
+use crate::observer::Promise;
+use crate::process::{Errand, Habit, Input, Pid, Seat};
+use crate::scenario::{Step, When};
+use crate::world::{Cut, Disk, Event, Host, Side, World};
+
+/// Numbers wrap round, so any is valid.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Target {
+    Node(usize),
+    Leader,
+    Source(usize),
+    Consumer(usize),
+    Operator,
+}
+
+/// The disk that a node comes back with. It is left intact if the last copy of anything would be lost.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Return {
+    Intact,
+    /// As it was at the last [`Fault::Backup`], which may have been in an earlier run.
+    Stale,
+    Empty,
+    Never,
+}
+
+/// Each duration says how long it lasts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Crash {
+        target: Target,
+        has_power: bool,
+        disk: Return,
+        duration: Duration,
+    },
+    /// Of every node and controller.
+    PowerCut(Duration),
+    Pause(Target, Duration),
+    Isolate(Target, Duration),
+    Partition(Duration),
+    /// The target is not heard, or else does not hear.
+    OneWay {
+        target: Target,
+        is_mute: bool,
+        duration: Duration,
+    },
+    /// Between two processes only.
+    CutLink(Target, Target, Duration),
+    SlowLinks(Target, Duration),
+    BreakConnections(Target),
+    FullDisk(usize, Duration),
+    FailingSyncs(usize, Duration),
+    FlipBits(usize),
+    /// Not a fault itself: copies every disk and the control store, for later ones to go back to.
+    Backup,
+    /// Empties a node's disk as soon as `status` says that any one could be lost.
+    TrustStatus(usize),
+    /// Another leader is elected while the old one goes on.
+    Depose,
+    UncertainCommits(Duration),
+    StoreOutage(Duration),
+    ControllersDown(Duration),
+    /// The control store goes back to its backup. Only safety is promised from then on.
+    RollBack,
+    /// The old incarnation may go on, cut off for a while, as a zombie.
+    RestartSource {
+        feed: usize,
+        contradicts: bool,
+        zombie: Option<Duration>,
+    },
+    StopReading(usize, Duration),
+    /// Once it is drained its disk is emptied.
+    Drain(usize, Duration),
+    /// Each node in turn is down for this long.
+    RollingRestart(Duration),
+    AddNode,
+}
+
+#[derive(Default)]
+pub struct Mischief {
+    /// When the last fault so far will have mended.
+    pub healed_at: Time,
+    pub rolled_back: Option<Time>,
+    /// The node processes that knew more than the store does after it was rolled back.
+    witnesses: Vec<Pid>,
+    steps: BTreeMap<Step, usize>,
+    /// Nodes that never come back, and those that are being drained, with until when.
+    gone: BTreeSet<usize>,
+    draining: BTreeMap<usize, Time>,
+    trusting: Option<usize>,
+    has_rot: bool,
+    /// For each node whose disk has lost something, the first process number that can know of it.
+    destroyed: BTreeMap<usize, Pid>,
+}
+
+impl World {
+    pub fn lay_out_faults(&mut self) {
+        self.mischief.healed_at = self.now();
+        for &(when, fault) in &self.scenario.faults {
+            if let When::After(delay) = when {
+                self.agenda.after(delay, Event::Fault(fault));
+            }
+        }
+    }
+
+    pub fn reach(&mut self, step: Step) {
+        let count = self.mischief.steps.entry(step).or_default();
+        for &(_, fault) in
+            self.scenario.faults.iter().filter(|&&(when, _)| when == When::Switch(step, *count))
+        {
+            let delay = if self.chance.odds(0.3) { Duration::ZERO } else { self.chance.spread(ms(150)) };
+            self.agenda.after(delay, Event::Fault(fault));
+        }
+        *count += 1;
+    }
+
+    /// The newest live process that fits.
+    fn find(&self, target: Target) -> Option<Pid> {
+        let run = self.observer.runs.iter().position(|record| !record.is_stopped)?;
+        let workload = &self.observer.runs[run].workload;
+        self.processes.iter().enumerate().rev().filter(|(_, process)| process.is_alive).find_map(
+            |(pid, process)| {
+                let fits = match (target, process.seat) {
+                    (Target::Node(wanted), Seat::Node(node)) => wanted % self.disks.len() == node,
+                    (Target::Leader, _) => self.control.leader == Some(pid),
+                    (Target::Source(wanted), Seat::Source { run: of, feed, .. }) => {
+                        (run, wanted % workload.feeds.len()) == (of, feed)
+                    }
+                    (Target::Consumer(wanted), Seat::Consumer { run: of, reading }) => {
+                        (run, wanted % workload.readings.len()) == (of, reading)
+                    }
+                    (target, seat) => target == Target::Operator && seat == Seat::Operator,
+                };
+                fits.then_some(pid)
+            },
+        )
+    }
+
+    fn side(&self, target: Target) -> Option<Side> {
+        Some(Side::Only(self.processes[self.find(target)?].host))
+    }
+
+    /// Returns when it ends.
+    fn lasts(&mut self, duration: Duration) -> Time {
+        self.mischief.healed_at = self.mischief.healed_at.max(self.now() + duration);
+        self.now() + duration
+    }
+
+    fn cut(&mut self, from: Side, to: Side, delay: Option<Duration>, duration: Duration) {
+        let until = self.lasts(duration);
+        self.network.cuts.push((Cut { from, to, delay }, until));
+        self.agenda.at(until, Event::MendNetwork);
+    }
+
+    fn cut_both_ways(&mut self, a: Side, b: Side, delay: Option<Duration>, duration: Duration) {
+        self.cut(a, b, delay, duration);
+        self.cut(b, a, delay, duration);
+    }
+
+    fn restart(&mut self, pid: Pid, has_power: bool, duration: Duration) {
+        self.kill(pid, has_power);
+        let (seat, back) = (self.processes[pid].seat, self.lasts(duration));
+        let seat = match seat {
+            Seat::Source { run, feed, .. } => {
+                Seat::Source { run, feed, habit: self.chance.pick(&[Habit::Resumes, Habit::Repeats]) }
+            }
+            other => other,
+        };
+        self.agenda.at(back, Event::Start(seat));
+    }
+
+    fn restart_all(&mut self, which: impl Fn(Host) -> bool, has_power: bool, duration: Duration) {
+        for (_, pid) in self.network.listeners.clone().into_iter().filter(|&(host, _)| which(host)) {
+            let stagger = self.chance.spread(ms(2000));
+            self.restart(pid, has_power, duration + stagger);
+        }
+    }
+
+    fn send_operator(&mut self, delay: Duration, errand: Errand) -> Option<()> {
+        self.agenda.after(delay, Event::Post(self.find(Target::Operator)?, Input::Errand(errand)));
+        Some(())
+    }
+
+    fn disk(&mut self, node: usize) -> &mut Disk {
+        let count = self.disks.len();
+        &mut self.disks[node % count]
+    }
+
+    pub fn inflict(&mut self, fault: Fault) {
+        self.note(format_args!("FAULT {fault:?}"));
+        if self.mischief.rolled_back.is_none() && self.try_inflict(fault).is_some() && fault != Fault::Backup
+        {
+            self.lasts(Duration::ZERO);
+            self.tally.faults += 1;
+            self.tally.seeds_with_a_fault_in_a_switch |= u64::from(self.observer.is_switching());
+        }
+    }
+
+    /// `None` if its target is not there.
+    fn try_inflict(&mut self, fault: Fault) -> Option<()> {
+        match fault {
+            Fault::Crash { target: Target::Operator, .. } => return None,
+            Fault::Crash { target, has_power, disk, duration } => {
+                match self.processes[self.find(target)?].seat {
+                    Seat::Node(node) => self.crash_node(node, has_power, disk, duration),
+                    _ => self.restart(self.find(target)?, has_power, duration),
+                }
+            }
+            Fault::PowerCut(duration) => self.restart_all(|_| true, false, duration),
+            Fault::Pause(target, duration) => {
+                let pid = self.find(target)?;
+                self.processes[pid].paused_until = self.lasts(duration).max(self.processes[pid].paused_until);
+            }
+            Fault::Isolate(target, duration) => {
+                self.cut_both_ways(self.side(target)?, Side::All, None, duration)
+            }
+            Fault::Partition(duration) => {
+                let mask = self.chance.number();
+                self.cut_both_ways(Side::Half(mask, true), Side::Half(mask, false), None, duration);
+            }
+            Fault::OneWay { target, is_mute: true, duration } => {
+                self.cut(self.side(target)?, Side::All, None, duration)
+            }
+            Fault::OneWay { target, duration, .. } => self.cut(Side::All, self.side(target)?, None, duration),
+            Fault::CutLink(from, to, duration) => self.cut(self.side(from)?, self.side(to)?, None, duration),
+            Fault::SlowLinks(target, duration) => {
+                self.cut_both_ways(self.side(target)?, Side::All, Some(ms(1500)), duration)
+            }
+            Fault::BreakConnections(target) => {
+                for end in self.processes[self.find(target)?].links.clone().into_values() {
+                    let side = self.chance.within(0..2);
+                    self.sever(end ^ side);
+                }
+            }
+            Fault::FullDisk(node, duration) => self.disk(node).full_until = self.lasts(duration),
+            Fault::FailingSyncs(node, duration) => self.disk(node).failing_until = self.lasts(duration),
+            Fault::FlipBits(node) => self.flip_bits(node % self.disks.len())?,
+            Fault::Backup => {
+                self.disks.iter_mut().for_each(|disk| disk.backup = disk.image.clone());
+                self.control.backup = self.control.records.clone();
+            }
+            Fault::TrustStatus(node) => self.mischief.trusting = Some(node % self.disks.len()),
+            Fault::Depose => self.depose(),
+            Fault::UncertainCommits(duration) => self.control.uncertain_until = self.lasts(duration),
+            Fault::StoreOutage(duration) => self.control.down_until = self.lasts(duration),
+            Fault::ControllersDown(duration) => {
+                self.restart_all(|host| matches!(host, Host::Controller(_)), true, duration)
+            }
+            Fault::RollBack => self.roll_back()?,
+            Fault::RestartSource { feed, contradicts, zombie } => {
+                let pid = self.find(Target::Source(feed))?;
+                let Seat::Source { run, feed, .. } = self.processes[pid].seat else { return None };
+                match zombie {
+                    // It still reaches some nodes, but perhaps no controller that could tell it to stop.
+                    Some(duration) => {
+                        let half = Side::Half(self.chance.number(), true);
+                        self.cut_both_ways(Side::Only(Host::Client(pid)), half, None, duration);
+                    }
+                    None => self.kill(pid, true),
+                }
+                self.start(Seat::Source {
+                    run,
+                    feed,
+                    habit: if contradicts { Habit::Contradicts } else { Habit::Repeats },
+                });
+            }
+            Fault::StopReading(reading, duration) => {
+                self.lasts(duration);
+                self.post(self.find(Target::Consumer(reading))?, Input::StopReading(duration));
+            }
+            Fault::Drain(node, duration) => {
+                let (node, until) = (node % self.disks.len(), self.lasts(duration));
+                self.has_a_node_to_spare().then_some(())?;
+                self.mischief.draining.insert(node, until);
+                self.send_operator(Duration::ZERO, Errand::Drain { node, undo: false })?;
+                self.send_operator(duration, Errand::Drain { node, undo: true })?;
+            }
+            Fault::RollingRestart(duration) => {
+                for node in 0..self.disks.len().min(12) {
+                    let crash = Fault::Crash {
+                        target: Target::Node(node),
+                        has_power: true,
+                        disk: Return::Intact,
+                        duration,
+                    };
+                    self.agenda.after((duration + ms(300)) * node as u32, Event::Fault(crash));
+                }
+            }
+            Fault::AddNode => {
+                self.disks.push(Disk::default());
+                self.start(Seat::Node(self.disks.len() - 1));
+            }
+        }
+        Some(())
+    }
+
+    fn roll_back(&mut self) -> Option<()> {
+        let (version, is_quiet) = (self.control.backup.version, self.now() > self.mischief.healed_at);
+        let knows_more =
+            |&pid: &Pid| self.processes[pid].allegiance().is_some_and(|(known, _)| known > version);
+        let witnesses: Vec<Pid> = (0..self.processes.len()).filter(knows_more).collect();
+        // With a node that knows no better, there is nothing to tell the forgetful controller from a true one.
+        (is_quiet && version > 0 && witnesses.len() + self.mischief.gone.len() == self.disks.len())
+            .then_some(())?;
+        (self.mischief.witnesses, self.mischief.rolled_back) = (witnesses, Some(self.now()));
+        self.restart_all(|host| matches!(host, Host::Controller(_)), true, ms(100));
+        self.control.records = self.control.backup.clone();
+        self.observer.runs.iter_mut().for_each(|record| record.is_stopped = true);
+        Some(())
+    }
+
+    pub fn check_refusals(&mut self) {
+        let follows = |&&pid: &&Pid| self.processes[pid].allegiance().is_some_and(|(_, refuses)| !refuses);
+        if let Some(&pid) = self.mischief.witnesses.iter().find(follows) {
+            let what = format!(
+                "{:?} does not refuse a controller whose store was rolled back",
+                self.processes[pid].seat
+            );
+            self.observer.violate(Promise::Conduct, what);
+        }
+    }
+}

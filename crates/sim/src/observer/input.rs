@@ -1,0 +1,272 @@
+//! The promises about input: two synced copies, and one content for each position.
+//!
+//! An incarnation that contradicts the others sends a *variant* of the input: every byte XOR a small number.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use retune_graph::{Name, Part, Position};
+use retune_protocol::block::{Key, Label};
+use retune_protocol::view::{RunId, View};
+
+use super::{Observer, Promise, Record, end_of};
+use crate::world::Disk;
+
+/// What is known of one source.
+pub struct Fed {
+    pub incarnations: u32,
+    /// The newest.
+    pub variant: u8,
+    pub acknowledged: u64,
+    pub has_ended: bool,
+    /// The variant of each token that has been acknowledged or computed from.
+    fixed: Vec<Option<u8>>,
+    /// What the cluster calls it.
+    pub id: Option<usize>,
+}
+
+/// What would go with a copy of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    Nothing,
+    /// Bytes that have been on two nodes, so that someone may be about to rely on them.
+    Perhaps,
+    Certain,
+}
+
+impl Fed {
+    pub(super) fn new(tokens: u64) -> Fed {
+        Fed {
+            incarnations: 0,
+            variant: 0,
+            acknowledged: 0,
+            has_ended: false,
+            fixed: vec![None; tokens as usize],
+            id: None,
+        }
+    }
+
+    /// Returns the variant that a new incarnation sends.
+    pub fn incarnate(&mut self, contradicts: bool) -> u8 {
+        self.incarnations += 1;
+        self.variant += u8::from(contradicts);
+        self.variant
+    }
+}
+
+impl Record {
+    fn name(&self, feed: usize, tokens: Range<u64>) -> Name {
+        let plan = &self.workload.feeds[feed];
+        let mut name = Name { tokens, ..self.inputs[plan.input].name.clone() };
+        name.region.0.iter_mut().take(1).for_each(|first| *first = plan.range.clone());
+        name
+    }
+
+    pub fn sent(&self, feed: usize, tokens: Range<u64>, variant: u8) -> Bytes {
+        let part = self.inputs[self.workload.feeds[feed].input].extract(&self.name(feed, tokens));
+        if variant == 0 { part.bytes } else { part.bytes.iter().map(|byte| byte ^ variant).collect() }
+    }
+
+    /// Each input as it was accepted. Tokens that nothing fixed can have had no effect.
+    pub(super) fn accepted(&self) -> Vec<Vec<u8>> {
+        let inputs = self.inputs.iter().enumerate().map(|(input, whole)| {
+            let name = Name { tokens: 0..end_of(&self.workload, input), ..whole.name.clone() };
+            let mut bytes = whole.extract(&name).bytes.to_vec();
+            for (feed, fed) in
+                self.feeds.iter().enumerate().filter(|&(feed, _)| self.workload.feeds[feed].input == input)
+            {
+                for (token, variant) in (0..)
+                    .zip(&fed.fixed)
+                    .filter_map(|(token, fixed)| Some((token, fixed.filter(|&it| it > 0)?)))
+                {
+                    let tokens = token..token + 1;
+                    Part { name: self.name(feed, tokens.clone()), bytes: self.sent(feed, tokens, variant) }
+                        .copy_into(&name, &mut bytes);
+                }
+            }
+            bytes
+        });
+        inputs.collect()
+    }
+
+    /// The first of a source's tokens that some unconfirmed output may depend on.
+    fn first_needed(&self, feed: usize) -> u64 {
+        let (graph, readings) = (&self.graph, self.workload.readings.iter().zip(&self.readings));
+        let positions =
+            readings.map(|(plan, read)| graph.position_of(graph.outputs[plan.output].stream, read.confirmed));
+        let front =
+            graph.front(positions.min().expect("there is a consumer"), &vec![u64::MAX; graph.inputs.len()]);
+        graph.first_needed(&front)[graph.inputs[self.workload.feeds[feed].input].stream.0]
+    }
+
+    fn frame_start(&self, feed: usize, frame: u64) -> u64 {
+        self.graph.input_before(self.workload.feeds[feed].input, Position(frame * self.graph.frame))
+    }
+
+    fn token_bytes(&self, feed: usize) -> usize {
+        self.graph.bytes(&self.name(feed, 0..1))
+    }
+
+    /// The source of an input block, and the acknowledged tokens in it that are still needed.
+    fn needed(&self, label: Label) -> Option<(usize, Range<u64>)> {
+        let Key::Input { frame, source } = label.key else { return None };
+        let feed = self.feeds.iter().position(|fed| fed.id == Some(source)).filter(|_| !self.is_stopped)?;
+        let start = self.frame_start(feed, frame);
+        let end = self.feeds[feed].acknowledged.min(start + (label.len / self.token_bytes(feed)) as u64);
+        (start < end && self.first_needed(feed) < end).then_some((feed, start..end))
+    }
+
+    /// Returns the first token that had other bytes.
+    fn fix(&mut self, feed: usize, tokens: Range<u64>, variant: u8) -> Option<u64> {
+        let fixed = &mut self.feeds[feed].fixed;
+        tokens.into_iter().find(|&token| *fixed[token as usize].get_or_insert(variant) != variant)
+    }
+}
+
+fn copies(label: Label, bytes: &[u8], disks: &[Disk], nodes: impl Iterator<Item = usize>) -> BTreeSet<usize> {
+    let has = |&node: &usize| {
+        let (image, first) = (&disks[node].image, Label { incarnation: 0, len: 0, crc: 0, ..label });
+        let mut alike = image
+            .blocks
+            .range(first..)
+            .take_while(|(other, _)| (other.run, other.key) == (label.run, label.key));
+        alike.any(|(other, theirs)| theirs.starts_with(bytes) && !image.rotten.contains(other))
+    };
+    nodes.filter(has).collect()
+}
+
+impl Observer {
+    pub fn synced(&mut self, node: usize, label: Label, bytes: Bytes) {
+        self.synced.entry((label.run, label.key)).or_default().push((node, bytes));
+    }
+
+    fn history(&self, label: Label) -> &[(usize, Bytes)] {
+        self.synced.get(&(label.run, label.key)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn acknowledged(&mut self, run: usize, feed: usize, tokens: Range<u64>, variant: u8) {
+        if tokens.is_empty() {
+            return;
+        }
+        // Nothing is left to compare a repeat with once its outputs are confirmed, and nothing can come of it.
+        let record = &self.runs[run];
+        let tokens = tokens.start.max(record.first_needed(feed)).min(tokens.end)..tokens.end;
+        let source = record.feeds[feed].id.expect("a source that is acknowledged has a number");
+        let mut frame =
+            record.graph.position_of(record.name(feed, 0..1).stream, tokens.start).0 / record.graph.frame;
+        while let Some(within) = retune_graph::overlap(
+            &tokens,
+            &(record.frame_start(feed, frame)..record.frame_start(feed, frame + 1)),
+        ) {
+            let skipped =
+                (within.start - record.frame_start(feed, frame)) as usize * record.token_bytes(feed);
+            let (sent, history) = (
+                record.sent(feed, within.clone(), variant),
+                self.synced.get(&(record.id, Key::Input { frame, source })),
+            );
+            let holders = history
+                .into_iter()
+                .flatten()
+                .filter(|(_, bytes)| bytes.get(skipped..).is_some_and(|rest| rest.starts_with(&sent)));
+            let holders: BTreeSet<usize> = holders.map(|&(node, _)| node).collect();
+            if holders.len() < 2 {
+                let what = format!(
+                    "tokens {within:?} of source {feed} were acknowledged, but synced only on {holders:?}"
+                );
+                return self.violate(Promise::TwoCopies, what);
+            }
+            frame += 1;
+        }
+        let fed = &mut self.runs[run].feeds[feed];
+        fed.acknowledged = fed.acknowledged.max(tokens.end);
+        if let Some(token) = self.runs[run].fix(feed, tokens, variant) {
+            self.violate(
+                Promise::OneContent,
+                format!("token {token} of source {feed} was acknowledged with other bytes"),
+            );
+        }
+    }
+
+    pub fn computed_from(&mut self, run: RunId, parts: &[Part]) {
+        let record = &mut self.runs[run.0 as usize - 1];
+        for (part, feed) in parts
+            .iter()
+            .flat_map(|part| (0..record.feeds.len()).map(move |feed| (part, feed)))
+            .collect::<Vec<_>>()
+        {
+            let plan = &record.workload.feeds[feed];
+            let Some(name) = record.name(feed, 0..plan.tokens).overlap(&part.name) else { continue };
+            let (given, sent) = (part.extract(&name).bytes, record.inputs[plan.input].extract(&name).bytes);
+            let size = given.len() / name.token_count() as usize;
+            for (token, (given, sent)) in name.tokens.zip(given.chunks(size).zip(sent.chunks(size))) {
+                let variant = given[0] ^ sent[0];
+                let was_sent = variant <= record.feeds[feed].variant
+                    && given.iter().zip(sent).all(|(a, b)| a ^ b == variant);
+                if !was_sent || record.fix(feed, token..token + 1, variant).is_some() {
+                    return self.violate(
+                        Promise::OneContent,
+                        format!("token {token} of source {feed} was computed from with other bytes"),
+                    );
+                }
+            }
+        }
+    }
+
+    /// A node may not by its own choice leave needed input with fewer than two copies.
+    pub fn freed(&mut self, node: usize, label: Label, bytes: &[u8], disks: &[Disk]) {
+        let record = self.run(label.run);
+        let Some((feed, tokens)) = record.needed(label) else { return };
+        let bytes = &bytes[..(tokens.end - tokens.start) as usize * record.token_bytes(feed)];
+        let holders = copies(label, bytes, disks, self.history(label).iter().map(|&(node, _)| node));
+        if holders.len() < 2 && !holders.contains(&node) && record.is_accepted(feed, tokens.clone(), bytes) {
+            let what = format!(
+                "n{node} freed tokens {tokens:?} of source {feed}, which are needed and now only on {holders:?}"
+            );
+            self.violate(Promise::TwoCopies, what);
+        }
+    }
+
+    /// What would be lost if `node` no longer had this block. `view` is the control store's.
+    pub fn loss(&self, node: usize, label: Label, disks: &[Disk], view: &View) -> Loss {
+        let (Some(ours), history, record) =
+            (disks[node].image.read(&label), self.history(label), self.run(label.run))
+        else {
+            return Loss::Nothing;
+        };
+        let others = || history.iter().map(|&(other, _)| other).filter(|&other| other != node);
+        let is_last =
+            |bytes: &[u8]| ours.starts_with(bytes) && copies(label, bytes, disks, others()).is_empty();
+        let (is_kept, is_relied_on) = match label.key {
+            Key::Input { frame, .. } => (frame >= view.marks.first_frame, false),
+            Key::Snapshot { position, .. } => (position >= view.marks.floor, position == view.marks.floor),
+            Key::Table { hash, .. } => (
+                true,
+                view.tables.iter().any(|entry| entry.hash == hash && entry.from.is_some() && !entry.expired),
+            ),
+        };
+        let is_acknowledged = record.needed(label).is_some_and(|(feed, tokens)| {
+            let bytes = &ours[..(tokens.end - tokens.start) as usize * record.token_bytes(feed)];
+            is_last(bytes) && record.is_accepted(feed, tokens, bytes)
+        });
+        let was_on_two = |(first, bytes): &(usize, Bytes)| {
+            history.iter().any(|(second, other)| second != first && other.starts_with(bytes))
+        };
+        match view.run_id() == Some(label.run) && is_kept {
+            true if is_acknowledged || (is_relied_on && is_last(ours)) => Loss::Certain,
+            true if history.iter().any(|entry| was_on_two(entry) && is_last(&entry.1)) => Loss::Perhaps,
+            _ => Loss::Nothing,
+        }
+    }
+}
+
+impl Record {
+    /// Whether `bytes` agree with all that is fixed of these tokens.
+    fn is_accepted(&self, feed: usize, tokens: Range<u64>, bytes: &[u8]) -> bool {
+        let (size, sent) = (self.token_bytes(feed), self.sent(feed, tokens.clone(), 0));
+        let variants = bytes.iter().zip(&sent).step_by(size).map(|(a, b)| a ^ b);
+        tokens.zip(variants).all(|(token, variant)| {
+            self.feeds[feed].fixed[token as usize].is_none_or(|fixed| fixed == variant)
+        })
+    }
+}

@@ -1,0 +1,186 @@
+//! The outside observer. It knows what clients sent and got, and what is on the disks, and judges by that alone.
+
+mod input;
+mod output;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use retune_graph::{Graph, Name, Part, Position, TableVersion};
+use retune_protocol::Time;
+use retune_protocol::block::Key;
+use retune_protocol::status::Status;
+use retune_protocol::view::RunId;
+use retune_stages::random::Case;
+
+use self::input::Fed;
+pub use self::input::Loss;
+use self::output::Read;
+use crate::Scenario;
+use crate::process::Errand;
+use crate::scenario::Workload;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// What is acknowledged is synced on two nodes, and stays so while it is needed.
+    TwoCopies,
+    /// A position has one content for ever.
+    OneContent,
+    /// Outputs equal the reference, and come once, in order, with no gaps.
+    ExactOutput,
+    /// A switch without failures stalls output for at most 500 ms.
+    NoStall,
+    Memory,
+    /// Once all is healed, the stream reaches its end and every request is answered.
+    Progress,
+    /// Nothing panics or breaks a rule of its shell, and nodes refuse a controller that has forgotten.
+    Conduct,
+}
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub promise: Promise,
+    pub at: Time,
+    pub what: String,
+}
+
+pub struct Observer {
+    pub runs: Vec<Record>,
+    /// The first one.
+    pub violation: Option<Violation>,
+    /// A request that the operator is waiting on, and the last status that it saw.
+    pub errand: Option<Errand>,
+    pub status: Status,
+    /// All that was ever synced, and on which node.
+    synced: BTreeMap<(RunId, Key), Vec<(usize, Bytes)>>,
+    is_calm: bool,
+    /// When a switch was last under way. The end of time while one is.
+    switching_until: Option<Time>,
+    longest_stall: std::time::Duration,
+}
+
+/// The record of one program's run.
+pub struct Record {
+    pub id: RunId,
+    pub case: Case,
+    pub graph: Arc<Graph>,
+    pub workload: Workload,
+    pub began: Time,
+    pub is_stopped: bool,
+    /// The history that the operator was told of.
+    pub tables: Vec<Vec<TableVersion>>,
+    pub feeds: Vec<Fed>,
+    pub readings: Vec<Read>,
+    /// Each input as its sources send it, unless they contradict themselves.
+    inputs: Vec<Part>,
+}
+
+impl Observer {
+    pub fn new(scenario: &Scenario) -> Observer {
+        let runs =
+            scenario.programs.iter().zip(1..).map(|(workload, number)| Record::new(RunId(number), workload));
+        Observer {
+            runs: runs.collect(),
+            violation: None,
+            errand: None,
+            status: Status::default(),
+            synced: BTreeMap::new(),
+            is_calm: scenario.is_calm,
+            switching_until: None,
+            longest_stall: Default::default(),
+        }
+    }
+
+    pub fn run(&self, id: RunId) -> &Record {
+        &self.runs[id.0 as usize - 1]
+    }
+
+    pub fn violate(&mut self, promise: Promise, what: String) {
+        self.violation.get_or_insert(Violation { promise, at: Time::ZERO, what });
+    }
+
+    pub fn is_complete(&self) -> bool {
+        let last = self.runs.last().expect("a scenario has a program");
+        last.readings.iter().all(|read| read.is_complete)
+            && last.feeds.iter().all(|fed| fed.has_ended)
+            && self.errand.is_none()
+    }
+
+    pub fn unfinished(&self) -> String {
+        let record =
+            self.runs.iter().find(|record| !record.is_stopped).expect("the last program is not stopped");
+        let fed = record
+            .feeds
+            .iter()
+            .zip(&record.workload.feeds)
+            .map(|(fed, plan)| (fed.acknowledged, plan.tokens, fed.has_ended));
+        let read = record.readings.iter().map(|read| (read.taken, read.tokens));
+        let errand = self
+            .errand
+            .as_ref()
+            .map_or(String::new(), |errand| format!("{:.40} is unanswered; ", format!("{errand:?}")));
+        format!(
+            "{errand}sources are at {:?}, and consumers at {:?}; status is `{}`, waiting for {:?}",
+            fed.collect::<Vec<_>>(),
+            read.collect::<Vec<_>>(),
+            self.status.state,
+            self.status.waiting_for,
+        )
+    }
+}
+
+impl Record {
+    fn new(id: RunId, workload: &Workload) -> Record {
+        let (case, graph) = workload.build();
+        let inputs = case.inputs((workload.frames + 2) * graph.frame).into_iter().zip(&graph.inputs).map(
+            |(bytes, input)| {
+                let shape = &graph[input.stream].shape;
+                let tokens = 0..(bytes.len() / shape.bytes()) as u64;
+                Part { name: Name { stream: input.stream, tokens, region: shape.whole() }, bytes }
+            },
+        );
+        let ends = (0..graph.inputs.len()).map(|input| end_of(workload, input)).collect();
+        let end = graph.front_given(ends);
+        let readings = workload
+            .readings
+            .iter()
+            .map(|plan| Read::new(graph.written(&end, graph.outputs[plan.output].stream)));
+        Record {
+            id,
+            began: Time::MAX,
+            is_stopped: false,
+            tables: case.fixed_tables(),
+            feeds: workload.feeds.iter().map(|plan| Fed::new(plan.tokens)).collect(),
+            readings: readings.collect(),
+            inputs: inputs.collect(),
+            workload: workload.clone(),
+            case,
+            graph,
+        }
+    }
+
+    /// All input before this position has fallen due.
+    pub fn due_by(&self, now: Time) -> Position {
+        let elapsed = now.saturating_sub(self.began).as_nanos();
+        Position((elapsed * u128::from(self.graph.frame) / self.workload.period.as_nanos()) as u64)
+    }
+}
+
+/// The stream ends where the first of its sources does.
+fn end_of(workload: &Workload, input: usize) -> u64 {
+    workload
+        .feeds
+        .iter()
+        .filter(|feed| feed.input == input)
+        .map(|feed| feed.tokens)
+        .min()
+        .expect("it has a source")
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} at {:.3} s: {}", self.promise, self.at.as_secs_f64(), self.what)
+    }
+}

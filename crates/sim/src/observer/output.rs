@@ -1,0 +1,146 @@
+//! The promises about output: exact, once, in order, and without a stall at a switch.
+
+use std::time::Duration;
+
+use retune_graph::{Name, Part, TableVersion};
+use retune_protocol::view::Plans;
+use retune_protocol::{Delivery, Time};
+
+use super::{Observer, Promise};
+use crate::Tally;
+use crate::chance::ms;
+
+const LONGEST_STALL: Duration = ms(500);
+
+/// What is known of one subscription.
+#[derive(Default)]
+pub struct Read {
+    /// How many it must come to.
+    pub tokens: u64,
+    /// `committed <= confirmed <= taken`, the most that any of its consumers reached.
+    pub committed: u64,
+    pub confirmed: u64,
+    pub taken: u64,
+    pub is_complete: bool,
+    /// What its present consumer must get next.
+    next: u64,
+    last_arrival: Option<Time>,
+    deliveries: Vec<Delivery>,
+}
+
+impl Read {
+    pub(super) fn new(tokens: u64) -> Read {
+        Read { tokens, ..Read::default() }
+    }
+}
+
+impl Observer {
+    pub fn table_set(&mut self, run: usize, table: usize, version: TableVersion) {
+        let versions = &mut self.runs[run].tables[table];
+        versions.push(version);
+        versions.sort_by_key(|version| version.from);
+    }
+
+    pub fn switching(&mut self, now: Time, plans: &Plans) {
+        let is_under_way = plans.log.len() + usize::from(plans.proposed.is_some()) > 1;
+        self.switching_until =
+            if is_under_way { Some(Time::MAX) } else { self.switching_until.map(|until| until.min(now)) };
+    }
+
+    pub fn is_switching(&self) -> bool {
+        self.switching_until == Some(Time::MAX)
+    }
+
+    pub fn subscribed(&mut self, run: usize, reading: usize, asked: Option<u64>, given: u64) {
+        let read = &mut self.runs[run].readings[reading];
+        let fair = asked.map_or(read.committed..=read.confirmed, |asked| asked..=asked);
+        // To start somewhere is to say that all before it is safe.
+        (read.next, read.confirmed) = (given, read.confirmed.max(given));
+        if !fair.contains(&given) {
+            self.violate(
+                Promise::ExactOutput,
+                format!("consumer {reading} resumed at {given}, and not within {fair:?}"),
+            );
+        }
+    }
+
+    pub fn delivered(&mut self, now: Time, run: usize, reading: usize, delivery: Delivery) {
+        let record = &mut self.runs[run];
+        let (read, graph) = (&mut record.readings[reading], &record.graph);
+        let (first, end) = (delivery.first, delivery.first + delivery.count);
+        if first != read.next || end > read.tokens || end == first {
+            let what = format!(
+                "consumer {reading} got {first}..{end} when {} of {} was next",
+                read.next, read.tokens
+            );
+            return self.violate(Promise::ExactOutput, what);
+        }
+        (read.next, read.taken) = (end, read.taken.max(end));
+        read.deliveries.push(Delivery { bytes: delivery.bytes.to_vec().into(), ..delivery });
+        if let Some(last) =
+            read.last_arrival.replace(now).filter(|&last| self.is_calm && self.switching_until > Some(last))
+        {
+            let stream = graph.outputs[record.workload.readings[reading].output].stream;
+            let positions = graph.position_of(stream, end - 1).0 - graph.position_of(stream, first - 1).0;
+            let stall =
+                (now - last).saturating_sub(record.workload.period * positions as u32 / graph.frame as u32);
+            self.longest_stall = self.longest_stall.max(stall);
+            if stall > LONGEST_STALL {
+                self.violate(
+                    Promise::NoStall,
+                    format!("consumer {reading} waited {stall:.0?} too long for {first}..{end}"),
+                );
+            }
+        }
+    }
+
+    pub fn ended(&mut self, run: usize, reading: usize) {
+        let read = &mut self.runs[run].readings[reading];
+        (read.is_complete, read.confirmed) = (true, read.taken);
+        if read.next != read.tokens {
+            let what = format!(
+                "consumer {reading} was told that the stream ends at {}, not {}",
+                read.next, read.tokens
+            );
+            self.violate(Promise::ExactOutput, what);
+        }
+    }
+
+    /// Compares every delivery with the plain reference, on the accepted input and the history of the tables.
+    pub fn check_outputs(&mut self, tally: &mut Tally) {
+        let mut wrong = None;
+        (tally.outputs, tally.longest_stall) = (0, self.longest_stall);
+        for record in &self.runs {
+            let graph = &record.graph;
+            let outputs = retune_reference::run(graph, &record.tables, &record.accepted())
+                .expect("random programs do not fail");
+            for (reading, (plan, read)) in record.workload.readings.iter().zip(&record.readings).enumerate() {
+                let (stream, bytes) =
+                    (graph.outputs[plan.output].stream, outputs[plan.output].clone().into());
+                let shape = &graph[stream].shape;
+                let whole =
+                    Part { name: Name { stream, tokens: 0..read.tokens, region: shape.whole() }, bytes };
+                assert_eq!(
+                    whole.bytes.len(),
+                    graph.bytes(&whole.name),
+                    "the reference has as many tokens as were foreseen"
+                );
+                for delivery in &read.deliveries {
+                    let name = Name {
+                        stream,
+                        tokens: delivery.first..delivery.first + delivery.count,
+                        region: shape.region(&plan.slice),
+                    };
+                    tally.outputs += delivery.count;
+                    if whole.extract(&name).bytes != delivery.bytes {
+                        wrong.get_or_insert(format!(
+                            "consumer {reading} got wrong bytes for {:?}, of epoch {}",
+                            name.tokens, delivery.epoch
+                        ));
+                    }
+                }
+            }
+        }
+        wrong.into_iter().for_each(|what| self.violate(Promise::ExactOutput, what));
+    }
+}

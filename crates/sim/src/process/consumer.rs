@@ -1,0 +1,125 @@
+//! One consumer of a subscription: it takes outputs, shows them to the observer, and confirms them.
+
+use retune_protocol::{Consumer, Failure, Machine, Time};
+
+use super::{Input, Seat, Shell, Turn, build};
+use crate::chance::ms;
+use crate::observer::Promise;
+use crate::world::{Event, World};
+
+pub struct ConsumerShell {
+    consumer: Consumer,
+    run: usize,
+    reading: usize,
+    from: Option<u64>,
+    is_uneven: bool,
+    has_begun: bool,
+    next_read: Time,
+}
+
+pub fn subscription(reading: usize) -> String {
+    format!("reader{reading}")
+}
+
+impl ConsumerShell {
+    pub fn new(world: &mut World, run: usize, reading: usize) -> ConsumerShell {
+        let (record, chance) = (&world.observer.runs[run], &mut world.chance);
+        let (plan, read) = (&record.workload.readings[reading], &record.readings[reading]);
+        // Like one that keeps its own place in its output file, or else one that trusts the subscription.
+        let from = chance.odds(0.5).then(|| chance.within(read.confirmed..=read.taken));
+        let (name, output) = (subscription(reading), &record.graph.outputs[plan.output].name);
+        let consumer = Consumer::new(
+            &name,
+            output,
+            plan.slice.clone(),
+            from,
+            plan.buffered_bytes,
+            build,
+            chance.number(),
+        );
+        ConsumerShell {
+            consumer,
+            run,
+            reading,
+            from,
+            is_uneven: plan.is_uneven,
+            has_begun: false,
+            next_read: Time::ZERO,
+        }
+    }
+
+    fn read(&mut self, turn: &mut Turn) {
+        let (now, World { chance, observer, .. }) = (turn.world.now(), &mut *turn.world);
+        let before = self.consumer.position();
+        while let Some(delivery) = self.consumer.take() {
+            observer.delivered(now, self.run, self.reading, delivery);
+        }
+        let Some(taken) = self.consumer.position().filter(|&taken| Some(taken) != before) else { return };
+        let confirmed = if self.is_uneven { taken.saturating_sub(chance.within(0..3)) } else { taken };
+        self.consumer.confirm(confirmed);
+        let read = &mut observer.runs[self.run].readings[self.reading];
+        read.confirmed = read.confirmed.max(confirmed);
+        if self.is_uneven {
+            self.next_read = turn.now + chance.heavy(ms(20), 50);
+            if chance.odds(0.2) {
+                self.consumer.commit();
+            }
+        }
+    }
+
+    fn give_way(&self, turn: &mut Turn) -> Option<Time> {
+        if !turn.world.observer.runs[self.run].is_stopped {
+            turn.world
+                .agenda
+                .after(ms(200), Event::Start(Seat::Consumer { run: self.run, reading: self.reading }));
+        }
+        None
+    }
+}
+
+impl Shell for ConsumerShell {
+    fn take(&mut self, turn: &mut Turn, input: Input) {
+        match input {
+            Input::StopReading(duration) => self.next_read = turn.now + duration,
+            other => turn.hear(&mut self.consumer, other),
+        }
+    }
+
+    fn act(&mut self, turn: &mut Turn) -> Option<Time> {
+        if self
+            .consumer
+            .outlook()
+            .view
+            .run_id()
+            .is_some_and(|run| run != turn.world.observer.runs[self.run].id)
+        {
+            return self.give_way(turn);
+        }
+        turn.tick(&mut self.consumer);
+        turn.drain(&mut self.consumer);
+        let observer = &mut turn.world.observer;
+        if let Some(failure) = self.consumer.failure() {
+            let is_misled = *failure == Failure::NoRun && turn.world.control.elections > 1;
+            if !is_misled && !observer.runs[self.run].is_stopped {
+                observer.violate(Promise::Progress, format!("consumer {} failed: {failure}", self.reading));
+            }
+            return self.give_way(turn);
+        }
+        let Some(position) = self.consumer.position() else { return Some(self.consumer.next_tick()) };
+        if !std::mem::replace(&mut self.has_begun, true) {
+            observer.subscribed(self.run, self.reading, self.from, position);
+        }
+        if turn.now >= self.next_read {
+            self.read(turn);
+            turn.drain(&mut self.consumer);
+        }
+        let read = &mut turn.world.observer.runs[self.run].readings[self.reading];
+        read.committed = read.committed.max(self.consumer.committed());
+        if self.consumer.ended() {
+            // It stays, as one would that follows the stream, so that its confirmations reach the controller.
+            self.consumer.confirm(read.taken);
+            turn.world.observer.ended(self.run, self.reading);
+        }
+        Some(self.consumer.next_tick())
+    }
+}

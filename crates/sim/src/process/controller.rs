@@ -1,0 +1,63 @@
+//! A controller's shell: it stands by, or leads with a machine that lives for one term of office.
+
+use retune_protocol::controller::{Controller, Effect};
+use retune_protocol::{Machine, Time};
+
+use super::{Input, Shell, Turn, build};
+use crate::world::Commit;
+
+#[derive(Default)]
+pub struct ControllerShell {
+    leading: Option<(u64, Controller)>,
+}
+
+impl ControllerShell {
+    fn step_down(&mut self, turn: &mut Turn) {
+        if let Some((term, _)) = self.leading.take() {
+            turn.trace(format_args!("steps down"));
+            let (world, pid) = (&mut *turn.world, turn.pid);
+            world.processes[pid].links.clone().into_keys().for_each(|link| world.close(pid, link));
+            world.control.leader.take_if(|_| world.control.elections == term);
+        }
+    }
+}
+
+impl Shell for ControllerShell {
+    fn take(&mut self, turn: &mut Turn, input: Input) {
+        match (input, &mut self.leading) {
+            (Input::Elected(term, view), _) => {
+                self.step_down(turn);
+                turn.trace(format_args!("leads"));
+                let seed = turn.world.chance.number();
+                self.leading = Some((
+                    term,
+                    Controller::new(*view, "controller".into(), turn.pid as u32, build, seed, turn.now),
+                ));
+            }
+            (Input::Committed(term), Some((ours, controller))) if term == *ours => {
+                controller.committed(turn.now)
+            }
+            (Input::Deposed(term), Some((ours, _))) if term == *ours => self.step_down(turn),
+            (Input::Committed(_) | Input::Deposed(_), _) | (Input::Lost(_), None) => {}
+            (Input::Message(link, ..), None) => turn.world.close(turn.pid, link),
+            // It may have been closed by an earlier input of this batch, and then nothing more is heard of it.
+            (Input::Message(link, ..), _) if !turn.world.processes[turn.pid].links.contains_key(&link) => {}
+            (input, Some((_, controller))) => turn.hear(controller, input),
+            (_, None) => unreachable!("an input went to the wrong kind of process"),
+        }
+    }
+
+    fn act(&mut self, turn: &mut Turn) -> Option<Time> {
+        let Some((term, controller)) = &mut self.leading else { return Some(Time::MAX) };
+        turn.tick(controller);
+        while let Some(effect) = controller.poll(turn.now) {
+            match effect {
+                Effect::Net(effect) => turn.perform(effect, controller),
+                Effect::Commit { expect, version, entries } => {
+                    turn.world.commit(Commit { pid: turn.pid, term: *term, expect, version, entries });
+                }
+            }
+        }
+        Some(controller.next_tick())
+    }
+}

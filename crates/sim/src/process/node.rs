@@ -1,0 +1,203 @@
+//! A node's shell. Tasks are really computed, but take the time that a model gives them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::Compiled;
+use retune_exec::{Scratch, Stopped, Tables, Workshop};
+use retune_graph::{Part, Position, Slice, TableId};
+use retune_protocol::block::Hash;
+use retune_protocol::node::{Effect, Event, Node, Outcome, TableIndex, Work};
+use retune_protocol::view::{Profile, RunId};
+use retune_protocol::{Machine, Time};
+
+use super::memory::Memory;
+use super::{Input, Pid, Shell, Turn, build};
+use crate::chance::ms;
+use crate::observer::Promise;
+use crate::world::{Change, Image, World};
+
+type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
+
+pub struct NodeShell {
+    node: Node,
+    index: usize,
+    cores: usize,
+    /// Its tasks take this many hundredths of the usual time.
+    slowness: u32,
+    memory: Memory,
+    workshop: (Option<RunId>, Arc<Workshop>),
+    scratch: Scratch,
+    preparing: Option<(Arc<Workshop>, Shards, Arc<TableIndex>)>,
+    running: BTreeMap<u64, Running>,
+}
+
+struct Running {
+    work: Work,
+    workshop: Arc<Workshop>,
+    started: Time,
+    is_abandoned: bool,
+}
+
+struct StoredTables<'a>(&'a TableIndex, &'a Image);
+
+impl Tables for StoredTables<'_> {
+    fn versions(&self, table: TableId) -> Vec<(Position, Hash)> {
+        self.0.versions[table.0].clone()
+    }
+
+    fn contents(&self, hash: &Hash) -> Option<Bytes> {
+        let chunks = self.0.chunks.get(hash)?.iter().map(|label| self.1.read(label).map(|bytes| &bytes[..]));
+        Some(chunks.collect::<Option<Vec<_>>>()?.concat().into())
+    }
+}
+
+impl NodeShell {
+    pub fn new(world: &mut World, index: usize, pid: Pid) -> NodeShell {
+        let (scenario, image, cores) =
+            (&world.scenario, &world.disks[index].image, world.chance.pick(&[1, 1, 2, 4]));
+        let profile = Profile {
+            name: format!("n{index}"),
+            address: index.to_string(),
+            host: format!("host{}", index / scenario.neighbours),
+            pid: pid as u32,
+            dir: String::new(),
+            cores,
+            memory_bytes: scenario.memory_bytes,
+            disk_bytes: scenario.disk_bytes,
+        };
+        NodeShell {
+            node: Node::new(
+                profile,
+                image.memo,
+                image.blocks.keys().copied().collect(),
+                build,
+                world.chance.number(),
+            ),
+            index,
+            cores,
+            slowness: world.chance.within(60..140),
+            memory: Memory::default(),
+            workshop: Default::default(),
+            scratch: Scratch::default(),
+            preparing: None,
+            running: BTreeMap::new(),
+        }
+    }
+
+    fn workshop(&mut self, run: Option<RunId>) -> Arc<Workshop> {
+        if run != self.workshop.0 {
+            self.workshop = (run, Arc::default());
+        }
+        self.workshop.1.clone()
+    }
+
+    fn start(&mut self, turn: &mut Turn, work: Work) {
+        let (world, Work { plan, task, .. }) = (&mut *turn.world, &work);
+        let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
+        let shape = &graph[graph[stages[0]].writes[0].stream].shape;
+        let frames = (task.positions.end.0 - task.positions.start.0) as f64 / graph.frame as f64;
+        let share = stages.len() as f64 / graph.stages.len() as f64
+            * shape.region(&task.slice).elements() as f64
+            / shape.elements() as f64;
+        let usual = world.observer.run(work.run).workload.cost.mul_f64(frames * share) * self.slowness / 100;
+        let duration = usual + world.chance.heavy(Duration::from_micros(200), world.weather.worst);
+        world.observer.computed_from(work.run, &work.given);
+        if self.running.len() >= self.cores {
+            world.observer.violate(Promise::Conduct, "a node ran more tasks than it has cores".into());
+        }
+        turn.trace(format_args!("runs {:?} {:?}", task.id, task.positions));
+        turn.later(duration, Input::Compute(work.ticket));
+        let workshop = self.workshop(Some(work.run));
+        self.running.insert(work.ticket, Running { work, workshop, started: turn.now, is_abandoned: false });
+    }
+
+    fn compute(&mut self, now: Time, ticket: u64, image: &Image) -> Option<Event> {
+        let Running { work, workshop, started, is_abandoned } = self.running.remove(&ticket)?;
+        let tables = StoredTables(&work.tables, image);
+        let outcome =
+            match workshop
+                .run(&work.plan, &work.task, &work.given, &tables, &mut self.scratch, &|| is_abandoned)
+            {
+                Ok(parts) => Outcome::Made(
+                    parts
+                        .into_iter()
+                        .map(|part| Part { bytes: self.memory.lend(&part.bytes), ..part })
+                        .collect(),
+                ),
+                Err(Stopped::Abandoned) => Outcome::Abandoned,
+                Err(Stopped::NoTable(hash)) => Outcome::Unreadable(hash),
+                Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
+            };
+        Some(Event::Finished { ticket, outcome, elapsed: now - started, processor: now - started })
+    }
+
+    fn prepare(&mut self, image: &Image) -> Option<Event> {
+        let (workshop, shards, index) = self.preparing.take()?;
+        let (shards, tables) =
+            (shards.iter().map(|(plan, piece, slice)| (&**plan, *piece, slice)), StoredTables(&index, image));
+        workshop.keep_only(&shards.clone().collect::<Vec<_>>(), &tables);
+        let mut outcomes = shards.map(|(plan, piece, slice)| workshop.prepare(plan, piece, slice, &tables));
+        let unreadable = outcomes
+            .find_map(|outcome| if let Err(Stopped::NoTable(hash)) = outcome { Some(hash) } else { None });
+        Some(Event::Prepared { unreadable })
+    }
+}
+
+impl Shell for NodeShell {
+    fn take(&mut self, turn: &mut Turn, input: Input) {
+        let image = &turn.world.disks[self.index].image;
+        let event = match input {
+            Input::Node(event) => Some(event),
+            Input::Read(label) => {
+                Some(Event::Read(label, image.read(&label).map(|bytes| self.memory.lend(bytes))))
+            }
+            Input::Prepare => self.prepare(image),
+            Input::Compute(ticket) => self.compute(turn.now, ticket, image),
+            Input::Message(link, message, body) => {
+                return self.node.receive(turn.now, link, message, self.memory.lend(&body));
+            }
+            other => return turn.hear(&mut self.node, other),
+        };
+        event.into_iter().for_each(|event| self.node.handle(turn.now, event));
+    }
+
+    fn act(&mut self, turn: &mut Turn) -> Option<Time> {
+        turn.tick(&mut self.node);
+        while let Some(effect) = self.node.poll(turn.now) {
+            let world = &mut *turn.world;
+            match effect {
+                Effect::Net(effect) => turn.perform(effect, &self.node),
+                Effect::Write(label, bytes) => world.change_disk(self.index, Change::Write(label, bytes)),
+                Effect::Free(label) => world.change_disk(self.index, Change::Free(label)),
+                Effect::Remember(memo) => world.change_disk(self.index, Change::Remember(memo)),
+                Effect::Read(label) => {
+                    let delay = world.chance.heavy(ms(1), world.weather.worst);
+                    turn.later(delay, Input::Read(label));
+                }
+                Effect::Prepare { run, shards, tables } => {
+                    let delay = world.chance.spread(ms(300));
+                    self.preparing = Some((self.workshop(run), shards, tables));
+                    turn.later(delay, Input::Prepare);
+                }
+                Effect::Run(work) => self.start(turn, work),
+                Effect::Abandon { ticket } => {
+                    self.running.entry(ticket).and_modify(|running| running.is_abandoned = true);
+                    turn.later(ms(1), Input::Compute(ticket));
+                }
+            }
+        }
+        let (lent, allowance) = (self.memory.lent(), turn.world.scenario.memory_bytes);
+        if lent > allowance {
+            let what = format!("n{} holds {lent} bytes, and is allowed {allowance}", self.index);
+            turn.world.observer.violate(Promise::Memory, what);
+        }
+        Some(self.node.next_tick())
+    }
+
+    fn allegiance(&self) -> Option<(u64, bool)> {
+        Some((self.node.outlook().view.version(), self.node.refusal().is_some()))
+    }
+}

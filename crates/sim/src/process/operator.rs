@@ -1,0 +1,241 @@
+//! The operator: it submits and stops programs, switches plans, sets tables, drains nodes and watches status.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use retune_compiler::{Layout, NodeId, random_plan};
+use retune_graph::{Position, TableId, TableVersion};
+use retune_protocol::request::{Reply, Request, Submission, Switch, Target};
+use retune_protocol::view::{Run, TableEntry};
+use retune_protocol::{Machine, Operator, Time};
+
+use super::consumer::subscription;
+use super::{Habit, Input, Seat, Shell, Turn, build};
+use crate::chance::ms;
+use crate::observer::Promise;
+use crate::scenario::Step;
+use crate::world::{Event, World};
+
+#[derive(Clone, Debug)]
+pub enum Errand {
+    Submit(usize),
+    Stop(usize),
+    Switch(usize),
+    StageTable { run: usize, table: usize, version: TableVersion },
+    SetTable { run: usize, table: usize, version: TableVersion },
+    Drain { node: usize, undo: bool },
+    Status,
+}
+
+pub struct OperatorShell {
+    operator: Operator,
+    /// By request.
+    errands: BTreeMap<u64, Errand>,
+    waiting: Vec<Errand>,
+    /// The program that is to run as soon as it has a plan.
+    loading: Option<usize>,
+}
+
+fn entry(table: usize, version: &TableVersion) -> TableEntry {
+    TableEntry {
+        table,
+        hash: version.hash,
+        bytes: version.bytes.len(),
+        origin: "a test".into(),
+        from: None,
+        expired: false,
+    }
+}
+
+impl OperatorShell {
+    pub fn new(world: &mut World) -> OperatorShell {
+        let (operator, waiting) =
+            (Operator::new(build, world.chance.number()), vec![Errand::Submit(0), Errand::Status]);
+        OperatorShell { operator, errands: BTreeMap::new(), waiting, loading: None }
+    }
+
+    /// Any plan at all, on the nodes that we believe in.
+    fn switch(&self, world: &mut World, run: usize) -> Switch {
+        let (roster, chance) = (&self.operator.outlook().view.roster, &mut world.chance);
+        let nodes: Vec<NodeId> = roster.serving().collect();
+        let to = match chance.within(0..10) {
+            0..6 if !nodes.is_empty() => {
+                Target::Plan(random_plan(&world.observer.runs[run].graph, &nodes, chance.number()))
+            }
+            6..8 => Target::Layout(chance.pick(&Layout::ALL).to_string()),
+            _ => Target::Best,
+        };
+        let leaves_one_out = !matches!(to, Target::Plan(_)) && nodes.len() > 3 && chance.odds(0.2);
+        let without =
+            leaves_one_out.then(|| roster.name(chance.pick(&nodes)).to_owned()).into_iter().collect();
+        Switch { to, without, stop_the_world: !world.scenario.is_calm && chance.odds(0.05) }
+    }
+
+    fn submission(&self, world: &mut World, run: usize) -> Submission {
+        let first_plan = if world.chance.odds(0.5) { Switch::default() } else { self.switch(world, run) };
+        let record = &world.observer.runs[run];
+        let (id, program, workload) = (record.id, record.case.program.clone(), &record.workload);
+        Submission {
+            run: Run { id, program, lead: workload.lead, hedging: workload.hedging, keep: workload.keep },
+            tables: record
+                .tables
+                .iter()
+                .enumerate()
+                .map(|(table, versions)| entry(table, &versions[0]))
+                .collect(),
+            subscriptions: workload
+                .readings
+                .iter()
+                .enumerate()
+                .map(|(index, plan)| (subscription(index), plan.output))
+                .collect(),
+            first_plan: Switch { stop_the_world: false, ..first_plan },
+            tune: workload.tune,
+        }
+    }
+
+    fn must_wait(&self, world: &World, errand: &Errand) -> bool {
+        let is_busy = |errand: &Errand| matches!(errand, Errand::StageTable { .. } | Errand::SetTable { .. });
+        match errand {
+            Errand::Submit(0) => self.operator.outlook().view.roster.0.len() < world.scenario.nodes,
+            // The observer must know the whole history of the tables.
+            Errand::Stop(_) | Errand::StageTable { .. } => self.errands.values().any(is_busy),
+            _ => false,
+        }
+    }
+
+    fn begin(&mut self, world: &mut World, errand: Errand) {
+        let request = match &errand {
+            &(Errand::Switch(run) | Errand::StageTable { run, .. })
+                if world.observer.runs[run].is_stopped =>
+            {
+                return;
+            }
+            &Errand::Submit(run) => Request::Submit(self.submission(world, run)),
+            &Errand::Stop(run) => {
+                world.observer.runs[run].is_stopped = true;
+                Request::Stop
+            }
+            &Errand::Switch(run) => {
+                world.reach(Step::Requested);
+                Request::Switch(self.switch(world, run))
+            }
+            Errand::StageTable { run, table, version } => {
+                Request::StageTable { run: world.observer.runs[*run].id, entry: entry(*table, version) }
+            }
+            Errand::SetTable { run, table, version } => {
+                let (horizon, record) =
+                    (self.operator.outlook().view.marks.horizon, &world.observer.runs[*run]);
+                let at = world
+                    .chance
+                    .odds(0.3)
+                    .then(|| Position(horizon.0 + world.chance.within(0..30 * record.graph.frame)));
+                Request::SetTable { run: record.id, table: *table, hash: version.hash, at }
+            }
+            Errand::Drain { node, undo } => Request::Drain { node: format!("n{node}"), undo: *undo },
+            Errand::Status => Request::Status,
+        };
+        self.errands.insert(self.operator.request(request), errand);
+    }
+
+    fn finish(&mut self, turn: &mut Turn, errand: Errand, reply: Result<Reply, String>) {
+        let world = &mut *turn.world;
+        match (errand, reply) {
+            (Errand::Submit(run), Ok(_)) => {
+                let record = &world.observer.runs[run];
+                let firsts = record.tables.iter().map(|versions| &versions[0]);
+                firsts
+                    .for_each(|version| self.operator.upload(record.id, version.hash, version.bytes.clone()));
+                self.loading = Some(run);
+            }
+            // The first plan may have named a node that has died since, or a layout that does not suit.
+            (errand @ Errand::Submit(_), Err(_)) => turn.later(ms(300), Input::Errand(errand)),
+            (Errand::Stop(run), Ok(_)) => self.waiting.push(Errand::Submit(run + 1)),
+            (Errand::StageTable { run, table, version }, Ok(_)) => {
+                self.operator.upload(world.observer.runs[run].id, version.hash, version.bytes.clone());
+                self.begin(world, Errand::SetTable { run, table, version });
+            }
+            (Errand::SetTable { run, table, version }, Ok(Reply::TableSet { from })) => {
+                world.tally.table_updates += 1;
+                world.observer.table_set(run, table, TableVersion { from, ..version });
+            }
+            (Errand::Drain { node, undo: false }, Ok(_)) => world.drained(node),
+            (Errand::Status, Ok(Reply::Status(status))) => {
+                world.heard_status(*status);
+                turn.later(ms(400), Input::Errand(Errand::Status));
+            }
+            // These may be overtaken or come too late, and are then refused.
+            (Errand::Switch(_) | Errand::SetTable { .. } | Errand::Drain { .. }, _) => {}
+            (errand, reply) => world.observer.violate(Promise::Progress, format!("{errand:?} got {reply:?}")),
+        }
+    }
+
+    /// The program runs: starts its clients, and lays out what is to be done to it.
+    fn launch(&mut self, turn: &mut Turn, run: usize) {
+        let world = &mut *turn.world;
+        let (record, chance) = (&mut world.observer.runs[run], &mut world.chance);
+        record.began = world.agenda.now;
+        let workload = &record.workload;
+        let sources = (0..workload.feeds.len()).map(|feed| Seat::Source { run, feed, habit: Habit::Resumes });
+        for seat in sources.chain((0..workload.readings.len()).map(|reading| Seat::Consumer { run, reading }))
+        {
+            world.agenda.after(chance.millis(0..50), Event::Start(seat));
+        }
+        let mut errands: Vec<_> =
+            workload.switches.iter().map(|&delay| (delay, Errand::Switch(run))).collect();
+        for &delay in &workload.table_updates {
+            // Few versions, so that a table sometimes goes back to earlier contents.
+            let table = chance.within(0..record.tables.len());
+            let bytes: Bytes = record.case.table(TableId(table), chance.within(0..4));
+            errands.push((
+                delay,
+                Errand::StageTable { run, table, version: TableVersion::new(Position(0), bytes) },
+            ));
+        }
+        if run + 1 < world.scenario.programs.len() {
+            errands.push((workload.duration() * chance.within(10..100) / 100, Errand::Stop(run)));
+        }
+        errands.into_iter().for_each(|(delay, errand)| turn.later(delay, Input::Errand(errand)));
+        if run == 0 {
+            turn.world.lay_out_faults();
+        }
+    }
+}
+
+impl Shell for OperatorShell {
+    fn take(&mut self, turn: &mut Turn, input: Input) {
+        match input {
+            Input::Errand(errand) => self.waiting.push(errand),
+            other => turn.hear(&mut self.operator, other),
+        }
+    }
+
+    fn act(&mut self, turn: &mut Turn) -> Option<Time> {
+        turn.tick(&mut self.operator);
+        for id in self.errands.keys().copied().collect::<Vec<_>>() {
+            if let Some((reply, errand)) =
+                self.operator.reply(id).and_then(|reply| Some((reply, self.errands.remove(&id)?)))
+            {
+                self.finish(turn, errand, reply);
+            }
+        }
+        for errand in std::mem::take(&mut self.waiting) {
+            if self.must_wait(turn.world, &errand) {
+                self.waiting.push(errand)
+            } else {
+                self.begin(turn.world, errand)
+            }
+        }
+        let view = &self.operator.outlook().view;
+        let runs = |&mut run: &mut usize| {
+            view.run_id() == Some(turn.world.observer.runs[run].id) && !view.plans.log.is_empty()
+        };
+        if let Some(run) = self.loading.take_if(runs) {
+            self.launch(turn, run);
+        }
+        turn.drain(&mut self.operator);
+        turn.world.observer.errand =
+            self.errands.values().find(|errand| !matches!(errand, Errand::Status)).cloned();
+        Some(self.operator.next_tick())
+    }
+}

@@ -1,0 +1,176 @@
+//! One incarnation of a source: it sends by the clock, and then ends the stream.
+
+use retune_protocol::{Failure, Machine, Source, Time};
+
+use super::{Input, Seat, Shell, Turn, build};
+use crate::chance::ms;
+use crate::observer::Promise;
+use crate::world::{Event, World};
+
+/// Where an incarnation begins, and what it sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Habit {
+    /// After all that it finds.
+    Resumes,
+    /// Some way back, with the same bytes.
+    Repeats,
+    /// Some way back, or not, with bytes that no other incarnation has sent.
+    Contradicts,
+}
+
+pub struct SourceShell {
+    source: Source,
+    run: usize,
+    feed: usize,
+    habit: Habit,
+    variant: u8,
+    /// How many tokens had been acknowledged when it started.
+    inherited: u64,
+    /// Once it has begun: the first token that is not acknowledged, and the first that is not pushed.
+    tokens: Option<(u64, u64)>,
+    next_push: Time,
+    is_ending: bool,
+}
+
+impl SourceShell {
+    pub fn new(world: &mut World, run: usize, feed: usize, habit: Habit) -> SourceShell {
+        let record = &mut world.observer.runs[run];
+        let (graph, plan) = (record.graph.clone(), record.workload.feeds[feed].clone());
+        let frame = 0..graph.input_before(plan.input, retune_graph::Position(graph.frame)) + 1;
+        let most_bytes = record.sent(feed, frame, 0).len() * plan.buffered_frames;
+        let source = Source::new(
+            &graph.inputs[plan.input].name,
+            Some(plan.range),
+            most_bytes,
+            build,
+            world.chance.number(),
+        );
+        let variant = record.feeds[feed].incarnate(habit == Habit::Contradicts);
+        let inherited = record.feeds[feed].acknowledged;
+        SourceShell {
+            source,
+            run,
+            feed,
+            habit,
+            variant,
+            inherited,
+            tokens: None,
+            next_push: Time::ZERO,
+            is_ending: false,
+        }
+    }
+
+    fn push(&mut self, turn: &mut Turn, cursor: &mut u64) {
+        let (now, World { chance, observer, .. }) = (turn.world.now(), &mut *turn.world);
+        let record = &observer.runs[self.run];
+        let plan = &record.workload.feeds[self.feed];
+        let due = record.graph.input_before(plan.input, record.due_by(now)).min(plan.tokens);
+        while *cursor < due && self.source.has_room() {
+            let whole = self.source.frame_rest().min(plan.tokens - *cursor);
+            let count =
+                if plan.is_uneven { chance.within(1..=2 * whole + 3).min(due - *cursor) } else { whole };
+            if *cursor + count > due {
+                break;
+            }
+            self.source.push(record.sent(self.feed, *cursor..*cursor + count, self.variant));
+            *cursor += count;
+            if plan.is_uneven && chance.odds(0.3) {
+                self.source.flush();
+            }
+        }
+        if plan.is_uneven {
+            self.next_push = turn.now + chance.heavy(record.workload.period, 20);
+        }
+        if *cursor >= plan.tokens && !std::mem::replace(&mut self.is_ending, true) {
+            self.source.mark("the end".into(), true);
+        }
+    }
+
+    /// Returns whether another incarnation should take over.
+    fn judge(&self, turn: &mut Turn, failure: &Failure) -> bool {
+        turn.trace(format_args!("fails: {failure}"));
+        let (observer, has_changed_leader) = (&mut turn.world.observer, turn.world.control.elections > 1);
+        let (is_stopped, feed) =
+            (observer.runs[self.run].is_stopped, &observer.runs[self.run].feeds[self.feed]);
+        let is_fair = match failure {
+            Failure::Fenced => feed.incarnations > 1,
+            Failure::Different { .. } => feed.variant > 0,
+            Failure::NoRun => has_changed_leader,
+            _ => false,
+        };
+        if !is_fair && !is_stopped {
+            observer.violate(Promise::Progress, format!("source {} failed: {failure}", self.feed));
+        }
+        !is_stopped
+    }
+
+    /// A zombie just goes. The last of a source's processes leaves a successor.
+    fn give_way(&self, turn: &mut Turn) -> Option<Time> {
+        let is_ours =
+            |seat| matches!(seat, Seat::Source { run, feed, .. } if (run, feed) == (self.run, self.feed));
+        if turn.world.processes.iter().filter(|process| process.is_alive && is_ours(process.seat)).count()
+            == 1
+        {
+            let seat = Seat::Source { run: self.run, feed: self.feed, habit: Habit::Resumes };
+            turn.world.agenda.after(ms(200), Event::Start(seat));
+        }
+        None
+    }
+}
+
+impl Shell for SourceShell {
+    fn take(&mut self, turn: &mut Turn, input: Input) {
+        turn.hear(&mut self.source, input);
+    }
+
+    fn act(&mut self, turn: &mut Turn) -> Option<Time> {
+        let record = &turn.world.observer.runs[self.run];
+        if self.source.outlook().view.run_id().is_some_and(|run| run != record.id) {
+            return if record.is_stopped { None } else { self.give_way(turn) };
+        }
+        let (input, frame) = (record.workload.feeds[self.feed].input, record.graph.frame);
+        let most_back = record.graph.input_before(input, retune_graph::Position(frame * 6));
+        turn.tick(&mut self.source);
+        turn.drain(&mut self.source);
+        if let Some(failure) = self.source.failure() {
+            return if self.judge(turn, failure) { self.give_way(turn) } else { None };
+        }
+        if self.tokens.is_none()
+            && let Some(found) = self.source.found()
+        {
+            let back = turn.world.chance.within(0..=most_back) >> turn.world.chance.within(0..6);
+            let first = found.extent.saturating_sub(if self.habit == Habit::Resumes { 0 } else { back });
+            turn.trace(format_args!(
+                "finds {} tokens, and begins at {first} with variant {}",
+                found.extent, self.variant
+            ));
+            let record = &mut turn.world.observer.runs[self.run];
+            let (plan, sources) = (&record.workload.feeds[self.feed], &self.source.outlook().view.sources);
+            record.feeds[self.feed].id =
+                sources.iter().position(|it| (it.input, &it.range) == (plan.input, &plan.range));
+            if found.extent < self.inherited {
+                let what = format!(
+                    "source {} found {} tokens, but {} were acknowledged",
+                    self.feed, found.extent, self.inherited
+                );
+                turn.world.observer.violate(Promise::TwoCopies, what);
+            }
+            self.source.begin(first);
+            self.tokens = Some((first, first));
+        }
+        if let Some((first, mut cursor)) = self.tokens {
+            if turn.now >= self.next_push && !self.is_ending {
+                self.push(turn, &mut cursor);
+                turn.drain(&mut self.source);
+            }
+            let (world, acknowledged) = (&mut *turn.world, self.source.acknowledged().max(first));
+            world.observer.acknowledged(self.run, self.feed, first..acknowledged, self.variant);
+            self.tokens = Some((acknowledged, cursor));
+            if self.is_ending && self.source.marked() {
+                world.observer.runs[self.run].feeds[self.feed].has_ended = true;
+                return None;
+            }
+        }
+        Some(self.source.next_tick())
+    }
+}

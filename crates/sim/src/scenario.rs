@@ -1,0 +1,227 @@
+//! All that is decided before a simulation starts. Tests draw one and then change what they like.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use retune_graph::{Graph, Position, Slice};
+use retune_stages::random::Case;
+
+use crate::chance::{Chance, ms};
+use crate::faults::{self, Fault};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub nodes: usize,
+    pub controllers: usize,
+    /// How many nodes share a host.
+    pub neighbours: usize,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    /// Nothing but switches disturbs it, so output must not stall.
+    pub is_calm: bool,
+    /// One after the other. All but the last are stopped part of the way.
+    pub programs: Vec<Workload>,
+    pub faults: Vec<(When, Fault)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum When {
+    /// Since the first program began to run.
+    After(Duration),
+    /// At this step of a switch, once it has been reached so many times before.
+    Switch(Step, usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    Requested,
+    Proposed,
+    Committed,
+    Retired,
+}
+
+/// One program, and what its clients do.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// For [`Case::new`].
+    pub case: u64,
+    pub frames: u64,
+    /// The time between frames at the sources.
+    pub period: Duration,
+    /// The time that one core takes over one frame.
+    pub cost: Duration,
+    pub lead: Option<Duration>,
+    pub hedging: bool,
+    pub tune: bool,
+    pub keep: Duration,
+    pub feeds: Vec<Feed>,
+    pub readings: Vec<Reading>,
+    /// Since it began to run.
+    pub switches: Vec<Duration>,
+    pub table_updates: Vec<Duration>,
+}
+
+/// A source, through all its incarnations.
+#[derive(Clone, Debug)]
+pub struct Feed {
+    pub input: usize,
+    pub range: Range<usize>,
+    /// Where it ends the stream.
+    pub tokens: u64,
+    pub buffered_frames: usize,
+    /// Whether it pushes odd amounts at odd times, and flushes.
+    pub is_uneven: bool,
+}
+
+/// A subscription, through all its consumers.
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub output: usize,
+    pub slice: Slice,
+    pub buffered_bytes: usize,
+    /// Whether it reads and confirms late.
+    pub is_uneven: bool,
+}
+
+const AMPLE: u64 = 1 << 30;
+
+impl Scenario {
+    /// A sixth are calm. Even seeds run a stateless program first.
+    pub fn draw(seed: u64, nodes: Option<usize>) -> Scenario {
+        let mut scenario = Scenario::without_faults(seed, nodes, seed / 2 % 6 == 0);
+        if !scenario.is_calm {
+            scenario.faults = faults::draw(&scenario, &mut Chance::new(seed, 1));
+        }
+        scenario
+    }
+
+    pub fn without_faults(seed: u64, nodes: Option<usize>, is_calm: bool) -> Scenario {
+        let chance = &mut Chance::new(seed, 0);
+        let usual =
+            if chance.odds(0.03) { chance.within(9..=24) } else { chance.pick(&[2, 3, 3, 4, 4, 5, 6, 8]) };
+        let nodes = nodes.unwrap_or(usual);
+        let cases = [seed, chance.number() >> 32].map(Case::new);
+        let cases = &cases[..if chance.odds(0.12) { 2 } else { 1 }];
+        let largest =
+            |bytes: fn(&Graph) -> u64| cases.iter().map(|case| bytes(&case.graph)).max().unwrap_or(0);
+        let (tight_memory, tight_disk) = (!is_calm && chance.odds(0.3), !is_calm && chance.odds(0.3));
+        Scenario {
+            seed,
+            nodes,
+            controllers: chance.within(1..=3),
+            neighbours: chance.pick(&[1, 1, 1, 2, nodes]),
+            memory_bytes: if tight_memory { largest(working_bytes) * chance.within(8..24) } else { AMPLE },
+            disk_bytes: if tight_disk {
+                largest(working_bytes) * 8 + largest(frame_bytes) * chance.within(60..120)
+            } else {
+                AMPLE
+            },
+            is_calm,
+            programs: cases.iter().map(|case| Workload::draw(case, nodes, is_calm, chance)).collect(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Workload {
+    fn draw(case: &Case, nodes: usize, is_calm: bool, chance: &mut Chance) -> Workload {
+        let graph = &case.graph;
+        let frames = chance.within(60..160).max(nodes as u64);
+        let period = chance.millis(2000..5000) / frames as u32;
+        let duration = period * frames as u32;
+        // With a backlog the sources are far faster than the nodes.
+        let (period, cost) = match chance.odds(0.2) {
+            true => (period / 20, period.min(ms(30))),
+            false => (period, period.min(ms(60)) * chance.within(5..50) / 100),
+        };
+        let lead = (!graph.tables.is_empty() && chance.odds(0.7)).then(|| chance.millis(500..3000));
+        let mut times = |most| {
+            let mut times: Vec<_> =
+                (0..chance.within(0..=most)).map(|_| duration * chance.within(0..90) / 100).collect();
+            times.sort_unstable();
+            times
+        };
+        let (switches, table_updates) =
+            ([times(3), times(3)].concat(), times(if lead.is_some() { 4 } else { 0 }));
+        Workload {
+            case: case.seed,
+            frames,
+            period,
+            cost,
+            lead,
+            hedging: chance.odds(0.9),
+            tune: chance.odds(0.5),
+            keep: chance.pick(&[Duration::ZERO, Duration::ZERO, ms(700)]),
+            feeds: draw_feeds(graph, frames, is_calm, chance),
+            readings: (0..chance.within(1..=3)).map(|_| Reading::draw(graph, is_calm, chance)).collect(),
+            switches,
+            table_updates,
+        }
+    }
+
+    /// About how long it takes when nothing goes wrong.
+    pub fn duration(&self) -> Duration {
+        self.period.max(self.cost) * self.frames as u32
+    }
+
+    pub(crate) fn build(&self) -> (Case, Arc<Graph>) {
+        let case = Case::new(self.case);
+        let graph = crate::process::build(&case.program).expect("a random program is valid");
+        (case, graph)
+    }
+}
+
+fn draw_feeds(graph: &Graph, frames: u64, is_calm: bool, chance: &mut Chance) -> Vec<Feed> {
+    let (mut feeds, ends_together) = (Vec::new(), chance.odds(0.7));
+    let end = frames * graph.frame - chance.pick(&[0, 1]) * chance.within(0..graph.frame);
+    for (input, endpoint) in graph.inputs.iter().enumerate() {
+        let (mut start, width) = (0, graph[endpoint.stream].shape.axes.first().map_or(1, |axis| axis.len));
+        while start < width {
+            let stop = if chance.odds(0.5) { width } else { chance.within(start + 1..=width) };
+            let short = if ends_together { 0 } else { chance.within(0..2 * graph.frame) };
+            feeds.push(Feed {
+                input,
+                range: start..stop,
+                tokens: graph.input_before(input, Position(end - short)),
+                buffered_frames: if is_calm { 64 } else { chance.pick(&[2, 8, 64]) },
+                is_uneven: !is_calm && chance.odds(0.5),
+            });
+            start = stop;
+        }
+    }
+    feeds
+}
+
+impl Reading {
+    fn draw(graph: &Graph, is_calm: bool, chance: &mut Chance) -> Reading {
+        let output = chance.within(0..graph.outputs.len());
+        let mut slice = Slice::default();
+        for axis in &graph[graph.outputs[output].stream].shape.axes {
+            if chance.odds(0.3) {
+                let start = chance.within(0..axis.len);
+                slice.0.insert(axis.name.clone(), start..chance.within(start + 1..=axis.len));
+            }
+        }
+        let is_small = !is_calm && chance.odds(0.2);
+        let buffered_bytes =
+            if is_small { working_bytes(graph) / chance.within(1..8) } else { AMPLE } as usize;
+        Reading { output, slice, buffered_bytes, is_uneven: !is_calm && chance.odds(0.4) }
+    }
+}
+
+fn bytes_over(graph: &Graph, stream: &retune_graph::Stream, frames: u64) -> u64 {
+    stream.shape.bytes() as u64 * (frames * graph.frame * stream.rate.count).div_ceil(stream.rate.per)
+}
+
+fn frame_bytes(graph: &Graph) -> u64 {
+    graph.inputs.iter().map(|input| bytes_over(graph, &graph[input.stream], 1)).sum()
+}
+
+/// The tables, and every stream over the longest unit that a random plan has, with room for history.
+fn working_bytes(graph: &Graph) -> u64 {
+    let streams =
+        graph.streams.iter().map(|stream| bytes_over(graph, stream, 4) + 16 * stream.shape.bytes() as u64);
+    streams.chain(graph.tables.iter().map(|table| table.shape.bytes() as u64)).sum()
+}

@@ -1,0 +1,92 @@
+//! Many seeds at once, and what they add up to.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use rayon::prelude::*;
+
+use crate::{Scenario, Violation};
+
+/// What happened in some simulations, to show that they were worth running.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tally {
+    pub seeds: u64,
+    pub seeds_with_a_fault_in_a_switch: u64,
+    pub faults: u64,
+    pub disks_destroyed: u64,
+    pub switches: u64,
+    pub table_updates: u64,
+    /// Tokens that consumers took, each of which was checked.
+    pub outputs: u64,
+    /// During a switch in a calm scenario.
+    pub longest_stall: Duration,
+    pub simulated: Duration,
+    pub events: u64,
+    /// Of the time and place of every message, so that two runs can be told to be the same.
+    pub digest: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Sweep {
+    /// Of the seeds that passed.
+    pub tally: Tally,
+    pub failures: Vec<(u64, Violation)>,
+}
+
+/// Runs each seed's scenario, on all of rayon's threads. `done` is called after each.
+pub fn sweep(seeds: Range<u64>, scenario: impl Fn(u64) -> Scenario + Sync, done: impl Fn() + Sync) -> Sweep {
+    let outcomes = seeds.into_par_iter().map(|seed| (seed, scenario(seed).run(false))).inspect(|_| done());
+    let mut sweep = Sweep::default();
+    for (seed, outcome) in outcomes.collect::<Vec<_>>() {
+        match outcome {
+            Ok(tally) => sweep.tally.add(tally),
+            Err(violation) => sweep.failures.push((seed, violation)),
+        }
+    }
+    sweep
+}
+
+impl Tally {
+    fn add(&mut self, other: Tally) {
+        self.seeds += other.seeds;
+        self.seeds_with_a_fault_in_a_switch += other.seeds_with_a_fault_in_a_switch;
+        self.faults += other.faults;
+        self.disks_destroyed += other.disks_destroyed;
+        self.switches += other.switches;
+        self.table_updates += other.table_updates;
+        self.outputs += other.outputs;
+        self.longest_stall = self.longest_stall.max(other.longest_stall);
+        self.simulated += other.simulated;
+        self.events += other.events;
+        self.digest = self.digest.wrapping_add(other.digest);
+    }
+}
+
+impl fmt::Display for Sweep {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let tally = &self.tally;
+        self.failures.iter().try_for_each(|(seed, violation)| writeln!(f, "seed {seed}: {violation}"))?;
+        writeln!(f, "seeds            {} passed, {} failed", tally.seeds, self.failures.len())?;
+        writeln!(
+            f,
+            "faults           {}, of which {} destroyed data on a disk",
+            tally.faults, tally.disks_destroyed
+        )?;
+        writeln!(
+            f,
+            "switches         {}; {} seeds had a fault inside one",
+            tally.switches, tally.seeds_with_a_fault_in_a_switch
+        )?;
+        writeln!(f, "longest stall    {:.0?} in a switch without faults", tally.longest_stall)?;
+        writeln!(f, "table updates    {}", tally.table_updates)?;
+        writeln!(f, "outputs checked  {}", tally.outputs)?;
+        write!(
+            f,
+            "simulated        {} s in {} events, digest {:016x}",
+            tally.simulated.as_secs(),
+            tally.events,
+            tally.digest
+        )
+    }
+}

@@ -1,0 +1,131 @@
+//! The control store and its elections. It guards a commit by the version alone, the least that a real one does.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use retune_protocol::Time;
+use retune_protocol::view::View;
+
+use super::{Event, Host, World};
+use crate::chance::ms;
+use crate::process::{Input, Pid};
+use crate::scenario::Step;
+
+const LEASE: Duration = ms(1000);
+pub(super) const ELECTION_EVERY: Duration = ms(150);
+
+#[derive(Clone, Default)]
+pub struct Records {
+    pub version: u64,
+    entries: BTreeMap<String, Vec<u8>>,
+    /// The same, decoded, for the faults to aim by.
+    pub view: View,
+}
+
+#[derive(Default)]
+pub struct ControlStore {
+    pub records: Records,
+    pub backup: Records,
+    pub down_until: Time,
+    /// Until then a controller is not told whether its commits took.
+    pub uncertain_until: Time,
+    pub leader: Option<Pid>,
+    renewed: Time,
+    /// Numbers the terms of office.
+    pub elections: u64,
+}
+
+pub struct Commit {
+    pub pid: Pid,
+    pub term: u64,
+    pub expect: u64,
+    pub version: u64,
+    pub entries: Vec<(String, Vec<u8>)>,
+}
+
+impl World {
+    fn reaches_store(&self, pid: Pid) -> bool {
+        let (host, store) = (self.processes[pid].host, Host::ControlStore);
+        self.agenda.now >= self.control.down_until
+            && self.network.passes(host, store)
+            && self.network.passes(store, host)
+    }
+
+    pub(super) fn hold_election(&mut self) {
+        self.agenda.after(ELECTION_EVERY, Event::Election);
+        let now = self.agenda.now;
+        let is_fit = |&pid: &Pid| self.processes[pid].is_running(now) && self.reaches_store(pid);
+        if self.control.leader.as_ref().is_some_and(is_fit) {
+            self.control.renewed = now;
+        } else if self.control.leader.is_none() || now >= self.control.renewed + LEASE {
+            let all = (0..self.scenario.controllers)
+                .filter_map(|index| self.network.listeners.get(&Host::Controller(index)));
+            let fit: Vec<Pid> = all.copied().filter(is_fit).collect();
+            self.depose();
+            if !fit.is_empty() {
+                let pid = self.chance.pick(&fit);
+                let entries: Vec<_> = self.control.records.entries.clone().into_iter().collect();
+                let view = View::from_entries(&entries).expect("the store has what was committed");
+                self.control.elections += 1;
+                (self.control.leader, self.control.renewed) = (Some(pid), now);
+                self.post(pid, Input::Elected(self.control.elections, Box::new(view)));
+            }
+        }
+    }
+
+    /// The leader goes on talking until it finds out.
+    pub fn depose(&mut self) {
+        if let Some(pid) = self.control.leader.take() {
+            let delay = self.chance.spread(ms(6000));
+            self.agenda.after(delay, Event::Post(pid, Input::Deposed(self.control.elections)));
+        }
+    }
+
+    pub fn commit(&mut self, commit: Commit) {
+        let mut delay = self.chance.heavy(ms(3), self.weather.worst);
+        if self.agenda.now < self.control.uncertain_until || !self.reaches_store(commit.pid) {
+            let gives_up = self.chance.spread(ms(2000));
+            self.agenda.after(gives_up, Event::Post(commit.pid, Input::Deposed(commit.term)));
+            if self.chance.odds(0.5) {
+                return;
+            }
+            delay = self.chance.spread(ms(3000));
+            return self.agenda.after(delay, Event::Commit(Commit { term: 0, ..commit }));
+        }
+        self.agenda.after(delay, Event::Commit(commit));
+    }
+
+    pub(super) fn apply_commit(&mut self, commit: Commit) {
+        let (records, delay) = (&mut self.control.records, self.chance.heavy(ms(1), self.weather.worst));
+        if records.version != commit.expect {
+            return self.agenda.after(delay, Event::Post(commit.pid, Input::Deposed(commit.term)));
+        }
+        self.agenda.after(delay, Event::Post(commit.pid, Input::Committed(commit.term)));
+        let (new, old) =
+            (View::from_entries(&commit.entries).expect("a commit decodes"), records.view.plans.clone());
+        records.version = commit.version;
+        records.entries.extend(commit.entries);
+        let view = &mut records.view;
+        macro_rules! take {
+            ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
+        }
+        take!(roster run plans tables marks);
+
+        let plans = view.plans.clone();
+        self.trace(commit.pid, format_args!("committed {}", super::BriefView(&self.control.records.view)));
+        let epochs = |plans: &retune_protocol::view::Plans| {
+            (plans.proposed.as_ref().map(|entry| entry.epoch), plans.log.last().map(|entry| entry.epoch))
+        };
+        let ((was_proposed, was_last), (proposed, last)) = (epochs(&old), epochs(&plans));
+        self.observer.switching(self.agenda.now, &plans);
+        if was_last.is_some() && last.is_some() {
+            let steps = [
+                (Step::Proposed, proposed > was_proposed),
+                (Step::Committed, last > was_last),
+                (Step::Retired, plans.log.len() < old.log.len()),
+            ];
+            self.tally.switches += u64::from(last > was_last);
+            steps.into_iter().filter(|&(_, reached)| reached).for_each(|(step, _)| self.reach(step));
+        }
+    }
+}

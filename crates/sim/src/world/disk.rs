@@ -1,0 +1,142 @@
+//! A node's disk. A change is sure to survive a crash only once it has been reported.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use retune_protocol::Time;
+use retune_protocol::block::Label;
+use retune_protocol::node::{self, Memo};
+
+use super::{Event, Host, World};
+use crate::chance::ms;
+use crate::process::Input;
+
+pub enum Change {
+    Write(Label, Bytes),
+    Free(Label),
+    Remember(Memo),
+}
+
+/// What is on the platter.
+#[derive(Clone, Default)]
+pub struct Image {
+    pub blocks: BTreeMap<Label, Bytes>,
+    /// Blocks with a flipped bit, which the store finds when it reads them.
+    pub rotten: BTreeSet<Label>,
+    pub memo: Option<Memo>,
+}
+
+#[derive(Default)]
+pub struct Disk {
+    pub image: Image,
+    /// An earlier image, which a node may come back with.
+    pub backup: Image,
+    pub full_until: Time,
+    pub failing_until: Time,
+    used: u64,
+    /// The group that is being synced, and those that wait for the next.
+    syncing: Vec<Change>,
+    waiting: Vec<Change>,
+    /// Freed since the last sync, or written by a sync that failed: a crash may bring any of them back.
+    ghosts: Vec<(Label, Bytes)>,
+    /// Counts crashes, so that a sync from before one is not completed after it.
+    life: u64,
+}
+
+impl Image {
+    pub fn read(&self, label: &Label) -> Option<&Bytes> {
+        self.blocks.get(label).filter(|_| !self.rotten.contains(label))
+    }
+}
+
+impl Disk {
+    pub fn replace(&mut self, image: Image) {
+        self.used = image.blocks.keys().map(|label| label.len as u64).sum();
+        self.image = image;
+    }
+
+    fn store(&mut self, label: Label, bytes: Bytes) {
+        self.image.rotten.remove(&label);
+        if self.image.blocks.insert(label, bytes).is_none() {
+            self.used += label.len as u64;
+        }
+    }
+}
+
+impl World {
+    pub fn change_disk(&mut self, node: usize, change: Change) {
+        self.disks[node].waiting.push(change);
+        self.start_sync(node);
+    }
+
+    fn start_sync(&mut self, node: usize) {
+        let disk = &mut self.disks[node];
+        if disk.syncing.is_empty() && !disk.waiting.is_empty() {
+            disk.syncing = std::mem::take(&mut disk.waiting);
+            let delay = self.chance.heavy(ms(2), self.weather.worst);
+            self.agenda.after(delay, Event::Synced { node, life: disk.life });
+        }
+    }
+
+    pub(super) fn synced(&mut self, node: usize, life: u64) {
+        if self.disks[node].life != life {
+            return;
+        }
+        for change in std::mem::take(&mut self.disks[node].syncing) {
+            match change {
+                Change::Write(label, bytes) => {
+                    let outcome = self.write(node, label, bytes).map_err(String::from);
+                    self.post(
+                        self.network.listeners[&Host::Node(node)],
+                        Input::Node(node::Event::Written(label, outcome)),
+                    );
+                }
+                Change::Free(label) => self.free(node, label),
+                Change::Remember(memo) => self.disks[node].image.memo = Some(memo),
+            }
+        }
+        self.start_sync(node);
+    }
+
+    fn write(&mut self, node: usize, label: Label, bytes: Bytes) -> Result<(), &'static str> {
+        let (disk, bytes) = (&mut self.disks[node], Bytes::copy_from_slice(&bytes));
+        if self.agenda.now < disk.full_until || disk.used + label.len as u64 > self.scenario.disk_bytes {
+            return Err("the disk is full");
+        }
+        if self.agenda.now < disk.failing_until && self.chance.odds(0.7) {
+            disk.ghosts.push((label, bytes));
+            return Err("the sync failed");
+        }
+        disk.ghosts.clear();
+        disk.store(label, bytes.clone());
+        self.observer.synced(node, label, bytes);
+        Ok(())
+    }
+
+    fn free(&mut self, node: usize, label: Label) {
+        let disk = &mut self.disks[node];
+        let Some(bytes) = disk.image.blocks.remove(&label) else { return };
+        disk.used -= label.len as u64;
+        if !disk.image.rotten.remove(&label) {
+            disk.ghosts.push((label, bytes.clone()));
+            self.observer.freed(node, label, &bytes, &self.disks);
+        }
+    }
+
+    /// Any of the unreported writes may have reached the disk, and any of the last frees may not.
+    pub fn crash_disk(&mut self, node: usize) {
+        let disk = &mut self.disks[node];
+        disk.life += 1;
+        disk.waiting.clear();
+        let unreported = std::mem::take(&mut disk.syncing).into_iter().filter_map(|change| match change {
+            Change::Write(label, bytes) => Some((label, Bytes::copy_from_slice(&bytes))),
+            _ => None,
+        });
+        for (label, bytes) in std::mem::take(&mut disk.ghosts).into_iter().chain(unreported) {
+            if self.chance.odds(0.5) {
+                disk.store(label, bytes.clone());
+                self.observer.synced(node, label, bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Everything outside the state machines, and the loop that moves time on.
+
+mod agenda;
+mod control;
+mod disk;
+mod network;
+
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use retune_protocol::view::View;
+use retune_protocol::{Message, Time};
+
+use self::agenda::Agenda;
+pub use self::control::{Commit, ControlStore};
+pub use self::disk::{Change, Disk, Image};
+pub use self::network::{Cut, Host, Network, Side};
+use crate::chance::{Chance, ms};
+use crate::faults::{Fault, Mischief};
+use crate::observer::{Observer, Promise, Violation};
+use crate::process::{Input, Pid, Process, Seat};
+use crate::{Scenario, Tally};
+
+/// Once all is healed, the stream must end within this and a few times its natural length.
+const PATIENCE: Duration = ms(60_000);
+
+pub struct World {
+    pub scenario: Scenario,
+    pub chance: Chance,
+    pub weather: Weather,
+    pub agenda: Agenda<Event>,
+    pub network: Network,
+    pub processes: Vec<Process>,
+    pub disks: Vec<Disk>,
+    pub control: ControlStore,
+    pub mischief: Mischief,
+    pub observer: Observer,
+    pub tally: Tally,
+    is_traced: bool,
+}
+
+/// How the network and the disks behave between faults.
+pub struct Weather {
+    pub latency: Duration,
+    /// How many times longer than usual anything may take.
+    pub worst: u32,
+}
+
+#[allow(clippy::large_enum_variant)]
+pub enum Event {
+    Wake(Pid),
+    Post(Pid, Input),
+    Start(Seat),
+    Arrive(usize),
+    DialTimeout(usize),
+    KeepAlive(usize),
+    MendNetwork,
+    Synced { node: usize, life: u64 },
+    Election,
+    Commit(Commit),
+    Fault(Fault),
+}
+
+impl Scenario {
+    /// With `trace`, prints all that happens to standard error.
+    pub fn run(&self, trace: bool) -> Result<Tally, Violation> {
+        let mut world = World::new(self.clone(), trace);
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.run())) {
+            let message =
+                panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            world
+                .observer
+                .violate(Promise::Conduct, format!("a process panicked: {}", message.unwrap_or("?")));
+        }
+        match world.observer.violation.take() {
+            Some(violation) => Err(Violation { at: world.agenda.now, ..violation }),
+            None => Ok(Tally { seeds: 1, simulated: world.agenda.now, ..world.tally }),
+        }
+    }
+}
+
+impl World {
+    fn new(scenario: Scenario, is_traced: bool) -> World {
+        let mut chance = Chance::new(scenario.seed, 2);
+        let latency = Duration::from_micros(chance.pick(&[100, 500, 2000]));
+        World {
+            weather: Weather {
+                latency,
+                worst: if scenario.is_calm { 8 } else { chance.pick(&[8, 60, 400]) },
+            },
+            chance,
+            agenda: Agenda::new(),
+            network: Network::default(),
+            processes: Vec::new(),
+            disks: (0..scenario.nodes).map(|_| Disk::default()).collect(),
+            control: ControlStore::default(),
+            mischief: Mischief::default(),
+            observer: Observer::new(&scenario),
+            tally: Tally::default(),
+            scenario,
+            is_traced,
+        }
+    }
+
+    fn run(&mut self) {
+        let nodes = (0..self.scenario.nodes).map(Seat::Node);
+        for seat in (0..self.scenario.controllers).map(Seat::Controller).chain(nodes).chain([Seat::Operator])
+        {
+            let delay = self.chance.millis(0..100);
+            self.agenda.after(delay, Event::Start(seat));
+        }
+        self.agenda.after(control::ELECTION_EVERY, Event::Election);
+        let natural: Duration = self.scenario.programs.iter().map(|workload| workload.duration()).sum();
+        while self.observer.violation.is_none() && !self.observer.is_complete() {
+            let event = self.agenda.next().expect("there is always another election");
+            self.tally.events += 1;
+            self.happen(event);
+            if self.mischief.rolled_back.is_some_and(|when| self.agenda.now > when + ms(15_000)) {
+                self.check_refusals();
+                break;
+            }
+            if self.agenda.now > self.mischief.healed_at + natural * 8 + PATIENCE {
+                let unfinished = self.observer.unfinished();
+                self.observer.check_outputs(&mut self.tally);
+                self.observer.violate(Promise::Progress, unfinished);
+            }
+        }
+        self.observer.check_outputs(&mut self.tally);
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Wake(pid) => self.wake(pid),
+            Event::Post(pid, input) => self.post(pid, input),
+            Event::Start(seat) => self.start(seat),
+            Event::Arrive(end) => self.arrive(end),
+            Event::DialTimeout(end) => self.dial_timed_out(end),
+            Event::KeepAlive(end) => self.keep_alive(end),
+            Event::MendNetwork => self.mend_network(),
+            Event::Synced { node, life } => self.synced(node, life),
+            Event::Election => self.hold_election(),
+            Event::Commit(commit) => self.apply_commit(commit),
+            Event::Fault(fault) => self.inflict(fault),
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now
+    }
+
+    pub fn trace(&self, pid: Pid, what: fmt::Arguments) {
+        self.note(format_args!("{:?}#{pid} {what}", self.processes[pid].seat));
+    }
+
+    pub fn note(&self, what: fmt::Arguments) {
+        if self.is_traced {
+            eprintln!("{:10.6} {what}", self.agenda.now.as_secs_f64());
+        }
+    }
+}
+
+/// A message, short enough for one line of a trace.
+struct Brief<'a>(&'a Message);
+
+impl fmt::Display for Brief<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Message::Update(update) => write!(f, "Update {}..{}", update.since, update.head.version),
+            other => write!(f, "{:.900}", format!("{other:?}")),
+        }
+    }
+}
+
+struct BriefView<'a>(&'a View);
+
+impl fmt::Display for BriefView<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let view = self.0;
+        let log: Vec<_> = view.plans.log.iter().map(|entry| (entry.epoch, entry.cut.0)).collect();
+        write!(f, "{}: log {log:?} {:?}", view.version(), *view.marks)?;
+        if let Some(entry) = view.plans.proposed.as_ref().filter(|_| view.plans.changed == view.version()) {
+            write!(f, " proposed {entry:?}")?;
+        }
+        if view.roster.changed == view.version() {
+            let states =
+                view.roster.0.iter().map(|member| (&member.profile.name, member.state, member.doubt));
+            write!(f, " roster {:?}", states.collect::<Vec<_>>())?;
+        }
+        Ok(())
+    }
+}

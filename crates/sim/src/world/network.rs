@@ -1,0 +1,239 @@
+//! Connections like TCP's: in order and without loss, so that a cut holds packets up until it heals.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_protocol::{Link, Message, Net, Time};
+
+use super::{Event, World};
+use crate::chance::ms;
+use crate::observer::Promise;
+use crate::process::{Input, Pid};
+
+const DIAL_PATIENCE: Duration = ms(3000);
+
+/// A place on the network. Each client process has one of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Host {
+    Node(usize),
+    Controller(usize),
+    ControlStore,
+    Client(Pid),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Side {
+    All,
+    Only(Host),
+    /// The hosts whose bit in the mask has this value.
+    Half(u64, bool),
+}
+
+/// Traffic from one side to the other is slowed by up to `delay`, or else stopped.
+#[derive(Clone, Copy, Debug)]
+pub struct Cut {
+    pub from: Side,
+    pub to: Side,
+    pub delay: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub listeners: BTreeMap<Host, Pid>,
+    /// Hosts without power, which do not even refuse.
+    pub dark: BTreeSet<Host>,
+    /// With when each heals.
+    pub cuts: Vec<(Cut, Time)>,
+    /// Connection n has the ends 2n, which dialled, and 2n + 1.
+    ends: Vec<End>,
+    stalled: BTreeSet<usize>,
+}
+
+struct End {
+    host: Host,
+    /// `None` before it is accepted and after it is closed.
+    owner: Option<(Pid, Link)>,
+    is_accepted: bool,
+    /// On their way to this end, with when each arrives.
+    incoming: VecDeque<(Time, Packet)>,
+}
+
+#[allow(clippy::large_enum_variant)]
+enum Packet {
+    Message(Message, Bytes),
+    HangUp,
+}
+
+impl Side {
+    fn has(self, host: Host) -> bool {
+        let bit = match host {
+            Host::Node(index) => index % 40,
+            Host::Controller(index) => 40 + index,
+            Host::ControlStore => 43,
+            Host::Client(pid) => 44 + pid % 20,
+        };
+        match self {
+            Side::All => true,
+            Side::Only(only) => host == only,
+            Side::Half(mask, value) => (mask >> bit & 1 == 1) == value,
+        }
+    }
+}
+
+impl Network {
+    fn between(&self, from: Host, to: Host) -> impl Iterator<Item = &Cut> {
+        self.cuts.iter().map(|(cut, _)| cut).filter(move |cut| cut.from.has(from) && cut.to.has(to))
+    }
+
+    pub fn passes(&self, from: Host, to: Host) -> bool {
+        !self.dark.contains(&to) && self.between(from, to).all(|cut| cut.delay.is_some())
+    }
+}
+
+impl World {
+    /// `address` is asked only about a node that has to be dialled.
+    pub fn perform(
+        &mut self,
+        pid: Pid,
+        effect: Net,
+        address: impl FnOnce(retune_compiler::NodeId) -> Option<Host>,
+    ) {
+        let (link, message, body) = match effect {
+            Net::Close(link) => return self.close(pid, link),
+            Net::Send { link, message, body } => (link, message, body),
+        };
+        let process = &mut self.processes[pid];
+        let end = match (process.links.get(&link), link) {
+            (Some(&end), _) => end,
+            (None, Link::Caller(_)) => return,
+            (None, Link::Controller) => {
+                process.dials += 1;
+                let host = Host::Controller(process.dials % self.scenario.controllers);
+                self.dial(pid, link, host)
+            }
+            (None, Link::Node(node)) => {
+                let Some(host) = address(node) else { return };
+                self.dial(pid, link, host)
+            }
+        };
+        if end % 2 == 0 && message.right() > self.processes[pid].right {
+            self.observer
+                .violate(Promise::Conduct, format!("a client sent {message:?}, which it has no right to"));
+        }
+        self.trace(pid, format_args!("-> {:?} {}", self.network.ends[end ^ 1].host, super::Brief(&message)));
+        self.tally.digest = (self.tally.digest ^ self.agenda.now.as_nanos() as u64 ^ (end as u64) << 40)
+            .wrapping_mul(0x100_0000_01b3);
+        // Encoding is too slow to do always. Copying the body is what lets the sender's memory be counted.
+        let message = match self.scenario.nodes < 30 && self.chance.odds(0.02) {
+            true => {
+                postcard::from_bytes(&postcard::to_stdvec(&message).expect("it encodes")).expect("it decodes")
+            }
+            false => message,
+        };
+        self.transmit(end ^ 1, Packet::Message(message, Bytes::copy_from_slice(&body)));
+    }
+
+    fn dial(&mut self, pid: Pid, link: Link, host: Host) -> usize {
+        let (end, process) = (self.network.ends.len(), &mut self.processes[pid]);
+        process.links.insert(link, end);
+        self.network.ends.extend([
+            End {
+                host: process.host,
+                owner: Some((pid, link)),
+                is_accepted: true,
+                incoming: VecDeque::new(),
+            },
+            End { host, owner: None, is_accepted: false, incoming: VecDeque::new() },
+        ]);
+        self.agenda.after(DIAL_PATIENCE, Event::DialTimeout(end));
+        end
+    }
+
+    pub(super) fn dial_timed_out(&mut self, end: usize) {
+        if !self.network.ends[end + 1].is_accepted {
+            self.network.ends[end + 1].incoming.clear();
+            self.hang_up(end);
+        }
+    }
+
+    fn transmit(&mut self, to: usize, packet: Packet) {
+        let (from_host, to_host) = (self.network.ends[to ^ 1].host, self.network.ends[to].host);
+        let mut delay = self.chance.heavy(self.weather.latency, self.weather.worst);
+        for slow in self.network.between(from_host, to_host).filter_map(|cut| cut.delay) {
+            delay += self.chance.spread(slow);
+        }
+        let incoming = &mut self.network.ends[to].incoming;
+        let (last, arrival) = (incoming.back().map(|&(last, _)| last), self.agenda.now + delay);
+        incoming.push_back((arrival.max(last.unwrap_or_default()), packet));
+        if last.is_none_or(|last| last < arrival) {
+            self.agenda.at(arrival, Event::Arrive(to));
+        }
+    }
+
+    pub(super) fn arrive(&mut self, to: usize) {
+        let host = self.network.ends[to].host;
+        if !self.network.passes(self.network.ends[to ^ 1].host, host) {
+            self.network.stalled.insert(to);
+            return;
+        }
+        let now = self.agenda.now;
+        while let Some((_, packet)) =
+            self.network.ends[to].incoming.pop_front_if(|(arrival, _)| *arrival <= now)
+        {
+            let end = &mut self.network.ends[to];
+            if !std::mem::replace(&mut end.is_accepted, true)
+                && let Some(&pid) = self.network.listeners.get(&host)
+            {
+                let link = Link::Caller(to as u64);
+                end.owner = Some((pid, link));
+                self.processes[pid].links.insert(link, to);
+            }
+            match (packet, end.owner) {
+                (Packet::Message(message, body), Some((pid, link))) => {
+                    self.post(pid, Input::Message(link, message, body))
+                }
+                (Packet::Message(..), None) => self.transmit(to ^ 1, Packet::HangUp),
+                (Packet::HangUp, _) => self.hang_up(to),
+            }
+        }
+    }
+
+    /// Tells an end's owner that the connection is lost.
+    pub(super) fn hang_up(&mut self, end: usize) {
+        if let Some((pid, link)) = self.network.ends[end].owner.take() {
+            self.processes[pid].links.remove(&link);
+            self.post(pid, Input::Lost(link));
+        }
+    }
+
+    pub fn close(&mut self, pid: Pid, link: Link) {
+        if let Some(end) = self.processes[pid].links.remove(&link) {
+            self.network.ends[end].owner = None;
+            self.transmit(end ^ 1, Packet::HangUp);
+        }
+    }
+
+    /// Loses the last of what an end has sent. Its peer finds out by sending, or much later by itself.
+    pub fn sever(&mut self, end: usize) {
+        let incoming = &mut self.network.ends[end ^ 1].incoming;
+        incoming.truncate(self.chance.within(0..=incoming.len()));
+        self.hang_up(end);
+        let delay = self.chance.spread(ms(20_000));
+        self.agenda.after(delay, Event::KeepAlive(end ^ 1));
+    }
+
+    pub(super) fn keep_alive(&mut self, end: usize) {
+        self.transmit(end, Packet::HangUp);
+    }
+
+    /// Ends the cuts whose time is up, and tries the stalled packets again.
+    pub fn mend_network(&mut self) {
+        let now = self.agenda.now;
+        self.network.cuts.retain(|&(_, until)| until > now);
+        for end in std::mem::take(&mut self.network.stalled) {
+            let retry = self.chance.spread(ms(400));
+            self.agenda.after(retry, Event::Arrive(end));
+        }
+    }
+}
