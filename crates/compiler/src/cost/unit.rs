@@ -15,7 +15,7 @@ const SAMPLED_FRAME: u64 = 1 << 12;
 const CACHE_BYTES: f64 = (1 << 20) as f64;
 
 /// The part of a kernel's time, at its best batch, that a smaller batch does not save.
-const FIXED_PART: f64 = 0.25;
+const FIXED_PART: f64 = 0.03;
 
 pub(super) struct Unit {
     /// The fraction of units that have anything to do.
