@@ -17,7 +17,7 @@ pub struct Plan {
     /// How many nodes to plan for
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     nodes: u32,
-    /// Consider only this layout: dealt, held-turn, corner-turn or unfused
+    /// Consider only this layout: dealt, held-turn, corner-turn, fetched or unfused
     #[arg(long)]
     layout: Option<Layout>,
     /// Check and predict the plan in this file, instead of making one

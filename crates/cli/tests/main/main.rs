@@ -2,6 +2,7 @@
 
 mod clients;
 mod cluster;
+mod compiled;
 mod local;
 mod operating;
 mod security;

@@ -125,9 +125,12 @@ pub fn best_where(
 type Variation = fn(Style) -> Vec<Style>;
 
 const VARIATIONS: [Variation; 3] = [
-    |style| {
-        [Sequential::Apart, Sequential::Surrounded].map(|sequential| Style { sequential, ..style }).to_vec()
+    |style| match style.layout {
+        Layout::Unfused => Vec::new(),
+        _ => [Sequential::Apart, Sequential::Surrounded]
+            .map(|sequential| Style { sequential, ..style })
+            .to_vec(),
     },
-    |style| [USUAL_TEAM / 4, 1].map(|team| Style { team, ..style }).to_vec(),
+    |style| [USUAL_TEAM / 2, USUAL_TEAM / 4].map(|team| Style { team, ..style }).to_vec(),
     |style| [1, 2, -2].map(|doublings| Style { doublings, ..style }).to_vec(),
 ];

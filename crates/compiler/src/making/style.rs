@@ -34,6 +34,8 @@ pub enum Layout {
     HeldTurn,
     /// Fused as far as some axis stays independent, and split along it, with an exchange where the axis changes.
     CornerTurn,
+    /// Fused, and dealt by time to nodes that fetch the input. It pays when few nodes can store any.
+    Fetched,
     /// Every stage alone, split along an axis if it has one.
     Unfused,
 }
@@ -61,13 +63,15 @@ pub enum Sequential {
 }
 
 impl Layout {
-    pub const ALL: [Layout; 4] = [Layout::Dealt, Layout::HeldTurn, Layout::CornerTurn, Layout::Unfused];
+    pub const ALL: [Layout; 5] =
+        [Layout::Dealt, Layout::HeldTurn, Layout::CornerTurn, Layout::Fetched, Layout::Unfused];
 
     pub fn name(self) -> &'static str {
         match self {
             Layout::Dealt => "dealt",
             Layout::HeldTurn => "held-turn",
             Layout::CornerTurn => "corner-turn",
+            Layout::Fetched => "fetched",
             Layout::Unfused => "unfused",
         }
     }
@@ -127,7 +131,7 @@ impl Style {
             |a: &[StageId], b: &[StageId], both: &[StageId]| splits(both) || !(splits(a) || splits(b));
         groups.merge(|a, b, both| match self.layout {
             _ if is_sequential(graph, both) => false,
-            Layout::Dealt => true,
+            Layout::Dealt | Layout::Fetched => true,
             Layout::HeldTurn | Layout::CornerTurn => still_splits(a, b, both),
             Layout::Unfused => false,
         });
@@ -146,6 +150,7 @@ impl Style {
             let only_input = imports(graph, stages).all(|stream| writer(graph, stream).is_none());
             match self.layout {
                 Layout::Dealt => return Split::Holders,
+                Layout::Fetched => return Split::Whole,
                 Layout::HeldTurn if only_input => return Split::Holders,
                 _ => self.team,
             }

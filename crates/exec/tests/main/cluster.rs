@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use retune_compiler::{Bounds, Compiled, TaskId};
+use retune_compiler::{Bounds, Compiled, NodeId, TaskId};
 use retune_exec::{Scratch, Workshop};
 use retune_graph::{Graph, Name, Part, Position, StreamId, TableVersion, Writer, gather, overlap};
 
@@ -81,7 +81,7 @@ impl<'a> Cluster<'a> {
         self.results.clear();
         self.begun.clear();
         let (_, plan) = &self.log[self.rng.random_range(0..self.log.len())];
-        let shards = plan.shards_on(retune_compiler::NodeId(0));
+        let shards = plan.shards_on(NodeId(0));
         self.workshop.keep_only(
             &shards.iter().map(|(piece, slice)| (plan, *piece, slice)).collect::<Vec<_>>(),
             self.tables,

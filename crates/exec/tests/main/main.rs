@@ -1,5 +1,6 @@
 mod chain;
 mod cluster;
+mod fusing;
 mod kernels;
 mod local;
 mod random;

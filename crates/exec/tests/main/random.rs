@@ -13,6 +13,7 @@ use retune_graph::{Graph, Position, TableVersion};
 use retune_stages::random::Case;
 
 use crate::cluster::{Cluster, lengths};
+use crate::fusing::offer_fused_kernels;
 
 pub const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
@@ -27,7 +28,7 @@ pub struct Trial {
 
 impl Trial {
     pub fn new(seed: u64) -> Trial {
-        let (case, mut rng) = (Case::new(seed), ChaCha8Rng::seed_from_u64(seed));
+        let (mut case, mut rng) = (Case::new(seed), ChaCha8Rng::seed_from_u64(seed));
         let positions = rng.random_range(0..4 * SNAPSHOT_FRAMES * case.graph.frame);
         let shorter = |index| {
             case.inputs(positions.saturating_sub(rng.random_range(0..case.graph.frame))).swap_remove(index)
@@ -35,6 +36,9 @@ impl Trial {
         let inputs: Vec<Bytes> = (0..case.graph.inputs.len()).map(shorter).collect();
         let tables = case.changing_tables(positions);
         let expected = retune_reference::run(&case.graph, &tables, &inputs).unwrap();
+        if seed.is_multiple_of(3) {
+            offer_fused_kernels(&mut case.graph);
+        }
         Trial { graph: Arc::new(case.graph), inputs, tables, expected, rng }
     }
 
