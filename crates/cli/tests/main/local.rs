@@ -168,6 +168,11 @@ impl Drop for Local {
             layout.processes().iter().for_each(|it| eprintln!("--- {}\n{}", it.name, it.last_words()));
         }
         let _ = layout.down();
+        // The cluster rides out a crash, so one could pass unnoticed.
+        for process in layout.processes().iter().filter(|_| !std::thread::panicking()) {
+            let log = fs::read_to_string(&process.log).unwrap_or_default();
+            assert!(!log.contains("panicked"), "{} crashed:\n{log}", process.name);
+        }
     }
 }
 

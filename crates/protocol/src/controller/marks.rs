@@ -190,7 +190,7 @@ impl Controller {
         // However small the disks, there must be room to reach the next floor.
         let longest_span =
             run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span).max();
-        let to_snapshot = if graph.is_sequential() { 2 * snapshot_interval(graph) } else { 0 };
+        let to_snapshot = if graph.is_sequential() { snapshot_interval(graph) } else { 0 };
         let next_outputs = graph.outputs.iter().map(|output| {
             let at = Position(marks.floor.0 + to_snapshot);
             graph.position_of(
