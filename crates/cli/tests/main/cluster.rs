@@ -172,3 +172,11 @@ fn a_member_of_etcd_that_lost_its_disk_learns_again_and_then_votes() {
         other.kill().unwrap();
     });
 }
+
+#[test]
+fn a_program_that_cannot_fit_the_disks_is_turned_down() {
+    let local = Local::up("--nodes 3 --disk 8MiB");
+    let refusal = local.start(&format!("submit {}", Chain::SEARCH.words())).outcome().unwrap_err();
+    assert!(refusal.contains("--disk"), "{refusal}");
+    assert_eq!(local.status()["state"], "idle");
+}

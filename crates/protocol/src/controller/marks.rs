@@ -43,7 +43,36 @@ fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
     uses.min().unwrap_or(floor)
 }
 
+/// However small the disks, input must be let in as far as this, or the floor could never rise again.
+fn least_limit(run: &Running, floor: Position) -> u64 {
+    let graph = &run.graph;
+    let longest_span = run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span).max();
+    let to_snapshot = if graph.is_sequential() { snapshot_interval(graph) } else { 0 };
+    let front = graph.front(Position(floor.0 + to_snapshot), &vec![u64::MAX; graph.inputs.len()]);
+    let next_outputs = graph
+        .outputs
+        .iter()
+        .map(|output| graph.position_of(output.stream, graph.written(&front, output.stream)));
+    next_outputs.max().unwrap_or_default().0 + 3 * longest_span.unwrap_or(0).max(graph.frame)
+}
+
 impl Controller {
+    /// Turns down a run that would fill the disks before the floor could first rise, and then wait for ever.
+    pub(super) fn check_disks(&self) -> Result<(), String> {
+        let (view, run) = (self.view(), self.current(None)?);
+        let disks =
+            || view.roster.serving().map(|node| view.roster.0[node.0 as usize].profile.disk_bytes as f64);
+        let tables = view.tables.iter().map(|entry| entry.bytes as f64).sum::<f64>();
+        let input = 2.0 * least_limit(run, Position(0)) as f64 * position_bytes(&run.graph);
+        if disks().map(|disk| (disk - tables).max(0.0)).sum::<f64>() >= input {
+            return Ok(());
+        }
+        let megabytes = (input / disks().count() as f64 + tables) / INPUT_SHARE / 1e6;
+        Err(format!(
+            "the nodes' disks are too small for this program; give each --disk {megabytes:.0}MB or more"
+        ))
+    }
+
     pub(super) fn move_marks(&mut self) {
         let Some(run) = &self.log.draft.run else { return };
         let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
@@ -187,18 +216,7 @@ impl Controller {
         let kept_from = marks.ingested.0.saturating_sub(kept) / graph.frame;
         marks.first_frame = marks.first_frame.max(needed.unwrap_or(0).min(kept_from));
 
-        // However small the disks, there must be room to reach the next floor.
-        let longest_span =
-            run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span).max();
-        let to_snapshot = if graph.is_sequential() { snapshot_interval(graph) } else { 0 };
-        let next_outputs = graph.outputs.iter().map(|output| {
-            let at = Position(marks.floor.0 + to_snapshot);
-            graph.position_of(
-                output.stream,
-                graph.written(&graph.front(at, &vec![u64::MAX; graph.inputs.len()]), output.stream),
-            )
-        });
-        let least = next_outputs.max().unwrap_or_default().0 + 3 * longest_span.unwrap_or(0).max(graph.frame);
+        let least = least_limit(run, marks.floor);
         marks.limit = marks.limit.max(Position(least.max(marks.first_frame * graph.frame + fits)));
     }
 

@@ -33,6 +33,8 @@ pub(super) struct Presence {
     pub report: Option<NodeReport>,
     /// Its peers cannot reach it, although we can. Until when it stays out, and for how long that was.
     ban: (Time, Duration),
+    /// For a while after this, what its peers hold against it may date from when it was down.
+    came_up: Time,
 }
 
 impl Presence {
@@ -43,6 +45,7 @@ impl Presence {
             deadline: now + FIRST_GRACE,
             report: None,
             ban: (now, Duration::ZERO),
+            came_up: now,
         }
     }
 }
@@ -88,6 +91,7 @@ impl Controller {
         let presence = self.nodes.get_mut(&node).expect("it has joined");
         (presence.heard, presence.deadline, presence.report) = (now, now + DOWN_AFTER, Some(report));
         if is_down && now >= presence.ban.0 {
+            presence.came_up = now;
             let since = self.log.next();
             let member = &mut edit!(self, roster).0[node.0 as usize];
             (member.state, member.since) = (State::Up, since);
@@ -156,7 +160,8 @@ impl Controller {
             *counts.entry(node).or_default() += 1;
         }
         let enough = (alive.len() / 3).clamp(2, 8);
-        let worst = counts.into_iter().filter(|&(node, count)| count >= enough && !self.is_quiet(node));
+        let can_answer = |node| !self.is_quiet(node) && self.now >= self.nodes[&node].came_up + DOWN_AFTER;
+        let worst = counts.into_iter().filter(|&(node, count)| count >= enough && can_answer(node));
         worst
             .max_by_key(|&(_, count)| count)
             .map(|(node, _)| node)

@@ -127,6 +127,7 @@ impl Controller {
         self.log.draft.refresh();
         let begun =
             self.begin_switch(Switch { stop_the_world: false, ..first_plan }, "the first plan".into());
+        let begun = begun.and_then(|_| self.check_disks());
         if begun.is_err() {
             self.stop()?;
         }

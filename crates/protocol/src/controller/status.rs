@@ -69,7 +69,7 @@ impl Controller {
                 .iter()
                 .filter(|(id, _)| wanted.is_none_or(|w| w == *id))
                 .map(|&(_, share)| f64::from(share))
-                .sum::<f64>()
+                .fold(0.0, |sum, share| sum + share)
         };
         let state = match member.state {
             State::Down => "down",
