@@ -89,7 +89,8 @@ fn python_tests(sh: &Shell, target: &Path, privileged: bool) -> Result<()> {
     if folders.is_empty() {
         return Ok(());
     }
-    build(cmd!(sh, "cargo build --package retune"))?;
+    // With the same features as the Rust tests, so that nothing is compiled twice.
+    build(cmd!(sh, "cargo build --workspace --bins --tests"))?;
     if sh.path_exists("python/pyproject.toml") {
         let _inside = sh.push_dir("python");
         build(cmd!(sh, "maturin develop"))?;
