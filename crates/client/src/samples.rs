@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use retune_buffer::Buffer;
 use retune_formats::npy::Reader;
 use retune_formats::{Noise, Sky};
@@ -15,6 +16,8 @@ use crate::endpoint::check_slice;
 /// How many stretches of a file, and how much of each, go into its digest.
 const PROBES: u64 = 256;
 const PROBE_BYTES: usize = 16 << 10;
+/// One core makes the sky more slowly than one link carries it, so it is made in stretches of this length.
+const SKY_TOKENS: usize = 4096;
 
 /// Tokens of one slice of an input's first axis.
 pub struct Samples {
@@ -90,7 +93,11 @@ impl Samples {
                     token.copy_from_slice(&whole[skipped..][..token_bytes]);
                 }
             }
-            Origin::Sky { sky, .. } => sky.fill(tokens.start, self.region.0[0].clone(), &mut buffer),
+            Origin::Sky { sky, .. } => {
+                buffer.par_chunks_mut(SKY_TOKENS * token_bytes).enumerate().for_each(|(index, chunk)| {
+                    sky.fill(tokens.start + (index * SKY_TOKENS) as u64, self.region.0[0].clone(), chunk);
+                });
+            }
             Origin::Noise { noise, .. } => noise.fill(&self.whole, tokens.start, &self.region, &mut buffer),
         }
         Ok(buffer.freeze())

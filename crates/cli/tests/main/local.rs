@@ -49,7 +49,7 @@ impl Chain {
 
     pub fn load(self) -> retune_stages::Loaded {
         let defines = SMALL.map(|define| define.split_once('=').unwrap());
-        retune_stages::load(&self.path(), defines.map(|(name, value)| (name.to_owned(), value.to_owned())))
+        retune_stages::load(self.path(), defines.map(|(name, value)| (name.to_owned(), value.to_owned())))
             .unwrap()
     }
 

@@ -1,21 +1,28 @@
-use std::net::TcpListener;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::time::Instant;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use retune_controller::store::EtcdAccess;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use retune_controller::store::{EtcdAccess, EtcdTls};
 
 use super::*;
 
 struct Members {
     processes: Vec<Child>,
     addresses: Vec<String>,
+    tls: Option<EtcdTls>,
     _dir: tempfile::TempDir,
 }
 
 impl Members {
     fn start(count: usize) -> Members {
+        Members::start_with(count, false)
+    }
+
+    fn start_with(count: usize, guarded: bool) -> Members {
         let dir = tempfile::tempdir().unwrap();
         // An address of its own, on which no outgoing connection takes a port before etcd can.
         let host = format!("127.{}.{}.2", rand::random_range(1..255), rand::random::<u8>());
@@ -24,6 +31,18 @@ impl Members {
             ports.iter().map(|port| format!("http://{}", port.local_addr().unwrap())).collect();
         drop(ports);
         let (clients, peers) = urls.split_at(count);
+        let clients: Vec<_> =
+            clients.iter().map(|url| url.replace("http", if guarded { "https" } else { "http" })).collect();
+        let tls = guarded.then(|| credentials(&host));
+        let mut flags = Vec::new();
+        if let Some(EtcdTls { authority, certificate, key }) = &tls {
+            for (flag, pem) in [("trusted-ca-file", authority), ("cert-file", certificate), ("key-file", key)]
+            {
+                std::fs::write(dir.path().join(flag), pem).unwrap();
+                flags.push(format!("--{flag}={}", dir.path().join(flag).display()));
+            }
+            flags.push("--client-cert-auth".into());
+        }
         let all: Vec<_> = peers.iter().enumerate().map(|(index, url)| format!("m{index}={url}")).collect();
         let processes = (0..count).map(|index| {
             Command::new("etcd")
@@ -32,19 +51,35 @@ impl Members {
                 .args(["--listen-peer-urls", &peers[index], "--initial-advertise-peer-urls", &peers[index]])
                 .args(["--pre-vote", "--data-dir"])
                 .arg(dir.path().join(index.to_string()))
+                .args(&flags)
                 .stderr(Stdio::null())
                 .spawn()
                 .expect("these tests need etcd, from Debian's etcd-server")
         });
-        Members { processes: processes.collect(), addresses: clients.to_vec(), _dir: dir }
+        Members { processes: processes.collect(), addresses: clients, tls, _dir: dir }
     }
 
     fn store(&self, controller: &str) -> Store {
-        Store::etcd(EtcdAccess { members: self.addresses.clone(), tls: None }, "test", controller)
+        Store::etcd(EtcdAccess { members: self.addresses.clone(), tls: self.tls.clone() }, "test", controller)
     }
 
     fn signal(&self, member: usize, signal: Signal) {
         kill(Pid::from_raw(self.processes[member].id() as i32), signal).unwrap();
+    }
+}
+
+/// One certificate, for both ends.
+fn credentials(host: &str) -> EtcdTls {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "authority");
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+    let key = KeyPair::generate().unwrap();
+    let certificate = CertificateParams::new([host.into()]).unwrap().signed_by(&key, &authority).unwrap();
+    EtcdTls {
+        authority: authority.pem().into(),
+        certificate: certificate.pem().into(),
+        key: key.serialize_pem().into(),
     }
 }
 
@@ -67,6 +102,32 @@ async fn a_rival_takes_over_with_every_record() {
     let resigned = Instant::now();
     assert!(elected(&mut second).await == written);
     println!("took over after {:?}", resigned.elapsed());
+}
+
+#[tokio::test]
+async fn etcd_may_demand_a_certificate() {
+    let members = Members::start_with(1, true);
+    let mut store = members.store("only");
+    elected(&mut store).await;
+    write_some(&mut store).await;
+}
+
+#[tokio::test]
+async fn history_is_compacted() {
+    let members = Members::start(1);
+    let mut store = members.store("only");
+    elected(&mut store).await;
+    let is_compacted = || {
+        let mut call = TcpStream::connect(members.addresses[0].trim_start_matches("http://")).unwrap();
+        let body = r#"{"key": "AA==", "revision": 2}"#;
+        write!(call, "POST /v3/kv/range HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+        std::io::read_to_string(call).unwrap().contains("has been compacted")
+    };
+    let began = Instant::now();
+    while !is_compacted() {
+        assert!(began.elapsed() < Duration::from_secs(90), "the first revision is still there");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
 }
 
 #[tokio::test]
