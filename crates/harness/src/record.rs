@@ -47,6 +47,7 @@ pub enum Event {
         source: usize,
         tokens: Range<u64>,
         accepted: bool,
+        answer: String,
     },
     Closed {
         source: usize,
@@ -122,6 +123,10 @@ pub enum Event {
         cpu: f64,
         memory: u64,
         peak: u64,
+    },
+    /// Seconds so far for which the cluster's cores have run anything at all.
+    Cores {
+        busy: f64,
     },
     /// Bytes that have crossed a machine's network so far.
     Network {
@@ -239,6 +244,7 @@ impl Event {
             Event::Slowed { who, speed, sudden: true } => {
                 format!("{who} runs at {:.0}% speed", speed * 100.0)
             }
+            Event::Forged { source, answer, .. } => format!("source{source} sent other bytes: {answer}"),
             Event::Died { who, how } => format!("{who} died: {how}"),
             Event::Rejected { client, why } => format!("{client} was rejected: {why}"),
             Event::Abandoned { why } => format!("abandoned: {why}"),

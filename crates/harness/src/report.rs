@@ -154,6 +154,10 @@ impl Display for Report {
         self.figures().iter().try_for_each(|(label, text)| row(label, text))?;
         self.measures.faults.iter().try_for_each(|fault| row("fault", fault))?;
         self.measures.notes.iter().try_for_each(|note| row("note", note))?;
+        if self.measures.foreign_load > 0.05 {
+            let percent = self.measures.foreign_load * 100.0;
+            row("note", &format!("other processes took {percent:.0}% of the cluster's cores"))?;
+        }
         for Verdict { number, promise, outcome, evidence } in &self.promises {
             let word = match outcome {
                 Outcome::Kept => "kept",

@@ -1,5 +1,6 @@
 //! The `retune` command, run as users run it.
 
+mod bench;
 mod clients;
 mod cluster;
 mod compiled;

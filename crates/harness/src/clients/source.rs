@@ -94,8 +94,13 @@ impl Sender<'_> {
             let floor = client.status().await?.run.map_or(0, |run| run.floor);
             anyhow::Ok(floor <= job.position_of(self.tap(), tokens.start))
         };
-        let accepted = matches!(tokio::time::timeout(FORGERS_PATIENCE, attempt).await, Ok(Ok(true)));
-        self.log.note(Event::Forged { source, tokens, accepted });
+        let (accepted, answer) = match tokio::time::timeout(FORGERS_PATIENCE, attempt).await {
+            Ok(Ok(true)) => (true, "acknowledged".into()),
+            Ok(Ok(false)) => (false, "acknowledged, but below the floor".into()),
+            Ok(Err(error)) => (false, error.to_string()),
+            Err(_) => (false, "no answer".into()),
+        };
+        self.log.note(Event::Forged { source, tokens, accepted, answer });
         Ok(())
     }
 

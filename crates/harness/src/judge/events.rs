@@ -12,6 +12,8 @@ use crate::who::Who;
 
 /// Seconds for which a failure may still be felt once it is over, or once its victim is dead for good.
 const AFTERMATH: f64 = 10.0;
+/// Seconds for which the old plan is taken to be retiring, once output has passed the cut.
+const RETIRING: f64 = 0.25;
 /// How long before its commit a switch is taken to begin, if nobody asked for it.
 const UNSEEN_PREPARATION: f64 = 1.0;
 
@@ -56,7 +58,8 @@ impl History<'_> {
             _ => None,
         });
         let measure = |(asked, committed, epoch, cut): (Option<f64>, f64, u64, u64)| {
-            let during = asked.unwrap_or(committed - UNSEEN_PREPARATION)..self.passed(cut).max(committed);
+            let during =
+                asked.unwrap_or(committed - UNSEEN_PREPARATION)..self.passed(cut).fold(committed, f64::max);
             // Retiring the old plan, and the first units of the new, may still stall what comes next.
             let felt = during.start..during.end + super::SWITCH_STALL;
             let before = quantile(self.delays(&(felt.start - 1.0..felt.start)), 0.5);
@@ -108,9 +111,11 @@ impl History<'_> {
                 on: on.clone(),
                 began: at,
                 ended: self.events().find(|(_, event)| **event == end).map(|(ended, _)| ended),
-                inside_switch: switches
-                    .iter()
-                    .any(|switch| (switch.during.start..switch.during.end + 0.1).contains(&at)),
+                inside_switch: switches.iter().any(|switch| {
+                    // A consumer that lags does not make the switch any longer.
+                    let taken_over = self.passed(switch.cut).fold(switch.during.end, f64::min);
+                    (switch.during.start..taken_over + RETIRING).contains(&at)
+                }),
                 stall: self.stall(&(at..next)),
                 recovery: highest(late.map(|arrival| arrival.at - at)),
             }

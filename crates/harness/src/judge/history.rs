@@ -159,13 +159,11 @@ impl<'a> History<'a> {
         (reached(during.end) - reached(during.start)) * job.bytes_per_position()
     }
 
-    /// When every consumer had an output from `position` or later.
-    pub(super) fn passed(&self, position: u64) -> f64 {
+    /// When each consumer had an output from `position` or later.
+    pub(super) fn passed(&self, position: u64) -> impl Iterator<Item = f64> {
         let job = &self.trial.job;
         let consumers = job.consumers.iter().zip(&self.received);
-        highest(
-            consumers
-                .map(|(tap, got)| got.passed(job.tokens_before(tap, position) as f64).unwrap_or(self.end)),
-        )
+        consumers
+            .map(move |(tap, got)| got.passed(job.tokens_before(tap, position) as f64).unwrap_or(self.end))
     }
 }

@@ -39,6 +39,8 @@ pub struct Measures {
     pub client_cpu_per_gb: Option<f64>,
     /// The cores that the busiest controller kept busy.
     pub controller_load: f64,
+    /// The share of the cluster's cores that went to anything else.
+    pub foreign_load: f64,
     pub network_per_byte: Option<f64>,
     /// As a share of all work.
     pub repeated_work: Option<f64>,
@@ -68,6 +70,7 @@ impl Measures {
         let cpu = |counts: fn(Role) -> bool| {
             history.cpu.iter().filter(move |(who, _)| counts(who.role)).map(|(_, cpu)| cpu.rise(&seen))
         };
+        let cluster_cpu: f64 = cpu(|role| !role.is_client()).sum();
         let counters = Counters::of(history);
         let switches = history.switches();
         let mut measures = Measures {
@@ -90,9 +93,11 @@ impl Measures {
                     |start: f64| highest(memory(history, &(start..start + length / 3.0)).map(|it| it.0));
                 ratio(third(seen.end - length / 3.0), third(seen.start))
             },
-            cpu_per_gb: ratio(cpu(|role| !role.is_client()).sum(), delivered / 1e9),
+            cpu_per_gb: ratio(cluster_cpu, delivered / 1e9),
             client_cpu_per_gb: ratio(cpu(Role::is_client).sum(), delivered / 1e9),
             controller_load: highest(cpu(|role| role == Role::Controller)) / length,
+            foreign_load: ratio(counters.busy.rise(&seen) - cluster_cpu, counters.cores as f64 * length)
+                .unwrap_or(0.0),
             network_per_byte: ratio(
                 counters.network.values().map(|bytes| bytes.rise(&seen)).sum(),
                 history.acknowledged_bytes(&seen),
@@ -126,6 +131,7 @@ struct Counters<'a> {
     cores: usize,
     notes: Vec<String>,
     network: BTreeMap<&'a str, Series>,
+    busy: Series,
     done: Series,
     repeated: Series,
 }
@@ -138,6 +144,7 @@ impl<'a> Counters<'a> {
                 Event::Network { machine, bytes } => {
                     counters.network.entry(machine).or_default().raise(at, *bytes as f64)
                 }
+                Event::Cores { busy } => counters.busy.raise(at, *busy),
                 Event::Work { done, repeated } => {
                     counters.done.raise(at, *done);
                     counters.repeated.raise(at, *repeated);

@@ -74,7 +74,7 @@ impl Audit {
                         "source{source} came back to only {upto} tokens; more were acknowledged"
                     ));
                 }
-                Event::Forged { source, ref tokens, accepted: true } => {
+                Event::Forged { source, ref tokens, accepted: true, .. } => {
                     audit
                         .forged
                         .push(format!("other bytes from source{source} were acknowledged for {tokens:?}"));

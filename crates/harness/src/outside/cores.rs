@@ -1,5 +1,6 @@
 //! Sharing out the processors, so that clients never compete with what is being measured.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
@@ -59,10 +60,10 @@ impl Cores {
 }
 
 impl Seating {
-    /// How many different cores the nodes and controllers have.
-    pub fn counted(&self) -> usize {
+    /// The cores that nodes and controllers have, each once.
+    pub fn counted(&self) -> Cores {
         let cores = self.nodes.iter().chain([&self.control]).flat_map(|cores| &cores.0);
-        cores.collect::<std::collections::BTreeSet<_>>().len()
+        Cores(cores.copied().collect::<BTreeSet<_>>().into_iter().collect())
     }
 }
 

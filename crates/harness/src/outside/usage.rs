@@ -2,6 +2,8 @@
 
 use std::fs::read_to_string;
 
+use super::cores::Cores;
+
 /// Linux reports processor time in hundredths of a second on every architecture.
 const TICKS: f64 = 100.0;
 
@@ -28,4 +30,15 @@ pub fn of_network(counts: impl Fn(&str) -> bool) -> u64 {
     let table = read_to_string("/proc/thread-self/net/dev").unwrap_or_default();
     let rows = table.lines().filter_map(|line| line.split_once(':')).filter(|(name, _)| counts(name.trim()));
     rows.filter_map(|(_, counters)| counters.split_whitespace().nth(8)?.parse::<u64>().ok()).sum()
+}
+
+/// Seconds for which these cores have run any process, or been taken away by a hypervisor.
+pub fn of_cores(cores: &Cores) -> f64 {
+    const USER_NICE_SYSTEM_STOLEN: [usize; 4] = [0, 1, 2, 7];
+    let table = read_to_string("/proc/stat").unwrap_or_default();
+    let rows = table.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' '));
+    let ours = rows.filter(|(core, _)| core.parse().is_ok_and(|core| cores.0.contains(&core)));
+    let columns = ours.flat_map(|(_, ticks)| ticks.split_whitespace().enumerate());
+    let busy = columns.filter(|(column, _)| USER_NICE_SYSTEM_STOLEN.contains(column));
+    busy.filter_map(|(_, ticks)| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS
 }

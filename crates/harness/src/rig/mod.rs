@@ -198,7 +198,7 @@ impl<'a> Rig<'a> {
     }
 
     pub fn setting(&self) -> Event {
-        Event::Setting { cores: self.seating.counted(), notes: self.notes.clone() }
+        Event::Setting { cores: self.seating.counted().0.len(), notes: self.notes.clone() }
     }
 
     /// Whichever processes have just failed, with no fault to explain it.
@@ -215,6 +215,7 @@ impl<'a> Rig<'a> {
         for (&who, member) in &self.members {
             member.borrow_mut().usage().into_iter().for_each(|usage| log.note(Event::usage(who, usage)));
         }
+        log.note(Event::Cores { busy: usage::of_cores(&self.seating.counted()) });
         log.note(Event::Network { machine: String::new(), bytes: usage::of_network(|name| name == "lo") });
     }
 }

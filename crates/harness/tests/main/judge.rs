@@ -128,7 +128,7 @@ fn a_hang_a_crash_and_a_forgery_are_caught() {
     assert_eq!(broken(|it| it.retain(|entry| entry.at < 50.02)), [1, 2, 4]);
     let died = Event::Died { who: Role::Node.number(0), how: "panic".into() };
     assert_eq!(broken(|it| it.push(Entry { at: 9.0, event: died })), [4]);
-    let forged = Event::Forged { source: 0, tokens: 0..9, accepted: true };
+    let forged = Event::Forged { source: 0, tokens: 0..9, accepted: true, answer: String::new() };
     assert_eq!(broken(|it| it.push(Entry { at: 9.0, event: forged })), [2]);
 }
 

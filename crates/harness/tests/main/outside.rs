@@ -21,11 +21,11 @@ use retune_harness::timetable::unix_now;
 fn clients_keep_off_the_cores_of_the_cluster() {
     let seating = "4-19".parse::<Cores>().unwrap().seat(12, 1);
     assert_eq!(
-        (seating.counted(), seating.clients.to_string(), seating.crowded),
+        (seating.counted().0.len(), seating.clients.to_string(), seating.crowded),
         (13, "17,18,19".into(), false)
     );
     let seating = "0,1".parse::<Cores>().unwrap().seat(12, 1);
-    assert_eq!((seating.counted(), seating.crowded), (2, true));
+    assert_eq!((seating.counted().0.len(), seating.crowded), (2, true));
 }
 
 #[test]

@@ -26,8 +26,12 @@ impl FaultyDisk {
         std::fs::create_dir_all(backing)?;
         std::fs::create_dir_all(folder)?;
         let medium = Arc::new(Mutex::new(Medium::new(seed)));
-        let session =
-            fuser::spawn_mount(layer::Layer::new(backing, medium.clone()), folder, &Default::default());
+        let mut config = fuser::Config::default();
+        if nix::unistd::geteuid().is_root() {
+            // Under network faults each process has another group id, which FUSE takes for a stranger's.
+            config.acl = fuser::SessionACL::RootAndOwner;
+        }
+        let session = fuser::spawn_mount(layer::Layer::new(backing, medium.clone()), folder, &config);
         let session =
             session.context("cannot mount FUSE, which disk faults need; install `fuse3`, or run as root")?;
         Ok(FaultyDisk { medium, _session: session })

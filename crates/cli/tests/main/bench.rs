@@ -1,0 +1,128 @@
+//! The short scenarios on real processes, a trial started part by part, and the demo.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::SystemTime;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// A matter of timing, which a busy machine cannot be held to.
+const SWITCH_STALL_PROMISE: usize = 3;
+
+fn retune() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_retune"))
+}
+
+fn scenario(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/short/{name}.toml"))
+}
+
+fn report_in(output: &Output) -> Value {
+    serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)))
+}
+
+fn assert_sound(output: &Output) {
+    let (report, records) = (report_in(output), String::from_utf8_lossy(&output.stderr));
+    for verdict in
+        report["promises"].as_array().unwrap().iter().filter(|it| it["number"] != SWITCH_STALL_PROMISE)
+    {
+        assert_ne!(verdict["outcome"], "broken", "{verdict:#}\n{records}");
+    }
+    for expectation in report["expectations"].as_array().unwrap() {
+        assert_eq!(expectation["met"], true, "{expectation:#}\n{records}");
+    }
+    assert_ne!(report["outputs"]["matched_plain"], 0);
+}
+
+fn bench(name: &str) {
+    let mut records = TempDir::with_prefix("retune-records-").unwrap();
+    records.disable_cleanup(true);
+    let mut command = retune();
+    command.arg("bench").arg(scenario(&name.replace('_', "-"))).args(["--seed=1", "--json", "--records"]);
+    assert_sound(&command.arg(records.path()).output().unwrap());
+    records.disable_cleanup(false);
+}
+
+macro_rules! scenarios {
+    ($($name:ident),* $(,)?) => {
+        $(
+            #[test]
+            fn $name() {
+                bench(stringify!($name));
+            }
+        )*
+    };
+}
+
+scenarios![
+    switches,
+    stateful,
+    drift,
+    kills_in_switches,
+    old_disks,
+    flipped_bits,
+    clients,
+    everything_killed,
+    control,
+    privileged_power,
+    privileged_network,
+    privileged_forger,
+    privileged_control,
+];
+
+/// Brings its cluster down when dropped.
+struct Cluster(TempDir);
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let _ = retune().arg("down").arg("--dir").arg(self.0.path()).output();
+    }
+}
+
+#[test]
+fn parts_started_one_by_one_give_the_same_report() {
+    let (cluster, records) = (Cluster(TempDir::new().unwrap()), TempDir::new().unwrap());
+    assert!(
+        retune().args(["up", "--nodes=3", "--dir"]).arg(cluster.0.path()).output().unwrap().status.success()
+    );
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
+    let part = |folder: &str, words: &[&str]| {
+        let mut command = retune();
+        command.arg("-c").arg(cluster.0.path().join("cluster.toml")).arg("bench").arg(scenario("small"));
+        command.args(["--hold=2", &format!("--start={start}"), "--records"]).arg(records.path().join(folder));
+        command.args(words).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let finish = |parts: Vec<Child>| {
+        for output in parts.into_iter().map(|part| part.wait_with_output().unwrap()) {
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
+    };
+    let roles = ["conductor", "source0", "source1", "source2", "consumer0", "consumer1"];
+    let mut parts = Vec::from(roles.map(|role| part(role, &["--seed=1", "--role", role])));
+    parts
+        .push(part("meter", &["--seed=1", "--role=meter", &format!("--watch=node0={}", std::process::id())]));
+    finish(parts);
+    let check =
+        |seed| ["0/2", "1/2"].map(|share| part("checkers", &[seed, "--role=checker", "--share", share]));
+    let report = || part("", &["--seed=1", "--role=report", "--json"]).wait_with_output().unwrap();
+    finish(check("--seed=1").into());
+    assert_sound(&report());
+    assert_ne!(report_in(&report())["peak_memory"], 0);
+
+    // Against other samples, the same record must fail.
+    std::fs::remove_dir_all(records.path().join("checkers")).unwrap();
+    finish(check("--seed=2").into());
+    assert!(!report().status.success());
+    assert_eq!(report_in(&report())["outputs"]["matched"], 0);
+}
+
+#[test]
+fn the_demo_finds_the_pulse() {
+    let folder = TempDir::new().unwrap();
+    let output = retune().arg("demo").current_dir(&folder).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("305 of 305 outputs matched"));
+    assert!(std::fs::read(folder.path().join("pulse.png")).unwrap().starts_with(b"\x89PNG"));
+}
