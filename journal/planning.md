@@ -12,15 +12,16 @@ nodes: sequential pieces first, then holding input, then the other pieces in wha
 for the rounding of the one before, and the shares of input, which are fine-grained, make up for the last. With a
 third of 12 nodes at 0.3 speed, every layout is predicted within 3% of the capacity that remains.
 
-**Search.** Placing all 96 sensible styles for 1,000 nodes took 640 to 900 ms. Taking the best layout and then
-varying one setting at a time took 27 to 39 ms. It can miss a combination, so `sensible_choices` still lists them all.
+**Search.** Placing all 92 sensible styles for 1,000 nodes takes 540 to 600 ms. Taking the best layout and then
+varying one setting at a time takes 37 to 43 ms. It can miss a combination, so `sensible_choices` still lists them all.
 
 | 1,000 nodes, search chain | ms to make | bytes |
 |---|--:|--:|
-| dealt | 0.9 to 1.0 | 193 |
-| held-turn | 3.2 to 3.6 | 17,744 |
-| corner-turn | 5.9 to 6.0 | 31,494 |
-| unfused | 13 to 20 | 73,871 |
+| dealt | 0.9 to 1.2 | 208 |
+| held-turn | 3.4 to 3.6 | 17,777 |
+| corner-turn | 5.9 to 9.4 | 31,588 |
+| fetched | 4.5 to 4.8 | 26,442 |
+| unfused | 15 to 16 | 73,308 |
 
 (`cargo run --release -p retune-compiler --example planning_speed -- programs/search.toml 1000`)
 

@@ -33,3 +33,7 @@ the last row. It is nearer 3%, and the cost model now says so.
 A local run admits tasks within a window of the oldest unfinished one and starts the oldest that is ready.
 `cargo run --release -p retune-exec --example threads -- programs/kestrel.toml 16`, with input in memory and other
 work on the machine: 435, 453 and 421 MB/s on one thread, and 14.9, 13.2 and 15.1 times that on 16.
+
+`retune run` on a 12.9 GB file in memory did worse, on a machine whose load rose from 19 to 44 meanwhile: 40.8 s on
+one thread, and 4.2, 8.6 and 6.0 s on 16, with the same output. Of each, 1.3 s or more is a run of one frame, mostly
+making and arranging the weights on one thread. It held 0.7 GB on one thread and 2.9 GB on 16. This needs a quiet machine.

@@ -38,4 +38,5 @@ in the log. The price is a few units done twice at a switch.
 `crates/exec/tests/main/random.rs` runs 4,000 random graphs, each cut at up to three random positions into
 random plans, with table versions, uneven ends, rising floors and misaligned parts. `RETUNE_SEEDS=30000` passed
 too. An off-by-one that we planted in the handling of table versions was caught only by the telescope's own
-test, because no random stage offered a kernel for several stages. Since then a third of the graphs get one.
+test, because no random stage offered a kernel for several stages. Since then a third of the graphs get one,
+and seed 312 catches it.
