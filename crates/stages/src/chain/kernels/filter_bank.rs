@@ -145,10 +145,9 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         let (depth, slot_len) = (depth(taps), place(channels));
         let ring = &*self.samples;
         let oldest = tile % depth;
-        let slot = |age: usize| {
-            &ring[(if oldest + age < depth { oldest + age } else { oldest + age - depth }) * slot_len..]
-                [..slot_len]
-        };
+        // A division here would be done for every point.
+        let wrapped = |slot: usize| if slot < depth { slot } else { slot - depth };
+        let slot = |age: usize| &ring[wrapped(oldest + age) * slot_len..][..slot_len];
         let points = &mut self.points[grid.index(row, 0)..][..grid.columns];
         let coefficients = filter.taps[row * grid.columns * taps..].chunks_exact(taps);
         let places = &filter.places[row * grid.columns..];
