@@ -60,9 +60,6 @@ impl Filter {
 /// Roughly how often a tile's filter, FFT and sink let a prefetch take a step.
 const STEPS_PER_CHANNEL: usize = 5;
 
-/// The antennas whose samples are gathered together: a cache line's worth.
-const BAND: usize = 32;
-
 /// How many tiles of samples one tile of spectra reads.
 const fn depth(taps: usize) -> usize {
     (taps + TILE - 1).div_ceil(TILE)
@@ -71,8 +68,7 @@ const fn depth(taps: usize) -> usize {
 impl<'a, S: Simd> FilterBank<'a, S> {
     pub fn new(simd: S, channels: usize, taps: usize, scratch: &mut Scratch<'a>) -> Self {
         let grid = Grid::new(channels);
-        let (samples, points) =
-            (scratch.take(BAND / S::LANES * depth(taps) * place(channels)), scratch.take(grid.len()));
+        let (samples, points) = (scratch.take(depth(taps) * place(channels)), scratch.take(grid.len()));
         FilterBank { simd, channels, taps, grid, samples, points }
     }
 
@@ -92,28 +88,19 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         let (groups, slot_len) = (window.name.region.0[0].len().div_ceil(S::LANES), place(channels));
         let mut prefetch = Prefetch::default();
 
-        for first in (0..groups).step_by(BAND / S::LANES) {
+        for group in 0..groups {
             poll.check()?;
-            let band = Group::new(window, first * S::LANES..first * S::LANES + BAND, &tokens);
-            let groups = first..groups.min(first + BAND / S::LANES);
-            let select = |group| Group::new(window, group * S::LANES..(group + 1) * S::LANES, &tokens);
-            let samples = Vec::from_iter(groups.clone().map(select));
+            let samples = Group::new(window, group * S::LANES..(group + 1) * S::LANES, &tokens);
             for newest in 0..tiles + depth - 1 {
-                for (samples, ring) in samples.iter().zip(self.samples.chunks_mut(depth * slot_len)) {
-                    let slot = &mut ring[newest % depth * slot_len..][..slot_len];
-                    simd.enter(
-                        #[inline(always)]
-                        || samples.gather::<S>(start_of(newest), channels, slot),
-                    );
-                }
+                let slot = &mut self.samples[newest % depth * slot_len..][..slot_len];
+                simd.enter(
+                    #[inline(always)]
+                    || samples.gather::<S>(start_of(newest), channels, slot),
+                );
                 let Some(tile) = newest.checked_sub(depth - 1) else { continue };
                 let next = start_of(newest + 1)..start_of(newest + 2);
-                prefetch.plan(groups.len() * STEPS_PER_CHANNEL * channels, |prefetch| {
-                    band.prefetch(next, prefetch)
-                });
-                for group in groups.clone() {
-                    self.tile(filter, group, tile, sink, &mut prefetch);
-                }
+                prefetch.plan(STEPS_PER_CHANNEL * channels, |prefetch| samples.prefetch(next, prefetch));
+                self.tile(filter, group, tile, sink, &mut prefetch);
             }
         }
         Ok(())
@@ -139,9 +126,9 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             simd.enter(
                 #[inline(always)]
                 || match self.taps {
-                    4 => self.filter_row(filter, 4, group, tile, row, prefetch),
-                    8 => self.filter_row(filter, 8, group, tile, row, prefetch),
-                    taps => self.filter_row(filter, taps, group, tile, row, prefetch),
+                    4 => self.filter_row(filter, 4, tile, row, prefetch),
+                    8 => self.filter_row(filter, 8, tile, row, prefetch),
+                    taps => self.filter_row(filter, taps, tile, row, prefetch),
                 },
             );
             transform(self.points, grid.row(row), prefetch);
@@ -153,18 +140,10 @@ impl<'a, S: Simd> FilterBank<'a, S> {
     }
 
     #[inline(always)]
-    fn filter_row(
-        &mut self,
-        filter: &Filter,
-        taps: usize,
-        group: usize,
-        tile: usize,
-        row: usize,
-        prefetch: &mut Prefetch,
-    ) {
+    fn filter_row(&mut self, filter: &Filter, taps: usize, tile: usize, row: usize, prefetch: &mut Prefetch) {
         let FilterBank { simd, channels, grid, .. } = *self;
         let (depth, slot_len) = (depth(taps), place(channels));
-        let ring = &self.samples[group % (BAND / S::LANES) * depth * slot_len..];
+        let ring = &*self.samples;
         let oldest = tile % depth;
         // A division here would be done for every point.
         let wrapped = |slot: usize| if slot < depth { slot } else { slot - depth };
