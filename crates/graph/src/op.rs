@@ -5,7 +5,7 @@ use std::fmt::Debug;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Recipe, Shape};
+use crate::{Chain, Graph, Position, Recipe, Shape, Stage, StageId};
 
 pub trait Op: Any + Debug + Send + Sync {
     /// The plain definition, which alone says what the bits are. Lengths of independent axes must come
@@ -45,10 +45,28 @@ pub struct Firing<'a> {
 
 /// A stage could not fire. The same firing fails the same way everywhere.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("stage `{stage}` failed in firing {firing}: {what}")]
+#[error("stage `{stage}` failed at position {} (its firing {firing}): {what}", position.0)]
 pub struct Fault {
-    /// An op may leave this empty, for whoever fired it to fill in.
+    /// An op may leave this empty, for [`Graph::locate`] to fill in.
     pub stage: String,
+    /// Where the firing lies in the input. [`Graph::locate`] works it out.
+    pub position: Position,
     pub firing: u64,
     pub what: String,
+}
+
+impl Fault {
+    pub fn new(firing: u64, what: impl Into<String>) -> Fault {
+        Fault { stage: String::new(), position: Position(0), firing, what: what.into() }
+    }
+}
+
+impl Graph {
+    /// Completes a fault from `fired`, or from a stage fused with it that the fault names.
+    pub fn locate(&self, fault: Fault, fired: &Stage) -> Fault {
+        let name = if fault.stage.is_empty() { &fired.name } else { &fault.stage };
+        let id = self.stages.iter().position(|stage| stage.name == *name).expect("a stage of this graph");
+        let position = self.table_positions(StageId(id), &(fault.firing..fault.firing + 1)).start;
+        Fault { stage: name.clone(), position, ..fault }
+    }
 }

@@ -30,8 +30,7 @@ impl Written {
 impl Op for Written {
     fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
         let index = firing.index;
-        let fault = |what| Fault { stage: String::new(), firing: index, what };
-        interpret(&self.body, &self.independent, firing).map_err(fault)
+        interpret(&self.body, &self.independent, firing).map_err(|what| Fault::new(index, what))
     }
 
     fn seconds(&self) -> f64 {

@@ -146,7 +146,7 @@ impl<'a> Interpreter<'a> {
         while let Some(stage) =
             (0..self.graph.stages.len()).rev().map(StageId).find(|&stage| self.can_fire(stage))
         {
-            self.fire(stage).map_err(|fault| Fault { stage: self.graph[stage].name.clone(), ..fault })?;
+            self.fire(stage).map_err(|fault| self.graph.locate(fault, &self.graph[stage]))?;
             self.graph[stage].reads.iter().for_each(|read| self.forget(read.stream));
             self.graph[stage].writes.iter().for_each(|write| self.forget(write.stream));
         }

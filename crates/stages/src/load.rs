@@ -57,6 +57,13 @@ impl Loaded {
         Ok(self.tables()?.into_iter().map(|bytes| vec![TableVersion::new(Position(0), bytes)]).collect())
     }
 
+    /// Gives a table other first contents than the program does.
+    pub fn set_table(&mut self, table: TableId, bytes: Bytes) -> Result<(), Diagnostic> {
+        check_table(&bytes, &self.graph[table].shape)?;
+        self.contents[table.0] = Contents::Generated(std::sync::Arc::new(move || bytes.to_vec()));
+        Ok(())
+    }
+
     /// The file that a table comes from, if any.
     pub fn table_file(&self, table: TableId) -> Option<PathBuf> {
         let Contents::File { path, defined, .. } = &self.contents[table.0] else { return None };

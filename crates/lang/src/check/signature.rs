@@ -6,7 +6,6 @@ use retune_graph::{Axis, Definition, Elem, Shape, Site, suggest};
 use ruff_python_ast::{Expr, ParameterWithDefault, StmtFunctionDef};
 use ruff_text_size::Ranged;
 
-use super::expressions::items;
 use super::module::stage_decorator;
 use super::names::{Binding, Frame, Value};
 use super::numbers::Number;
@@ -78,9 +77,15 @@ impl<'a> Checker<'a> {
                         as u64
                 }
                 "independent" => {
-                    for name in keyword.value.as_list_expr().map_or(items(&keyword.value), |list| &list.elts)
-                    {
-                        let Value::Text(name) = self.value(name)? else { return Err(malformed) };
+                    let names = match &keyword.value {
+                        Expr::List(list) => list.iter().map(|name| self.value(name)).collect::<Checked<_>>()?,
+                        other => match self.value(other)? {
+                            Value::Tuple(names) => names,
+                            name => vec![name],
+                        },
+                    };
+                    for name in names {
+                        let Value::Text(name) = name else { return Err(malformed) };
                         independent.push(name);
                     }
                 }

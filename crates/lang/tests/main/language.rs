@@ -157,7 +157,7 @@ fn a_fault_names_the_stage_the_line_and_the_firing() {
     ];
     for (body, what) in cases {
         let fault = run(&stage(body), "", &[0.0, 1.0, 2.0, 1.0, 0.0, 2.0, -1.0, 5.0]).unwrap_err();
-        assert_eq!((fault.stage.as_str(), fault.firing), ("f", 6));
+        assert_eq!((fault.stage.as_str(), fault.firing, fault.position.0), ("f", 6, 6));
         assert!(fault.what.starts_with(what), "{fault}");
     }
 }

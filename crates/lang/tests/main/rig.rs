@@ -103,7 +103,7 @@ impl Rig {
                 state: &mut state,
                 scratch: &mut vec![0x5a; recipe.scratch_bytes(end - start)],
                 abandoned: &|| false,
-            })?;
+            }).map_err(|fault| graph.locate(fault, last))?;
             output.extend(made);
         }
         Ok([output, state])

@@ -1,0 +1,32 @@
+"""Stream programs that run on a cluster and lose nothing.
+
+Build or load a `Program`. Run it on arrays with `Program.run`, or submit it to a `Cluster`. Stages of your
+own are functions marked with `stage`; `retune.language` has what they may use.
+"""
+
+from retune.cluster import Cluster, LocalCluster
+from retune.errors import ClusterError, Error, ProgramError, StageFault, Unreachable
+from retune.language import stage
+from retune.program import Program, Stream
+from retune.sky import Sky
+from retune.streams import Consumer, Source
+from retune.tokens import Token
+from retune.written import Stage
+
+__all__ = [
+    "Cluster",
+    "ClusterError",
+    "Consumer",
+    "Error",
+    "LocalCluster",
+    "Program",
+    "ProgramError",
+    "Sky",
+    "Source",
+    "Stage",
+    "StageFault",
+    "Stream",
+    "Token",
+    "Unreachable",
+    "stage",
+]

@@ -1,0 +1,198 @@
+"""Operating a cluster: one that is already up, or one on this machine."""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import weakref
+from collections.abc import Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+from numpy.typing import ArrayLike
+
+from retune import _native
+from retune.errors import ClusterError
+from retune.program import Program
+from retune.streams import Consumer, Source
+from retune.tokens import as_bytes, conform, find, tokens_by_name
+
+COMMAND = [sys.executable, "-P", "-m", "retune"]
+"""Runs the `retune` command, whatever the PATH and the working directory."""
+
+
+class Cluster:
+    """A connection to a cluster, which runs one program at a time.
+
+    Threads may share it, though each needs its own `Source` or `Consumer`. Every call lets other threads run,
+    and obeys Ctrl-C; a request that is interrupted may still be carried out.
+
+    Args:
+        file: The cluster's `cluster.toml`.
+    """
+
+    def __init__(self, file: str | os.PathLike[str]) -> None:
+        self.file = Path(file)
+        """For `retune -c`."""
+        self._client = _native.Client(file)
+
+    def submit(
+        self,
+        program: Program,
+        *,
+        fixed_tables: bool = False,
+        lead: float | None = None,
+        tune: bool = True,
+        layout: str | None = None,
+        subscriptions: str | Sequence[str] = "default",
+    ) -> None:
+        """Starts a program, and returns when it is running.
+
+        Args:
+            fixed_tables: A promise not to call `set_table`, which lets output go on with no controller.
+            lead: The seconds before a new table can act, and for which output outlasts the controller.
+            tune: Whether the cluster changes the plan when it sees a better one.
+            layout: The first plan's, such as "corner-turn"; by default the best.
+            subscriptions: Every output is held for each of these until it has been read.
+        """
+        wait = None if lead is None else timedelta(seconds=lead)
+        self._client.submit(program._check(), fixed_tables, wait, tune, layout, _listed(subscriptions))
+
+    def source(self, input: str, part: range | None = None) -> Source:
+        """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it."""
+        return Source(input, self._client.source(input, None if part is None else _ends(part)))
+
+    def feed(self, input: str, tokens: ArrayLike, *, close: bool = False) -> None:
+        """Appends an array to an input, and returns when it is acknowledged. `close` ends the stream.
+
+        If the cluster's disks cannot hold it all, this waits for the outputs to be read, by another thread.
+        """
+        with self.source(input) as source:
+            source.send(tokens)
+            if close:
+                source.close()
+
+    def read(self, output: str, *, subscription: str = "default", start: int | None = None, **axes: range) -> Consumer:
+        """Opens an output, to iterate over.
+
+        Args:
+            subscription: Remembers how far it has been read. Consumers side by side need one each.
+            start: The first token; by default the first that the subscription has not confirmed.
+            axes: Only a part of each token, as in `beam=range(4, 8)`.
+        """
+        ranges = {axis: _ends(part) for axis, part in axes.items()}
+        return Consumer(self._client.consumer(output, subscription, start, ranges))
+
+    def set_table(self, name: str, values: ArrayLike, *, at: int | None = None) -> int:
+        """Replaces a table from position `at`, or as soon as possible, and returns that position."""
+        token = find(tokens_by_name(self._client.tables()), name, "table")
+        return self._client.set_table(name, as_bytes(conform(values, token, name, stream=False)), at)
+
+    def switch(self, layout: str | None = None, *, without: str | Sequence[str] = ()) -> int:
+        """Moves to another plan, which leaves out the nodes `without`. Returns its epoch once it has taken over."""
+        return self._client.switch(layout, _listed(without))
+
+    def status(self) -> dict[str, Any]:
+        """What `retune status --json` prints: `state`, `epoch`, `run`, `nodes` and more."""
+        return dict(json.loads(self._client.status()))
+
+    def why(self) -> list[dict[str, Any]]:
+        """The cluster's recent decisions, with their reasons."""
+        return list(json.loads(self._client.why()))
+
+    def unsubscribe(self, subscription: str) -> None:
+        """Stops holding output for a subscription."""
+        self._client.unsubscribe(subscription)
+
+    def stop(self) -> None:
+        """Ends the program and discards its data, read or not. The cluster stays up."""
+        self._client.stop()
+
+
+class LocalCluster(Cluster):
+    """A cluster of processes on this machine, which lasts for a `with` block.
+
+    Args:
+        nodes: At least two, since input is kept on two. It takes three to go on through the loss of one.
+        directory: Keeps the data and logs afterwards, and a new cluster there carries on from them.
+            By default a temporary one, which is removed.
+        cores: For each node; by default a share of the machine.
+        memory: Likewise, such as "2GiB".
+        disk: Likewise.
+    """
+
+    def __init__(
+        self,
+        nodes: int = 4,
+        directory: str | os.PathLike[str] | None = None,
+        *,
+        cores: int | None = None,
+        memory: str | None = None,
+        disk: str | None = None,
+    ) -> None:
+        if nodes < 2:
+            raise ValueError("a cluster needs two nodes, because it acknowledges only what two have")
+        self.directory = Path(directory or tempfile.mkdtemp(prefix="retune-")).absolute()
+        """Has a folder for each process, and `logs`."""
+        self._options = {"nodes": nodes, "cores": cores, "memory": memory, "disk": disk}
+        # The processes are made to outlive their parent, so they must be ended even if `close` is forgotten.
+        self._end = weakref.finalize(self, _end, self.directory, directory is None, os.getpid())
+        try:
+            self.restart()
+            super().__init__(self.directory / "cluster.toml")
+        except BaseException:
+            self.close()
+            raise
+
+    def kill(self, node: str) -> None:
+        """Ends a node's process, such as "node1", as a crash would."""
+        pids = {each["name"]: each["pid"] for each in self.status()["nodes"] if each["state"] == "up"}
+        if node not in pids:
+            raise ValueError(f"{node!r} is not up; these are: {', '.join(pids)}")
+        os.kill(pids[node], signal.SIGKILL)
+
+    def restart(self) -> None:
+        """Starts whatever is down, and returns when it is ready."""
+        _command("up", self.directory, *(f"--{key}={value}" for key, value in self._options.items() if value))
+
+    def close(self) -> None:
+        """Ends every process."""
+        self._end()
+        vars(self).pop("_client", None)
+
+    def __enter__(self) -> LocalCluster:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def _end(directory: Path, is_temporary: bool, owner: int) -> None:
+    if os.getpid() != owner:
+        return
+    if (directory / "layout.toml").exists():
+        _command("down", directory)
+    if is_temporary:
+        shutil.rmtree(directory)
+
+
+def _command(verb: str, directory: Path, *options: str) -> None:
+    done = subprocess.run([*COMMAND, verb, "--dir", directory, *options], capture_output=True, text=True)
+    if done.returncode:
+        raise ClusterError(f"`retune {verb}` failed:\n{done.stderr.rstrip()}")
+
+
+def _listed(names: str | Sequence[str]) -> list[str]:
+    return [names] if isinstance(names, str) else list(names)
+
+
+def _ends(part: range) -> tuple[int, int]:
+    if not isinstance(part, range) or part.step != 1 or not 0 <= part.start < part.stop:
+        raise ValueError(f"expected a part of an axis, such as range(4, 8), not {part!r}")
+    return part.start, part.stop

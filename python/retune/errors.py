@@ -1,0 +1,33 @@
+"""What retune raises, besides `TypeError` and `ValueError` for an argument that does not fit."""
+
+
+class Error(Exception):
+    """The base of retune's own exceptions."""
+
+
+class ProgramError(Error):
+    """A program or a written stage is not valid. The message shows the line, and how to mend it."""
+
+
+class StageFault(Error):
+    """A stage could not fire, and its program has halted. A cluster keeps the program's input."""
+
+    def __init__(self, message: str, stage: str, position: int, firing: int) -> None:
+        super().__init__(message, stage, position, firing)
+        self.stage = stage
+        """The stage's name in the program."""
+        self.position = position
+        """Where the firing lies, in tokens of the program's first input."""
+        self.firing = firing
+        """How many times the stage had fired before."""
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class ClusterError(Error):
+    """The cluster refused something for good. Trouble that passes is retried, and never raised."""
+
+
+class Unreachable(ClusterError, ConnectionError):
+    """No leading controller answers."""

@@ -1,0 +1,250 @@
+"""Programs: built here or loaded from TOML, and run on arrays."""
+
+from __future__ import annotations
+
+import copy
+import itertools
+import json
+import os
+import re
+import tomllib
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import tomli_w
+from numpy.typing import ArrayLike
+
+from retune import _native
+from retune.errors import ProgramError
+from retune.tokens import Array, Token, as_bytes, as_stream, conform, find, tokens_by_name
+from retune.written import Stage
+
+MOST_LISTED = 4096
+"""An array of up to this many numbers is written into the program's text, which gives a table its length."""
+
+
+@dataclass(frozen=True)
+class Stream:
+    """What an input or a stage gives, for other stages to read."""
+
+    program: Program = field(repr=False)
+    name: str
+    _options: dict[str, Any] = field(default_factory=dict, repr=False, hash=False)
+
+    def __getitem__(self, write: str | int) -> Stream:
+        """One of the streams of a stage that writes several."""
+        return replace(self, name=f"{self.name}.{write}")
+
+    __iter__ = None
+
+    def delayed(self, tokens: int | str, initial: complex | None = None, token: Token | str | None = None) -> Stream:
+        """This stream after some initial tokens, which a feedback loop needs in order to start.
+
+        Args:
+            initial: Every element of those tokens; zero if not given.
+            token: The stream's type, in case a loop leaves it open.
+        """
+        options = {"delay": tokens, "initial": initial, "token": token}
+        return replace(self, _options={key: _plain(value) for key, value in options.items() if value is not None})
+
+
+class Program:
+    """A graph of stages, which defines its outputs down to the bit.
+
+    It is checked when it is used, and raises `ProgramError` then.
+
+    Args:
+        frame: How many tokens of the first input are stored and acknowledged together.
+    """
+
+    def __init__(self, *, frame: int | None = None) -> None:
+        self._document: dict[str, Any] = {} if frame is None else {"frame": frame}
+        self._file = "program.toml"
+        # A loaded program keeps its own text until it is changed, so that errors point at real lines.
+        self._text: str | None = None
+        self._defines: dict[str, Any] = {}
+        self._includes: dict[str, str] = {}
+        self._tables: dict[str, Array] = {}
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str], /, **defines: Any) -> Program:
+        """Reads and checks a program file.
+
+        Args:
+            defines: Parameters, as with `-D`. A table takes an array or the path of a `.npy` file.
+        """
+        program = cls()
+        program._file, program._text = os.path.abspath(path), Path(path).read_text()
+        for name, value in defines.items():
+            if isinstance(value, np.ndarray):
+                program._tables[name] = value.copy()
+            else:
+                program._defines[name] = _plain(value)
+        program._includes = program._check().includes()
+        program._document = tomllib.loads(program._text)
+        return program
+
+    def input(self, name: str, token: Token | str) -> Stream:
+        """Adds an input, whose token is written as in "ci8[antenna=512]"."""
+        self._section("inputs")[name] = str(token)
+        return self.stream(name)
+
+    def stage(self, kind: str | Stage, /, *reads: Stream, name: str | None = None, **arguments: Any) -> Stream:
+        """Adds a stage, and returns what it writes.
+
+        Args:
+            kind: One from the library, a function marked with `stage`, or "file.py:function".
+            name: By default the kind's, with a number if that is taken.
+            arguments: The stage's own. A table takes an array.
+        """
+        stages, stem = self._section("stages"), kind.name if isinstance(kind, Stage) else _stem(kind)
+        taken = {*stages, *self._document.get("inputs", {})}
+        if name is None:
+            name = next(free for n in itertools.count(1) if (free := stem if n == 1 else f"{stem}{n}") not in taken)
+        if name in taken:
+            raise ProgramError(f"the program already has a stream called {name!r}")
+        entry = {"kind": self._include(kind) if isinstance(kind, Stage) else kind, "from": self._reads(reads)}
+        for key, value in arguments.items():
+            if isinstance(value, np.ndarray) and value.size > MOST_LISTED:
+                entry[key], self._tables[f"{name}.{key}"] = f"{name}.{key}.npy", value.copy()
+            else:
+                entry[key] = _plain(value)
+        stages[name] = entry
+        return self.stream(name)
+
+    def stream(self, name: str) -> Stream:
+        """The stream of an input or a stage, which for feedback may be one that is added later."""
+        return Stream(self, name)
+
+    def reconnect(self, stage: str, /, *reads: Stream) -> None:
+        """Makes a stage read other streams, for instance to put a stage of your own before it."""
+        find(self._section("stages"), stage, "stage")["from"] = self._reads(reads)
+
+    def output(self, name: str, stream: Stream) -> None:
+        """Makes what a stage writes an output."""
+        self._section("outputs")[name] = self._reads((stream,))
+
+    @property
+    def inputs(self) -> dict[str, Token]:
+        """The token of each input."""
+        return tokens_by_name(self._check().inputs())
+
+    @property
+    def outputs(self) -> dict[str, Token]:
+        """The token of each output."""
+        return tokens_by_name(self._check().outputs())
+
+    @property
+    def tables(self) -> dict[str, Token]:
+        """The type of each table. One that belongs to a single stage is called "stage.argument"."""
+        return tokens_by_name(self._check().tables())
+
+    def table(self, name: str) -> Array:
+        """The contents that a table starts with."""
+        token, index = find(self.tables, name, "table"), list(self.tables).index(name)
+        return as_stream(self._check().table(index), token).reshape(token.shape)
+
+    def set_table(self, name: str, values: ArrayLike) -> None:
+        """Gives a table other contents to start with."""
+        self._tables[name] = conform(values, find(self.tables, name, "table"), name, stream=False).copy()
+
+    def describe(self) -> str:
+        """Every stage with its types and rates, as `retune check` prints them."""
+        return self._check().describe()
+
+    def reference(self, /, **inputs: ArrayLike) -> dict[str, Array]:
+        """Runs the plain, slow definition on an array for each input, and returns each output."""
+        return self._run(inputs, threads=0)
+
+    def run(self, /, *, threads: int | None = None, **inputs: ArrayLike) -> dict[str, Array]:
+        """Like `reference`, to the bit, but compiled and on all cores unless `threads` says otherwise."""
+        return self._run(inputs, threads or len(os.sched_getaffinity(0)))
+
+    def save(self, path: str | os.PathLike[str], *, overwrite: bool = False) -> None:
+        """Writes the TOML, with its written stages and large tables beside it, for the `retune` command.
+
+        Args:
+            overwrite: Whether to replace a `.py` file that holds other source than the program's.
+        """
+        path, loaded, document = Path(path), self._check(), copy.deepcopy(self._document)
+        sources = {path.parent / file: _tidy(text) for file, text in loaded.includes().items()}
+        changed = {file: text for file, text in sources.items() if not file.exists() or _tidy(file.read_text()) != text}
+        if clash := next((file for file in changed if file.exists() and not overwrite), None):
+            raise FileExistsError(f"{clash} holds other source; save elsewhere, or with overwrite=True")
+        for name, value in self._defines.items():
+            if name in document.get("parameters", {}):
+                document["parameters"][name] = value
+            else:
+                _place_table(document, name, value)
+        for index, (name, _) in enumerate(loaded.tables()):
+            if name in self._tables or loaded.table_file(index):
+                np.save(path.parent / f"{path.stem}.{name}.npy", self.table(name))
+                _place_table(document, name, f"{path.stem}.{name}.npy")
+        for file, text in changed.items():
+            file.parent.mkdir(parents=True, exist_ok=True)
+            file.write_text(text)
+        path.write_text(tomli_w.dumps(document))
+
+    def _section(self, heading: str) -> dict[str, Any]:
+        self._text = None
+        section: dict[str, Any] = self._document.setdefault(heading, {})
+        return section
+
+    def _reads(self, reads: tuple[Stream, ...]) -> Any:
+        for read in reads:
+            if not isinstance(read, Stream) or read.program is not self:
+                raise TypeError(f"expected a stream of this program, not {read!r}")
+        written = [{"stream": read.name, **read._options} if read._options else read.name for read in reads]
+        return written[0] if len(written) == 1 else written
+
+    def _include(self, stage: Stage) -> str:
+        source, file = stage.source(), stage.file
+        while self._includes.setdefault(file, source) != source:
+            file = f"_{file}"
+        return f"{file}:{stage.name}"
+
+    def _check(self) -> _native.Loaded:
+        defines = {name: value if isinstance(value, str) else json.dumps(value) for name, value in self._defines.items()}
+        text = tomli_w.dumps(self._document) if self._text is None else self._text
+        loaded = _native.Loaded(self._file, text, defines, self._includes)
+        tables = tokens_by_name(loaded.tables())
+        for name, values in self._tables.items():
+            contents = conform(values, find(tables, name, "table"), name, stream=False)
+            loaded.set_table(list(tables).index(name), as_bytes(contents))
+        return loaded
+
+    def _run(self, given: dict[str, ArrayLike], threads: int) -> dict[str, Array]:
+        loaded = self._check()
+        inputs, outputs = tokens_by_name(loaded.inputs()), tokens_by_name(loaded.outputs())
+        arrays = {name: conform(given[name], find(inputs, name, "input"), name, stream=True) for name in given}
+        if missing := [name for name in inputs if name not in arrays]:
+            raise TypeError(f"give an array for each input, as in {missing[0]}=...")
+        made = loaded.run([as_bytes(arrays[name]) for name in inputs], threads)
+        return {name: as_stream(data, token) for (name, token), data in zip(outputs.items(), made, strict=True)}
+
+
+def _stem(kind: str) -> str:
+    return Path(kind.rpartition(":")[2]).stem
+
+
+def _plain(value: Any) -> Any:
+    """A value as TOML can hold it."""
+    if isinstance(value, np.ndarray | np.generic):
+        return _plain(value.tolist())
+    if isinstance(value, complex):
+        return [value.real, value.imag]
+    if isinstance(value, list | tuple):
+        return [_plain(item) for item in value]
+    return value if isinstance(value, int | float | str | dict) else str(value)
+
+
+def _place_table(document: dict[str, Any], name: str, contents: Any) -> None:
+    stage, _, argument = name.rpartition(".")
+    (document["stages"][stage] if stage else document["tables"])[argument] = contents
+
+
+def _tidy(source: str) -> str:
+    """Drops the blank lines that kept a decorated function at its line number."""
+    return re.sub(r"\n{4,}", "\n\n\n", source).strip() + "\n"

@@ -1,0 +1,90 @@
+"""The two ends of a running program."""
+
+from __future__ import annotations
+
+from types import TracebackType
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from retune import _native
+from retune.tokens import Array, Token, as_bytes, as_stream, conform, token_of
+
+
+class Source:
+    """Feeds an input, from where earlier sources left off. It waits out any outage.
+
+    A `with` block flushes at its end. Only `close` ends the stream.
+    """
+
+    def __init__(self, name: str, native: _native.Source) -> None:
+        self._name, self._native = name, native
+        self.token = token_of(native.token())
+        """What it takes."""
+
+    @property
+    def position(self) -> int:
+        """The number of the next token. After Ctrl-C, it tells how far `send` got."""
+        return self._native.position()
+
+    @property
+    def acknowledged(self) -> int:
+        """How many tokens are synced to disk on two nodes."""
+        return self._native.acknowledged()
+
+    def send(self, tokens: ArrayLike) -> None:
+        """Sends an array whose first axis is time. It waits only for room; the array may then be reused."""
+        self._native.send(as_bytes(conform(tokens, self.token, self._name, stream=True)))
+
+    def flush(self) -> None:
+        """Waits until all that was sent is acknowledged."""
+        self._native.flush()
+
+    def close(self) -> None:
+        """Flushes, and ends the stream for good."""
+        self._native.close()
+
+    def __enter__(self) -> Source:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        if kind is None:
+            self.flush()
+
+
+class Consumer:
+    """Iterates over an output as arrays, in order and once, until the stream ends. It waits out any outage.
+
+    Asking for an array confirms those before it, and the cluster may then forget them. So if your loop fails,
+    the subscription still has the array that it was working on.
+    """
+
+    def __init__(self, native: _native.Consumer) -> None:
+        self._native = native
+        self.token = token_of(native.token())
+        """What it gives."""
+
+    @property
+    def position(self) -> int:
+        """The number of the next token."""
+        return self._native.position()
+
+    def __iter__(self) -> Consumer:
+        return self
+
+    def __next__(self) -> Array:
+        self._native.confirm(self.position)
+        data = self._native.next()
+        if data is None:
+            self._native.commit()
+            raise StopIteration
+        return as_stream(data, self.token)
+
+    def all(self) -> Array:
+        """All the rest of the stream, once it has ended. It is confirmed as it arrives."""
+        return np.concatenate([as_stream(bytearray(), self.token), *self])
+
+    def commit(self) -> None:
+        """Confirms all that has been given, and waits until the subscription is sure to go on from here."""
+        self._native.confirm(self.position)
+        self._native.commit()

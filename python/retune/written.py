@@ -1,0 +1,110 @@
+"""Turns a decorated function into a file of source, which is what travels with a program."""
+
+from __future__ import annotations
+
+import ast
+import inspect
+import re
+import textwrap
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from retune.errors import ProgramError
+
+if TYPE_CHECKING:
+    from retune.program import Stream
+
+BUILT_IN = ("retune", "numpy", "math", "builtins")
+
+
+class Stage:
+    """A function marked with `stage`. Call it on streams to add it to their program."""
+
+    def __init__(self, function: Callable[..., None], scope: Mapping[str, Any]) -> None:
+        self.name = function.__name__
+        """The function's name, which is also the stage's unless it is given another."""
+        self.__doc__ = function.__doc__
+        self._function = function
+        self._scope = scope
+
+    def __repr__(self) -> str:
+        return f"<stage {self.name}>"
+
+    def __call__(self, read: Stream, /, *reads: Stream, name: str | None = None, **arguments: Any) -> Stream:
+        """The same as `read.program.stage(self, read, *reads, ...)`."""
+        from retune.program import Stream
+
+        if not isinstance(read, Stream):
+            raise TypeError(f"{self.name} is a stage, so it takes streams; put it in a Program to run it on arrays")
+        return read.program.stage(self, read, *reads, name=name, **arguments)
+
+    @property
+    def file(self) -> str:
+        """What errors call its source. Their line numbers are those of the file that it was written in."""
+        script = re.sub(r"\W", "", Path(self._function.__code__.co_filename).stem)
+        return f"{script}.{self.name}.py"
+
+    def source(self) -> str:
+        """The function, with the functions and constants that it uses as they are now."""
+        functions: dict[str, tuple[bool, int, str]] = {}
+        constants: dict[str, str] = {}
+        pending = [self._function]
+        while pending:
+            function = pending.pop()
+            line, text = _text(function)
+            is_elsewhere = function.__code__.co_filename != self._function.__code__.co_filename
+            functions[function.__name__] = (is_elsewhere, line, text)
+            for name, value in _outer_names(function, text, self._scope if function is self._function else {}):
+                if _is_own_function(value):
+                    if value.__name__ != name:
+                        raise ProgramError(f"a stage must call {value.__name__} by that name, not as {name}")
+                    pending += [value] * (name not in functions)
+                elif (literal := _literal(value)) not in (None, name):
+                    if constants.setdefault(name, str(literal)) != literal:
+                        raise ProgramError(f"the functions of {self.name} give `{name}` two values; rename one")
+        lines: list[str] = []
+        for is_elsewhere, line, text in sorted(functions.values()):
+            lines += [""] * (2 if is_elsewhere else line - 1 - len(lines)) + text.splitlines()
+        return "\n".join([*lines, "", "", *(f"{name} = {value}" for name, value in constants.items())]) + "\n"
+
+
+def _text(function: Callable[..., Any]) -> tuple[int, str]:
+    try:
+        lines, first = inspect.getsourcelines(function)
+    except OSError as error:
+        problem = f"cannot find the source of {function.__name__}; write it in a file or a notebook"
+        raise ProgramError(problem) from error
+    return first, textwrap.dedent("".join(lines))
+
+
+def _outer_names(function: Any, text: str, scope: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """The names that a function takes from around it, in its annotations too."""
+    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    outer = {**scope, **function.__globals__, **{name: cell.cell_contents for name, cell in cells}}
+    if "<locals>" in function.__qualname__:
+        outer |= scope
+    for node in ast.walk(ast.parse(text)):
+        if isinstance(node, ast.Name) and node.id in outer and node.id not in function.__code__.co_varnames:
+            yield node.id, outer[node.id]
+
+
+def _is_own_function(value: Any) -> bool:
+    return inspect.isfunction(value) and value.__module__.partition(".")[0] not in BUILT_IN
+
+
+def _literal(value: Any) -> str | None:
+    """Source for a constant. Anything else is left for the checker to refuse where it is used."""
+    if isinstance(value, np.bool_):
+        return repr(bool(value))
+    if isinstance(value, np.number):
+        kind, bits = value.dtype.kind, 8 * value.dtype.itemsize
+        return f"{'cf' if kind == 'c' else kind}{bits // 2 if kind == 'c' else bits}({value.item()!r})"
+    if isinstance(value, list | tuple) or (isinstance(value, np.ndarray) and value.ndim == 1):
+        items = [_literal(item) for item in value]
+        inside = "".join(f"{item}, " for item in items)
+        return None if None in items else f"({inside})" if isinstance(value, tuple) else f"[{inside}]"
+    is_plain = isinstance(value, int | float | complex | str) or type(value).__name__ == "Element"
+    return repr(value) if is_plain else None

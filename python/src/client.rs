@@ -1,0 +1,97 @@
+//! Requests to a cluster.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use retune_client::{ConsumerOptions, SourceOptions, SubmitOptions, Switch, Target};
+use retune_graph::{Position, Slice};
+
+use crate::arrays::{Lent, Token};
+use crate::program::{Loaded, table_tokens};
+use crate::streams::{Consumer, Source};
+use crate::waiting::wait;
+
+#[pyclass(frozen)]
+pub struct Client(retune_client::Client);
+
+fn switch_to(layout: Option<String>, without: Vec<String>) -> Switch {
+    Switch { to: layout.map_or(Target::Best, Target::Layout), without, ..Switch::default() }
+}
+
+fn json(value: impl serde::Serialize) -> String {
+    serde_json::to_string(&value).expect("plain data")
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(py: Python<'_>, file: PathBuf) -> PyResult<Client> {
+        wait(py, retune_client::Client::open(file)).map(Client)
+    }
+
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
+    fn submit(
+        &self,
+        py: Python<'_>,
+        program: &Loaded,
+        fixed_tables: bool,
+        lead: Option<Duration>,
+        tune: bool,
+        layout: Option<String>,
+        subscriptions: Vec<String>,
+    ) -> PyResult<()> {
+        let (usual, first_plan) = (SubmitOptions::default(), switch_to(layout, vec![]));
+        let lead = lead.unwrap_or(usual.lead);
+        let options = SubmitOptions { fixed_tables, lead, tune, first_plan, subscriptions, ..usual };
+        wait(py, self.0.submit(&program.0, options)).map(drop)
+    }
+
+    fn source(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<Source> {
+        let options = SourceOptions { range: range.map(|(start, end)| start..end), ..SourceOptions::default() };
+        wait(py, self.0.source(input, options)).map(Source)
+    }
+
+    fn consumer(
+        &self,
+        py: Python<'_>,
+        output: &str,
+        subscription: String,
+        from: Option<u64>,
+        ranges: BTreeMap<String, (usize, usize)>,
+    ) -> PyResult<Consumer> {
+        let slice = Slice(ranges.into_iter().map(|(axis, (start, end))| (axis, start..end)).collect());
+        let options = ConsumerOptions { subscription, slice, from, ..ConsumerOptions::default() };
+        wait(py, self.0.consumer(output, options)).map(Consumer)
+    }
+
+    fn tables(&self, py: Python<'_>) -> PyResult<Vec<(String, Token)>> {
+        wait(py, self.0.graph()).map(|graph| table_tokens(&graph))
+    }
+
+    fn set_table(&self, py: Python<'_>, name: &str, contents: Lent, at: Option<u64>) -> PyResult<u64> {
+        let set = async { self.0.set_table(name, contents.copied(), "Python", at.map(Position)).await };
+        wait(py, set).map(|from| from.0)
+    }
+
+    fn switch(&self, py: Python<'_>, layout: Option<String>, without: Vec<String>) -> PyResult<u64> {
+        wait(py, self.0.switch(switch_to(layout, without))).map(|(epoch, _)| epoch)
+    }
+
+    fn status(&self, py: Python<'_>) -> PyResult<String> {
+        wait(py, self.0.status()).map(json)
+    }
+
+    fn why(&self, py: Python<'_>) -> PyResult<String> {
+        wait(py, self.0.why()).map(json)
+    }
+
+    fn unsubscribe(&self, py: Python<'_>, subscription: &str) -> PyResult<()> {
+        wait(py, self.0.unsubscribe(subscription))
+    }
+
+    fn stop(&self, py: Python<'_>) -> PyResult<()> {
+        wait(py, self.0.stop())
+    }
+}

@@ -1,0 +1,52 @@
+//! Every wait gives up the interpreter's lock, and ends soon after Ctrl-C.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+
+const SIGNAL_POLL: Duration = Duration::from_millis(50);
+
+/// Sources and consumers go on working here while Python does other things.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    Builder::new_multi_thread().worker_threads(threads).enable_all().build().expect("threads for the client")
+});
+
+fn signals() -> PyResult<()> {
+    Python::attach(|py| py.check_signals())
+}
+
+pub fn wait<T: Send>(py: Python<'_>, future: impl Future<Output = retune_client::Result<T>> + Send) -> PyResult<T> {
+    py.detach(|| {
+        RUNTIME.block_on(async {
+            let mut future = std::pin::pin!(future);
+            loop {
+                match tokio::time::timeout(SIGNAL_POLL, &mut future).await {
+                    Ok(outcome) => return outcome.map_err(crate::errors::cluster),
+                    Err(_) => signals()?,
+                }
+            }
+        })
+    })
+}
+
+/// Computes on another thread, which should return soon after its argument says that it is unwanted.
+pub fn compute<T: Send>(py: Python<'_>, work: impl FnOnce(&(dyn Fn() -> bool + Sync)) -> T + Send) -> PyResult<T> {
+    py.detach(|| {
+        let (unwanted, (working, done)) = (AtomicBool::new(false), mpsc::channel::<()>());
+        std::thread::scope(|scope| {
+            let worker = scope.spawn(|| {
+                let _working = working;
+                work(&|| unwanted.load(Ordering::Relaxed))
+            });
+            while done.recv_timeout(SIGNAL_POLL) == Err(RecvTimeoutError::Timeout) {
+                signals().inspect_err(|_| unwanted.store(true, Ordering::Relaxed))?;
+            }
+            Ok(worker.join().unwrap_or_else(|cause| std::panic::resume_unwind(cause)))
+        })
+    })
+}
