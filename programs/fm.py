@@ -10,5 +10,7 @@ def demodulate(radio: Read(cf32, peek=2), sound: Write(f32), gain: float):
 
 
 @stage
-def mix(bass: Read(f32), middle: Read(f32), treble: Read(f32), levels: Table(f32["band=3"]), audio: Write(f32)):
+def mix(
+    bass: Read(f32), middle: Read(f32), treble: Read(f32), levels: Table(f32["band=3"]), audio: Write(f32)
+):
     audio[0] = levels[0] * bass[0] + levels[1] * middle[0] + levels[2] * treble[0]

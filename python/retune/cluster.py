@@ -13,7 +13,7 @@ import weakref
 from collections.abc import Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from numpy.typing import ArrayLike
 
@@ -78,7 +78,9 @@ class Cluster:
             if close:
                 source.close()
 
-    def read(self, output: str, *, subscription: str = "default", start: int | None = None, **axes: range) -> Consumer:
+    def read(
+        self, output: str, *, subscription: str = "default", start: int | None = None, **axes: range
+    ) -> Consumer:
         """Opens an output, to iterate over.
 
         Args:
@@ -166,7 +168,7 @@ class LocalCluster(Cluster):
         self._end()
         vars(self).pop("_client", None)
 
-    def __enter__(self) -> LocalCluster:
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -89,9 +89,15 @@ def firing() -> int:
 @overload
 def stage(function: Callable[..., None], /) -> Stage: ...
 @overload
-def stage(*, independent: str | Sequence[str] = (), budget: int = ...) -> Callable[[Callable[..., None]], Stage]: ...
 def stage(
-    function: Callable[..., None] | None = None, /, *, independent: str | Sequence[str] = (), budget: int = 2**24
+    *, independent: str | Sequence[str] = (), budget: int = ...
+) -> Callable[[Callable[..., None]], Stage]: ...
+def stage(
+    function: Callable[..., None] | None = None,
+    /,
+    *,
+    independent: str | Sequence[str] = (),
+    budget: int = 2**24,
 ) -> Stage | Callable[[Callable[..., None]], Stage]:
     """Makes a function a stage.
 

@@ -39,7 +39,9 @@ class Stream:
 
     __iter__ = None
 
-    def delayed(self, tokens: int | str, initial: complex | None = None, token: Token | str | None = None) -> Stream:
+    def delayed(
+        self, tokens: int | str, initial: complex | None = None, token: Token | str | None = None
+    ) -> Stream:
         """This stream after some initial tokens, which a feedback loop needs in order to start.
 
         Args:
@@ -47,7 +49,9 @@ class Stream:
             token: The stream's type, in case a loop leaves it open.
         """
         options = {"delay": tokens, "initial": initial, "token": token}
-        return replace(self, _options={key: _plain(value) for key, value in options.items() if value is not None})
+        return replace(
+            self, _options={key: _plain(value) for key, value in options.items() if value is not None}
+        )
 
 
 class Program:
@@ -91,7 +95,9 @@ class Program:
         self._section("inputs")[name] = str(token)
         return self.stream(name)
 
-    def stage(self, kind: str | Stage, /, *reads: Stream, name: str | None = None, **arguments: Any) -> Stream:
+    def stage(
+        self, kind: str | Stage, /, *reads: Stream, name: str | None = None, **arguments: Any
+    ) -> Stream:
         """Adds a stage, and returns what it writes.
 
         Args:
@@ -102,7 +108,9 @@ class Program:
         stages, stem = self._section("stages"), kind.name if isinstance(kind, Stage) else _stem(kind)
         taken = {*stages, *self._document.get("inputs", {})}
         if name is None:
-            name = next(free for n in itertools.count(1) if (free := stem if n == 1 else f"{stem}{n}") not in taken)
+            name = next(
+                free for n in itertools.count(1) if (free := stem if n == 1 else f"{stem}{n}") not in taken
+            )
         if name in taken:
             raise ProgramError(f"the program already has a stream called {name!r}")
         entry = {"kind": self._include(kind) if isinstance(kind, Stage) else kind, "from": self._reads(reads)}
@@ -170,7 +178,11 @@ class Program:
         """
         path, loaded, document = Path(path), self._check(), copy.deepcopy(self._document)
         sources = {path.parent / file: _tidy(text) for file, text in loaded.includes().items()}
-        changed = {file: text for file, text in sources.items() if not file.exists() or _tidy(file.read_text()) != text}
+        changed = {
+            file: text
+            for file, text in sources.items()
+            if not file.exists() or _tidy(file.read_text()) != text
+        }
         if clash := next((file for file in changed if file.exists() and not overwrite), None):
             raise FileExistsError(f"{clash} holds other source; save elsewhere, or with overwrite=True")
         for name, value in self._defines.items():
@@ -206,7 +218,10 @@ class Program:
         return f"{file}:{stage.name}"
 
     def _check(self) -> _native.Loaded:
-        defines = {name: value if isinstance(value, str) else json.dumps(value) for name, value in self._defines.items()}
+        defines = {
+            name: value if isinstance(value, str) else json.dumps(value)
+            for name, value in self._defines.items()
+        }
         text = tomli_w.dumps(self._document) if self._text is None else self._text
         loaded = _native.Loaded(self._file, text, defines, self._includes)
         tables = tokens_by_name(loaded.tables())
@@ -218,11 +233,15 @@ class Program:
     def _run(self, given: dict[str, ArrayLike], threads: int) -> dict[str, Array]:
         loaded = self._check()
         inputs, outputs = tokens_by_name(loaded.inputs()), tokens_by_name(loaded.outputs())
-        arrays = {name: conform(given[name], find(inputs, name, "input"), name, stream=True) for name in given}
+        arrays = {
+            name: conform(given[name], find(inputs, name, "input"), name, stream=True) for name in given
+        }
         if missing := [name for name in inputs if name not in arrays]:
             raise TypeError(f"give an array for each input, as in {missing[0]}=...")
         made = loaded.run([as_bytes(arrays[name]) for name in inputs], threads)
-        return {name: as_stream(data, token) for (name, token), data in zip(outputs.items(), made, strict=True)}
+        return {
+            name: as_stream(data, token) for (name, token), data in zip(outputs.items(), made, strict=True)
+        }
 
 
 def _stem(kind: str) -> str:

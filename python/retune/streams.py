@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 from types import TracebackType
+from typing import Self
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from retune import _native
-from retune.tokens import Array, Token, as_bytes, as_stream, conform, token_of
+from retune.tokens import Array, as_bytes, as_stream, conform, token_of
 
 
 class Source:
@@ -44,10 +45,12 @@ class Source:
         """Flushes, and ends the stream for good."""
         self._native.close()
 
-    def __enter__(self) -> Source:
+    def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
         if kind is None:
             self.flush()
 

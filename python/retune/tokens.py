@@ -52,7 +52,9 @@ def tokens_by_name(described: Iterable[tuple[str, Any]]) -> dict[str, Token]:
 
 def find(known: Mapping[str, T], name: str, what: str) -> T:
     if name not in known:
-        raise ValueError(f"the program has no {what} {name!r}; it has {', '.join(map(repr, known)) or 'none'}")
+        raise ValueError(
+            f"the program has no {what} {name!r}; it has {', '.join(map(repr, known)) or 'none'}"
+        )
     return known[name]
 
 

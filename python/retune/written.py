@@ -38,7 +38,9 @@ class Stage:
         from retune.program import Stream
 
         if not isinstance(read, Stream):
-            raise TypeError(f"{self.name} is a stage, so it takes streams; put it in a Program to run it on arrays")
+            raise TypeError(
+                f"{self.name} is a stage, so it takes streams; put it in a Program to run it on arrays"
+            )
         return read.program.stage(self, read, *reads, name=name, **arguments)
 
     @property
@@ -57,14 +59,18 @@ class Stage:
             line, text = _text(function)
             is_elsewhere = function.__code__.co_filename != self._function.__code__.co_filename
             functions[function.__name__] = (is_elsewhere, line, text)
-            for name, value in _outer_names(function, text, self._scope if function is self._function else {}):
+            for name, value in _outer_names(
+                function, text, self._scope if function is self._function else {}
+            ):
                 if _is_own_function(value):
                     if value.__name__ != name:
                         raise ProgramError(f"a stage must call {value.__name__} by that name, not as {name}")
                     pending += [value] * (name not in functions)
                 elif (literal := _literal(value)) not in (None, name):
                     if constants.setdefault(name, str(literal)) != literal:
-                        raise ProgramError(f"the functions of {self.name} give `{name}` two values; rename one")
+                        raise ProgramError(
+                            f"the functions of {self.name} give `{name}` two values; rename one"
+                        )
         lines: list[str] = []
         for is_elsewhere, line, text in sorted(functions.values()):
             lines += [""] * (2 if is_elsewhere else line - 1 - len(lines)) + text.splitlines()

@@ -49,7 +49,8 @@ impl Client {
     }
 
     fn source(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<Source> {
-        let options = SourceOptions { range: range.map(|(start, end)| start..end), ..SourceOptions::default() };
+        let options =
+            SourceOptions { range: range.map(|(start, end)| start..end), ..SourceOptions::default() };
         wait(py, self.0.source(input, options)).map(Source)
     }
 

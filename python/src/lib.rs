@@ -30,7 +30,13 @@ mod _native {
 
     /// The samples, and the direction of the pulse.
     #[pyfunction]
-    fn sky(py: Python<'_>, seed: u64, antennas: usize, first: u64, samples: usize) -> (crate::arrays::Owned, f64) {
+    fn sky(
+        py: Python<'_>,
+        seed: u64,
+        antennas: usize,
+        first: u64,
+        samples: usize,
+    ) -> (crate::arrays::Owned, f64) {
         let (sky, mut bytes) = (retune_formats::Sky::new(seed, antennas), vec![0; samples * antennas * 2]);
         py.detach(|| sky.fill(first, 0..antennas, &mut bytes));
         (crate::arrays::Owned(bytes.into()), sky.pulse_direction)

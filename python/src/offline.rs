@@ -1,29 +1,38 @@
 //! Runs a program over arrays in memory. Once the outputs are unwanted, they may come back short.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use retune_exec::{Local, LocalError, Stopped, Stretch};
 use retune_graph::{Fault, Graph, Name, Part, Position, TableVersion};
 use retune_reference::Interpreter;
 
-/// The reference is slow, so it is fed in crumbs, between which it can stop.
-const CRUMBS_IN_A_FRAME: u64 = 256;
+/// The reference is fed in crumbs, between which it can stop. Compiled code would take this long over one.
+const CRUMB_SECONDS: f64 = 1e-4;
 
 type Outputs = Result<Vec<Vec<u8>>, Fault>;
 
-pub fn interpreted(graph: &Graph, tables: &[Vec<TableVersion>], inputs: &[Bytes], unwanted: &dyn Fn() -> bool) -> Outputs {
+pub fn interpreted(
+    graph: &Graph,
+    tables: &[Vec<TableVersion>],
+    inputs: &[Bytes],
+    unwanted: Arc<AtomicBool>,
+) -> Outputs {
     let (mut interpreter, mut rest) = (Interpreter::new(graph, tables), inputs.to_vec());
-    let mut position = Position(0);
+    let costs =
+        graph.stages.iter().map(|stage| stage.op.seconds() * stage.rate.count as f64 / stage.rate.per as f64);
+    let (crumb, mut position) =
+        (((CRUMB_SECONDS / costs.sum::<f64>()) as u64).clamp(1, graph.frame), Position(0));
     loop {
-        position.0 += graph.frame.div_ceil(CRUMBS_IN_A_FRAME);
+        position.0 += crumb;
         for (input, rest) in rest.iter_mut().enumerate() {
             let due = graph.input_before(input, position) - interpreter.fed(input);
             let bytes = (due as usize).saturating_mul(graph[graph.inputs[input].stream].shape.bytes());
             interpreter.feed(input, &rest.split_to(bytes.min(rest.len())));
         }
         interpreter.run()?;
-        if unwanted() || rest.iter().all(Bytes::is_empty) {
+        if unwanted.load(Ordering::Relaxed) || rest.iter().all(Bytes::is_empty) {
             return Ok((0..graph.outputs.len()).map(|output| interpreter.take(output)).collect());
         }
     }
@@ -34,24 +43,31 @@ pub fn compiled(
     tables: &Vec<Vec<TableVersion>>,
     inputs: &[Bytes],
     threads: usize,
-    unwanted: &(dyn Fn() -> bool + Sync),
+    unwanted: Arc<AtomicBool>,
 ) -> Outputs {
     let parts = graph.inputs.iter().zip(inputs).map(|(input, bytes)| {
         let shape = &graph[input.stream].shape;
-        let name = Name { stream: input.stream, tokens: 0..(bytes.len() / shape.bytes()) as u64, region: shape.whole() };
+        let name = Name {
+            stream: input.stream,
+            tokens: 0..(bytes.len() / shape.bytes()) as u64,
+            region: shape.whole(),
+        };
         Part { name, bytes: bytes.clone() }
     });
     let parts: Vec<Part> = parts.collect();
     let stretch = Stretch::whole(graph, parts.iter().map(|part| part.name.tokens.end).collect());
-    let read = |name: &Name| parts.iter().find(|part| part.name.stream == name.stream && !unwanted()).cloned().ok_or(());
+    let read = |name: &Name| parts.iter().find(|part| part.name.stream == name.stream).cloned().ok_or(());
     let mut outputs = vec![vec![]; graph.outputs.len()];
     let write = |output: usize, part: Part| {
         outputs[output].extend_from_slice(&part.bytes);
         Ok(())
     };
-    match Local::new(Arc::new(graph.clone()), threads).run(&stretch, tables, read, write) {
+    match Local::new(Arc::new(graph.clone()), threads)
+        .abandoned_by(unwanted)
+        .run(&stretch, tables, read, write)
+    {
         Err(LocalError::Stopped(Stopped::Fault(fault))) => Err(fault),
-        Ok(_) | Err(LocalError::Caller(())) => Ok(outputs),
+        Ok(_) | Err(LocalError::Stopped(Stopped::Abandoned)) => Ok(outputs),
         Err(other) => unreachable!("a whole run with every table at hand cannot fail so: {other:?}"),
     }
 }

@@ -1,8 +1,8 @@
 //! Every wait gives up the interpreter's lock, and ends soon after Ctrl-C.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use pyo3::prelude::*;
@@ -20,7 +20,10 @@ fn signals() -> PyResult<()> {
     Python::attach(|py| py.check_signals())
 }
 
-pub fn wait<T: Send>(py: Python<'_>, future: impl Future<Output = retune_client::Result<T>> + Send) -> PyResult<T> {
+pub fn wait<T: Send>(
+    py: Python<'_>,
+    future: impl Future<Output = retune_client::Result<T>> + Send,
+) -> PyResult<T> {
     py.detach(|| {
         RUNTIME.block_on(async {
             let mut future = std::pin::pin!(future);
@@ -34,14 +37,14 @@ pub fn wait<T: Send>(py: Python<'_>, future: impl Future<Output = retune_client:
     })
 }
 
-/// Computes on another thread, which should return soon after its argument says that it is unwanted.
-pub fn compute<T: Send>(py: Python<'_>, work: impl FnOnce(&(dyn Fn() -> bool + Sync)) -> T + Send) -> PyResult<T> {
+/// Computes on another thread, which should return soon after its flag says that the result is unwanted.
+pub fn compute<T: Send>(py: Python<'_>, work: impl FnOnce(Arc<AtomicBool>) -> T + Send) -> PyResult<T> {
     py.detach(|| {
-        let (unwanted, (working, done)) = (AtomicBool::new(false), mpsc::channel::<()>());
+        let (unwanted, (working, done)) = (Arc::new(AtomicBool::new(false)), mpsc::channel::<()>());
         std::thread::scope(|scope| {
             let worker = scope.spawn(|| {
                 let _working = working;
-                work(&|| unwanted.load(Ordering::Relaxed))
+                work(unwanted.clone())
             });
             while done.recv_timeout(SIGNAL_POLL) == Err(RecvTimeoutError::Timeout) {
                 signals().inspect_err(|_| unwanted.store(true, Ordering::Relaxed))?;

@@ -91,10 +91,8 @@ fn python_tests(sh: &Shell, target: &Path, privileged: bool) -> Result<()> {
     }
     // With the same features as the Rust tests, so that nothing is compiled twice.
     build(cmd!(sh, "cargo build --workspace --bins --tests"))?;
-    if sh.path_exists("python/pyproject.toml") {
-        let _inside = sh.push_dir("python");
-        build(cmd!(sh, "maturin develop"))?;
-    }
+    build(cmd!(sh, "maturin develop"))?;
+    cmd!(sh, "python3 -m mypy").run()?;
     let skip: &[&str] = if privileged { &[] } else { &["-k", "not privileged"] };
     let pytest = cmd!(sh, "python3 -m pytest -q -p no:cacheprovider {skip...} {folders...}");
     Ok(pytest.env("RETUNE", target.join("debug/retune")).run()?)

@@ -27,7 +27,14 @@ pub const PRIVILEGED: &[Package] = &[
 ];
 
 /// Installed in `target/venv`, whose `python3` comes first on the tests' `PATH`.
-pub const PYTHON: &[&str] = &["maturin>=1.9,<2", "numpy>=2,<3", "pytest>=8,<10", "scipy>=1.13,<2"];
+pub const PYTHON: &[&str] = &[
+    "matplotlib>=3.8,<4",
+    "maturin>=1.9.4,<2",
+    "mypy>=1.11,<3",
+    "numpy>=2,<3",
+    "pytest>=8,<10",
+    "scipy>=1.13,<2",
+];
 
 /// Where pytest looks for tests, in those that exist.
-pub const PYTHON_TESTS: &[&str] = &["python/tests", "tests"];
+pub const PYTHON_TESTS: &[&str] = &["tests"];

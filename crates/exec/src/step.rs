@@ -92,9 +92,7 @@ impl Step {
             Tool::Kernel(kernel) => self.run_kernel(graph, &**kernel, firings, bench),
             Tool::Plain(plain) => self.run_plain(graph, plain, firings, bench),
         };
-        result.map_err(|fault| {
-            if fault.stage.is_empty() { Fault { stage: last.name.clone(), ..fault } } else { fault }
-        })
+        result.map_err(|fault| graph.locate(fault, last))
     }
 
     fn run_kernel(

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use rand::Rng;
 use retune_compiler::{Compiled, Crew, Layout, Machines, NodeId, Piece, Plan, Proposal, Shard, Style, Team};
 use retune_exec::{Local, Stretch, Workshop};
-use retune_graph::{Batch, Chain, Elem, Graph, Name, Part, Program, Shape, Slice, StageId, TableVersion, Window};
+use retune_graph::{
+    Batch, Chain, Elem, Graph, Name, Part, Program, Shape, Slice, StageId, TableVersion, Window,
+};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -68,7 +70,10 @@ fn noise(shape: &Shape, tokens: usize) -> Bytes {
 fn input(graph: &Graph, bytes: usize) -> Part {
     let stream = graph.inputs[0].stream;
     let (shape, tokens) = (&graph[stream].shape, bytes / graph[stream].shape.bytes());
-    Part { name: Name { stream, tokens: 0..tokens as u64, region: shape.whole() }, bytes: noise(shape, tokens) }
+    Part {
+        name: Name { stream, tokens: 0..tokens as u64, region: shape.whole() },
+        bytes: noise(shape, tokens),
+    }
 }
 
 fn quickest(repeats: usize, mut pass: impl FnMut()) -> f64 {
@@ -94,7 +99,8 @@ fn time_kernel(graph: &Graph, stages: &[StageId], from: &Part, tables: &[Bytes])
     let reads = &[Window { name: from.name.clone(), parts: std::slice::from_ref(from) }];
     let mut pass = |made: &mut [u8]| {
         let (state, scratch) = (&mut state, &mut scratch);
-        let batch = Batch { firings: 0..firings, reads, writes: &mut [made], state, scratch, abandoned: &|| false };
+        let batch =
+            Batch { firings: 0..firings, reads, writes: &mut [made], state, scratch, abandoned: &|| false };
         kernel.run(batch).expect("no fault");
     };
     pass(&mut made);
@@ -117,9 +123,13 @@ fn against_c() -> Result<()> {
         let round = |_| -> Result<f64> {
             let (made, seconds) = time_kernel(&graph, &[StageId(0)], &from, &tables);
             let counts = [made.name.tokens.end.to_string(), REPEATS.to_string()];
-            let printed = Command::new(&binary).arg(function).args(counts).args([&x, &t, &y]).output()?.stdout;
+            let printed =
+                Command::new(&binary).arg(function).args(counts).args([&x, &t, &y]).output()?.stdout;
             let theirs = std::fs::read(&y)?;
-            assert!(if is_exact { theirs == made.bytes } else { are_close(&theirs, &made.bytes) }, "{function} differs");
+            assert!(
+                if is_exact { theirs == made.bytes } else { are_close(&theirs, &made.bytes) },
+                "{function} differs"
+            );
             Ok(String::from_utf8(printed)?.trim().parse::<f64>()? / seconds)
         };
         println!("  {function:<12}{}", spread((0..ROUNDS).map(round).collect::<Result<_>>()?));
@@ -129,7 +139,8 @@ fn against_c() -> Result<()> {
 
 fn are_close(a: &[u8], b: &[u8]) -> bool {
     let pairs = a.as_chunks().0.iter().zip(b.as_chunks().0);
-    a.len() == b.len() && pairs.map(|(&a, &b)| f32::from_le_bytes(a) - f32::from_le_bytes(b)).all(|gap| gap.abs() < 1e-5)
+    a.len() == b.len()
+        && pairs.map(|(&a, &b)| f32::from_le_bytes(a) - f32::from_le_bytes(b)).all(|gap| gap.abs() < 1e-5)
 }
 
 fn ten_small_stages() -> Result<Graph> {
@@ -151,16 +162,29 @@ fn fused_against_unfused() -> Result<()> {
             assert!(fused == unfused);
             total / seconds
         };
-        println!("  ten kernels, tiles of {:3} KiB {}", bytes >> 10, spread((0..ROUNDS).map(round).collect()));
+        println!(
+            "  ten kernels, tiles of {:3} KiB {}",
+            bytes >> 10,
+            spread((0..ROUNDS).map(round).collect())
+        );
     }
 
     let from = input(&graph, 64 << 20);
     let stretch = Stretch::whole(&graph, vec![from.name.tokens.end]);
     let time_plan = |stages_in_a_piece: usize| -> Result<(Vec<u8>, f64)> {
-        let crew = Crew::Teams(vec![Team { share: 1, shards: vec![Shard { slice: Slice::default(), nodes: vec![NodeId(0)] }] }]);
-        let piece = |stages: &[StageId]| Piece { stages: stages.to_vec(), span: graph.frame, tile: 32, crew: crew.clone() };
+        let crew = Crew::Teams(vec![Team {
+            share: 1,
+            shards: vec![Shard { slice: Slice::default(), nodes: vec![NodeId(0)] }],
+        }]);
+        let piece = |stages: &[StageId]| Piece {
+            stages: stages.to_vec(),
+            span: graph.frame,
+            tile: 32,
+            crew: crew.clone(),
+        };
         let plan = Plan { pieces: stages.chunks(stages_in_a_piece).map(piece).collect() };
-        let (local, tables) = (Local::with_plan(Compiled::new(graph.clone(), plan)?, 1), Vec::<Vec<TableVersion>>::new());
+        let (local, tables) =
+            (Local::with_plan(Compiled::new(graph.clone(), plan)?, 1), Vec::<Vec<TableVersion>>::new());
         let run = |take: &mut dyn FnMut(Part)| {
             let give = |_, part| Ok::<(), ()>(()).map(|()| take(part));
             local.run(&stretch, &tables, |_| Ok(from.clone()), give).expect("no fault");
@@ -191,7 +215,8 @@ fn compile_times() -> Result<()> {
             let (start, machines) = (Instant::now(), Machines::alike(4));
             let graph = Arc::new(check()?);
             let choices = Style::from(Layout::Dealt).choices(&graph, &machines);
-            let (plan, workshop) = (Proposal::new(&graph, &choices, &machines)?.compiled, Workshop::default());
+            let (plan, workshop) =
+                (Proposal::new(&graph, &choices, &machines)?.compiled, Workshop::default());
             for (piece, Piece { crew, .. }) in plan.plan.pieces.iter().enumerate() {
                 let slice = crew.teams().first().map(|team| team.shards[0].slice.clone()).unwrap_or_default();
                 workshop.prepare(&plan, piece, &slice, &tables)?;

@@ -88,7 +88,7 @@ impl Layout {
     }
 
     fn with(dir: &Path, saved: Saved) -> Result<Layout> {
-        let launcher = vec![std::env::current_exe().map_or("retune".into(), OsString::from)];
+        let launcher = crate::launcher();
         Ok(Layout { dir: dir.canonicalize().map_err(at(dir))?, launcher, saved })
     }
 

@@ -12,6 +12,7 @@
 
 mod allowance;
 mod etcd;
+mod launcher;
 mod layout;
 mod process;
 mod running;
@@ -21,6 +22,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 pub use allowance::Allowance;
+pub use launcher::{launcher, set_launcher};
 pub use layout::{Layout, Wish};
 pub use process::{Process, Role};
 pub use running::Running;

@@ -20,6 +20,7 @@ pub struct Local {
     plan: Compiled,
     workshop: Workshop,
     threads: usize,
+    unwanted: Arc<AtomicBool>,
 }
 
 /// The part of a run to compute.
@@ -66,7 +67,12 @@ impl Local {
 
     /// The plan's nodes are ignored: any thread runs any task.
     pub fn with_plan(plan: Compiled, threads: usize) -> Local {
-        Local { plan, workshop: Workshop::default(), threads: threads.max(1) }
+        Local { plan, workshop: Workshop::default(), threads: threads.max(1), unwanted: Arc::default() }
+    }
+
+    /// Makes a run end with [`Stopped::Abandoned`] soon after another thread sets the flag.
+    pub fn abandoned_by(self, unwanted: Arc<AtomicBool>) -> Local {
+        Local { unwanted, ..self }
     }
 
     pub fn plan(&self) -> &Compiled {
@@ -102,7 +108,7 @@ impl Local {
                 for name in &inputs {
                     given.push(input(name).map_err(LocalError::Caller)?);
                 }
-                let abandoned = || stop.load(Ordering::Relaxed);
+                let abandoned = || stop.load(Ordering::Relaxed) || self.unwanted.load(Ordering::Relaxed);
                 let made = self.workshop.run(&self.plan, &task, &given, tables, &mut scratch, &abandoned)?;
                 Ok::<_, LocalError<E>>((task, made))
             };

@@ -45,7 +45,7 @@ pub struct Machine {
 impl Machine {
     /// All that this process may use.
     pub fn this() -> Result<Machine> {
-        let (launcher, cores) = (vec![std::env::current_exe()?.into()], Cores::inherited()?);
+        let (launcher, cores) = (retune_local::launcher(), Cores::inherited()?);
         Ok(Machine { launcher, cores, scratch: std::env::temp_dir(), private_network: true })
     }
 }

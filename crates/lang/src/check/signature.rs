@@ -78,7 +78,9 @@ impl<'a> Checker<'a> {
                 }
                 "independent" => {
                     let names = match &keyword.value {
-                        Expr::List(list) => list.iter().map(|name| self.value(name)).collect::<Checked<_>>()?,
+                        Expr::List(list) => {
+                            list.iter().map(|name| self.value(name)).collect::<Checked<_>>()?
+                        }
                         other => match self.value(other)? {
                             Value::Tuple(names) => names,
                             name => vec![name],

@@ -96,14 +96,16 @@ impl Rig {
             let tokens = start * turns * read.pop..(end * turns - 1) * read.pop + read.peek;
             let mut made =
                 vec![0xa5; ((end - start) * last.writes[0].push) as usize * bytes(last.writes[0].stream)];
-            kernel.run(Batch {
-                firings: start..end,
-                reads: &[Window { name: self.name(stream, tokens, slice), parts: &parts }],
-                writes: &mut [&mut made],
-                state: &mut state,
-                scratch: &mut vec![0x5a; recipe.scratch_bytes(end - start)],
-                abandoned: &|| false,
-            }).map_err(|fault| graph.locate(fault, last))?;
+            kernel
+                .run(Batch {
+                    firings: start..end,
+                    reads: &[Window { name: self.name(stream, tokens, slice), parts: &parts }],
+                    writes: &mut [&mut made],
+                    state: &mut state,
+                    scratch: &mut vec![0x5a; recipe.scratch_bytes(end - start)],
+                    abandoned: &|| false,
+                })
+                .map_err(|fault| graph.locate(fault, last))?;
             output.extend(made);
         }
         Ok([output, state])
