@@ -120,7 +120,10 @@ pub enum Message {
         incarnation: u32,
     },
     Surveyed {
+        incarnation: u32,
         items: Vec<Item>,
+        /// Being written or damaged, so they may or may not be there.
+        unsure: Vec<Item>,
         first_frame: u64,
         receipt: Receipt,
     },

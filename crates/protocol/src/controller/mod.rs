@@ -27,7 +27,7 @@ use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::report::ClientReport;
 use crate::request::{Reply, Request};
-use crate::view::{Head, View};
+use crate::view::{Head, RunId, View};
 use crate::{Link, Machine, Message, Net, Time};
 
 const TICK: Duration = ms(50);
@@ -89,6 +89,7 @@ struct Pending {
     id: u64,
     request: Request,
     /// How far a request that takes time has got.
+    run: Option<RunId>,
     epoch: Option<u64>,
     since: Option<Time>,
 }
@@ -229,7 +230,7 @@ impl Machine for Controller {
                 self.tell(link);
             }
             Message::Request { id, request } => {
-                self.attempt(Pending { link, id, request: *request, epoch: None, since: None });
+                self.attempt(Pending { link, id, request: *request, run: None, epoch: None, since: None });
             }
             _ => self.hang_up(link),
         }

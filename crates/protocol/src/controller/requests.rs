@@ -29,7 +29,7 @@ impl Controller {
         let outcome = match pending.request.clone() {
             Request::Submit(submission) => self.submit(submission),
             Request::Stop => self.stop(),
-            Request::Switch(switch) => self.switch(switch, &mut pending.epoch),
+            Request::Switch(switch) => self.switch(switch, pending),
             Request::Tune { on } => {
                 self.current(None)?;
                 edit!(self, plans).tune = on;
@@ -167,15 +167,15 @@ impl Controller {
         Ok(self.propose(proposal, nodes, switch.stop_the_world, reason))
     }
 
-    fn switch(&mut self, switch: Switch, begun: &mut Option<u64>) -> Outcome {
-        self.current(None)?;
-        let Some(epoch) = *begun else {
+    fn switch(&mut self, switch: Switch, pending: &mut Pending) -> Outcome {
+        pending.run = Some(self.current(pending.run)?.id);
+        let Some(epoch) = pending.epoch else {
             if self.switching.is_none() && !self.view().plans.log.is_empty() {
-                *begun = Some(self.begin_switch(switch, "the operator asked for it".into())?);
+                pending.epoch = Some(self.begin_switch(switch, "the operator asked for it".into())?);
             }
             return Ok(None);
         };
-        let Some(entry) = self.view().plans.log.last().filter(|entry| entry.epoch >= epoch) else {
+        let Some(entry) = self.view().plans.log.iter().find(|entry| entry.epoch >= epoch) else {
             return Ok(None);
         };
         let is_flowing =

@@ -50,9 +50,9 @@ impl Holdings {
         writing.map(|write| &write.held).or(self.held.get(&key)).map(|held| held.item)
     }
 
-    pub fn inventory(&self) -> impl Iterator<Item = Item> + '_ {
-        let writing = self.writing.values().flatten().map(|write| &write.held);
-        self.held.values().chain(writing).map(|held| held.item).chain(self.damaged.values().copied())
+    /// The blocks that are being written, or are damaged.
+    pub fn unsure(&self) -> impl Iterator<Item = Item> + '_ {
+        self.writing.values().flatten().map(|write| write.held.item).chain(self.damaged.values().copied())
     }
 
     /// Starts to store a block. Returns a label if that, or something later, is synced already.

@@ -153,9 +153,10 @@ impl Node {
         let is_theirs = |item: &Item| {
             item.label.run == run && matches!(item.label.key, Key::Input { source: s, .. } if s == source)
         };
-        let (items, first_frame) =
-            (self.holdings.inventory().filter(is_theirs).collect(), self.up.view().marks.first_frame);
-        self.up.send(from, Message::Surveyed { items, first_frame, receipt });
+        let items = self.holdings.held.values().map(|held| held.item).filter(is_theirs).collect();
+        let (unsure, first_frame) =
+            (self.holdings.unsure().filter(is_theirs).collect(), self.up.view().marks.first_frame);
+        self.up.send(from, Message::Surveyed { incarnation, items, unsure, first_frame, receipt });
     }
 
     pub(super) fn fetch(&mut self, from: Link, run: RunId, key: Key) {

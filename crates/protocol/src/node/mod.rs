@@ -229,7 +229,9 @@ impl Node {
         if is_new_run || view.tables.changed != old.tables.changed {
             self.tables.take_stock(&self.up, &self.holdings);
         }
-        self.results.drop_before(view.marks.floor);
+        if let Some(run) = &self.up.outlook.run {
+            self.results.drop_before(&run.graph.first_needed(&run.floor));
+        }
         let are_bounds_new =
             view.plans.changed != old.plans.changed || view.sources.changed != old.sources.changed;
         let mut orphans = self.work.revise(&mut self.up, are_bounds_new);

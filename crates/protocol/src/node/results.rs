@@ -23,6 +23,7 @@ pub(super) struct Results {
 struct Kept {
     part: Part,
     job: Job,
+    end: Position,
     /// Elements that nobody has had yet.
     unserved: usize,
 }
@@ -33,7 +34,7 @@ impl Results {
         self.bytes += part.bytes.len();
         let place = (part.name.stream, part.name.tokens.end, self.next);
         self.by_age.insert((end, self.next), place);
-        self.by_name.insert(place, Kept { unserved: part.name.elements(), part, job });
+        self.by_name.insert(place, Kept { unserved: part.name.elements(), part, job, end });
     }
 
     pub fn serve(&mut self, name: &Name) -> Option<(&Part, Job)> {
@@ -48,9 +49,14 @@ impl Results {
         self.bytes -= kept.map_or(0, |kept| kept.part.bytes.len());
     }
 
-    pub fn drop_before(&mut self, floor: Position) {
-        while let Some(&age) = self.by_age.keys().next().filter(|&&(end, _)| end < floor) {
-            self.remove(age);
+    /// Drops what lies wholly before the first needed token of its stream, which peeking puts below the floor.
+    pub fn drop_before(&mut self, first_needed: &[u64]) {
+        for (stream, &first) in first_needed.iter().enumerate() {
+            let old = (StreamId(stream), 0, 0)..=(StreamId(stream), first, u64::MAX);
+            for ((_, _, number), kept) in self.by_name.extract_if(old, |_, _| true) {
+                self.by_age.remove(&(kept.end, number));
+                self.bytes -= kept.part.bytes.len();
+            }
         }
     }
 

@@ -100,7 +100,7 @@ impl Source {
 
     /// `None` until the source may be used.
     pub fn found(&self) -> Option<Found> {
-        let writer = self.writer()?;
+        let writer = self.writer().filter(|writer| writer.has_adopted())?;
         let note =
             self.up.view().sources.get(writer.id.source).map_or(String::new(), |entry| entry.note.clone());
         Some(Found { extent: writer.extent, note })
@@ -119,7 +119,7 @@ impl Source {
     }
 
     pub fn has_room(&self) -> bool {
-        self.writer().is_some_and(|writer| writer.unsettled_bytes() < self.most_bytes)
+        self.writer().is_some_and(|writer| writer.has_adopted() && writer.unsettled_bytes() < self.most_bytes)
     }
 
     /// The tokens to the end of the current frame. Pushing exactly a frame saves a copy.
@@ -186,7 +186,7 @@ impl Source {
             let Some(found) = found else { return Ok(()) };
             // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
             let (writer, from) =
-                Writer::new(id.clone(), found, up.view().marks.first_frame.max(survey.first_frame));
+                Writer::new(id.clone(), found, up.view().marks.first_frame.max(survey.first_frame), up.now);
             self.phase = Phase::Adopting(
                 up.request(Request::Adopt { run, source, incarnation, from }),
                 Box::new(writer),
@@ -203,6 +203,11 @@ impl Source {
             return Err(Failure::Refused(format!("the stream was closed after {end} tokens")));
         }
         writer.advance(up)?;
+        if writer.cannot_adopt(up.now) {
+            // Only a new incarnation can take back what this one has found.
+            self.phase = Phase::Opening(None);
+            return Ok(());
+        }
         let marks = &up.view().marks;
         let is_at_limit = writer.settled >= writer.id.graph.input_before(writer.id.input, marks.limit);
         if let Some(fault) = marks.fault.as_ref().filter(|_| is_at_limit) {
@@ -261,8 +266,11 @@ impl Machine for Source {
         self.digest();
         let (Some(message), Link::Node(node)) = (message, link) else { return };
         match (message, &mut self.phase) {
-            (Message::Surveyed { items, receipt, first_frame }, Phase::Surveying(_, survey)) => {
-                survey.answer(node, receipt, items, first_frame);
+            (
+                Message::Surveyed { incarnation, items, unsure, receipt, first_frame },
+                Phase::Surveying(id, survey),
+            ) if incarnation == id.incarnation => {
+                survey.answer(node, receipt, items, unsure, first_frame);
             }
             (Message::Stored { label, receipt }, Phase::Writing(writer)) => match label.key {
                 _ if label.incarnation > writer.id.incarnation => self.failure = Some(Failure::Fenced),
@@ -270,6 +278,7 @@ impl Machine for Source {
                 _ => {}
             },
             (Message::Refused { label, why }, Phase::Writing(writer)) => match (why, label.key) {
+                _ if label.incarnation != writer.id.incarnation => {}
                 (Refusal::Fenced, _) => self.failure = Some(Failure::Fenced),
                 (Refusal::Different, Key::Input { frame, .. }) => {
                     let Range { start: first, end } = writer.id.tokens(frame);

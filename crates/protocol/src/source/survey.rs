@@ -18,7 +18,8 @@ const ASK_AGAIN: Duration = ms(500);
 
 #[derive(Default)]
 pub(super) struct Survey {
-    answers: BTreeMap<NodeId, (Receipt, Vec<Item>)>,
+    /// Each item with whether it is surely synced.
+    answers: BTreeMap<NodeId, (Receipt, Vec<(Item, bool)>)>,
     asked: BTreeMap<NodeId, Time>,
     /// Doubts that stood at any time since we began. A block may have moved past us while one was cleared.
     doubted: BTreeSet<NodeId>,
@@ -31,13 +32,23 @@ pub(super) struct Survey {
 pub(super) struct Finding {
     pub label: Label,
     pub nodes: Vec<NodeId>,
-    pub is_settled: bool,
+    /// How many of them surely have it synced. A settled block counts for two.
+    pub copies: usize,
 }
 
 impl Survey {
-    pub fn answer(&mut self, node: NodeId, receipt: Receipt, items: Vec<Item>, first_frame: u64) {
+    pub fn answer(
+        &mut self,
+        node: NodeId,
+        receipt: Receipt,
+        items: Vec<Item>,
+        unsure: Vec<Item>,
+        first_frame: u64,
+    ) {
         self.first_frame = self.first_frame.max(first_frame);
-        self.answers.insert(node, (receipt, items));
+        let items =
+            items.into_iter().map(|item| (item, true)).chain(unsure.into_iter().map(|item| (item, false)));
+        self.answers.insert(node, (receipt, items.collect()));
     }
 
     /// Asks whoever has not answered, and returns the findings by frame once enough have.
@@ -82,16 +93,16 @@ impl Survey {
     fn findings(&self) -> BTreeMap<u64, Finding> {
         let mut findings: BTreeMap<u64, Finding> = BTreeMap::new();
         for (&node, (_, items)) in &self.answers {
-            for &Item { label, settled } in items {
+            for &(Item { label, settled }, is_synced) in items {
                 let Key::Input { frame, .. } = label.key else { continue };
-                let new = || Finding { label, nodes: Vec::new(), is_settled: false };
+                let new = || Finding { label, nodes: Vec::new(), copies: 0 };
                 let finding = findings.entry(frame).or_insert_with(new);
                 if label.supersedes(&finding.label) {
                     *finding = new();
                 }
                 if label == finding.label {
                     finding.nodes.push(node);
-                    finding.is_settled |= settled == label.len;
+                    finding.copies += if settled == label.len { 2 } else { usize::from(is_synced) };
                 }
             }
         }

@@ -21,6 +21,8 @@ use crate::{Link, Message, Time};
 
 const FETCH_AGAIN: Duration = ms(500);
 const FETCHES: usize = 4;
+/// A found block that was on only one node may have gone since.
+const ADOPTION_PATIENCE: Duration = ms(3000);
 
 /// Who is writing what.
 #[derive(Clone)]
@@ -40,6 +42,8 @@ pub(super) struct Writer {
     found: BTreeMap<u64, Finding>,
     /// Found frames that are yet to be written again under our own number, which is what makes them final.
     adopting: BTreeSet<u64>,
+    /// When the last of them was fetched. `None` once all are on two nodes.
+    adopting_since: Option<Time>,
     /// Found blocks whose bytes we need, with when to ask next; and those bytes.
     fetching: BTreeMap<u64, Time>,
     fetched: BTreeMap<u64, Bytes>,
@@ -61,16 +65,16 @@ pub(super) struct Writer {
 
 impl Writer {
     /// Returns the writer, and the first frame that it may write.
-    pub fn new(id: Identity, found: BTreeMap<u64, Finding>, first_frame: u64) -> (Writer, u64) {
+    pub fn new(id: Identity, found: BTreeMap<u64, Finding>, first_frame: u64, now: Time) -> (Writer, u64) {
         let held = |frame| found.get(&frame).map_or(0, |finding| (finding.label.len / id.token_bytes) as u64);
         let is_whole = |frame| id.tokens(frame).start + held(frame) == id.tokens(frame).end;
-        let is_final =
-            |frame| found.get(&frame).is_none_or(|finding| finding.is_settled || finding.nodes.len() > 1);
+        let is_final = |frame| found.get(&frame).is_none_or(|finding| finding.copies >= 2);
         let short = (first_frame..).find(|&frame| !is_whole(frame)).expect("only so much was found");
         let from = (first_frame..short).find(|&frame| !is_final(frame)).unwrap_or(short);
         let writer = Writer {
             copies: Copies::default(),
             adopting: found.range(from..).map(|(&frame, _)| frame).collect(),
+            adopting_since: Some(now),
             fetching: BTreeMap::new(),
             fetched: BTreeMap::new(),
             extent: id.tokens(short).start + held(short),
@@ -85,6 +89,15 @@ impl Writer {
             id,
         };
         (writer, from)
+    }
+
+    /// Until then [`Writer::extent`] could still shrink, so the caller must not rely on it.
+    pub fn has_adopted(&self) -> bool {
+        self.adopting_since.is_none()
+    }
+
+    pub fn cannot_adopt(&self, now: Time) -> bool {
+        !self.adopting.is_empty() && self.adopting_since.is_some_and(|since| now > since + ADOPTION_PATIENCE)
     }
 
     pub fn begin(&mut self, token: u64) {
@@ -150,6 +163,8 @@ impl Writer {
         for frame in self.adopting.iter().copied().take(FETCHES).collect::<Vec<_>>() {
             if let Some(bytes) = self.contents(up, frame) {
                 self.put(frame, bytes);
+                self.adopting.remove(&frame);
+                self.adopting_since = Some(up.now);
             }
         }
         let current = self.id.frame_of(self.checked);
@@ -159,6 +174,7 @@ impl Writer {
         for (frame, label) in self.copies.advance(up, limit.0.div_ceil(self.id.graph.frame)) {
             self.settled_beyond.insert(frame, label.len);
         }
+        self.adopting_since.take_if(|_| self.adopting.is_empty() && self.copies.bytes == 0);
         self.settled = self.settled.max(self.id.tokens(first_frame).start);
         while let Some((&frame, &len)) = self.settled_beyond.first_key_value()
             && self.id.tokens(frame).start <= self.settled
@@ -187,14 +203,13 @@ impl Writer {
         if !agrees {
             return Err(Failure::Different { first, end: first + (found.len / self.id.token_bytes) as u64 });
         }
-        if whole.len() > found.len || self.adopting.contains(&frame) {
+        if whole.len() > found.len {
             self.put(frame, whole);
         }
         Ok(true)
     }
 
     fn put(&mut self, frame: u64, bytes: Bytes) {
-        self.adopting.remove(&frame);
         if self.copies.label(frame).is_none_or(|sent| sent.len < bytes.len()) {
             self.copies.add(
                 frame,

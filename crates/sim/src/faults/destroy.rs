@@ -8,6 +8,7 @@ use retune_protocol::status::Status;
 use super::Return;
 use crate::chance::ms;
 use crate::observer::{Loss, Promise};
+use crate::process::Errand;
 use crate::world::{Host, Image, World};
 
 impl World {
@@ -76,6 +77,13 @@ impl World {
             (0..self.disks.len())
                 .for_each(|node| self.must_be_dispensable(node, "status counts no single copies"));
             self.crash_node(node, true, Return::Empty, ms(500));
+        }
+        // With two nodes in doubt, only a person can know that one of them will never be back.
+        let is_asked = status.waiting_for.iter().any(|line| line.contains("retune forget"));
+        if is_asked && status.nodes.iter().filter(|node| node.catching_up).count() > 1 {
+            for node in self.mischief.gone.clone() {
+                self.send_operator(Duration::ZERO, Errand::Forget(node));
+            }
         }
         self.observer.status = status;
     }

@@ -8,6 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use retune_compiler::Compiled;
 use retune_graph::{Graph, Name, Part, Position, TableVersion};
 use retune_protocol::Time;
 use retune_protocol::block::Key;
@@ -75,6 +76,8 @@ pub struct Record {
     pub readings: Vec<Read>,
     /// Each input as its sources send it, unless they contradict themselves.
     inputs: Vec<Part>,
+    /// By epoch, to tell the natural spacing of outputs from a stall.
+    plans: BTreeMap<u64, Compiled>,
 }
 
 impl Observer {
@@ -155,6 +158,7 @@ impl Record {
             feeds: workload.feeds.iter().map(|plan| Fed::new(plan.tokens)).collect(),
             readings: readings.collect(),
             inputs: inputs.collect(),
+            plans: BTreeMap::new(),
             workload: workload.clone(),
             case,
             graph,

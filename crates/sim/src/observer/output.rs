@@ -1,9 +1,11 @@
 //! The promises about output: exact, once, in order, and without a stall at a switch.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use retune_graph::{Name, Part, TableVersion};
-use retune_protocol::view::Plans;
+use retune_compiler::{Bounds, Compiled};
+use retune_graph::{Name, Part, StreamId, TableVersion};
+use retune_protocol::view::View;
 use retune_protocol::{Delivery, Time};
 
 use super::{Observer, Promise};
@@ -24,7 +26,8 @@ pub struct Read {
     pub is_complete: bool,
     /// What its present consumer must get next.
     next: u64,
-    last_arrival: Option<Time>,
+    /// When its last delivery came, and the position that its plan had waited for.
+    last: Option<(Time, u64)>,
     deliveries: Vec<Delivery>,
 }
 
@@ -41,7 +44,15 @@ impl Observer {
         versions.sort_by_key(|version| version.from);
     }
 
-    pub fn switching(&mut self, now: Time, plans: &Plans) {
+    pub fn switching(&mut self, now: Time, view: &View) {
+        let plans = &view.plans;
+        if let (Some(run), Some(entry)) = (view.run_id().filter(|_| self.is_calm), plans.log.last()) {
+            let record = &mut self.runs[run.0 as usize - 1];
+            let compile = || {
+                Compiled::new(record.graph.clone(), (*entry.plan).clone()).expect("a committed plan is sound")
+            };
+            record.plans.entry(entry.epoch).or_insert_with(compile);
+        }
         let is_under_way = plans.log.len() + usize::from(plans.proposed.is_some()) > 1;
         self.switching_until =
             if is_under_way { Some(Time::MAX) } else { self.switching_until.map(|until| until.min(now)) };
@@ -77,13 +88,16 @@ impl Observer {
         }
         (read.next, read.taken) = (end, read.taken.max(end));
         read.deliveries.push(Delivery { bytes: delivery.bytes.to_vec().into(), ..delivery });
-        if let Some(last) =
-            read.last_arrival.replace(now).filter(|&last| self.is_calm && self.switching_until > Some(last))
+        if !self.is_calm {
+            return;
+        }
+        let stream = graph.outputs[record.workload.readings[reading].output].stream;
+        let awaited = awaited(&record.plans[&delivery.epoch], stream, end - 1);
+        if let Some((last, before)) =
+            read.last.replace((now, awaited)).filter(|&(last, _)| self.switching_until > Some(last))
         {
-            let stream = graph.outputs[record.workload.readings[reading].output].stream;
-            let positions = graph.position_of(stream, end - 1).0 - graph.position_of(stream, first - 1).0;
-            let stall =
-                (now - last).saturating_sub(record.workload.period * positions as u32 / graph.frame as u32);
+            let spacing = record.workload.period * awaited.saturating_sub(before) as u32 / graph.frame as u32;
+            let stall = (now - last).saturating_sub(spacing);
             self.longest_stall = self.longest_stall.max(stall);
             if stall > LONGEST_STALL {
                 self.violate(
@@ -143,4 +157,23 @@ impl Observer {
         }
         wrong.into_iter().for_each(|what| self.violate(Promise::ExactOutput, what));
     }
+}
+
+/// How far the input must have come before a plan can make a token, as it works in whole units and frames.
+fn awaited(plan: &Compiled, stream: StreamId, token: u64) -> u64 {
+    let (graph, bounds) = (&plan.graph, Bounds::open(&plan.graph));
+    let slack: u64 = plan.plan.pieces.iter().map(|piece| piece.span).sum();
+    let (mut wanted, mut seen, mut position) = (vec![(stream, token)], BTreeSet::new(), 0);
+    while let Some((stream, token)) = wanted.pop() {
+        let name = Name { stream, tokens: token..token + 1, region: graph[stream].shape.whole() };
+        let earliest = graph.position_of(stream, token).0 + 1;
+        position = position.max(earliest);
+        if let Some(&(id, _)) =
+            plan.makers(&name).first().filter(|&&(id, _)| earliest + slack > position && seen.insert(id))
+        {
+            let needs = plan.task(id, &bounds).into_iter().flat_map(|task| task.needs);
+            wanted.extend(needs.map(|need| (need.stream, need.tokens.end - 1)));
+        }
+    }
+    position.next_multiple_of(graph.frame)
 }

@@ -24,6 +24,7 @@ pub enum Errand {
     StageTable { run: usize, table: usize, version: TableVersion },
     SetTable { run: usize, table: usize, version: TableVersion },
     Drain { node: usize, undo: bool },
+    Forget(usize),
     Status,
 }
 
@@ -133,6 +134,7 @@ impl OperatorShell {
                 Request::SetTable { run: record.id, table: *table, hash: version.hash, at }
             }
             Errand::Drain { node, undo } => Request::Drain { node: format!("n{node}"), undo: *undo },
+            Errand::Forget(node) => Request::Forget { node: format!("n{node}") },
             Errand::Status => Request::Status,
         };
         self.errands.insert(self.operator.request(request), errand);
@@ -165,7 +167,7 @@ impl OperatorShell {
                 turn.later(ms(400), Input::Errand(Errand::Status));
             }
             // These may be overtaken or come too late, and are then refused.
-            (Errand::Switch(_) | Errand::SetTable { .. } | Errand::Drain { .. }, _) => {}
+            (Errand::Switch(_) | Errand::SetTable { .. } | Errand::Drain { .. } | Errand::Forget(_), _) => {}
             (errand, reply) => world.observer.violate(Promise::Progress, format!("{errand:?} got {reply:?}")),
         }
     }

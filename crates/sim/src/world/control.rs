@@ -117,7 +117,7 @@ impl World {
             (plans.proposed.as_ref().map(|entry| entry.epoch), plans.log.last().map(|entry| entry.epoch))
         };
         let ((was_proposed, was_last), (proposed, last)) = (epochs(&old), epochs(&plans));
-        self.observer.switching(self.agenda.now, &plans);
+        self.observer.switching(self.agenda.now, &self.control.records.view);
         if was_last.is_some() && last.is_some() {
             let steps = [
                 (Step::Proposed, proposed > was_proposed),

@@ -25,6 +25,9 @@ use crate::{Scenario, Tally};
 /// Once all is healed, the stream must end within this and a few times its natural length.
 const PATIENCE: Duration = ms(60_000);
 
+/// Far more than any scenario needs.
+const EVENTS_PER_NODE: u64 = 100_000;
+
 pub struct World {
     pub scenario: Scenario,
     pub chance: Chance,
@@ -120,7 +123,8 @@ impl World {
                 self.check_refusals();
                 break;
             }
-            if self.agenda.now > self.mischief.healed_at + natural * 8 + PATIENCE {
+            let is_thrashing = self.tally.events > EVENTS_PER_NODE * (self.disks.len() as u64 + 20);
+            if is_thrashing || self.agenda.now > self.mischief.healed_at + natural * 8 + PATIENCE {
                 let unfinished = self.observer.unfinished();
                 self.observer.check_outputs(&mut self.tally);
                 self.observer.violate(Promise::Progress, unfinished);
@@ -155,7 +159,9 @@ impl World {
 
     pub fn note(&self, what: fmt::Arguments) {
         if self.is_traced {
-            eprintln!("{:10.6} {what}", self.agenda.now.as_secs_f64());
+            // One write for each line, as standard error has no buffer.
+            let line = format!("{:10.6} {what}\n", self.agenda.now.as_secs_f64());
+            eprint!("{line}");
         }
     }
 }

@@ -221,6 +221,8 @@ impl Work {
         if let Some(plan) = run.plans.get(&job.epoch).filter(|plan| plan.nodes(job.task).is_none()) {
             let (frame, run) = (plan.home_frame(job.task), run.id);
             tell_others(up, frame, Message::Claim { run, job, by, done: true });
+            // They now wait for us, so should the result be evicted we must not wait for them.
+            self.hints.insert(job, Hint { heard: up.now, claimed_until: up.now, is_spare: true });
         }
     }
 }
