@@ -4,15 +4,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use tempfile::TempDir;
 
 use crate::checker::Checker;
 use crate::conductor::{Manner, conduct};
 use crate::job::Job;
 use crate::judge::{Audit, History, Measures};
+use crate::outside::folder;
 use crate::progress::{Observer, Progress};
 use crate::record::{self, Entry, Event};
 use crate::report::{Attempt, Report, speed};
-use crate::rig::Machine;
+use crate::rig::{IN_MEMORY, Machine};
 use crate::scenario::{ByteRate, Load, Offer, Scenario};
 use crate::search;
 use crate::trial::Trial;
@@ -117,7 +119,11 @@ impl<'a> Bench<'a> {
         let trial =
             Trial::new(Scenario::read(&record::scenario_file(&folder))?, self.job.clone(), self.seed)?;
 
-        conduct(&trial, manner, self.machine, &folder, self.observer)?;
+        // The nodes may swamp the disk, and a client that waited for it to take a line would spoil the timing.
+        let live = TempDir::with_prefix_in("retune-live-", IN_MEMORY).or_else(|_| TempDir::new())?;
+        folder::copy(&folder, live.path())?;
+        let outcome = conduct(&trial, manner, self.machine, live.path(), self.observer);
+        folder::copy(live.path(), &folder).and(outcome)?;
         let record = record::merge(&folder)?;
         let history = History::new(&trial, &record);
         let (delivered_rate, hold) = (history.delivered_rate(), scenario.load.hold);

@@ -27,6 +27,8 @@ use crate::scenario::{Kind, Scenario, Target};
 use crate::trial::Trial;
 use crate::who::{Role, Who};
 
+/// A folder whose files never reach a disk.
+pub const IN_MEMORY: &str = "/dev/shm";
 /// Group ids from here on are ours to hand out.
 const FIRST_HOST: Host = 40_000;
 
@@ -75,7 +77,7 @@ impl<'a> Rig<'a> {
         let cores = &machine.cores;
         let seating = if cluster.pinned { cores.seat(nodes, cluster.cores) } else { cores.mingle(nodes) };
         seating.clients.enter()?;
-        let base = if cluster.in_memory { Path::new("/dev/shm") } else { &machine.scratch };
+        let base = if cluster.in_memory { Path::new(IN_MEMORY) } else { &machine.scratch };
         let folder = TempDir::with_prefix_in("retune-bench-", base)?;
         let (memory_bytes, disk_bytes) = (Some(cluster.memory.0), Some(cluster.disk.0));
         let wish = Wish { nodes, etcd: cluster.etcd, cores: Some(cluster.cores), memory_bytes, disk_bytes };
