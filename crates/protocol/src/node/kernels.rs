@@ -14,6 +14,8 @@ pub(super) struct Kernels {
     built: Order,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
+    /// While a new kernel is built, a whole table lies in memory beside it.
+    pub passing_bytes: usize,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -33,6 +35,7 @@ impl Kernels {
     }
 
     pub fn finished(&mut self, is_built: bool) {
+        self.passing_bytes = 0;
         self.built = self.building.take().filter(|_| is_built).unwrap_or_default();
     }
 
@@ -56,13 +59,18 @@ impl Kernels {
             })
             .collect();
         let mut distinct: Vec<_> = Vec::new();
-        self.resident_bytes = 0;
+        let resident_before = std::mem::take(&mut self.resident_bytes);
         for (plan, piece, slice) in &shards {
             let kernel = (&plan.plan.pieces[*piece].stages, slice);
             if !distinct.contains(&kernel) {
                 distinct.push(kernel);
                 self.resident_bytes += plan.resident_bytes(*piece, slice);
             }
+        }
+        if self.resident_bytes > resident_before || order.tables != self.built.tables {
+            let tables = order.tables.chunks.values();
+            self.passing_bytes =
+                tables.map(|chunks| chunks.iter().map(|chunk| chunk.len).sum()).max().unwrap_or(0);
         }
         let effect = Effect::Prepare { run: order.run, shards: shards.clone(), tables: order.tables.clone() };
         self.building = Some(order);

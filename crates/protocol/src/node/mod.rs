@@ -158,7 +158,8 @@ impl Node {
     /// What the allowance leaves for blocks, tasks and results, after kernels and the process's own needs.
     fn room(&self) -> usize {
         let allowance = self.profile.memory_bytes as usize;
-        (allowance / 4 * 3).saturating_sub(self.kernels.resident_bytes).max(allowance / 8)
+        let kernels = self.kernels.resident_bytes + self.kernels.passing_bytes;
+        (allowance / 4 * 3).saturating_sub(kernels).max(allowance / 8)
     }
 
     fn dispatch(&mut self, link: Link, message: Message, body: Bytes) {
