@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use retune_compiler::{Bounds, Compiled};
-use retune_graph::{Front, Graph, Name, Program, StreamId};
+use retune_graph::{Front, Graph, Name, Position, Program, StreamId};
 
 use crate::Nodes;
 use crate::frames::snapshot_names;
@@ -71,11 +71,17 @@ impl Outlook {
             snapshot: if floor.0 > 0 { snapshot_names(&graph, floor, &ends) } else { Vec::new() },
             end: ends.iter().any(|&end| end != u64::MAX).then(|| {
                 // An open input is not a limit, but a finite stand-in keeps the arithmetic round loops honest.
-                graph.front(retune_graph::Position(1 << 56), &ends)
+                graph.front(Position(1 << 56), &ends)
             }),
             bounds: Bounds { floor, ends },
             graph,
         });
+    }
+
+    /// Where the work of an epoch begins. To a plan that took over at a cut, the carry there is like a snapshot.
+    pub(crate) fn base(&self, epoch: u64) -> Position {
+        let entry = self.view.plans.log.iter().skip(1).find(|entry| entry.epoch == epoch);
+        entry.map_or(Position(0), |entry| entry.cut).max(self.view.marks.floor)
     }
 
     pub fn candidates(&self, frame: u64) -> Nodes {

@@ -94,15 +94,16 @@ impl Router<'_> {
     }
 
     fn written(&self, epoch: u64, name: &Name) -> Option<Vec<Route>> {
-        let graph = &self.run.graph;
+        let (graph, base) = (&self.run.graph, self.outlook.base(epoch));
         let saved = match graph[name.stream].writer {
             Writer::Stage(stage) if graph[stage].is_sequential() => {
-                graph.written(&self.run.floor, name.stream)
+                graph.written(&graph.front(base, &self.run.bounds.ends), name.stream)
             }
             _ => 0,
         };
         let within = |range| overlap(&range, &name.tokens).map(|tokens| Name { tokens, ..name.clone() });
-        let mut routes = within(0..saved).map_or(Some(Vec::new()), |old| self.snapshot(&old))?;
+        let mut routes =
+            within(0..saved).map_or(Some(Vec::new()), |old| self.carry(base, Some(epoch), &old))?;
         if let Some(new) = within(saved..u64::MAX) {
             routes.extend(self.jobs(epoch, self.run.plans.get(&epoch)?.makers(&new)));
         }
@@ -118,10 +119,8 @@ impl Router<'_> {
         // Never from a later plan than the asker's: that one may be waiting for the asker's own carry at the cut.
         let ran_before =
             |entry: &&PlanEntry| entry.cut < position && own.is_none_or(|own| entry.epoch <= own);
-        let before = log.iter().rfind(ran_before).or(log.first())?.epoch;
-        let carriers = |epoch| Some((epoch, self.run.plans.get(&epoch)?.carriers(name, position)?));
-        let (epoch, tasks) = carriers(before).or_else(|| carriers(own?))?;
-        let mut routes = self.jobs(epoch, tasks);
+        let epoch = log.iter().rfind(ran_before).or(log.first())?.epoch;
+        let mut routes = self.jobs(epoch, self.run.plans.get(&epoch)?.carriers(name, position)?);
         if own == Some(epoch) {
             // Whoever is asked for a unit also does the ones before it: a stand-in catches up by itself.
             routes.iter_mut().for_each(|route| route.nodes = self.me.into_iter().collect());

@@ -6,6 +6,7 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 
 use super::log::edit;
+use super::switch::MOST_PLANS;
 use super::{Controller, Pending};
 use crate::block::Hash;
 use crate::machine::ms;
@@ -170,7 +171,10 @@ impl Controller {
     fn switch(&mut self, switch: Switch, pending: &mut Pending) -> Outcome {
         pending.run = Some(self.current(pending.run)?.id);
         let Some(epoch) = pending.epoch else {
-            if self.switching.is_none() && !self.view().plans.log.is_empty() {
+            // One plan too many would push out the oldest before its work is done.
+            let plans = self.view().plans.log.len();
+            let has_room = plans < MOST_PLANS || self.now > self.switched + FLOWING_TAKEOVER_PATIENCE;
+            if self.switching.is_none() && plans > 0 && has_room {
                 pending.epoch = Some(self.begin_switch(switch, "the operator asked for it".into())?);
             }
             return Ok(None);

@@ -22,7 +22,7 @@ const CUT_LEAD: Duration = ms(500);
 const PLACEMENT_LEAD: Duration = ms(500);
 /// A consumer that trails the foremost by more than this is served by the new plan instead.
 const RETIRE_PATIENCE: Duration = ms(2000);
-const MOST_PLANS: usize = 3;
+pub(super) const MOST_PLANS: usize = 3;
 
 pub(super) struct Switching {
     nodes: Vec<NodeId>,
@@ -106,8 +106,21 @@ impl Controller {
         let Some(answered) = self.consumers().map(|(consumer, _)| consumer.answered).max() else {
             return Position(0);
         };
-        let spans = run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span);
-        let grid = spans.max().unwrap_or(1).max(run.graph.frame);
+        let pieces = || {
+            run.plans.values().flat_map(|plan| {
+                plan.plan
+                    .pieces
+                    .iter()
+                    .enumerate()
+                    .map(move |(index, piece)| (piece.span, plan.is_sequential(index)))
+            })
+        };
+        // State is handed over at the cut, so every sequential unit must end there.
+        let sequential = pieces()
+            .filter(|&(_, is_sequential)| is_sequential)
+            .map(|(span, _)| span)
+            .reduce(num_integer::lcm);
+        let grid = sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1);
         Position((answered.0 + self.flow.delivery.over(CUT_LEAD)).next_multiple_of(grid))
     }
 
@@ -149,7 +162,14 @@ impl Controller {
             let front = run.graph.front(next.cut, &run.bounds.ends);
             self.consumers().all(|(consumer, stream)| consumer.delivered >= run.graph.written(&front, stream))
         };
-        let is_due = all
+        // The old plan has the state before the cut, which the next snapshot may still want.
+        let is_unneeded = self
+            .log
+            .draft
+            .run
+            .as_ref()
+            .is_some_and(|run| !run.graph.is_sequential() || run.bounds.floor >= next.cut);
+        let is_due = (all && is_unneeded)
             || (next.held && is_drained())
             || self.cut_passed.is_some_and(|since| self.now > since + RETIRE_PATIENCE);
         self.cut_passed = self.cut_passed.or(any.then_some(self.now));

@@ -93,10 +93,11 @@ impl Record {
     /// The first of a source's tokens that some unconfirmed output may depend on.
     fn first_needed(&self, feed: usize) -> u64 {
         let (graph, readings) = (&self.graph, self.workload.readings.iter().zip(&self.readings));
+        let readings = readings.filter(|(_, read)| read.confirmed < read.tokens);
         let positions =
             readings.map(|(plan, read)| graph.position_of(graph.outputs[plan.output].stream, read.confirmed));
-        let front =
-            graph.front(positions.min().expect("there is a consumer"), &vec![u64::MAX; graph.inputs.len()]);
+        let Some(position) = positions.min() else { return u64::MAX };
+        let front = graph.front(position, &vec![u64::MAX; graph.inputs.len()]);
         graph.first_needed(&front)[graph.inputs[self.workload.feeds[feed].input].stream.0]
     }
 

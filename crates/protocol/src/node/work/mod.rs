@@ -10,8 +10,8 @@ mod stealing;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use retune_compiler::{Compiled, Task, TaskId};
-use retune_graph::{Part, Position};
+use retune_compiler::{Bounds, Compiled, Task, TaskId};
+use retune_graph::{Name, Part, Position};
 
 pub(super) use self::running::Tally;
 use self::stealing::Hint;
@@ -49,6 +49,8 @@ struct Entry {
     /// Of all that it needs and makes.
     bytes: usize,
     needs: Vec<Part>,
+    /// The needs that it neither has nor is asking for.
+    unasked: Vec<Name>,
     carry: Vec<Part>,
     /// Only for a task that goes to holders.
     home: Option<stealing::Home>,
@@ -142,6 +144,7 @@ impl Work {
             phase: Phase::StandingBy,
             since: up.now,
             needs: Vec::new(),
+            unasked: task.needs.clone(),
             carry: Vec::new(),
             task: Arc::new(task),
             plan,
@@ -206,13 +209,17 @@ impl Work {
         if is_admitted(old) && !is_admitted(phase) {
             lane.admitted.remove(&job.task);
             lane.bytes -= entry.bytes;
-            entry.needs.clear();
-            self.puller.cancel(up, Tag::Needs(job));
+            // Its requests stand. Older work may exist only because of them, and that is what it was evicted for.
+            entry.unasked.extend(entry.needs.drain(..).map(|part| part.name));
         } else if is_admitted(phase) && !is_admitted(old) {
             lane.admitted.insert(job.task);
             lane.bytes += entry.bytes;
             let origin = Origin::Need { epoch: job.epoch };
-            entry.task.needs.iter().for_each(|name| self.puller.want(up, Tag::Needs(job), origin, name));
+            entry.unasked.drain(..).for_each(|name| self.puller.want(up, Tag::Needs(job), origin, &name));
+        }
+        if phase == Phase::StandingBy && old != phase {
+            entry.unasked.clone_from(&entry.task.needs);
+            self.puller.cancel(up, Tag::Needs(job));
         }
         if lane.waiting.is_empty() && lane.admitted.is_empty() {
             self.lanes.remove(&(job.epoch, job.task.piece));
@@ -230,7 +237,11 @@ impl Work {
     pub fn arrived(&mut self, up: &mut Uplink, tag: Tag, part: Part) {
         let (Tag::Needs(job) | Tag::Carry(job)) = tag else { return };
         let entry = self.entries.get_mut(&job).expect("a task's asks go with it");
-        if matches!(tag, Tag::Needs(_)) { &mut entry.needs } else { &mut entry.carry }.push(part);
+        match (tag, entry.phase) {
+            (Tag::Needs(_), Phase::Gathering) => entry.needs.push(part),
+            (Tag::Needs(_), _) => entry.unasked.push(part.name),
+            _ => entry.carry.push(part),
+        }
         self.check_gathered(up, job);
     }
 
@@ -263,5 +274,8 @@ fn task_of(up: &Uplink, job: Job) -> Option<(Arc<Compiled>, Task)> {
     let plan = run.plans.get(&job.epoch)?;
     // Nobody gets so far honestly, and beyond it the arithmetic could overflow.
     job.task.unit.checked_mul(plan.plan.pieces.get(job.task.piece)?.span).filter(|&start| start < 1 << 56)?;
-    Some((plan.clone(), plan.task(job.task, &run.bounds)?))
+    Some((
+        plan.clone(),
+        plan.task(job.task, &Bounds { floor: up.outlook.base(job.epoch), ends: run.bounds.ends.clone() })?,
+    ))
 }
