@@ -12,7 +12,7 @@ pub struct Status {
     pub state: String,
     pub run: Option<RunStatus>,
     pub nodes: Vec<NodeStatus>,
-    /// Blocks that are known to be on only one node.
+    /// Blocks of input, tables and snapshots that are known to be on only one node.
     pub single_copies: u64,
     /// In plain words, whatever holds up output or ingress.
     pub waiting_for: Vec<String>,

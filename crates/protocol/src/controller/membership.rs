@@ -176,6 +176,20 @@ impl Controller {
             .all(|node| self.report(node).is_some_and(|report| report.repaired >= version))
     }
 
+    /// How many of the tables in force, and of the snapshot at the floor, are not on two of `nodes`.
+    pub(super) fn scarce(&self, nodes: impl Iterator<Item = NodeId> + Clone) -> u64 {
+        let view = self.view();
+        let is_scarce = |has: &dyn Fn(&NodeReport) -> bool| {
+            nodes.clone().filter_map(|node| self.report(node)).filter(|report| has(report)).nth(1).is_none()
+        };
+        let in_force = view.tables.iter().filter(|entry| entry.from.is_some() && !entry.expired);
+        let tables =
+            in_force.filter(|entry| is_scarce(&|report| report.tables.contains(&entry.hash))).count();
+        let snapshot = !view.marks.snapshot.is_empty()
+            && is_scarce(&|report| report.snapshots.contains(&view.marks.floor));
+        tables as u64 + u64::from(snapshot)
+    }
+
     fn clear_doubts(&mut self) {
         let view = self.view();
         let doubts: Vec<(NodeId, Doubt)> =
@@ -210,14 +224,9 @@ impl Controller {
             }
             State::Up => State::Draining,
             State::Draining => {
-                let has_snapshot =
-                    view.marks.snapshot.iter().filter(|&&other| view.roster.serves(other)).count() < 2;
                 let has_work = view.plans.basis.contains(&node)
                     || self.report(node).is_some_and(|report| report.usage.queue > 0);
-                let lacks_tables = |other| self.report(other).is_none_or(|report| report.prepared == 0);
-                let has_tables = !view.plans.log.is_empty()
-                    && view.roster.serving().filter(|&other| !lacks_tables(other)).count() < 2;
-                let is_needed = has_work || has_tables || (has_snapshot && !view.marks.snapshot.is_empty());
+                let is_needed = has_work || self.scarce(view.roster.serving()) > 0;
                 if is_needed || !self.is_repaired(view.roster.changed) {
                     return Ok(false);
                 }

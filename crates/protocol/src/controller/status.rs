@@ -53,7 +53,8 @@ impl Controller {
             epoch: view.plans.log.last().map_or(0, |entry| entry.epoch),
             state: state.into(),
             run: run.map(|run| self.run_status(run)),
-            single_copies: nodes.iter().map(|node| node.single_copies).sum(),
+            single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
+                + self.scarce(view.roster.alive()),
             waiting_for: run.map_or(Vec::new(), |run| self.waiting_for(run)),
             controller: self.address.clone(),
             controller_pid: self.pid,

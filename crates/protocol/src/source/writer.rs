@@ -153,9 +153,13 @@ impl Writer {
             self.adopting = self.adopting.split_off(&first_frame);
             self.fetching = self.fetching.split_off(&first_frame);
         }
-        while let Some((frame, bytes)) = self.sealed.front().cloned()
-            && (frame < first_frame || self.write(up, frame, &bytes)?)
-        {
+        while let Some((frame, bytes)) = self.sealed.front().cloned() {
+            match if frame < first_frame { Ok(true) } else { self.write(up, frame, &bytes) } {
+                Ok(true) => {}
+                // What comes before is stored first. It may fill a gap, and let the next incarnation begin beyond this.
+                Err(failure) if self.copies.bytes == 0 => return Err(failure),
+                _ => break,
+            }
             self.sealed.pop_front();
             self.checked =
                 self.begun.max(self.id.tokens(frame).start) + (bytes.len() / self.id.token_bytes) as u64;

@@ -173,7 +173,7 @@ impl fmt::Display for Brief<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
             Message::Update(update) => write!(f, "Update {}..{}", update.since, update.head.version),
-            other => write!(f, "{:.900}", format!("{other:?}")),
+            other => write!(f, "{:.3000}", format!("{other:?}")),
         }
     }
 }

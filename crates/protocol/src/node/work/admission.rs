@@ -10,6 +10,9 @@ use crate::uplink::Uplink;
 /// A holder's input is on its own disk, so reading further ahead than this gains nothing.
 const HOLDER_READ_AHEAD: usize = 2;
 
+/// However small the tasks, each costs requests, which must all be made again whenever routes change.
+const MOST_AHEAD: usize = 32;
+
 impl Work {
     pub fn admit(&mut self, up: &mut Uplink, most_bytes: usize) {
         let share = most_bytes / self.lanes.len().max(1);
@@ -22,7 +25,8 @@ impl Work {
                 && let Some(&task) = lane.waiting.first()
             {
                 let entry = &self.entries[&Job { epoch, task }];
-                let is_deep = entry.home.is_some() && lane.admitted.len() >= self.cores + HOLDER_READ_AHEAD;
+                let ahead = if entry.home.is_some() { HOLDER_READ_AHEAD } else { MOST_AHEAD };
+                let is_deep = lane.admitted.len() >= self.cores + ahead;
                 let fits = lane.bytes + entry.bytes <= share && !is_deep;
                 let is_running =
                     |&&task: &&_| matches!(self.entries[&Job { epoch, task }].phase, Phase::Running { .. });
