@@ -54,3 +54,7 @@ Large messages of all links share one allowance while they arrive. That alone wo
 stop in mid-message starve everyone, for as long as the time limit. Shortening the limit would instead cut
 links at every pause. So a stalled message is given 30 s if nobody is waiting for its room, and between 1 and
 2 s if somebody is. Small messages need no room at all.
+
+An open connection costs about 21 kB, both ends together and with a 4 KiB body on its way (peak resident memory of the
+example with `--links 2000` against `--links 1`). With 4,000 dials at one instant a link was lost. The likely cause is by
+design: beyond 2,048 unfinished handshakes a listener drops the oldest, and its owner has to dial again.

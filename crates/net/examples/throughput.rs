@@ -38,10 +38,10 @@ fn main() {
     let security = Security::new(&file).unwrap();
     let count = (options.gigabytes * 1e9) as u64 / options.body_bytes as u64;
     let (announce, address) = std::sync::mpsc::channel();
-    std::thread::scope(|scope| {
-        scope.spawn(|| run(receive(security.clone(), count, announce, options)));
-        run(send(security.clone(), count, address.recv().unwrap(), options));
-    });
+    let receiving = security.clone();
+    let receiver = std::thread::spawn(move || run(receive(receiving, count, announce, options)));
+    run(send(security, count, address.recv().unwrap(), options));
+    receiver.join().unwrap();
 }
 
 async fn receive(
