@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::NodeId;
-use retune_graph::{Name, Part, Position, Region, Slice, StreamId, gather};
+use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId, gather};
 
 use crate::failure::{Failure, check_run, find_endpoint};
+use crate::frames::input_width;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::pull::Puller;
@@ -16,7 +17,7 @@ use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Reply, Request};
 use crate::route::Origin;
 use crate::uplink::Uplink;
-use crate::view::RunId;
+use crate::view::{RunId, SourceEntry, View};
 use crate::{Link, Machine, Message, Net, Time};
 
 const MOST_ASKS: usize = 32768;
@@ -175,12 +176,21 @@ impl Consumer {
         let window = (u128::from(view.marks.window) * u128::from(rate.count) / u128::from(rate.per)) as u64;
         let fits = self.most_bytes / (reading.region.elements() * graph[stream].shape.elem.bytes());
         let until = (reading.taken + window.min(fits as u64).max(1)).min(running.length(stream));
+        let sure = graph.written(&running.ingested, stream);
+        let sure = if sure < running.length(stream) && may_outrun(graph, view, &self.slice) {
+            sure
+        } else {
+            u64::MAX
+        };
         // Whole units are asked for, as each request costs a node the same however little it names.
         let (graph, plan) = (graph.clone(), plan.clone());
         let span = plan.plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
         while reading.asked < until && self.puller.len() < MOST_ASKS {
             let unit_end = Position((graph.position_of(stream, reading.asked).0 / span + 1) * span);
             let end = graph.written(&graph.front(unit_end, &vec![u64::MAX; graph.inputs.len()]), stream);
+            if end > sure {
+                break;
+            }
             let name = Name { stream, tokens: reading.asked..end, region: reading.region.clone() };
             self.puller.want(&mut self.up, (), Origin::Output, &name);
             reading.asked = end;
@@ -255,6 +265,16 @@ impl Consumer {
         self.failure = Some(failure);
         self.puller.clear(&mut self.up);
     }
+}
+
+/// Whether a slice may be computed without some source, and so beyond where that one ends the stream.
+fn may_outrun(graph: &Graph, view: &View, slice: &Slice) -> bool {
+    graph.inputs.iter().enumerate().any(|(input, endpoint)| {
+        let axis = graph[endpoint.stream].shape.axes.first();
+        let is_whole =
+            |source: &SourceEntry| source.input == input && source.range.len() == input_width(graph, input);
+        axis.is_some_and(|axis| slice.0.contains_key(&axis.name)) && !view.sources.iter().any(is_whole)
+    })
 }
 
 impl Reading {

@@ -123,12 +123,7 @@ impl Node {
                 let Some(made) = self.work.finished(&mut self.up, ticket, outcome, elapsed, processor) else {
                     return;
                 };
-                made.parts.into_iter().for_each(|part| self.results.keep(part, made.job, made.end));
-                for asker in made.askers {
-                    // One that it does not cover was asked under other bounds, and will be asked again.
-                    self.serve_result(asker);
-                    self.cancel(asker);
-                }
+                self.serve_made(made);
             }
         }
     }

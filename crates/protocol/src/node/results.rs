@@ -7,7 +7,7 @@ use retune_graph::{Name, Part, Position, StreamId};
 use crate::Job;
 
 /// Results of one stream that end together, or nearly, are few: one for each local shard and plan.
-const NEIGHBOURS: usize = 12;
+const NEIGHBOURS: usize = 64;
 
 type Place = (StreamId, u64, u64);
 
@@ -26,15 +26,22 @@ struct Kept {
     end: Position,
     /// Elements that nobody has had yet.
     unserved: usize,
+    /// To make it again takes every unit since the last snapshot.
+    is_carry: bool,
 }
 
 impl Results {
-    pub fn keep(&mut self, part: Part, job: Job, end: Position) {
+    pub fn keep(&mut self, part: Part, job: Job, end: Position, is_carry: bool) {
+        let Name { stream, tokens, .. } = &part.name;
+        let mut alike = self.by_name.range((*stream, tokens.end, 0)..=(*stream, tokens.end, u64::MAX));
+        if let Some((&(_, _, number), old)) = alike.find(|(_, old)| old.part.name == part.name) {
+            self.remove((old.end, number));
+        }
         self.next += 1;
         self.bytes += part.bytes.len();
         let place = (part.name.stream, part.name.tokens.end, self.next);
         self.by_age.insert((end, self.next), place);
-        self.by_name.insert(place, Kept { unserved: part.name.elements(), part, job, end });
+        self.by_name.insert(place, Kept { unserved: part.name.elements(), part, job, end, is_carry });
     }
 
     pub fn serve(&mut self, name: &Name) -> Option<(&Part, Job)> {
@@ -64,7 +71,8 @@ impl Results {
     pub fn shrink(&mut self, most_bytes: usize) {
         while self.bytes > most_bytes {
             let served = self.by_age.iter().find(|(_, place)| self.by_name[place].unserved == 0);
-            let Some((&age, _)) = served.or(self.by_age.last_key_value()) else { return };
+            let youngest = || self.by_age.iter().rfind(|(_, place)| !self.by_name[place].is_carry);
+            let Some((&age, _)) = served.or_else(youngest).or(self.by_age.first_key_value()) else { return };
             self.remove(age);
         }
     }

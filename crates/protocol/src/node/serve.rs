@@ -7,6 +7,7 @@ use retune_buffer::Buffer;
 use retune_graph::{Name, Part};
 
 use super::Node;
+use super::work::Made;
 use crate::block::{Key, checksum};
 use crate::frames::block_name;
 use crate::uplink::MYSELF;
@@ -101,8 +102,30 @@ impl Node {
         }
     }
 
+    pub(super) fn serve_made(&mut self, made: Made) {
+        for (index, part) in made.parts.iter().enumerate() {
+            self.results.keep(
+                part.clone(),
+                made.job,
+                made.task.positions.end,
+                index >= made.task.makes.len(),
+            );
+        }
+        for asker in made.askers {
+            if self.serve_result(asker).is_some() {
+                continue;
+            }
+            // The cache looks only so far. A name that no part covers was asked under other bounds, and will be asked again.
+            let name = &self.demand.wants[&asker].name;
+            match made.parts.iter().find(|part| part.name.contains(name)) {
+                Some(part) => self.answer(asker, cut_out(part, name), Some(made.job.epoch)),
+                None => self.cancel(asker),
+            }
+        }
+    }
+
     /// Returns the job that had made it, if the want could be answered.
-    pub(super) fn serve_result(&mut self, asker: Asker) -> Option<Job> {
+    fn serve_result(&mut self, asker: Asker) -> Option<Job> {
         let name = &self.demand.wants.get(&asker)?.name;
         let (part, job) = self.results.serve(name)?;
         let bytes = cut_out(part, name);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use retune_compiler::{Bounds, Compiled, Task, TaskId};
 use retune_graph::{Name, Part, Position};
 
-pub(super) use self::running::Tally;
+pub(super) use self::running::{Made, Tally};
 use self::stealing::Hint;
 use super::Effect;
 use super::serve::Asker;

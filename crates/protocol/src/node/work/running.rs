@@ -1,8 +1,10 @@
 //! Gives each free core the oldest task that can run, and keeps count of how the work went.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use retune_compiler::Task;
 use retune_graph::{Fault, Part, Position};
 
 use super::{Phase, Work};
@@ -28,7 +30,7 @@ pub(in crate::node) struct Tally {
 
 pub(in crate::node) struct Made {
     pub job: Job,
-    pub end: Position,
+    pub task: Arc<Task>,
     pub parts: Vec<Part>,
     pub askers: Vec<Asker>,
 }
@@ -118,7 +120,7 @@ impl Work {
                 let entry = self.remove(up, job);
                 return Some(Made {
                     job,
-                    end: entry.task.positions.end,
+                    task: entry.task,
                     parts,
                     askers: entry.askers.into_iter().collect(),
                 });
