@@ -1,6 +1,7 @@
 //! `cargo xtask test`: every check of the repository, on any fresh Debian machine.
 
 mod needs;
+mod plant;
 #[cfg(test)]
 mod tidy;
 mod tools;
@@ -25,6 +26,8 @@ enum Task {
     },
     /// Only fetch what the tests need
     Tools,
+    /// Plant known bugs one at a time, in a copy of the code, and see that the simulator catches each
+    Plant,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -45,7 +48,11 @@ fn main() -> Result<()> {
     sh.change_dir(root());
     let target = root().join(sh.var_os("CARGO_TARGET_DIR").map_or("target".into(), PathBuf::from));
     let privileged = cmd!(sh, "id -u").read()? == "0";
-    let Task::Test { steps, skip_none } = task else { return tools::provide(&sh, &target, privileged) };
+    let (steps, skip_none) = match task {
+        Task::Test { steps, skip_none } => (steps, skip_none),
+        Task::Tools => return tools::provide(&sh, &target, privileged),
+        Task::Plant => return plant::run(&sh, &target.join("plant")),
+    };
     ensure!(privileged || !skip_none, "some tests need root, so run this as root or without --skip-none");
     tools::provide(&sh, &target, privileged)?;
 

@@ -31,7 +31,7 @@ pub struct NodeReport {
     pub silent: Vec<NodeId>,
     pub waiting: Option<Waiting>,
     pub fault: Option<Fault>,
-    /// Why its last write failed, until one succeeds.
+    /// Why its last write failed, if that was lately.
     pub disk_trouble: Option<String>,
     pub usage: Usage,
 }

@@ -24,6 +24,8 @@ pub struct Scenario {
     /// One after the other. All but the last are stopped part of the way.
     pub programs: Vec<Workload>,
     pub faults: Vec<(When, Fault)>,
+    /// Nodes and controllers also get garbled copies of what is sent to them. All that is asked then is that nothing panics.
+    pub is_garbled: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -121,6 +123,7 @@ impl Scenario {
             is_calm,
             programs: cases.iter().map(|case| Workload::draw(case, nodes, is_calm, chance)).collect(),
             faults: Vec::new(),
+            is_garbled: false,
         }
     }
 }

@@ -83,7 +83,11 @@ impl Controller {
     }
 
     fn doubt(&self) -> Option<Doubt> {
-        self.view().run.is_some().then(|| Doubt { version: self.log.next(), limit: self.view().marks.limit })
+        self.view().run.is_some().then(|| Doubt {
+            version: self.log.next(),
+            limit: self.view().marks.limit,
+            is_forgotten: false,
+        })
     }
 
     pub(super) fn beat(&mut self, node: NodeId, report: NodeReport) {
@@ -196,7 +200,7 @@ impl Controller {
             view.roster.iter().filter_map(|(node, member)| Some((node, member.doubt?))).collect();
         let Some(newest) = doubts.iter().map(|(_, doubt)| doubt.version).max() else { return };
         // With two in doubt and one of them away, a block that only those two had could still turn up.
-        let is_complete = doubts.len() == 1 || doubts.iter().all(|&(node, _)| view.roster.is_alive(node));
+        let is_complete = doubts.len() == 1 || !view.roster.0.iter().any(Member::is_awaited);
         let is_made_good = is_complete && self.is_repaired(newest);
         let frame = self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
         let is_outrun = |doubt: Doubt| view.marks.first_frame * frame >= doubt.limit.0;

@@ -204,13 +204,8 @@ impl Controller {
                 format!("the subscription `{name}` to confirm `{output}` beyond {}: the disks are full, so ingress is held", slowest.confirmed)
             }));
         }
-        let away = names(
-            &mut view
-                .roster
-                .iter()
-                .filter(|(_, m)| m.state == State::Down && m.doubt.is_some())
-                .map(|(node, _)| node),
-        );
+        let away =
+            names(&mut view.roster.iter().filter(|(_, member)| member.is_awaited()).map(|(node, _)| node));
         let is_surveying = view
             .sources
             .iter()

@@ -78,7 +78,7 @@ impl Node {
 
     pub(super) fn written(&mut self, label: Label, outcome: Result<(), String>) {
         let is_synced = outcome.is_ok();
-        self.disk_trouble = outcome.err();
+        self.disk_trouble = outcome.err().map(|why| (why, self.up.now));
         let owed = self.holdings.written(label, is_synced, self.up.view().roster.changed);
         // Only now, after the sync: the source forgets a block once two nodes have said this.
         let receipt = self.receipt().filter(|_| is_synced && self.is_current(label.run));

@@ -59,7 +59,7 @@ pub struct Node {
     chores: report::Chores,
     meters: Meters,
     disk_bytes: u64,
-    disk_trouble: Option<String>,
+    disk_trouble: Option<(String, Time)>,
     out: VecDeque<Effect>,
 }
 

@@ -10,6 +10,8 @@ use crate::view::Head;
 use crate::{Message, Time};
 
 const REMEMBER_EVERY: Duration = ms(5000);
+/// A disk in trouble is given no snapshots, so it might otherwise never show that it has recovered.
+const TROUBLE_LASTS: Duration = ms(5000);
 
 /// The controller's load stays level as the cluster grows beyond 400 nodes.
 pub(crate) fn beat_interval(nodes: usize) -> Duration {
@@ -71,7 +73,11 @@ impl Node {
             silent: self.up.peers.accused(self.up.now),
             waiting: self.work.puller.waiting(&self.up),
             fault: tally.fault.clone(),
-            disk_trouble: self.disk_trouble.clone(),
+            disk_trouble: self
+                .disk_trouble
+                .clone()
+                .filter(|&(_, when)| self.up.now < when + TROUBLE_LASTS)
+                .map(|(why, _)| why),
             usage: Usage {
                 clock: self.up.now,
                 pieces: tally.pieces.values().cloned().collect(),

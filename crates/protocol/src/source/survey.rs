@@ -68,7 +68,7 @@ impl Survey {
             .retain(|_, (receipt, _)| receipt.roster > roster.changed || roster.vouches_for(receipt.holder));
         let mut missing = BTreeSet::new();
         for (node, member) in
-            roster.iter().filter(|(_, member)| member.state != State::Down || member.doubt.is_some())
+            roster.iter().filter(|(_, member)| member.state != State::Down || member.is_awaited())
         {
             match self.answers.get(&node) {
                 Some((receipt, _)) if receipt.roster <= roster.changed => continue,

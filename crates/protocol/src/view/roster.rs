@@ -45,6 +45,15 @@ pub struct Doubt {
     pub version: u64,
     /// It can have had nothing beyond this.
     pub limit: Position,
+    /// The operator says that it will never be back. It is not waited for, but the partners of its blocks must be.
+    pub is_forgotten: bool,
+}
+
+impl Member {
+    /// Whether it is down, and may yet come back with blocks that nobody else has.
+    pub fn is_awaited(&self) -> bool {
+        self.state == State::Down && self.doubt.is_some_and(|doubt| !doubt.is_forgotten)
+    }
 }
 
 /// Indexed by [`NodeId`]. A name keeps its number for ever.

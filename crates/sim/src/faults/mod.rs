@@ -2,6 +2,7 @@
 
 mod destroy;
 mod draw;
+mod garble;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -125,14 +125,23 @@ impl Record {
     }
 }
 
-fn copies(label: Label, bytes: &[u8], disks: &[Disk], nodes: impl Iterator<Item = usize>) -> BTreeSet<usize> {
+/// A node cannot know of a flipped bit before it reads it, so for some purposes a rotten copy counts.
+fn copies(
+    label: Label,
+    bytes: &[u8],
+    disks: &[Disk],
+    counts_rotten: bool,
+    nodes: impl Iterator<Item = usize>,
+) -> BTreeSet<usize> {
     let has = |&node: &usize| {
         let (image, first) = (&disks[node].image, Label { incarnation: 0, len: 0, crc: 0, ..label });
         let mut alike = image
             .blocks
             .range(first..)
             .take_while(|(other, _)| (other.run, other.key) == (label.run, label.key));
-        alike.any(|(other, theirs)| theirs.starts_with(bytes) && !image.rotten.contains(other))
+        alike.any(|(other, theirs)| {
+            theirs.starts_with(bytes) && (counts_rotten || !image.rotten.contains(other))
+        })
     };
     nodes.filter(has).collect()
 }
@@ -219,7 +228,7 @@ impl Observer {
         let record = self.run(label.run);
         let Some((feed, tokens)) = record.needed(label) else { return };
         let bytes = &bytes[..(tokens.end - tokens.start) as usize * record.token_bytes(feed)];
-        let holders = copies(label, bytes, disks, self.history(label).iter().map(|&(node, _)| node));
+        let holders = copies(label, bytes, disks, true, self.history(label).iter().map(|&(node, _)| node));
         if holders.len() < 2 && !holders.contains(&node) && record.is_accepted(feed, tokens.clone(), bytes) {
             let what = format!(
                 "n{node} freed tokens {tokens:?} of source {feed}, which are needed and now only on {holders:?}"
@@ -237,7 +246,7 @@ impl Observer {
         };
         let others = || history.iter().map(|&(other, _)| other).filter(|&other| other != node);
         let is_last =
-            |bytes: &[u8]| ours.starts_with(bytes) && copies(label, bytes, disks, others()).is_empty();
+            |bytes: &[u8]| ours.starts_with(bytes) && copies(label, bytes, disks, false, others()).is_empty();
         let (is_kept, is_relied_on) = match label.key {
             Key::Input { frame, .. } => (frame >= view.marks.first_frame, false),
             Key::Snapshot { position, .. } => (position >= view.marks.floor, position == view.marks.floor),

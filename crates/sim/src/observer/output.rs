@@ -93,9 +93,17 @@ impl Observer {
         }
         let stream = graph.outputs[record.workload.readings[reading].output].stream;
         let awaited = awaited(&record.plans[&delivery.epoch], stream, end - 1);
-        if let Some((last, before)) =
-            read.last.replace((now, awaited)).filter(|&(last, _)| self.switching_until > Some(last))
-        {
+        let last = read.last.replace((now, awaited));
+        // Nodes do the oldest work first, so under a backlog one consumer rightly waits while another catches up with it.
+        if record.workload.cost > record.workload.period {
+            let ahead = record
+                .readings
+                .iter_mut()
+                .filter_map(|other| other.last.as_mut())
+                .filter(|(_, theirs)| *theirs > awaited);
+            ahead.for_each(|(last, _)| *last = now);
+        }
+        if let Some((last, before)) = last.filter(|&(last, _)| self.switching_until > Some(last)) {
             let spacing = record.workload.period * awaited.saturating_sub(before) as u32 / graph.frame as u32;
             let stall = (now - last).saturating_sub(spacing);
             self.longest_stall = self.longest_stall.max(stall);

@@ -121,8 +121,7 @@ impl Turn<'_> {
     }
 
     fn perform(&mut self, effect: Net, machine: &impl Machine) {
-        let address =
-            |node: NodeId| Some(Host::Node(machine.address(node)?.parse().expect("an address is a number")));
+        let address = |node: NodeId| Some(Host::Node(machine.address(node)?.parse().ok()?));
         self.world.perform(self.pid, effect, address);
     }
 

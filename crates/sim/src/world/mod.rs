@@ -123,6 +123,12 @@ impl World {
                 self.check_refusals();
                 break;
             }
+            if self.scenario.is_garbled {
+                self.observer.violation = None;
+                if self.agenda.now > natural * 2 || self.tally.events > EVENTS_PER_NODE {
+                    return;
+                }
+            }
             let is_thrashing = self.tally.events > EVENTS_PER_NODE * (self.disks.len() as u64 + 20);
             if is_thrashing || self.agenda.now > self.mischief.healed_at + natural * 8 + PATIENCE {
                 let unfinished = self.observer.unfinished();
@@ -130,7 +136,9 @@ impl World {
                 self.observer.violate(Promise::Progress, unfinished);
             }
         }
-        self.observer.check_outputs(&mut self.tally);
+        if !self.scenario.is_garbled {
+            self.observer.check_outputs(&mut self.tally);
+        }
     }
 
     fn happen(&mut self, event: Event) {

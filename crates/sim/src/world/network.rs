@@ -131,7 +131,14 @@ impl World {
             }
             false => message,
         };
-        self.transmit(end ^ 1, Packet::Message(message, Bytes::copy_from_slice(&body)));
+        let body = Bytes::copy_from_slice(&body);
+        if !matches!(self.network.ends[end ^ 1].host, Host::Client(_))
+            && let Some(garbled) = self.garble(&message)
+        {
+            self.trace(pid, format_args!("   and garbled {}", super::Brief(&garbled)));
+            self.transmit(end ^ 1, Packet::Message(garbled, body.clone()));
+        }
+        self.transmit(end ^ 1, Packet::Message(message, body));
     }
 
     fn dial(&mut self, pid: Pid, link: Link, host: Host) -> usize {

@@ -1,0 +1,33 @@
+//! Makes well-formed nonsense out of real messages, which reaches far deeper than noise would.
+
+use retune_protocol::Message;
+use retune_protocol::request::Request;
+
+use crate::world::World;
+
+const AWKWARD: [u64; 10] = [0, 1, 2, 7, 200, 1 << 20, u32::MAX as u64, 1 << 55, u64::MAX - 1, u64::MAX];
+
+impl World {
+    /// Now and then, the message with a few of its numbers changed.
+    pub fn garble(&mut self, message: &Message) -> Option<Message> {
+        let has_begun = self.observer.runs[0].began <= self.now();
+        if !self.scenario.is_garbled || !has_begun || !self.chance.odds(0.2) {
+            return None;
+        }
+        let mut bytes = postcard::to_stdvec(message).expect("it encodes");
+        for _ in 0..self.chance.within(1..=3) {
+            let start = self.chance.within(0..bytes.len());
+            let len = bytes[start..].iter().position(|byte| byte & 0x80 == 0).map_or(1, |last| last + 1);
+            let number = postcard::to_stdvec(&self.chance.pick(&AWKWARD)).expect("it encodes");
+            bytes.splice(start..start + len, number);
+        }
+        match postcard::from_bytes(&bytes).ok()? {
+            // Views are believed, as only members can send them. And after a stop there is nothing left to upset.
+            Message::Update(_) => None,
+            Message::Request { request, .. } if matches!(*request, Request::Stop | Request::Submit(_)) => {
+                None
+            }
+            garbled => Some(garbled),
+        }
+    }
+}
