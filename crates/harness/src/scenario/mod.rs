@@ -54,7 +54,9 @@ pub struct Cluster {
     pub nodes: usize,
     /// Cores, memory and disk are each node's allowance.
     pub cores: usize,
+    #[serde(serialize_with = "exactly")]
     pub memory: ByteSize,
+    #[serde(serialize_with = "exactly")]
     pub disk: ByteSize,
     /// Whether each node is held to cores of its own.
     pub pinned: bool,
@@ -65,6 +67,11 @@ pub struct Cluster {
     pub fixed_tables: bool,
     /// The first plan: a layout, or a plan file.
     pub plan: Option<String>,
+}
+
+/// A size would write itself rounded, and the nodes would get another allowance than was asked for.
+fn exactly<S: serde::Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_u64(size.0)
 }
 
 impl Default for Cluster {

@@ -28,6 +28,8 @@ fn the_main_job_is_not_eased() {
     assert_eq!(antennas, [128, 64, 64, 48, 40, 32, 28, 24, 20, 16, 12, 12, 8, 8, 4, 4]);
     assert_eq!(job.consumers.iter().map(|tap| tap.shape.elements()).collect::<Vec<_>>(), [256 * 1024; 2]);
     assert_eq!((scenario.cluster.nodes, scenario.cluster.cores, scenario.load.hold), (12, 1, 60.0));
+    let derived = Scenario::read(&scenarios().join("search.toml")).unwrap().cluster;
+    assert_eq!((derived.memory.0, derived.disk.0), (2_000_000_000, 4_000_000_000));
     assert!(scenario.cluster.pinned && !scenario.cluster.in_memory);
 
     let pauses = scenario.pauses.unwrap().of(Role::Node.number(0), 1).take(20_000).collect::<Vec<_>>();
