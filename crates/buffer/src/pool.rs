@@ -32,6 +32,18 @@ pub fn usage() -> Usage {
     Usage { lent: pool.lent, resident: pool.resident() }
 }
 
+/// Keeps `bytes` resident from now on, whether lent or not, and touches them at once.
+///
+/// A first touch costs far more than filling the page, above all in a virtual machine. Paid under load, it
+/// builds a backlog, which needs more memory still.
+pub fn reserve(bytes: usize) {
+    lock().reserved = bytes;
+    let mut touched = Vec::new();
+    while usage().resident + CHUNK <= bytes {
+        touched.push(crate::Buffer::zeroed(CHUNK));
+    }
+}
+
 pub fn take(pages: usize) -> NonNull<u8> {
     let mut pool = lock();
     let start = pool.take(pages);
@@ -65,6 +77,7 @@ fn sweep() {
 struct Pool {
     regions: Vec<Region>,
     lent: usize,
+    reserved: usize,
     /// The most that was lent in each of the last seconds, the newest first.
     peaks: [usize; REMEMBERED],
     /// Whether a thread is running [`sweep`].
@@ -73,7 +86,7 @@ struct Pool {
 
 impl Pool {
     const fn new() -> Pool {
-        Pool { regions: Vec::new(), lent: 0, peaks: [0; REMEMBERED], swept: false }
+        Pool { regions: Vec::new(), lent: 0, reserved: 0, peaks: [0; REMEMBERED], swept: false }
     }
 
     fn resident(&self) -> usize {
@@ -108,7 +121,7 @@ impl Pool {
 
     fn shrink(&mut self) {
         let peak = self.peaks.into_iter().fold(0, usize::max);
-        let mut excess = self.resident().saturating_sub(peak + peak / 16 + SLACK);
+        let mut excess = self.resident().saturating_sub(self.reserved.max(peak + peak / 16 + SLACK));
         for region in self.regions.iter_mut().rev() {
             excess = excess.saturating_sub(region.release(excess));
         }

@@ -3,12 +3,16 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use retune_graph::Graph;
 use retune_net::{ClusterFile, Limits};
+use retune_protocol::frames::position_bytes;
 use retune_protocol::view::Profile;
 
 use crate::Error;
 
 const MIB: u64 = 1 << 20;
+/// For each core, between a frame's arrival and the floor's passing it, with some to spare for a pause.
+const FRAMES_IN_FLIGHT: u64 = 18;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -39,6 +43,17 @@ impl Settings {
             (self.disk_bytes >= 4 * MIB, "a node needs at least 4 MiB of disk"),
         ];
         demands.into_iter().find(|(met, _)| !met).map_or(Ok(()), |(_, demand)| Err(Error::Allowance(demand)))
+    }
+
+    /// The memory and the disk that a busy node keeps in use for this program.
+    pub(crate) fn working_set(&self, graph: &Graph) -> (usize, u64) {
+        let frames =
+            (position_bytes(graph) * graph.frame as f64) as u64 * FRAMES_IN_FLIGHT * self.cores as u64;
+        let tables: u64 = graph.tables.iter().map(|table| table.shape.bytes() as u64).sum();
+        (
+            (frames + tables).min(self.memory_bytes / 4 * 3) as usize,
+            (frames + tables).min(self.disk_bytes / 2),
+        )
     }
 
     pub(crate) fn limits(&self) -> Limits {

@@ -8,6 +8,7 @@ use retune_net::{Listener, Security};
 use retune_protocol::block::Label;
 use retune_protocol::node::{Effect, Event, Memo, Node};
 use retune_protocol::report::Meters;
+use retune_protocol::view::RunId;
 use retune_protocol::{Machine, Time};
 use retune_shell::Links;
 use retune_store::Store;
@@ -42,6 +43,8 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         workers: Workers::start(settings.cores, &store.reader(), &answers),
         reads: reader::start(store.reader(), answers.clone()),
         writer: Writer::start(store, memo_file, answers),
+        settings,
+        run: None,
         metered: None,
         refusal: None,
         disk_trouble: None,
@@ -75,6 +78,8 @@ fn recover(
 }
 
 struct Shell {
+    settings: Settings,
+    run: Option<RunId>,
     node: Node,
     links: Links,
     events: UnboundedReceiver<Event>,
@@ -132,10 +137,23 @@ impl Shell {
             Effect::Free(label) => self.writer.send(Change::Free(label)),
             Effect::Remember(memo) => self.writer.send(Change::Remember(memo)),
             Effect::Read(label) => self.reads.send(label).expect("the reader outlives the shell"),
-            Effect::Prepare { run, shards, tables } => self.workers.prepare(run, shards, tables),
+            Effect::Prepare { run, shards, tables } => {
+                if std::mem::replace(&mut self.run, run) != run {
+                    self.reserve();
+                }
+                self.workers.prepare(run, shards, tables);
+            }
             Effect::Run(work) => self.workers.run(work),
             Effect::Abandon { ticket } => self.workers.abandon(ticket),
         }
+    }
+
+    /// Takes what a run will use before its input comes, and gives it back afterwards.
+    fn reserve(&self) {
+        let (memory, disk) =
+            self.node.outlook().run.as_ref().map_or((0, 0), |run| self.settings.working_set(&run.graph));
+        self.workers.reserve(memory);
+        self.writer.send(Change::Reserve(disk));
     }
 
     /// Just before a tick, which may report the readings.

@@ -25,9 +25,14 @@ const IDLE: Duration = Duration::from_secs(2);
 type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
 type Order = (Arc<Workshop>, Work, Arc<AtomicBool>);
 
+enum Preparation {
+    Memory(usize),
+    Kernels(Arc<Workshop>, Shards, Arc<TableIndex>),
+}
+
 pub struct Workers {
     orders: Sender<Order>,
-    preparations: Sender<(Arc<Workshop>, Shards, Arc<TableIndex>)>,
+    preparations: Sender<Preparation>,
     run: Option<RunId>,
     workshop: Arc<Workshop>,
     /// By ticket, for each task that has not been answered.
@@ -41,20 +46,30 @@ impl Workers {
             let (queue, store, events) = (queue.clone(), store.clone(), events.clone());
             spawn_yielding(&format!("worker{index}"), move || work(&queue, &store, &events));
         }
-        let (preparations, queue) =
-            crossbeam_channel::unbounded::<(Arc<Workshop>, Shards, Arc<TableIndex>)>();
+        let (preparations, queue) = crossbeam_channel::unbounded();
         let (store, events) = (store.clone(), events.clone());
         spawn_yielding("preparer", move || {
-            for (workshop, shards, index) in queue {
-                let _ = events.send(prepare(&workshop, &shards, &StoredTables::new(&index, &store)));
+            for preparation in queue {
+                match preparation {
+                    Preparation::Memory(bytes) => retune_buffer::reserve(bytes),
+                    Preparation::Kernels(workshop, shards, index) => {
+                        let _ = events.send(prepare(&workshop, &shards, &StoredTables::new(&index, &store)));
+                    }
+                }
             }
         });
         Workers { orders, preparations, run: None, workshop: Arc::default(), abandoned: HashMap::new() }
     }
 
+    pub fn reserve(&self, bytes: usize) {
+        self.preparations.send(Preparation::Memory(bytes)).expect("the preparer outlives the shell");
+    }
+
     pub fn prepare(&mut self, run: Option<RunId>, shards: Shards, tables: Arc<TableIndex>) {
         let workshop = self.workshop(run);
-        self.preparations.send((workshop, shards, tables)).expect("the preparer outlives the shell");
+        self.preparations
+            .send(Preparation::Kernels(workshop, shards, tables))
+            .expect("the preparer outlives the shell");
     }
 
     pub fn run(&mut self, work: Work) {

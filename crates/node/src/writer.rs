@@ -20,6 +20,7 @@ pub enum Change {
     Write(Label, Bytes),
     Free(Label),
     Remember(Memo),
+    Reserve(u64),
 }
 
 pub struct Writer {
@@ -78,8 +79,12 @@ impl Disk {
     /// As if one by one, except that a memo may be saved sooner and a block freed later.
     fn apply(&mut self, mut changes: Vec<Change>) {
         changes.retain(|change| {
-            let Change::Remember(memo) = change else { return true };
-            self.unsaved = Some(*memo);
+            match *change {
+                Change::Remember(memo) => self.unsaved = Some(memo),
+                // It only saves time later, and a failure shows again at the next write.
+                Change::Reserve(bytes) => drop(self.store.reserve(bytes)),
+                _ => return true,
+            }
             false
         });
         self.save_memo();
@@ -114,7 +119,7 @@ impl Disk {
         match change {
             Change::Write(label, _) => _ = self.events.send(Event::Written(*label, written.clone())),
             Change::Free(label) => self.store.free(&label.encode()),
-            Change::Remember(_) => {}
+            Change::Remember(_) | Change::Reserve(_) => {}
         }
     }
 

@@ -19,6 +19,7 @@ use crate::{Error, Label, MAX_LABEL, Record, Result};
 const PAGES_IN_USE_PER_LEAF: u64 = 512;
 /// How many extents that a write failed on are avoided, in case the fault lies in that part of the disk.
 const SHUNNED: usize = 64;
+const RESERVE_STEP: usize = 1024;
 
 /// The writing half of a store. Every call blocks.
 pub struct Store {
@@ -33,6 +34,8 @@ pub struct Store {
     live_pages: u64,
     /// The end of the highest page written since the last [`Store::shrink`].
     high_water: u64,
+    /// So many pages are never handed back.
+    reserved: u64,
     _lock: Option<Lock>,
 }
 
@@ -78,6 +81,7 @@ impl Store {
             freed: Vec::new(),
             shunned: VecDeque::new(),
             high_water: 0,
+            reserved: 0,
             _lock: None,
         };
         Ok((store, Found { labels, damaged }))
@@ -128,6 +132,20 @@ impl Store {
         }
     }
 
+    /// Grows the file to `bytes` now, as a first write is several times slower than the ones over it.
+    pub fn reserve(&mut self, bytes: u64) -> Result<()> {
+        self.reserved = bytes / PAGE as u64;
+        self.write(&[])?;
+        let (end, zeros) = (self.reader.disk.pages()?, Buffer::zeroed(RESERVE_STEP * PAGE));
+        for gap in self.space.gaps().map(|gap| gap.start.max(end)..gap.end.min(self.reserved)) {
+            for page in gap.clone().step_by(RESERVE_STEP) {
+                let pages = RESERVE_STEP.min((gap.end - page) as usize);
+                self.reader.disk.write(page, &[&zeros[..pages * PAGE]])?;
+            }
+        }
+        Ok(self.reader.disk.sync()?)
+    }
+
     /// Hands free space that no write since the last call has come near back to the file system.
     ///
     /// Writing there again is slower, so call this only every so many seconds.
@@ -135,7 +153,7 @@ impl Store {
         if !self.freed.is_empty() || self.next_leaf.is_none() {
             self.write(&[])?;
         }
-        let (keep, end) = (2 * mem::take(&mut self.high_water), self.reader.disk.pages()?);
+        let (keep, end) = (self.reserved.max(2 * mem::take(&mut self.high_water)), self.reader.disk.pages()?);
         let spare = self.space.gaps().map(|gap| gap.start.max(keep)..gap.end.min(end));
         spare.filter(|extent| !extent.is_empty()).for_each(|extent| self.reader.disk.discard(extent));
         Ok(())
