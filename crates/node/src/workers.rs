@@ -18,7 +18,9 @@ use crate::tables::StoredTables;
 use crate::{Events, spawn};
 
 /// On a shared core this leaves the network and the disk three quarters of the time, if they want it.
-const NICENESS: i32 = 5;
+const WORKER_NICENESS: i32 = 5;
+/// Building the next plan's kernels must not slow the present one.
+const PREPARER_NICENESS: i32 = 12;
 /// An idle worker gives up its scratch memory after this long.
 const IDLE: Duration = Duration::from_secs(2);
 
@@ -44,11 +46,11 @@ impl Workers {
         let (orders, queue) = crossbeam_channel::unbounded();
         for index in 0..cores {
             let (queue, store, events) = (queue.clone(), store.clone(), events.clone());
-            spawn_yielding(&format!("worker{index}"), move || work(&queue, &store, &events));
+            spawn_yielding(&format!("worker{index}"), WORKER_NICENESS, move || work(&queue, &store, &events));
         }
         let (preparations, queue) = crossbeam_channel::unbounded();
         let (store, events) = (store.clone(), events.clone());
-        spawn_yielding("preparer", move || {
+        spawn_yielding("preparer", PREPARER_NICENESS, move || {
             for preparation in queue {
                 match preparation {
                     Preparation::Memory(bytes) => retune_buffer::reserve(bytes),
@@ -96,10 +98,10 @@ impl Workers {
 }
 
 /// A thread that gives way to those that answer peers.
-fn spawn_yielding(name: &str, body: impl FnOnce() + Send + 'static) {
-    spawn(name, || {
+fn spawn_yielding(name: &str, niceness: i32, body: impl FnOnce() + Send + 'static) {
+    spawn(name, move || {
         // On Linux this affects the calling thread alone.
-        let _ = rustix::process::nice(NICENESS);
+        let _ = rustix::process::nice(niceness);
         body();
     });
 }

@@ -19,6 +19,8 @@ pub struct Machines {
     pub sources: usize,
     /// How many times each output is read.
     pub consumers: usize,
+    /// The positions a second at which input comes. Output comes a unit at a time, so this bounds a span.
+    pub pace: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,7 +87,14 @@ impl Machine {
 
 impl Machines {
     pub fn new(nodes: Vec<Machine>) -> Machines {
-        Machines { nodes, corrections: BTreeMap::new(), prices: Prices::default(), sources: 1, consumers: 1 }
+        Machines {
+            nodes,
+            corrections: BTreeMap::new(),
+            prices: Prices::default(),
+            sources: 1,
+            consumers: 1,
+            pace: f64::INFINITY,
+        }
     }
 
     /// `count` of [`Machine::usual`], numbered from zero.

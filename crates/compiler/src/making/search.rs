@@ -14,7 +14,8 @@ use crate::{
 /// The model is not good to better than this, so a plainer plan yields only to one that is this much faster.
 const WORTHWHILE: f64 = 1.03;
 
-/// A span longer than a frame adds delay, so it is taken only while a unit stays under this much work.
+/// A span longer than a frame adds delay, so it is taken only while a unit takes less than this, to
+/// compute and to arrive.
 const LONGEST_UNIT_SECONDS: f64 = 0.1;
 
 /// A plan, with the shares of input that go with it and how it should run.
@@ -48,11 +49,12 @@ impl Proposal {
         &self.compiled.plan
     }
 
-    fn is_prompt(&self) -> bool {
+    fn is_prompt(&self, machines: &Machines) -> bool {
         self.plan().pieces.iter().zip(&self.prediction.piece_seconds).all(|(piece, seconds)| {
             let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
             piece.span <= self.compiled.graph.frame
-                || seconds * piece.span as f64 / shards as f64 <= LONGEST_UNIT_SECONDS
+                || piece.span as f64 * (seconds / shards as f64).max(1.0 / machines.pace)
+                    <= LONGEST_UNIT_SECONDS
         })
     }
 }
@@ -110,7 +112,7 @@ pub fn best_where(
                 best.as_ref().is_none_or(|(_, best)| prediction.rate > best.prediction.rate * WORTHWHILE);
             if let Err(refusal) = prediction.check_memory(machines) {
                 refusals.push((prediction.nodes.iter().map(|node| node.memory_bytes).max(), refusal));
-            } else if faster && proposal.is_prompt() && acceptable(&proposal) {
+            } else if faster && proposal.is_prompt(machines) && acceptable(&proposal) {
                 best = Some((style, proposal));
             }
         }

@@ -34,6 +34,7 @@ impl Controller {
         let outputs = self.running().graph.outputs.len();
         Machines {
             sources: view.sources.len().max(1),
+            pace: self.flow.ingress.rate(),
             consumers: view.subscriptions.len().div_ceil(outputs).max(1),
             ..Machines::new(machines.collect())
         }

@@ -1,6 +1,7 @@
 //! The blocks that a node has: which are on disk, which are on their way there, and which are also in memory.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -185,20 +186,24 @@ impl Holdings {
         }
     }
 
-    pub fn uncache_before(&mut self, frame: u64) {
-        while let Some(&key) = self.cache.keys().next().filter(|&&key| key < Key::Input { frame, source: 0 })
-        {
-            self.uncache(key);
-        }
+    pub fn cached_in(&self, frame: u64) -> usize {
+        self.cache.range(keys(frame..frame + 1)).map(|(_, bytes)| bytes.len()).sum()
+    }
+
+    pub fn uncache_frames(&mut self, frames: Range<u64>) {
+        let dropped = self.cache.extract_if(keys(frames), |_, _| true);
+        self.cached_bytes -= dropped.map(|(_, bytes)| bytes.len()).sum::<usize>();
     }
 
     pub fn frame(&self, frame: u64) -> impl Iterator<Item = &Held> {
-        self.held
-            .range(Key::Input { frame, source: 0 }..Key::Input { frame: frame + 1, source: 0 })
-            .map(|(_, held)| held)
+        self.held.range(keys(frame..frame + 1)).map(|(_, held)| held)
     }
 
     pub fn has_frames_from(&self, frame: u64) -> bool {
         matches!(self.held.range(Key::Input { frame, source: 0 }..).next(), Some((Key::Input { .. }, _)))
     }
+}
+
+fn keys(frames: Range<u64>) -> Range<Key> {
+    Key::Input { frame: frames.start, source: 0 }..Key::Input { frame: frames.end, source: 0 }
 }

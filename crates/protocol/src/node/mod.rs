@@ -288,13 +288,28 @@ impl Node {
         self.work.offer(&mut self.up);
         self.repair.copy(&mut self.up, &mut self.holdings);
         self.out.extend(self.kernels.prepare(&self.up, &self.tables));
-        self.results.shrink(self.room() * 3 / 10);
-        let spoken_for = self.work.bytes() + self.results.bytes + self.holdings.writing_bytes;
-        let frame = self.up.outlook.run.as_ref().map_or(1, |run| run.graph.frame);
-        let cold = self.work.oldest().map_or(0, |start| (start.0 / frame).saturating_sub(1));
-        self.holdings.shrink_cache(self.room().saturating_sub(spoken_for), cold);
+        self.keep_to_budget();
         if !self.is_idle() {
             self.up.wake();
+        }
+    }
+
+    /// Blocks stay in memory with whatever tasks and results leave of the budget.
+    fn keep_to_budget(&mut self) {
+        self.results.shrink(self.room() * 3 / 10);
+        for frame in self.work.take_spent_frames() {
+            self.holdings.uncache_frames(frame..frame + 1);
+        }
+        let spoken_for = self.work.bytes() + self.results.bytes + self.holdings.writing_bytes;
+        if spoken_for + self.holdings.cached_bytes > self.room() {
+            let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
+            let counted_twice: usize = frames.into_iter().map(|frame| self.holdings.cached_in(frame)).sum();
+            let frame = self.up.outlook.run.as_ref().map_or(1, |run| run.graph.frame);
+            let cold = self.work.oldest().map_or(0, |start| (start.0 / frame).saturating_sub(1));
+            self.holdings.shrink_cache(
+                (self.room() + counted_twice.min(self.work.bytes())).saturating_sub(spoken_for),
+                cold,
+            );
         }
     }
 

@@ -102,7 +102,7 @@ impl Node {
     /// Input that is kept beyond the floor need not be in memory.
     fn cool(&mut self) {
         if let Some(run) = &self.up.outlook.run {
-            self.holdings.uncache_before((run.bounds.floor.0 / run.graph.frame).saturating_sub(2));
+            self.holdings.uncache_frames(0..(run.bounds.floor.0 / run.graph.frame).saturating_sub(2));
         }
     }
 }

@@ -82,6 +82,9 @@ pub(super) struct Work {
     /// Those that another holder should have run, but has left to whoever is free first.
     spare: BTreeSet<(Position, Job)>,
     hints: BTreeMap<Job, Hint>,
+    /// Home frames of tasks that some holder has just finished.
+    finished: Vec<u64>,
+    pace: stealing::Pace,
 }
 
 impl Work {
@@ -102,6 +105,8 @@ impl Work {
             watched: BTreeSet::new(),
             spare: BTreeSet::new(),
             hints: BTreeMap::new(),
+            finished: Vec::new(),
+            pace: stealing::Pace::default(),
         }
     }
 
@@ -179,6 +184,7 @@ impl Work {
         self.by_start.remove(&(entry.task.positions.start, job));
         if let Some(home) = &entry.home {
             self.by_home.remove(&(home.frame, job));
+            self.finished.extend(self.hints.get(&job).filter(|hint| hint.is_done).map(|_| home.frame));
             self.spare.remove(&(entry.task.positions.start, job));
             self.stirred.remove(&job);
             self.watched.remove(&job);

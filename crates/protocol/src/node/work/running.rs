@@ -53,6 +53,7 @@ impl Work {
                 return;
             }
             let spare = self.spare.iter().copied().find(|(_, job)| can_run(self, job));
+            let spare = spare.filter(|_| !self.pace.is_crawling(up.now));
             match (own, spare) {
                 (own, Some((_, job)))
                     if own.is_none_or(|(start, _)| self.is_worth_taking(up, job, start)) =>
@@ -104,6 +105,7 @@ impl Work {
         self.tally.busy += elapsed;
         if self.entries.get(&job).is_none_or(|entry| entry.phase != Phase::Running { ticket }) {
             self.tally.wasted += elapsed;
+            self.pace.record_waste(up.now, elapsed);
             return None;
         }
         match outcome {
@@ -118,6 +120,10 @@ impl Work {
                 (usage.elapsed, usage.processor) = (usage.elapsed + elapsed, usage.processor + processor);
                 self.hold_off_others(up, job);
                 let entry = self.remove(up, job);
+                if let Some(home) = &entry.home {
+                    self.finished.push(home.frame);
+                    self.pace.record(up.now, elapsed, processor);
+                }
                 return Some(Made {
                     job,
                     task: entry.task,

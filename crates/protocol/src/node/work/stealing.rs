@@ -4,6 +4,7 @@
 //! then whichever is free first claims it. A claim is a short lease, so a holder that stops is simply overtaken.
 //! Work thus flows from slow nodes to fast ones at no cost in traffic, and is seldom done twice.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
@@ -30,6 +31,9 @@ const TAKEN_PATIENCE: Duration = ms(700);
 /// How long the rest of a frame is waited for before it is fetched from the other holders.
 const PARTIAL_PATIENCE: Duration = ms(150);
 const ABSENT_PATIENCE: Duration = ms(400);
+/// A node that needs this many times its processor time is crawling, and is remembered as such for a while.
+const CRAWL: u32 = 5;
+const CRAWL_MEMORY: Duration = ms(1000);
 const HINT_LIFE: Duration = ms(3000);
 
 pub(super) struct Home {
@@ -52,6 +56,40 @@ pub(super) struct Hint {
     heard: Time,
     claimed_until: Time,
     is_spare: bool,
+    pub is_done: bool,
+}
+
+/// How long a holder's task takes here.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// On a core of its own.
+    processor: Duration,
+    crawling_until: Time,
+}
+
+impl Pace {
+    /// A task that has taken longer is no longer claimed. Its node lives, but another will be done sooner.
+    fn patience(&self) -> Option<Duration> {
+        (!self.processor.is_zero()).then(|| LEASE.max(self.processor * CRAWL))
+    }
+
+    pub fn record(&mut self, now: Time, elapsed: Duration, processor: Duration) {
+        self.processor =
+            if self.processor.is_zero() { processor } else { (self.processor * 7 + processor) / 8 };
+        self.crawling_until = now;
+        self.record_waste(now, elapsed);
+    }
+
+    pub fn record_waste(&mut self, now: Time, elapsed: Duration) {
+        if self.patience().is_some_and(|patience| elapsed > patience) {
+            self.crawling_until = now + CRAWL_MEMORY;
+        }
+    }
+
+    /// Then it leaves others' tasks alone.
+    pub fn is_crawling(&self, now: Time) -> bool {
+        now < self.crawling_until
+    }
 }
 
 #[derive(PartialEq)]
@@ -64,13 +102,31 @@ enum Duty {
 }
 
 impl Work {
-    pub fn frame_changed(&mut self, frame: u64) {
+    fn at_home(&self, frames: Range<u64>) -> impl Iterator<Item = Job> + '_ {
         let first = Job { epoch: 0, task: retune_compiler::TaskId { piece: 0, unit: 0, shard: 0 } };
-        self.stirred.extend(self.by_home.range((frame, first)..(frame + 1, first)).map(|&(_, job)| job));
+        self.by_home.range((frames.start, first)..(frames.end, first)).map(|&(_, job)| job)
+    }
+
+    pub fn frame_changed(&mut self, frame: u64) {
+        self.stirred.extend(self.at_home(frame..frame + 1).collect::<Vec<_>>());
+    }
+
+    /// The frames that no task here has any more use for, not even to peek into. Dropping them from memory
+    /// now, and not at the floor, leaves room for a backlog, which would be slower to clear from the disk.
+    pub fn take_spent_frames(&mut self) -> Vec<u64> {
+        let finished = std::mem::take(&mut self.finished).into_iter().flat_map(|frame| [frame, frame + 1]);
+        finished.filter(|&frame| self.at_home(frame.saturating_sub(1)..frame + 1).next().is_none()).collect()
+    }
+
+    /// The frames whose blocks admitted tasks have in hand.
+    pub fn frames_in_hand(&self) -> impl Iterator<Item = u64> + '_ {
+        let entries = self.watched.iter().map(|job| &self.entries[job]);
+        let admitted = entries.filter(|entry| matches!(entry.phase, Phase::Ready | Phase::Running { .. }));
+        admitted.filter_map(|entry| Some(entry.home.as_ref()?.frame))
     }
 
     pub fn heard_spare(&mut self, now: Time, job: Job) {
-        self.hints.insert(job, Hint { heard: now, claimed_until: now, is_spare: true });
+        self.hints.insert(job, Hint { heard: now, claimed_until: now, is_spare: true, is_done: false });
         self.stirred.insert(job);
     }
 
@@ -83,7 +139,7 @@ impl Work {
         if done || !(is_under_way || (claimed.is_some() && up.me < Some(by))) {
             // A claim that lapses unfinished is as good as an offer.
             let claimed_until = up.now + if done { DONE_LEASE } else { LEASE };
-            self.hints.insert(job, Hint { heard: up.now, claimed_until, is_spare: !done });
+            self.hints.insert(job, Hint { heard: up.now, claimed_until, is_spare: !done, is_done: done });
             self.stirred.insert(job);
         }
     }
@@ -108,6 +164,8 @@ impl Work {
             };
             let is_claimed = self.hints.get(&job).is_some_and(|hint| up.now < hint.claimed_until);
             let is_running = matches!(phase, Phase::Running { .. });
+            let is_dragging =
+                is_running && self.pace.patience().is_some_and(|patience| up.now > entry.since + patience);
             let is_stale = !is_running && home.taken.is_some_and(|taken| up.now > taken + TAKEN_PATIENCE);
             self.spare.remove(&(start, job));
             self.watched.insert(job);
@@ -118,7 +176,7 @@ impl Work {
                 // It goes on gathering, but the others may have it if they can start first.
                 (home.taken, home.claimed) = (None, None);
             } else if let Some(claimed) = home.claimed {
-                if up.now >= claimed + RENEW {
+                if up.now >= claimed + RENEW && !is_dragging {
                     self.claim(up, job);
                 }
             } else if phase == Phase::StandingBy {
@@ -222,7 +280,8 @@ impl Work {
             let (frame, run) = (plan.home_frame(job.task), run.id);
             tell_others(up, frame, Message::Claim { run, job, by, done: true });
             // They now wait for us, so should the result be evicted we must not wait for them.
-            self.hints.insert(job, Hint { heard: up.now, claimed_until: up.now, is_spare: true });
+            self.hints
+                .insert(job, Hint { heard: up.now, claimed_until: up.now, is_spare: true, is_done: false });
         }
     }
 }
