@@ -15,6 +15,7 @@ pub mod node;
 mod operator;
 mod outlook;
 mod peers;
+mod plausible;
 mod pull;
 pub mod report;
 pub mod request;

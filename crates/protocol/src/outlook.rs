@@ -8,6 +8,7 @@ use retune_graph::{Front, Graph, Name, Position, Program, StreamId};
 
 use crate::Nodes;
 use crate::frames::snapshot_names;
+use crate::plausible::LAST_TOKEN;
 use crate::view::{RunId, View};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
@@ -71,7 +72,7 @@ impl Outlook {
             snapshot: if floor.0 > 0 { snapshot_names(&graph, floor, &ends) } else { Vec::new() },
             end: ends.iter().any(|&end| end != u64::MAX).then(|| {
                 // An open input is not a limit, but a finite stand-in keeps the arithmetic round loops honest.
-                graph.front(Position(1 << 56), &ends)
+                graph.front(Position(LAST_TOKEN), &ends)
             }),
             bounds: Bounds { floor, ends },
             graph,
@@ -98,6 +99,6 @@ impl Running {
     /// Whether all the input that `name` depends on is known to be acknowledged.
     pub(crate) fn is_computable(&self, name: &Name) -> bool {
         let is_state = matches!(self.graph[name.stream].writer, retune_graph::Writer::State(_));
-        name.tokens.end <= self.graph.written(&self.ingested, name.stream) + u64::from(is_state)
+        name.tokens.end - u64::from(is_state) <= self.graph.written(&self.ingested, name.stream)
     }
 }

@@ -207,6 +207,7 @@ impl Machine for Controller {
     fn receive(&mut self, now: Time, link: Link, message: Message, _: Bytes) {
         self.now = self.now.max(now);
         match message {
+            _ if !message.is_plausible() => self.hang_up(link),
             Message::Join { profile, boot, have, remembered } => {
                 self.greet(link, have);
                 // A node that knows of a history that we lack is told ours, so that it can say why it stays out.

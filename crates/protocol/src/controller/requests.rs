@@ -27,6 +27,9 @@ pub(super) const DONE: Outcome = Ok(Some(Reply::Done));
 
 impl Controller {
     pub(super) fn carry_out(&mut self, pending: &mut Pending) -> Outcome {
+        if !pending.request.is_plausible() {
+            return Err("no stream is that long".into());
+        }
         let outcome = match pending.request.clone() {
             Request::Submit(submission) => self.submit(submission),
             Request::Stop => self.stop(),

@@ -38,7 +38,7 @@ impl Node {
     fn admit(&self, item: Item, bytes: &[u8]) -> Result<(), Refusal> {
         let Item { label, settled } = item;
         let is_roomy =
-            self.holdings.writing_bytes == 0 || self.holdings.writing_bytes + label.len <= self.room() / 2;
+            self.holdings.writing_bytes == 0 || self.holdings.writing_bytes + bytes.len() <= self.room() / 2;
         if !self.is_current(label.run)
             || !self.is_wanted(label)
             || !is_roomy

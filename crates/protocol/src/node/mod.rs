@@ -324,7 +324,7 @@ impl Machine for Node {
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
         let message = self.up.receive(now, link, message);
         self.digest();
-        if let Some(message) = message {
+        if let Some(message) = message.filter(Message::is_plausible) {
             self.dispatch(link, message, body);
         }
     }
@@ -346,6 +346,7 @@ impl Machine for Node {
             self.repair.tick(&mut self.up, &mut self.holdings, receipt);
         }
         if self.up.beat_is_due() {
+            self.reconsider(Vec::new());
             self.snapshots.pull(&mut self.up, &mut self.work.puller, &self.holdings);
             self.beat();
         }

@@ -19,10 +19,13 @@ pub(super) type Asker = (Link, u64);
 /// No honest client has nearly so many standing, and memory must have a bound.
 const MOST_WANTS: usize = 1 << 20;
 
+/// How much further than consumers ask a request may lie, as our marks are a little behind theirs.
+const FAR_FRAMES: u64 = 256;
+
 #[derive(Default)]
 pub(super) struct Demand {
     pub wants: BTreeMap<Asker, Want>,
-    /// Those that speak of a view that we have yet to see.
+    /// Those that speak of a view that we have yet to see, or of positions that are far off.
     parked: BTreeSet<Asker>,
     by_block: BTreeMap<Key, BTreeSet<Asker>>,
 }
@@ -43,6 +46,10 @@ impl Node {
         let want = &self.demand.wants[&asker];
         if want.layout > self.up.view().version() || self.up.me.is_none() {
             self.up.need_view(asker.0, want.layout);
+            self.demand.parked.insert(asker);
+            return;
+        }
+        if matches!(want.via, Via::Job(job) if self.is_far_off(job)) {
             self.demand.parked.insert(asker);
             return;
         }
@@ -68,6 +75,17 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// A task with state brings on every unit before it, so one wild request could take all our memory.
+    fn is_far_off(&self, job: Job) -> bool {
+        let (Some(run), marks) = (&self.up.outlook.run, &self.up.view().marks) else { return false };
+        let known = if self.up.has_controller() { marks.ingested } else { marks.limit };
+        let positions =
+            run.plans.get(&job.epoch).and_then(|plan| plan.positions(job.task.piece, job.task.unit));
+        positions.is_some_and(|positions| {
+            positions.start.0.saturating_sub(known.0) > 2 * marks.window + FAR_FRAMES * run.graph.frame
+        })
     }
 
     /// Takes up the wants that were parked, or whose tasks the view has changed.

@@ -5,7 +5,8 @@ use retune_protocol::request::Request;
 
 use crate::world::World;
 
-const AWKWARD: [u64; 10] = [0, 1, 2, 7, 200, 1 << 20, u32::MAX as u64, 1 << 55, u64::MAX - 1, u64::MAX];
+const AWKWARD: [u64; 11] =
+    [0, 1, 2, 7, 200, 1 << 20, u32::MAX as u64, 1 << 43, 1 << 55, u64::MAX - 1, u64::MAX];
 
 impl World {
     /// Now and then, the message with a few of its numbers changed.
@@ -27,6 +28,8 @@ impl World {
             Message::Request { request, .. } if matches!(*request, Request::Stop | Request::Submit(_)) => {
                 None
             }
+            // Its reply must not be taken for that of the real one.
+            Message::Request { request, .. } => Some(Message::Request { id: u64::MAX, request }),
             garbled => Some(garbled),
         }
     }

@@ -162,7 +162,7 @@ impl Observer {
         // Nothing is left to compare a repeat with once its outputs are confirmed, and nothing can come of it.
         let record = &self.runs[run];
         let tokens = tokens.start.max(record.first_needed(feed)).min(tokens.end)..tokens.end;
-        let source = record.feeds[feed].id.expect("a source that is acknowledged has a number");
+        let source = record.feeds[feed].id.unwrap_or(usize::MAX);
         let mut frame =
             record.graph.position_of(record.name(feed, 0..1).stream, tokens.start).0 / record.graph.frame;
         while let Some(within) = retune_graph::overlap(

@@ -18,6 +18,7 @@ use self::stealing::Hint;
 use super::Effect;
 use super::serve::Asker;
 use crate::block::Key;
+use crate::plausible::LAST_TOKEN;
 use crate::pull::Puller;
 use crate::route::Origin;
 use crate::uplink::Uplink;
@@ -279,7 +280,10 @@ fn task_of(up: &Uplink, job: Job) -> Option<(Arc<Compiled>, Task)> {
     let run = up.outlook.run.as_ref()?;
     let plan = run.plans.get(&job.epoch)?;
     // Nobody gets so far honestly, and beyond it the arithmetic could overflow.
-    job.task.unit.checked_mul(plan.plan.pieces.get(job.task.piece)?.span).filter(|&start| start < 1 << 56)?;
+    job.task
+        .unit
+        .checked_mul(plan.plan.pieces.get(job.task.piece)?.span)
+        .filter(|&start| start < LAST_TOKEN)?;
     Some((
         plan.clone(),
         plan.task(job.task, &Bounds { floor: up.outlook.base(job.epoch), ends: run.bounds.ends.clone() })?,
