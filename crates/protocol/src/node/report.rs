@@ -57,8 +57,10 @@ impl Node {
         let (view, tally) = (self.up.view(), &mut self.work.tally);
         tally.pieces.retain(|&(epoch, _), _| view.plans.log.iter().any(|entry| entry.epoch == epoch));
         let tally = &self.work.tally;
-        let in_use =
-            self.work.bytes() + self.results.bytes + self.holdings.cached_bytes + self.holdings.writing_bytes;
+        let in_use = self.work.bytes()
+            + self.results.bytes()
+            + self.holdings.cached_bytes
+            + self.holdings.writing_bytes;
         NodeReport {
             run: view.run_id(),
             prepared: self.kernels.epoch(view.run_id()),

@@ -1,79 +1,111 @@
 //! Finished values, found by name under any plan. It is only a cache: what is missing is computed again.
+//!
+//! A value without state costs one task to make again, but one with state costs every unit since the nearest
+//! carry. So carry that no later unit has taken up yet, the *tip* of a chain, outlasts everything else.
 
 use std::collections::BTreeMap;
 
-use retune_graph::{Name, Part, Position, StreamId};
+use retune_graph::{Name, Part, StreamId};
 
 use crate::Job;
 
 /// Results of one stream that end together, or nearly, are few: one for each local shard and plan.
 const NEIGHBOURS: usize = 64;
 
+/// A stream, an end and a number of its own.
 type Place = (StreamId, u64, u64);
 
 #[derive(Default)]
 pub(super) struct Results {
-    /// By stream, end and a number of its own.
     by_name: BTreeMap<Place, Kept>,
-    by_age: BTreeMap<(Position, u64), Place>,
-    next: u64,
-    pub bytes: usize,
+    /// For each worth, by last use.
+    by_use: [BTreeMap<u64, Place>; 3],
+    bytes_by_worth: [usize; 3],
+    clock: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Worth {
+    /// Everyone who is known to want it has had it.
+    Served,
+    Unserved,
+    Tip,
 }
 
 struct Kept {
     part: Part,
     job: Job,
-    end: Position,
     /// Elements that nobody has had yet.
     unserved: usize,
-    /// To make it again takes every unit since the last snapshot.
-    is_carry: bool,
+    worth: Worth,
+    used: u64,
 }
 
 impl Results {
-    pub fn keep(&mut self, part: Part, job: Job, end: Position, is_carry: bool) {
-        let Name { stream, tokens, .. } = &part.name;
-        let mut alike = self.by_name.range((*stream, tokens.end, 0)..=(*stream, tokens.end, u64::MAX));
-        if let Some((&(_, _, number), old)) = alike.find(|(_, old)| old.part.name == part.name) {
-            self.remove((old.end, number));
+    pub fn bytes(&self) -> usize {
+        self.bytes_by_worth.iter().sum()
+    }
+
+    pub fn keep(&mut self, part: Part, job: Job, is_carry: bool) {
+        let (stream, end) = (part.name.stream, part.name.tokens.end);
+        let mut alike = self.by_name.range((stream, end, 0)..=(stream, end, u64::MAX));
+        if let Some((&place, _)) = alike.find(|(_, old)| old.part.name == part.name) {
+            self.remove(place);
         }
-        self.next += 1;
-        self.bytes += part.bytes.len();
-        let place = (part.name.stream, part.name.tokens.end, self.next);
-        self.by_age.insert((end, self.next), place);
-        self.by_name.insert(place, Kept { unserved: part.name.elements(), part, job, end, is_carry });
+        let worth = if is_carry { Worth::Tip } else { Worth::Unserved };
+        self.insert(
+            (stream, end, self.clock),
+            Kept { unserved: part.name.elements(), part, job, worth, used: 0 },
+        );
     }
 
     pub fn serve(&mut self, name: &Name) -> Option<(&Part, Job)> {
-        let near = self.by_name.range_mut((name.stream, name.tokens.end, 0)..).take(NEIGHBOURS);
-        let kept = near.map(|(_, kept)| kept).find(|kept| kept.part.name.contains(name))?;
+        let mut near = self.by_name.range((name.stream, name.tokens.end, 0)..).take(NEIGHBOURS);
+        let (&place, _) = near.find(|(_, kept)| kept.part.name.contains(name))?;
+        let mut kept = self.remove(place);
         kept.unserved = kept.unserved.saturating_sub(name.elements());
+        let is_served = if kept.worth == Worth::Tip { kept.part.name == *name } else { kept.unserved == 0 };
+        if is_served {
+            kept.worth = Worth::Served;
+        }
+        let kept = self.insert(place, kept);
         Some((&kept.part, kept.job))
     }
 
-    fn remove(&mut self, age: (Position, u64)) {
-        let kept = self.by_age.remove(&age).and_then(|place| self.by_name.remove(&place));
-        self.bytes -= kept.map_or(0, |kept| kept.part.bytes.len());
+    fn insert(&mut self, place: Place, kept: Kept) -> &Kept {
+        self.clock += 1;
+        self.by_use[kept.worth as usize].insert(self.clock, place);
+        self.bytes_by_worth[kept.worth as usize] += kept.part.bytes.len();
+        self.by_name.entry(place).or_insert(Kept { used: self.clock, ..kept })
+    }
+
+    fn remove(&mut self, place: Place) -> Kept {
+        let kept = self.by_name.remove(&place).expect("only results that exist are removed");
+        self.by_use[kept.worth as usize].remove(&kept.used);
+        self.bytes_by_worth[kept.worth as usize] -= kept.part.bytes.len();
+        kept
     }
 
     /// Drops what lies wholly before the first needed token of its stream, which peeking puts below the floor.
     pub fn drop_before(&mut self, first_needed: &[u64]) {
         for (stream, &first) in first_needed.iter().enumerate() {
             let old = (StreamId(stream), 0, 0)..=(StreamId(stream), first, u64::MAX);
-            for ((_, _, number), kept) in self.by_name.extract_if(old, |_, _| true) {
-                self.by_age.remove(&(kept.end, number));
-                self.bytes -= kept.part.bytes.len();
+            while let Some((&place, _)) = self.by_name.range(old.clone()).next() {
+                self.remove(place);
             }
         }
     }
 
-    /// What has been served goes first, the oldest first. Then the youngest, which will be wanted last.
+    /// The less valuable go first, but keep a share: a second reader is often just behind the first.
     pub fn shrink(&mut self, most_bytes: usize) {
-        while self.bytes > most_bytes {
-            let served = self.by_age.iter().find(|(_, place)| self.by_name[place].unserved == 0);
-            let youngest = || self.by_age.iter().rfind(|(_, place)| !self.by_name[place].is_carry);
-            let Some((&age, _)) = served.or_else(youngest).or(self.by_age.first_key_value()) else { return };
-            self.remove(age);
+        while self.bytes() > most_bytes {
+            let [served, unserved, _] = self.bytes_by_worth;
+            let excess = [(served, Worth::Served), (unserved, Worth::Unserved)]
+                .into_iter()
+                .find(|&(bytes, _)| bytes > most_bytes / 5);
+            let worth = excess.map_or(Worth::Tip, |(_, worth)| worth);
+            let (_, &place) = self.by_use[worth as usize].first_key_value().expect("it has bytes");
+            self.remove(place);
         }
     }
 }

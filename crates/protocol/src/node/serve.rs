@@ -122,12 +122,7 @@ impl Node {
 
     pub(super) fn serve_made(&mut self, made: Made) {
         for (index, part) in made.parts.iter().enumerate() {
-            self.results.keep(
-                part.clone(),
-                made.job,
-                made.task.positions.end,
-                index >= made.task.makes.len(),
-            );
+            self.results.keep(part.clone(), made.job, index >= made.task.makes.len());
         }
         for asker in made.askers {
             if self.serve_result(asker).is_some() {
