@@ -138,7 +138,19 @@ impl Node {
 
     pub(super) fn compared(&mut self, from: Link, have: Vec<Item>, lack: Vec<Key>, receipt: Receipt) {
         let labels: Vec<Label> = have.iter().map(|item| item.label).collect();
-        self.stirred.extend(self.repair.learn(&mut self.up, &mut self.holdings, from, &labels, receipt));
+        let settled = self.repair.learn(&mut self.up, &mut self.holdings, from, &labels, receipt);
+        // They could not take our word if their roster was behind, and we will now stop asking.
+        for item in
+            have.iter().filter(|item| item.settled < item.label.len && settled.contains(&item.label.key))
+        {
+            if let Some(ours) = self.receipt() {
+                self.up.send(
+                    from,
+                    Message::Settled { label: item.label, holders: [ours.holder, receipt.holder] },
+                );
+            }
+        }
+        self.stirred.extend(settled);
         self.repair.lacks(self.up.now, receipt.holder.node, &lack);
     }
 

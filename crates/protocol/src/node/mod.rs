@@ -276,10 +276,10 @@ impl Node {
                 self.tables.fetch(&mut self.up, &self.holdings);
             }
             self.work.share_out(&mut self.up, &self.holdings, &self.demand);
-            let room = self.room();
-            self.work.admit(&mut self.up, room * 2 / 5);
+            let budget = self.room() * 2 / 5;
+            self.work.admit(&mut self.up, budget);
             if self.up.loopback.is_empty() {
-                self.work.start(&mut self.up, &self.tables);
+                self.work.start(&mut self.up, &self.tables, budget);
             }
             if self.up.loopback.is_empty() {
                 break;
@@ -296,11 +296,12 @@ impl Node {
 
     /// Blocks stay in memory with whatever tasks and results leave of the budget.
     fn keep_to_budget(&mut self) {
-        self.results.shrink(self.room() * 3 / 10);
+        let free = self.room().saturating_sub(self.work.bytes() + self.holdings.writing_bytes);
+        self.results.shrink(free.clamp(self.room() / 10, self.room() * 3 / 10));
         for frame in self.work.take_spent_frames() {
             self.holdings.uncache_frames(frame..frame + 1);
         }
-        let spoken_for = self.work.bytes() + self.results.bytes + self.holdings.writing_bytes;
+        let spoken_for = self.work.bytes() + self.results.bytes() + self.holdings.writing_bytes;
         if spoken_for + self.holdings.cached_bytes > self.room() {
             let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
             let counted_twice: usize = frames.into_iter().map(|frame| self.holdings.cached_in(frame)).sum();

@@ -24,6 +24,8 @@ use crate::{Time, Via};
 const LEAST_PATIENCE: Duration = ms(250);
 /// With no peers to compare with, by this.
 const LONGEST_PATIENCE: Duration = ms(2000);
+/// For a task with state, as long as its node answers pings.
+const STATEFUL_PATIENCE: Duration = ms(8000);
 /// How long a block that was due on this node is waited for before its other candidates are asked.
 const LOCAL_PATIENCE: Duration = ms(120);
 /// Hedges earned by each answer, and the most that can be saved up. Overload must not breed more work.
@@ -191,7 +193,7 @@ impl<T: Copy + Ord> Puller<T> {
             let (_, head_since) =
                 *lane.head.insert(lane.head.filter(|head| head.0 == first).unwrap_or((first, now)));
             let patience = LEAST_PATIENCE + lane.usual_lateness * 4;
-            let is_stuck = now >= head_since + LONGEST_PATIENCE;
+
             for &(token, id) in lane.order.range(..=(lane.newest.max(first), u64::MAX)) {
                 let ask = self.asks.get_mut(&id).expect("a lane lists asks");
                 let Some(run) = &up.outlook.run else { return };
@@ -202,10 +204,14 @@ impl<T: Copy + Ord> Puller<T> {
                 }
                 let is_late =
                     ask.overtaken.is_some_and(|since| now >= since + patience) && (exists || !is_input);
+                // Whoever stands in for a task with state must first do all since the snapshot, and so must those that it asks.
+                let is_costly = matches!(ask.route.via, Some(Via::Job(job)) if run.plans.get(&job.epoch).is_some_and(|plan| plan.is_sequential(job.task.piece)));
+                let is_stuck =
+                    now >= head_since + if is_costly { STATEFUL_PATIENCE } else { LONGEST_PATIENCE };
                 if is_stuck && exists && token == first {
                     lane.head = Some((first, now));
                     ask.give_up(up);
-                } else if is_late && run.hedging && self.hedges >= 1.0 && ask.give_up(up) {
+                } else if is_late && !is_costly && run.hedging && self.hedges >= 1.0 && ask.give_up(up) {
                     self.hedges -= 1.0;
                 } else if is_input && ask.width < CANDIDATES && now >= ask.asked + LOCAL_PATIENCE {
                     ask.width = CANDIDATES;

@@ -100,7 +100,7 @@ impl Source {
 
     /// `None` until the source may be used.
     pub fn found(&self) -> Option<Found> {
-        let writer = self.writer().filter(|writer| writer.has_adopted())?;
+        let writer = self.writer().filter(|writer| writer.has_adopted)?;
         let note =
             self.up.view().sources.get(writer.id.source).map_or(String::new(), |entry| entry.note.clone());
         Some(Found { extent: writer.extent, note })
@@ -119,7 +119,7 @@ impl Source {
     }
 
     pub fn has_room(&self) -> bool {
-        self.writer().is_some_and(|writer| writer.has_adopted() && writer.unsettled_bytes() < self.most_bytes)
+        self.writer().is_some_and(|writer| writer.has_adopted && writer.unsettled_bytes() < self.most_bytes)
     }
 
     /// The tokens to the end of the current frame. Pushing exactly a frame saves a copy.
@@ -185,8 +185,12 @@ impl Source {
             };
             let Some(found) = found else { return Ok(()) };
             // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
-            let (writer, from) =
-                Writer::new(id.clone(), found, up.view().marks.first_frame.max(survey.first_frame), up.now);
+            let (writer, from) = Writer::new(
+                id.clone(),
+                found,
+                up.view().marks.first_frame.max(survey.first_frame),
+                &up.view().sources[source],
+            );
             self.phase = Phase::Adopting(
                 up.request(Request::Adopt { run, source, incarnation, from }),
                 Box::new(writer),

@@ -16,7 +16,7 @@ use crate::failure::Failure;
 use crate::frames::{frame_of, frame_tokens};
 use crate::machine::ms;
 use crate::uplink::Uplink;
-use crate::view::RunId;
+use crate::view::{RunId, SourceEntry};
 use crate::{Link, Message, Time};
 
 const FETCH_AGAIN: Duration = ms(500);
@@ -42,8 +42,10 @@ pub(super) struct Writer {
     found: BTreeMap<u64, Finding>,
     /// Found frames that are yet to be written again under our own number, which is what makes them final.
     adopting: BTreeSet<u64>,
-    /// When the last of them was fetched. `None` once all are on two nodes.
-    adopting_since: Option<Time>,
+    /// When the last of them was fetched, or the first asked for.
+    adopted_last: Option<Time>,
+    /// Once all are on two nodes. Until then `extent` could still shrink, so the caller must not rely on it.
+    pub has_adopted: bool,
     /// Found blocks whose bytes we need, with when to ask next; and those bytes.
     fetching: BTreeMap<u64, Time>,
     fetched: BTreeMap<u64, Bytes>,
@@ -65,16 +67,26 @@ pub(super) struct Writer {
 
 impl Writer {
     /// Returns the writer, and the first frame that it may write.
-    pub fn new(id: Identity, found: BTreeMap<u64, Finding>, first_frame: u64, now: Time) -> (Writer, u64) {
+    pub fn new(
+        id: Identity,
+        found: BTreeMap<u64, Finding>,
+        first_frame: u64,
+        entry: &SourceEntry,
+    ) -> (Writer, u64) {
         let held = |frame| found.get(&frame).map_or(0, |finding| (finding.label.len / id.token_bytes) as u64);
         let is_whole = |frame| id.tokens(frame).start + held(frame) == id.tokens(frame).end;
-        let is_final = |frame| found.get(&frame).is_none_or(|finding| finding.copies >= 2);
+        let is_final = |frame| {
+            found.get(&frame).is_none_or(|finding| {
+                finding.copies >= 2 && !entry.is_taken_over(finding.label.incarnation, frame)
+            })
+        };
         let short = (first_frame..).find(|&frame| !is_whole(frame)).expect("only so much was found");
         let from = (first_frame..short).find(|&frame| !is_final(frame)).unwrap_or(short);
         let writer = Writer {
             copies: Copies::default(),
             adopting: found.range(from..).map(|(&frame, _)| frame).collect(),
-            adopting_since: Some(now),
+            adopted_last: None,
+            has_adopted: false,
             fetching: BTreeMap::new(),
             fetched: BTreeMap::new(),
             extent: id.tokens(short).start + held(short),
@@ -91,13 +103,8 @@ impl Writer {
         (writer, from)
     }
 
-    /// Until then [`Writer::extent`] could still shrink, so the caller must not rely on it.
-    pub fn has_adopted(&self) -> bool {
-        self.adopting_since.is_none()
-    }
-
     pub fn cannot_adopt(&self, now: Time) -> bool {
-        !self.adopting.is_empty() && self.adopting_since.is_some_and(|since| now > since + ADOPTION_PATIENCE)
+        !self.adopting.is_empty() && self.adopted_last.is_some_and(|since| now > since + ADOPTION_PATIENCE)
     }
 
     pub fn begin(&mut self, token: u64) {
@@ -168,7 +175,7 @@ impl Writer {
             if let Some(bytes) = self.contents(up, frame) {
                 self.put(frame, bytes);
                 self.adopting.remove(&frame);
-                self.adopting_since = Some(up.now);
+                self.adopted_last = Some(up.now);
             }
         }
         let current = self.id.frame_of(self.checked);
@@ -178,7 +185,8 @@ impl Writer {
         for (frame, label) in self.copies.advance(up, limit.0.div_ceil(self.id.graph.frame)) {
             self.settled_beyond.insert(frame, label.len);
         }
-        self.adopting_since.take_if(|_| self.adopting.is_empty() && self.copies.bytes == 0);
+        self.adopted_last.get_or_insert(up.now);
+        self.has_adopted |= self.adopting.is_empty() && self.copies.bytes == 0;
         self.settled = self.settled.max(self.id.tokens(first_frame).start);
         while let Some((&frame, &len)) = self.settled_beyond.first_key_value()
             && self.id.tokens(frame).start <= self.settled

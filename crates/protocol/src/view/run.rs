@@ -76,7 +76,12 @@ impl SourceEntry {
     /// Whether what `incarnation` wrote in `frame` can no longer be replaced by a later incarnation's.
     pub fn stands(&self, incarnation: u32, frame: u64) -> bool {
         let decided = self.adoptions.last().is_some_and(|&(last, _)| last == self.incarnation);
-        decided && self.adoptions.iter().all(|&(later, from)| later <= incarnation || frame < from)
+        decided && !self.is_taken_over(incarnation, frame)
+    }
+
+    /// Whether a later incarnation set out to write `frame` again, though it may have died before it did.
+    pub(crate) fn is_taken_over(&self, incarnation: u32, frame: u64) -> bool {
+        self.adoptions.iter().any(|&(later, from)| later > incarnation && frame >= from)
     }
 }
 

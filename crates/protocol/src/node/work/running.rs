@@ -36,7 +36,7 @@ pub(in crate::node) struct Made {
 }
 
 impl Work {
-    pub fn start(&mut self, up: &mut Uplink, tables: &Tables) {
+    pub fn start(&mut self, up: &mut Uplink, tables: &Tables, most_bytes: usize) {
         let view = up.view();
         // Unlike a stale plan, a stale table would be wrong.
         let horizon =
@@ -53,7 +53,8 @@ impl Work {
                 return;
             }
             let spare = self.spare.iter().copied().find(|(_, job)| can_run(self, job));
-            let spare = spare.filter(|_| !self.pace.is_crawling(up.now));
+            let fits = |job| self.lanes.is_empty() || self.bytes() + self.entries[&job].bytes <= most_bytes;
+            let spare = spare.filter(|&(_, job)| !self.pace.is_crawling(up.now) && fits(job));
             match (own, spare) {
                 (own, Some((_, job)))
                     if own.is_none_or(|(start, _)| self.is_worth_taking(up, job, start)) =>
