@@ -55,3 +55,17 @@ seed and a fresh cluster, so a single run of the checker, as long as the longest
 Records were at first written to the disk that the nodes use. In one run on a busy machine every client and the conductor
 stood still for 10 s and more. The cause was not established, but a line of record must never wait for that disk, so
 records now stay in memory until a trial is over.
+
+## First runs
+
+All on a 32-core machine that other work kept busy, so they show that the harness works and say little about speed.
+
+- `main.toml --undisturbed --in-memory --rate 800MB/s --hold 12`: held; p99 delay 0.58 s, 3.6 core-s a GB, 2.02 network
+  bytes a byte. Three runs at 1,000 and 1,200 MB/s, with more foreign load, fell 15 to 56 s behind. Every output was right.
+- Twelve fault scenarios at the small shape, run at once: in all that lasted long enough, output stopped for 40 to 100 s at
+  the same moment of the wall clock, when all processes on the machine were forced onto 12 overloaded cores. Nothing was
+  lost or wrong. Five of them, run again on the same seed afterwards, had no such stall. Since such runs mislead, the report
+  says how much of the cluster's cores other processes took.
+
+Two faults of the harness itself showed up in these. A scenario that was written out and read back had its allowances
+rounded, so that 2 GB became 2.04. And a stall that began at one fault was also blamed on the fault before.

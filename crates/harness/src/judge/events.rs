@@ -105,7 +105,11 @@ impl History<'_> {
         let measure = |&(at, fault, kind, on): &(f64, usize, &Kind, &Vec<Who>)| {
             let next = began.iter().map(|other| other.0).find(|&other| other > at + 0.1).unwrap_or(f64::MAX);
             let end = Event::FaultEnded { fault, on: on.clone() };
-            let late = self.arrivals().iter().flatten().filter(|it| it.delay() > DEADLINE && it.due < next);
+            let late = self
+                .arrivals()
+                .iter()
+                .flatten()
+                .filter(|it| it.delay() > DEADLINE && it.due + DEADLINE < next);
             FaultMeasure {
                 kind: kind.clone(),
                 on: on.clone(),
@@ -116,7 +120,10 @@ impl History<'_> {
                     let taken_over = self.passed(switch.cut).fold(switch.during.end, f64::min);
                     (switch.during.start..taken_over + RETIRING).contains(&at)
                 }),
-                stall: self.stall(&(at..next)),
+                // A gap that opens just before the next fault is that one's doing.
+                stall: self.stall_where(|gap| {
+                    gap.end > at && gap.start.midpoint(gap.end) < next || gap.contains(&at)
+                }),
                 recovery: highest(late.map(|arrival| arrival.at - at)),
             }
         };

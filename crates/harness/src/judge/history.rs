@@ -109,11 +109,17 @@ impl<'a> History<'a> {
         within.map(Arrival::delay).collect()
     }
 
-    /// The longest stall that touches these times: a gap between outputs, less their natural spacing.
+    /// The longest stall that touches these times.
     pub(super) fn stall(&self, during: &Range<f64>) -> f64 {
+        self.stall_where(|gap| gap.start < during.end && gap.end > during.start)
+    }
+
+    /// The longest of the chosen gaps between outputs, less their natural spacing.
+    pub(super) fn stall_where(&self, chosen: impl Fn(Range<f64>) -> bool) -> f64 {
         let pairs = self.arrivals().iter().flat_map(|arrivals| arrivals.windows(2));
-        let touching = pairs.filter(|pair| pair[0].at < during.end && pair[1].at > during.start);
-        highest(touching.map(|pair| pair[1].delay() - pair[0].delay()))
+        highest(
+            pairs.filter(|pair| chosen(pair[0].at..pair[1].at)).map(|pair| pair[1].delay() - pair[0].delay()),
+        )
     }
 
     /// Bytes that fell due at these times, and were not acknowledged by the deadline.
