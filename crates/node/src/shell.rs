@@ -166,6 +166,7 @@ impl Shell {
         let traffic = self.links.total();
         self.node.meter(Meters {
             processor: meters::process_time(),
+            workers: self.workers.time(),
             resident_bytes: meters::resident_bytes(),
             received_bytes: traffic.received_bytes,
             sent_bytes: traffic.sent_bytes,

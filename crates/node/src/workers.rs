@@ -1,8 +1,8 @@
 //! The threads that compute: one for each core, and one that builds kernels ahead of need.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
@@ -10,10 +10,11 @@ use retune_compiler::Compiled;
 use retune_exec::{Scratch, Stopped, Workshop};
 use retune_graph::Slice;
 use retune_protocol::node::{Event, Outcome, TableIndex, Work};
+use retune_protocol::report::WorkerTime;
 use retune_protocol::view::RunId;
 use retune_store::Reader;
 
-use crate::meters::thread_time;
+use crate::meters::{process_time, thread_time};
 use crate::tables::StoredTables;
 use crate::{Events, spawn};
 
@@ -39,14 +40,39 @@ pub struct Workers {
     workshop: Arc<Workshop>,
     /// By ticket, for each task that has not been answered.
     abandoned: HashMap<u64, Arc<AtomicBool>>,
+    timesheet: Arc<Timesheet>,
+}
+
+struct Timesheet {
+    cores: u32,
+    total: Mutex<WorkerTime>,
+}
+
+impl Timesheet {
+    /// Returns how long `task` took by the clock, and in this thread's processor time.
+    fn time<T>(&self, task: impl FnOnce() -> T) -> (T, Duration, Duration) {
+        let (start, thread, process) = (Instant::now(), thread_time(), process_time());
+        let result = task();
+        let (processor, elapsed) = (thread_time() - thread, start.elapsed());
+        let granted = processor.max(process_time().saturating_sub(process) / self.cores).min(elapsed);
+        let mut total = self.total.lock().expect("a panic ends the process");
+        total.elapsed += elapsed;
+        total.processor += processor;
+        total.granted += granted;
+        (result, elapsed, processor)
+    }
 }
 
 impl Workers {
     pub fn start(cores: usize, store: &Reader, events: &Events) -> Workers {
         let (orders, queue) = crossbeam_channel::unbounded();
+        let timesheet = Arc::new(Timesheet { cores: cores as u32, total: Mutex::default() });
         for index in 0..cores {
-            let (queue, store, events) = (queue.clone(), store.clone(), events.clone());
-            spawn_yielding(&format!("worker{index}"), WORKER_NICENESS, move || work(&queue, &store, &events));
+            let (queue, store, events, timesheet) =
+                (queue.clone(), store.clone(), events.clone(), timesheet.clone());
+            spawn_yielding(&format!("worker{index}"), WORKER_NICENESS, move || {
+                work(&queue, &store, &events, &timesheet)
+            });
         }
         let (preparations, queue) = crossbeam_channel::unbounded();
         let (store, events) = (store.clone(), events.clone());
@@ -60,7 +86,18 @@ impl Workers {
                 }
             }
         });
-        Workers { orders, preparations, run: None, workshop: Arc::default(), abandoned: HashMap::new() }
+        Workers {
+            orders,
+            preparations,
+            run: None,
+            workshop: Arc::default(),
+            abandoned: HashMap::new(),
+            timesheet,
+        }
+    }
+
+    pub fn time(&self) -> WorkerTime {
+        *self.timesheet.total.lock().expect("a panic ends the process")
     }
 
     pub fn reserve(&self, bytes: usize) {
@@ -106,31 +143,32 @@ fn spawn_yielding(name: &str, niceness: i32, body: impl FnOnce() + Send + 'stati
     });
 }
 
-fn work(queue: &Receiver<Order>, store: &Reader, events: &Events) {
+fn work(queue: &Receiver<Order>, store: &Reader, events: &Events, timesheet: &Timesheet) {
     for first in queue {
         let mut scratch = Scratch::default();
         for order in [first].into_iter().chain(std::iter::from_fn(|| queue.recv_timeout(IDLE).ok())) {
-            let _ = events.send(fulfil(order, store, &mut scratch));
+            let _ = events.send(fulfil(order, store, &mut scratch, timesheet));
         }
     }
 }
 
 /// Takes the order by value, so that its inputs are let go before anyone hears that it is done.
-fn fulfil((workshop, work, abandoned): Order, store: &Reader, scratch: &mut Scratch) -> Event {
-    let (start, used) = (Instant::now(), thread_time());
+fn fulfil(
+    (workshop, work, abandoned): Order,
+    store: &Reader,
+    scratch: &mut Scratch,
+    timesheet: &Timesheet,
+) -> Event {
     let (tables, abandoned) = (StoredTables::new(&work.tables, store), || abandoned.load(Relaxed));
-    let outcome = match workshop.run(&work.plan, &work.task, &work.given, &tables, scratch, &abandoned) {
+    let (result, elapsed, processor) =
+        timesheet.time(|| workshop.run(&work.plan, &work.task, &work.given, &tables, scratch, &abandoned));
+    let outcome = match result {
         Ok(parts) => Outcome::Made(parts),
         Err(Stopped::Abandoned) => Outcome::Abandoned,
         Err(Stopped::NoTable(hash)) => Outcome::Unreadable(hash),
         Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
     };
-    Event::Finished {
-        ticket: work.ticket,
-        outcome,
-        elapsed: start.elapsed(),
-        processor: thread_time() - used,
-    }
+    Event::Finished { ticket: work.ticket, outcome, elapsed, processor }
 }
 
 fn prepare(workshop: &Workshop, shards: &Shards, tables: &StoredTables) -> Event {

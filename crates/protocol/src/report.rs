@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use retune_compiler::NodeId;
 use retune_graph::{Fault, Position};
+pub use retune_tuner::{Meters, PieceUsage, PutUsage, Usage, WorkerTime};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Hash, SourceId};
@@ -36,48 +37,6 @@ pub struct NodeReport {
     pub usage: Usage,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Usage {
-    /// The node's own clock, so that rates need not trust the network's timing.
-    pub clock: Duration,
-    /// For the plans that are in force.
-    pub pieces: Vec<PieceUsage>,
-    /// Tasks that are ready and wait for a core, just now.
-    pub queue: u64,
-    /// Time on workers, in all and for results that nobody took.
-    pub busy: Duration,
-    pub wasted: Duration,
-    pub disk_bytes: u64,
-    /// Bytes that wait to be written, just now.
-    pub disk_queue: u64,
-    pub meters: Meters,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct PieceUsage {
-    pub epoch: u64,
-    pub piece: usize,
-    pub tasks: u64,
-    /// Positions times the fraction of the piece that the shard covers.
-    pub work: f64,
-    pub elapsed: Duration,
-    pub processor: Duration,
-}
-
-/// What only a node's shell can measure.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Meters {
-    /// Of the whole process.
-    pub processor: Duration,
-    pub resident_bytes: u64,
-    pub received_bytes: u64,
-    pub sent_bytes: u64,
-    /// Time during which a send could not go on.
-    pub send_blocked: Duration,
-    /// Time in writes and syncs.
-    pub disk_busy: Duration,
-}
-
 /// The oldest value that someone has asked for and not got.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Waiting {
@@ -106,17 +65,6 @@ pub struct SourceReport {
     /// Since its last report.
     pub puts: Vec<PutUsage>,
     pub silent: Vec<NodeId>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PutUsage {
-    pub node: NodeId,
-    pub blocks: u64,
-    pub bytes: u64,
-    /// From sending to the receipt, summed over the blocks.
-    pub elapsed: Duration,
-    /// Blocks that went to another node because this one was late.
-    pub diverted: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

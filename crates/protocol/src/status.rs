@@ -37,6 +37,8 @@ pub struct RunStatus {
     /// Bytes of input whose output has not reached the foremost consumer.
     pub backlog_bytes: u64,
     pub tuning: bool,
+    /// How many times the tuner has changed the shares of input without a switch, under this leader.
+    pub sharings: u64,
     pub plans: Vec<PlanStatus>,
     /// The epoch that nodes are preparing, if a switch is under way.
     pub preparing: Option<u64>,
@@ -93,7 +95,22 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Decision {
     pub seconds_ago: f64,
+    pub kind: DecisionKind,
     /// The epoch that it led to, if any.
     pub epoch: Option<u64>,
     pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DecisionKind {
+    /// A new plan.
+    Switch,
+    /// The tuner changed the shares of new input, and the plan stayed.
+    Shares,
+    /// Why the tuner last left the plan alone.
+    Stay,
+    /// Anything else, such as how a switch turned out.
+    #[default]
+    Note,
 }

@@ -71,7 +71,7 @@ enum Command {
     Why(why::Why),
     /// Move to a different plan, without stopping
     Switch(switch::Switch),
-    /// Pause or release the tuner
+    /// Pause the tuner, pin a plan, or release it
     Tune(tune::Tune),
     /// Change a table from some position on
     Set(set::Set),

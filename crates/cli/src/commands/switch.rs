@@ -50,15 +50,14 @@ impl PlanArgs {
     pub fn switch(self, graph: &Graph) -> Result<retune_client::Switch> {
         let to = match (self.layout, self.plan) {
             (Some(layout), _) => Target::Layout(layout.to_string()),
-            (None, Some(path)) => Target::Plan(
-                read_plan(&path, graph).wrap_err_with(|| format!("cannot use {}", path.display()))?,
-            ),
+            (None, Some(path)) => Target::Plan(read_plan(&path, graph)?),
             (None, None) => Target::Best,
         };
         Ok(retune_client::Switch { to, without: self.without, stop_the_world: false })
     }
 }
 
-fn read_plan(path: &Path, graph: &Graph) -> Result<Plan> {
-    Plan::parse(&std::fs::read_to_string(path).into_diagnostic()?, graph).into_diagnostic()
+pub fn read_plan(path: &Path, graph: &Graph) -> Result<Plan> {
+    let read = || Plan::parse(&std::fs::read_to_string(path).into_diagnostic()?, graph).into_diagnostic();
+    read().wrap_err_with(|| format!("cannot use {}", path.display()))
 }

@@ -1,17 +1,51 @@
 //! `retune tune`
 
-use miette::{IntoDiagnostic, Result};
+use std::path::{Path, PathBuf};
 
+use miette::{IntoDiagnostic, Result};
+use retune_client::{Client, Switch, Target};
+
+use super::switch::read_plan;
 use crate::cluster::ClusterArgs;
+use crate::progress::waiting;
 
 #[derive(clap::Args)]
 pub struct Tune {
-    #[arg(value_parser = ["on", "off"])]
-    state: String,
+    #[command(subcommand)]
+    order: Order,
+}
+
+#[derive(clap::Subcommand)]
+enum Order {
+    /// Keep the present plan and shares. Nodes that fail are still routed round
+    #[command(alias = "off")]
+    Pause,
+    /// Pause, and switch to exactly this plan
+    Pin {
+        /// As `retune plan --save` writes it
+        plan: PathBuf,
+    },
+    /// Let the tuner decide again
+    #[command(alias = "on")]
+    Release,
 }
 
 impl Tune {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        cluster.with_client(async |client| client.tune(self.state == "on").await.into_diagnostic())
+        cluster.with_client(async |client| match self.order {
+            Order::Pause => client.tune(false).await.into_diagnostic(),
+            Order::Pin { plan } => pin(&client, &plan).await,
+            Order::Release => client.tune(true).await.into_diagnostic(),
+        })
     }
+}
+
+async fn pin(client: &Client, path: &Path) -> Result<()> {
+    let plan = read_plan(path, &*client.graph().await.into_diagnostic()?)?;
+    // A plan that is turned down leaves the tuner as it was, and one that is taken up holds it off meanwhile.
+    let switch = client.switch(Switch { to: Target::Plan(plan), ..Switch::default() });
+    let (epoch, _) = waiting(client, switch).await.into_diagnostic()?;
+    client.tune(false).await.into_diagnostic()?;
+    println!("epoch {epoch} is pinned until `retune tune release`");
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! `retune why`
 
 use miette::{IntoDiagnostic, Result};
+use retune_client::status::DecisionKind;
 
 use crate::cluster::ClusterArgs;
 use crate::text::print;
@@ -13,8 +14,13 @@ impl Why {
         cluster.with_client(async |client| {
             let decisions = client.why().await.into_diagnostic()?;
             let lines = decisions.into_iter().map(|decision| {
-                let epoch = decision.epoch.map_or(String::new(), |epoch| format!("epoch {epoch}: "));
-                format!("{:>7.1} s ago  {epoch}{}\n", decision.seconds_ago, decision.reason)
+                let label = match (decision.epoch, decision.kind) {
+                    (Some(epoch), _) => format!("epoch {epoch}: "),
+                    (None, DecisionKind::Shares) => "new shares: ".into(),
+                    (None, DecisionKind::Stay) => "no switch: ".into(),
+                    (None, _) => String::new(),
+                };
+                format!("{:>7.1} s ago  {label}{}\n", decision.seconds_ago, decision.reason)
             });
             print(&lines.collect::<String>())
         })

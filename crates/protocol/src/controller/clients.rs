@@ -45,6 +45,7 @@ impl Controller {
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
                 *acknowledged = source.acknowledged.max(*acknowledged);
                 self.flow.next_frame = self.flow.next_frame.max(source.next_frame);
+                self.measure_source(source);
             }
             ClientReport::Consumer(consumer) if self.view().run_id() == Some(consumer.run) => {
                 self.confirm(&consumer.subscription, consumer.output, consumer.confirmed);

@@ -91,6 +91,7 @@ impl Controller {
     }
 
     pub(super) fn beat(&mut self, node: NodeId, report: NodeReport) {
+        self.measure_node(node, &report);
         let (now, is_down) = (self.now, !self.view().roster.is_alive(node));
         let presence = self.nodes.get_mut(&node).expect("it has joined");
         (presence.heard, presence.deadline, presence.report) = (now, now + DOWN_AFTER, Some(report));

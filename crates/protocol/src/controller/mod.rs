@@ -4,6 +4,7 @@
 //! learns again from reports within a second.
 
 mod clients;
+mod decisions;
 mod flow;
 mod log;
 mod marks;
@@ -12,13 +13,16 @@ mod planning;
 mod requests;
 mod status;
 mod switch;
+mod tuning;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
+use retune_tuner::Tuner;
 
+use self::decisions::Decisions;
 use self::flow::Flow;
 use self::log::{Log, edit};
 use self::membership::Presence;
@@ -26,7 +30,7 @@ use self::switch::Switching;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::report::ClientReport;
-use crate::request::{Reply, Request};
+use crate::request::{Reply, Request, Target};
 use crate::view::{Head, RunId, View};
 use crate::{Link, Machine, Message, Net, Time};
 
@@ -66,7 +70,8 @@ pub struct Controller {
     cut_passed: Option<Time>,
     next_replan: Time,
     accusations_from: Time,
-    decisions: VecDeque<(Time, Option<u64>, String)>,
+    tuner: Option<Tuner>,
+    decisions: Decisions,
     next_tick: Time,
     is_commit_due: bool,
     out: VecDeque<Net>,
@@ -113,7 +118,8 @@ impl Controller {
             cut_passed: None,
             next_replan: now,
             accusations_from: now,
-            decisions: VecDeque::new(),
+            tuner: None,
+            decisions: Decisions::default(),
             next_tick: now,
             is_commit_due: true,
             out: VecDeque::new(),
@@ -124,6 +130,11 @@ impl Controller {
         if controller.view().plans.proposed.is_some() {
             edit!(controller, plans).proposed = None;
             controller.log.draft.refresh();
+        }
+        controller.start_tuner();
+        // The last leader may have been asked for this plan a moment ago.
+        if !matches!(controller.view().plans.target, Target::Best) {
+            controller.hold_tuner();
         }
         controller
     }
@@ -256,6 +267,7 @@ impl Machine for Controller {
             self.attempt(pending);
         }
         self.replan();
+        self.tune();
         self.is_commit_due = true;
     }
 

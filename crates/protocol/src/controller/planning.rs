@@ -25,7 +25,17 @@ impl Controller {
         if wanted.is_empty() { view.roster.serving().collect() } else { wanted }
     }
 
+    /// As measured, unless the tuner is paused: then no plan depends on timing.
     fn machines(&self, nodes: &[NodeId]) -> Machines {
+        let known = self.known_machines(nodes);
+        match &self.tuner {
+            Some(tuner) if self.view().plans.tune => tuner.machines(&known),
+            _ => known,
+        }
+    }
+
+    /// What is known of the nodes without measuring.
+    pub(super) fn known_machines(&self, nodes: &[NodeId]) -> Machines {
         let view = self.view();
         let machines = nodes.iter().map(|&id| {
             let profile = &view.roster.0[id.0 as usize].profile;

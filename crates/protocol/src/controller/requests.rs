@@ -37,6 +37,10 @@ impl Controller {
             Request::Tune { on } => {
                 self.current(None)?;
                 edit!(self, plans).tune = on;
+                self.decide(
+                    None,
+                    format!("the operator {} the tuner", if on { "released" } else { "paused" }),
+                );
                 DONE
             }
             Request::StageTable { run, entry } => self.stage_table(run, entry),
@@ -132,6 +136,7 @@ impl Controller {
             .collect();
         edit!(self, plans).tune = tune;
         self.log.draft.refresh();
+        self.start_tuner();
         let begun =
             self.begin_switch(Switch { stop_the_world: false, ..first_plan }, "the first plan".into());
         let begun = begun.and_then(|_| self.check_disks());
@@ -152,7 +157,7 @@ impl Controller {
         if self.view().roster.0.iter().any(|member| member.doubt.is_some()) {
             edit!(self, roster).0.iter_mut().for_each(|member| member.doubt = None);
         }
-        (self.flow, self.switching, self.decisions) = Default::default();
+        (self.flow, self.switching, self.tuner, self.decisions) = Default::default();
         self.log.draft.refresh();
         DONE
     }
@@ -182,6 +187,7 @@ impl Controller {
             let has_room = plans < MOST_PLANS || self.now > self.switched + FLOWING_TAKEOVER_PATIENCE;
             if self.switching.is_none() && plans > 0 && has_room {
                 pending.epoch = Some(self.begin_switch(switch, "the operator asked for it".into())?);
+                self.hold_tuner();
             }
             return Ok(None);
         };

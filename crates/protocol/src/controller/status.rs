@@ -9,35 +9,13 @@ use crate::frames::{input_position, input_width, position_bytes};
 use crate::machine::ms;
 use crate::outlook::Running;
 use crate::report::{ClientReport, Waiting};
-use crate::status::{Decision, NodeStatus, PlanStatus, RunStatus, SourceStatus, Status, SubscriptionStatus};
+use crate::status::{NodeStatus, PlanStatus, RunStatus, SourceStatus, Status, SubscriptionStatus};
 use crate::view::{Member, State};
 
 const WORTH_MENTIONING: Duration = ms(1500);
 const MOST_MENTIONED: usize = 4;
-const DECISIONS_KEPT: usize = 100;
 
 impl Controller {
-    pub(super) fn decide(&mut self, epoch: Option<u64>, reason: String) {
-        if self.decisions.back().is_some_and(|(_, old_epoch, old)| (*old_epoch, old) == (epoch, &reason)) {
-            self.decisions.pop_back();
-        } else {
-            tracing::info!(epoch, reason, "decided");
-        }
-        self.decisions.push_back((self.now, epoch, reason));
-        self.decisions.drain(..self.decisions.len().saturating_sub(DECISIONS_KEPT));
-    }
-
-    pub(super) fn why(&self) -> Vec<Decision> {
-        let decisions = self.decisions.iter().cloned();
-        decisions
-            .map(|(when, epoch, reason)| Decision {
-                seconds_ago: (self.now - when).as_secs_f64(),
-                epoch,
-                reason,
-            })
-            .collect()
-    }
-
     pub(super) fn status(&self) -> Status {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
         let nodes: Vec<NodeStatus> =
@@ -140,6 +118,7 @@ impl Controller {
             backlog_bytes: (view.marks.ingested.0.saturating_sub(self.flow.delivery.position().0) as f64
                 * bytes) as u64,
             tuning: view.plans.tune,
+            sharings: self.decisions.sharings,
             plans: plans.collect(),
             preparing: view.plans.proposed.as_ref().map(|entry| entry.epoch),
             sources: sources.collect(),

@@ -1,0 +1,83 @@
+//! Tells the tuner what nodes and clients report, and carries out what it decides.
+
+use retune_compiler::NodeId;
+use retune_tuner::{Action, Decision, Situation, Tuner};
+
+use super::Controller;
+use super::log::edit;
+use crate::report::{NodeReport, SourceReport};
+use crate::request::Target;
+use crate::status::DecisionKind;
+
+impl Controller {
+    /// A tuner for the run in the view, if there is one.
+    pub(super) fn start_tuner(&mut self) {
+        self.tuner = self.log.draft.run.as_ref().map(|run| Tuner::new(&run.graph));
+    }
+
+    pub(super) fn measure_node(&mut self, node: NodeId, report: &NodeReport) {
+        if let Some(tuner) = self.tuner.as_mut().filter(|_| report.run == self.log.draft.view.run_id()) {
+            tracing::trace!(node = node.0, usage = ?report.usage, "measured");
+            tuner.observe(self.now, node, &report.usage);
+        }
+    }
+
+    pub(super) fn measure_source(&mut self, report: &SourceReport) {
+        if let Some(tuner) = &mut self.tuner {
+            tracing::trace!(puts = ?report.puts, "measured");
+            report.puts.iter().for_each(|puts| tuner.observe_puts(puts));
+        }
+    }
+
+    pub(super) fn hold_tuner(&mut self) {
+        if let Some(tuner) = &mut self.tuner {
+            tuner.hold(self.now);
+        }
+    }
+
+    pub(super) fn tune(&mut self) {
+        let basis = self.view().plans.basis.clone();
+        // A node that has gone is dealt with first, and at once.
+        let is_whole = basis.iter().all(|&node| self.view().roster.serves(node));
+        let is_due = self.tuner.as_ref().is_some_and(|tuner| tuner.is_due(self.now));
+        if !is_due || !is_whole || self.switching.is_some() {
+            return;
+        }
+        for Decision { action, reason } in self.ask_tuner(&basis).unwrap_or_default() {
+            match action {
+                Action::Stay => self.note(DecisionKind::Stay, None, reason),
+                Action::Confirm => self.decide(None, reason),
+                Action::Share(shares) => {
+                    self.place(shares, basis.clone());
+                    self.note(DecisionKind::Shares, None, reason);
+                }
+                Action::Switch(proposal) => {
+                    edit!(self, plans).target = Target::Best;
+                    self.propose(*proposal, basis.clone(), false, reason);
+                }
+            }
+        }
+    }
+
+    fn ask_tuner(&mut self, nodes: &[NodeId]) -> Option<Vec<Decision>> {
+        let wanted = self.consumers().any(|(consumer, _)| consumer.waiting.is_some());
+        let machines = self.known_machines(nodes);
+        let (view, run) = (&self.log.draft.view, self.log.draft.run.as_ref()?);
+        let epoch = view.plans.log.last()?.epoch;
+        let situation = Situation {
+            now: self.now,
+            machines,
+            name: &|node| view.roster.name(node).to_string(),
+            epoch,
+            plan: run.plans.get(&epoch)?,
+            shares: &view.placements.0.last()?.shares,
+            placements: view.placements.0.len(),
+            overlapping: view.plans.log.len() > 1,
+            ingested: view.marks.ingested.0,
+            delivered: self.flow.delivery.position().0,
+            wanted,
+            paused: !view.plans.tune,
+        };
+        Some(self.tuner.as_mut()?.decide(&situation))
+    }
+}

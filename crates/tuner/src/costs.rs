@@ -1,0 +1,85 @@
+//! Corrects the compiler's guesses at what stages and traffic cost, from the processor time that nodes use.
+
+use std::collections::BTreeMap;
+
+use retune_compiler::{Compiled, Machines, Prediction, Prices};
+use retune_graph::StageId;
+
+/// No measurement is believed beyond these factors. A cluster that is nearly idle spends most on heartbeats.
+const STAGE_RANGE: f64 = 100.0;
+const PRICE_RANGE: f64 = 5.0;
+/// How much of the prices' error one second of measurements mends.
+const GAIN: f64 = 0.4;
+
+/// Each is the measured time over the guess.
+#[derive(Clone, Debug)]
+pub(crate) struct Costs {
+    stages: BTreeMap<StageId, f64>,
+    ingest: f64,
+    exchange: f64,
+}
+
+/// What all nodes together did outside their workers, in some stretch of time.
+#[derive(Default)]
+pub(crate) struct Overhead {
+    pub seconds: f64,
+    pub stored_bytes: f64,
+    pub delivered_positions: f64,
+}
+
+impl Default for Costs {
+    fn default() -> Costs {
+        Costs { stages: BTreeMap::new(), ingest: 1.0, exchange: 1.0 }
+    }
+}
+
+impl Costs {
+    pub fn prices(&self) -> Prices {
+        let guess = Prices::default();
+        Prices {
+            ingest: guess.ingest * self.ingest,
+            receive: guess.receive * self.exchange,
+            send: guess.send * self.exchange,
+            task: guess.task * self.exchange,
+            message: guess.message * self.exchange,
+            block: guess.block * self.exchange,
+            ..guess
+        }
+    }
+
+    pub fn apply(&self, machines: Machines) -> Machines {
+        Machines { corrections: self.stages.clone(), prices: self.prices(), ..machines }
+    }
+
+    /// `measured` gives a piece's processor seconds for one position.
+    pub fn learn_stages(
+        &mut self,
+        plan: &Compiled,
+        predicted: &Prediction,
+        measured: impl Fn(usize) -> Option<f64>,
+    ) {
+        for (index, (piece, &guess)) in plan.plan.pieces.iter().zip(&predicted.piece_seconds).enumerate() {
+            let Some(seconds) = measured(index).filter(|_| guess > 0.0) else { continue };
+            for &stage in &piece.stages {
+                let correction = self.stages.entry(stage).or_insert(1.0);
+                *correction = (*correction * seconds / guess).clamp(STAGE_RANGE.recip(), STAGE_RANGE);
+            }
+        }
+    }
+
+    /// One figure cannot settle two prices, so each takes the blame in proportion to its part in the guess.
+    pub fn learn_prices(&mut self, predicted: &Prediction, position_bytes: f64, measured: &Overhead) {
+        let price = self.prices().ingest;
+        let kernels: f64 = predicted.piece_seconds.iter().sum();
+        let exchange = ((predicted.seconds_per_byte - 2.0 * price) * position_bytes - kernels).max(0.0);
+        let (ingest, exchange) = (measured.stored_bytes * price, measured.delivered_positions * exchange);
+        let guess = ingest + exchange;
+        if guess > 0.0 && measured.seconds > 0.0 {
+            let error = (measured.seconds / guess - 1.0).min(1.0);
+            for (scale, part) in [(&mut self.ingest, ingest), (&mut self.exchange, exchange)] {
+                *scale =
+                    (*scale * (1.0 + GAIN * error * part / guess)).clamp(PRICE_RANGE.recip(), PRICE_RANGE);
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! All that has been measured, as the [`Machines`] that the compiler plans for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use retune_compiler::{Machine, Machines, NodeId, predict};
+use retune_graph::Graph;
+
+use crate::costs::{Costs, Overhead};
+use crate::watch::{AMPLE, Norms, Watch, since};
+use crate::{PutUsage, Situation, Usage, apart, median};
+
+/// A plan treats nodes this close to the median as equal, so that noise can never show a gain.
+const SAME_SPEED: f64 = 1.15;
+/// Links and disks are timed more roughly than processors.
+const SAME_RATE: f64 = 1.5;
+/// A link or a disk that is planned to be always busy is always late.
+const USABLE: f64 = 0.8;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Outlook {
+    /// For the next few seconds.
+    Expected,
+    /// For the life of a plan.
+    Dependable,
+}
+
+pub(crate) struct Model {
+    pub nodes: BTreeMap<NodeId, Watch>,
+    pub costs: Costs,
+    /// Bytes of input in one position.
+    pub position_bytes: f64,
+    norms: Norms,
+    overhead: Overhead,
+    delivered: u64,
+}
+
+impl Model {
+    pub fn new(graph: &Graph) -> Model {
+        let inputs = graph.inputs.iter().map(|input| &graph[input.stream]);
+        let position_bytes: f64 = inputs
+            .map(|input| input.shape.bytes() as f64 * input.rate.count as f64 / input.rate.per as f64)
+            .sum();
+        Model {
+            nodes: BTreeMap::new(),
+            costs: Costs::default(),
+            position_bytes,
+            norms: Norms { frame_bytes: position_bytes * graph.frame as f64, ..Norms::default() },
+            overhead: Overhead::default(),
+            delivered: 0,
+        }
+    }
+
+    pub fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage) {
+        let is_same_process = |old: &Usage| old.clock <= usage.clock && old.busy <= usage.busy;
+        let Some(watch) = self.nodes.get_mut(&node).filter(|watch| is_same_process(&watch.latest)) else {
+            self.nodes.insert(node, Watch::new(usage));
+            return;
+        };
+        let (new, old) = (&usage.meters, &watch.latest.meters);
+        self.overhead.seconds +=
+            since(new.processor, old.processor) - since(new.workers.processor, old.workers.processor);
+        self.overhead.stored_bytes += usage.disk_bytes.saturating_sub(watch.latest.disk_bytes) as f64;
+        watch.observe(now, usage, &self.norms);
+    }
+
+    pub fn receipts(&mut self, puts: &PutUsage) {
+        if let Some(watch) = self.nodes.get_mut(&puts.node) {
+            watch.receipts(puts);
+        }
+    }
+
+    /// Brings the costs up to date. Prices are learnt only while `is_steady`: no kernels are being built.
+    pub fn learn(&mut self, at: &Situation, is_steady: bool) {
+        let watches = || at.machines.nodes.iter().filter_map(|node| self.nodes.get(&node.id));
+        let mut costs: BTreeMap<_, Vec<f64>> = BTreeMap::new();
+        for (piece, cost) in watches().flat_map(Watch::costs) {
+            // Negated, so that of two nodes the faster is the norm.
+            costs.entry(piece).or_default().push(-cost);
+        }
+        self.norms.blocked = median(watches().map(|watch| watch.blocked)).unwrap_or(0.0);
+        self.norms.pieces =
+            costs.into_iter().filter_map(|(piece, all)| Some((piece, -median(all)?))).collect();
+
+        let delivered = at.delivered.saturating_sub(std::mem::replace(&mut self.delivered, at.delivered));
+        let overhead =
+            Overhead { delivered_positions: delivered as f64, ..std::mem::take(&mut self.overhead) };
+        let predicted = predict(at.plan, at.shares, &self.costs.apply(at.machines.clone()));
+        if is_steady && delivered > 0 {
+            self.costs.learn_prices(&predicted, self.position_bytes, &overhead);
+        }
+        self.costs
+            .learn_stages(at.plan, &predicted, |piece| self.norms.pieces.get(&(at.epoch, piece)).copied());
+        self.norms.ingest = self.costs.prices().ingest;
+        if delivered > 0 {
+            self.nodes.values_mut().for_each(|watch| watch.probe(at.now));
+        }
+    }
+
+    /// Whether every piece of the newest plan has been timed.
+    pub fn knows(&self, at: &Situation) -> bool {
+        (0..at.plan.plan.pieces.len()).all(|piece| self.norms.pieces.contains_key(&(at.epoch, piece)))
+    }
+
+    pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
+        let nodes = known.nodes.iter().map(|node| {
+            let (speed, link, disk) = self.nodes.get(&node.id).map_or((1.0, AMPLE, AMPLE), |watch| {
+                let speed = match outlook {
+                    Outlook::Expected => watch.speed.expected(),
+                    Outlook::Dependable => watch.speed.dependable(),
+                };
+                // Relieving a link or a disk hides its limit, so their present level would swing for ever.
+                (speed, watch.link.dependable(), watch.disk.dependable())
+            });
+            Machine { speed, link_rate: link * USABLE, disk_rate: disk * USABLE, ..node.clone() }
+        });
+        let mut nodes: Vec<Machine> = nodes.collect();
+        even_out(&mut nodes, SAME_RATE, |node| &mut node.link_rate);
+        even_out(&mut nodes, SAME_RATE, |node| &mut node.disk_rate);
+        if outlook == Outlook::Dependable {
+            even_out(&mut nodes, SAME_SPEED, |node| &mut node.speed);
+        }
+        self.costs.apply(Machines { nodes, ..known.clone() })
+    }
+}
+
+fn even_out(nodes: &mut [Machine], within: f64, field: fn(&mut Machine) -> &mut f64) {
+    let Some(middle) = median(nodes.iter_mut().map(|node| *field(node))) else { return };
+    nodes
+        .iter_mut()
+        .map(field)
+        .filter(|value| apart(**value, middle) < within)
+        .for_each(|value| *value = middle);
+}
+
+/// The processors of all nodes together, in cores of speed 1.
+pub(crate) fn capacity(machines: &Machines) -> f64 {
+    machines.nodes.iter().map(|node| node.speed * node.cores as f64).sum()
+}

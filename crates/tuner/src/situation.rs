@@ -1,0 +1,44 @@
+//! What the tuner is told when it is asked, and what it answers.
+
+use std::time::Duration;
+
+use retune_compiler::{Compiled, Machines, NodeId, Proposal, Shares};
+
+pub struct Situation<'a> {
+    pub now: Duration,
+    /// The nodes that may be given work, with what is known of them without measuring.
+    pub machines: Machines,
+    pub name: &'a dyn Fn(NodeId) -> String,
+    /// The newest plan, and the shares of new input.
+    pub epoch: u64,
+    pub plan: &'a Compiled,
+    pub shares: &'a [(NodeId, u32)],
+    /// How many earlier shares still govern stored input. Everyone is sent them all with each change.
+    pub placements: usize,
+    /// Whether an older plan is still draining.
+    pub overlapping: bool,
+    /// Positions: all input before the first is acknowledged, and all output before the second is delivered.
+    pub ingested: u64,
+    pub delivered: u64,
+    /// Whether consumers would take more output than they get.
+    pub wanted: bool,
+    /// The tuner goes on measuring while it is paused, and decides nothing.
+    pub paused: bool,
+}
+
+#[derive(Debug)]
+pub struct Decision {
+    pub action: Action,
+    pub reason: String,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Nothing changes, and the reason replaces the last such.
+    Stay,
+    /// Nothing changes, but the reason tells how the last switch turned out.
+    Confirm,
+    /// The plan stays, and new input is shared out like this.
+    Share(Shares),
+    Switch(Box<Proposal>),
+}

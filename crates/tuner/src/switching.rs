@@ -1,0 +1,244 @@
+//! The dear move: another plan. The least that it should gain must last, and must repay the cost of a switch.
+
+use std::time::Duration;
+
+use retune_compiler::{
+    Choices, Compiled, Layout, Machines, Prediction, Proposal, best_where, input_shares, predict,
+};
+
+use crate::model::{Model, Outlook, capacity};
+use crate::pace::Pace;
+use crate::sharing::with_probes;
+use crate::trial::{Lessons, Standing, Trial, structure};
+use crate::watch::since;
+use crate::{Action, Decision, Situation, apart, words};
+
+/// The least gain that is worth a switch, and how far the model may err about a structure that is not running.
+const WORTHWHILE: f64 = 1.04;
+const MODEL_ERROR: f64 = 1.04;
+/// A switch must repay its cost within this many seconds.
+const PAYBACK_SECONDS: f64 = 60.0;
+/// Seconds: the cost of a switch until one has been timed, and what the overlap adds to the preparation.
+const FIRST_COST: f64 = 1.5;
+const OVERLAP_COST: f64 = 0.5;
+/// How long a gain must last if the cluster could not lose a node, and if it could.
+const SHORT_OF_SLACK: Duration = Duration::from_secs(1);
+const WITH_SLACK: Duration = Duration::from_secs(5);
+/// A new plan runs this long before anything is concluded from it, or longer if a piece is still untimed.
+const SETTLING: Duration = Duration::from_secs(2);
+const TRIAL: Duration = Duration::from_secs(7);
+const UNTIMED_PATIENCE: Duration = Duration::from_secs(15);
+const OPERATOR_HOLD: Duration = Duration::from_secs(30);
+/// Plans are searched again when a node has changed by this factor, and now and then anyway.
+const CHANGED: f64 = 1.05;
+const SEARCH_EVERY: Duration = Duration::from_secs(10);
+
+pub(crate) struct Switching {
+    epoch: u64,
+    /// When this epoch was first seen at work.
+    began: Option<Duration>,
+    asked: Option<Duration>,
+    held_until: Duration,
+    cost: f64,
+    searched: Option<(Duration, Machines)>,
+    gaining_since: Option<Duration>,
+    trial: Option<Trial>,
+    lessons: Lessons,
+}
+
+/// Another plan, with its rate over the present plan's.
+struct Candidate {
+    proposal: Proposal,
+    gain: f64,
+    least: f64,
+    most: f64,
+}
+
+impl Switching {
+    pub fn new() -> Switching {
+        Switching {
+            epoch: 0,
+            began: None,
+            asked: None,
+            held_until: Duration::ZERO,
+            cost: FIRST_COST,
+            searched: None,
+            gaining_since: None,
+            trial: None,
+            lessons: Lessons::default(),
+        }
+    }
+
+    pub fn hold(&mut self, now: Duration) {
+        (self.held_until, self.trial) = (now + OPERATOR_HOLD, None);
+    }
+
+    /// Keeps track of plans, whoever chose them.
+    pub fn follow(&mut self, at: &Situation, pace: &Pace) {
+        if at.epoch != self.epoch {
+            match self.asked.take() {
+                Some(asked) => self.cost = f64::midpoint(self.cost, since(at.now, asked) + OVERLAP_COST),
+                None => self.trial = None,
+            }
+            (self.epoch, self.began, self.searched, self.gaining_since) = (at.epoch, None, None, None);
+        }
+        if !at.overlapping && pace.delivery() > 0.0 {
+            self.began.get_or_insert(at.now);
+        }
+        if at.paused {
+            (self.trial, self.gaining_since) = (None, None);
+        }
+    }
+
+    pub fn is_settled(&self, now: Duration) -> bool {
+        self.has_run_for(now, SETTLING)
+    }
+
+    fn has_run_for(&self, now: Duration, time: Duration) -> bool {
+        self.began.is_some_and(|began| now >= began + time)
+    }
+
+    pub fn decide(&mut self, at: &Situation, model: &Model, pace: &Pace) -> Option<Decision> {
+        let is_timed = model.knows(at) || self.has_run_for(at.now, UNTIMED_PATIENCE);
+        let wait = if self.trial.is_some() { TRIAL } else { SETTLING };
+        if !is_timed || !self.has_run_for(at.now, wait) || pace.demand() == 0.0 {
+            return None;
+        }
+        let machines = model.machines(&at.machines, Outlook::Dependable);
+        if self.trial.is_none() && self.gaining_since.is_none() && !self.has_news(at.now, &machines) {
+            return None;
+        }
+        self.searched = Some((at.now, machines.clone()));
+        let present = at_its_best(at.plan, &machines);
+        let standing = Standing {
+            modelled: present.positions_per_second,
+            delivery: pace.delivery(),
+            is_flat_out: pace.is_flat_out(),
+            capacity: capacity(&machines),
+        };
+        if let Some(trial) = self.trial.take().filter(|trial| trial.from_epoch != at.epoch) {
+            return Some(self.conclude(at, model, &machines, &trial, standing));
+        }
+
+        let state = words::state(at, model, &present, &standing, pace.demand());
+        let stay = |why: String| Some(Decision { action: Action::Stay, reason: format!("{state}. {why}") });
+        let (load, gaining_since) = (pace.demand() / standing.modelled, self.gaining_since.take());
+        if at.now < self.held_until {
+            return stay("The operator has just chosen it".into());
+        } else if load * PAYBACK_SECONDS < self.cost {
+            return stay("At so light a load no switch could repay its cost".into());
+        }
+        let Some(candidate) = self.search(at, model, &machines, &present) else {
+            return stay("No other plan is predicted to be faster".into());
+        };
+        let Candidate { proposal, gain, least, most } = candidate;
+        let offer = format!(
+            "{} should gain {} (between {} and {}), and a switch costs {:.1} s",
+            words::change(at.plan, &proposal.compiled),
+            words::gain(gain),
+            words::gain(least),
+            words::gain(most),
+            self.cost
+        );
+        if least < WORTHWHILE || load * (1.0 - least.recip()) * PAYBACK_SECONDS < self.cost {
+            return stay(format!("{offer}, which is too little to be sure of repaying it"));
+        }
+        let has_slack = !standing.is_flat_out && load < 1.0 - 1.0 / machines.nodes.len() as f64;
+        let since = *self.gaining_since.insert(gaining_since.unwrap_or(at.now));
+        if at.now < since + if has_slack { WITH_SLACK } else { SHORT_OF_SLACK } {
+            return stay(format!("{offer}; waiting to see whether that lasts"));
+        }
+        self.lessons.learn(at.now, at.plan, &model.costs, 1.0);
+        Some(self.switch(at, model, proposal, standing, false, format!("{state}. {offer}")))
+    }
+
+    fn has_news(&self, now: Duration, machines: &Machines) -> bool {
+        self.searched.as_ref().is_none_or(|(then, old)| {
+            now >= *then + SEARCH_EVERY
+                || old.nodes.len() != machines.nodes.len()
+                || old.nodes.iter().zip(&machines.nodes).any(|(a, b)| {
+                    let pairs = [(a.speed, b.speed), (a.link_rate, b.link_rate), (a.disk_rate, b.disk_rate)];
+                    a.id != b.id || pairs.into_iter().any(|(a, b)| apart(a, b) > CHANGED)
+                })
+        })
+    }
+
+    /// The better of the present structure placed again, and the best of all. Each is weighed both for what
+    /// the nodes can be depended on for and for what they do now, which gives the bounds.
+    fn search(
+        &self,
+        at: &Situation,
+        model: &Model,
+        machines: &Machines,
+        present: &Prediction,
+    ) -> Option<Candidate> {
+        let (graph, choices) = (&at.plan.graph, Choices::of(at.plan));
+        let own = structure(choices.clone());
+        let is_alike = |proposal: &Proposal| structure(Choices::of(&proposal.compiled)) == own;
+        let trust = |proposal: &Proposal| match is_alike(proposal) {
+            true => 1.0,
+            false => self.lessons.trust(at.now, proposal, machines),
+        };
+        let is_faster = |proposal: &Proposal| proposal.prediction.rate * trust(proposal) > present.rate;
+        let proposals = [
+            best_where(graph, machines, &Layout::ALL, is_faster).map(|(_, proposal)| proposal),
+            Proposal::new(graph, &choices, machines),
+        ];
+        let expected = model.machines(&at.machines, Outlook::Expected);
+        let others =
+            proposals.into_iter().flatten().filter(|new| *new.plan() != at.plan.plan && is_faster(new));
+        let candidates = others.map(|proposal| {
+            let gain = trust(&proposal) * proposal.prediction.rate / present.rate;
+            let gain_now = trust(&proposal) * at_its_best(&proposal.compiled, &expected).rate
+                / at_its_best(at.plan, &expected).rate;
+            let error = if is_alike(&proposal) { 1.0 } else { MODEL_ERROR };
+            Candidate { proposal, gain, least: gain.min(gain_now) / error, most: gain.max(gain_now) * error }
+        });
+        candidates.max_by(|a, b| a.least.total_cmp(&b.least))
+    }
+
+    fn conclude(
+        &mut self,
+        at: &Situation,
+        model: &Model,
+        machines: &Machines,
+        trial: &Trial,
+        after: Standing,
+    ) -> Decision {
+        let outcome = words::outcome(at, model, trial, &after);
+        let is_other = structure(trial.from.clone()) != structure(Choices::of(at.plan));
+        let way_back = (is_other && !trial.is_return && trial.has_failed(&after))
+            .then(|| Proposal::new(&at.plan.graph, &trial.from, machines).ok());
+        let Some(proposal) = way_back.flatten() else {
+            return Decision { action: Action::Confirm, reason: outcome };
+        };
+        self.lessons.learn(at.now, at.plan, &model.costs, (after.limit() / after.modelled).min(1.0));
+        let reason = format!("{outcome}. That is worse than before, so the earlier plan returns");
+        self.switch(at, model, proposal, after, true, reason)
+    }
+
+    fn switch(
+        &mut self,
+        at: &Situation,
+        model: &Model,
+        proposal: Proposal,
+        before: Standing,
+        is_return: bool,
+        reason: String,
+    ) -> Decision {
+        let expected = proposal.prediction.positions_per_second;
+        self.trial =
+            Some(Trial { from_epoch: at.epoch, from: Choices::of(at.plan), before, expected, is_return });
+        (self.asked, self.began, self.gaining_since) = (Some(at.now), None, None);
+        let shares = input_shares(&proposal.compiled, &model.machines(&at.machines, Outlook::Expected));
+        Decision {
+            action: Action::Switch(Box::new(Proposal { shares: with_probes(shares), ..proposal })),
+            reason,
+        }
+    }
+}
+
+/// With the shares that suit it, since a gain that new shares would bring needs no switch.
+fn at_its_best(plan: &Compiled, machines: &Machines) -> Prediction {
+    predict(plan, &input_shares(plan, machines), machines)
+}

@@ -1,0 +1,83 @@
+//! The tuner itself: measurements in at any time, and a decision out whenever one is due.
+
+use std::time::Duration;
+
+use retune_compiler::{Machines, NodeId};
+use retune_graph::Graph;
+
+use crate::model::{Model, Outlook};
+use crate::pace::Pace;
+use crate::sharing::Sharing;
+use crate::switching::Switching;
+use crate::{Action, Decision, PutUsage, Situation, Usage};
+
+const STEP: Duration = Duration::from_millis(250);
+/// Costs are learnt, and plans weighed, at every so many steps.
+const STEPS_TO_WEIGH: u64 = 4;
+/// A step takes time in proportion to the nodes, so beyond this many the steps grow longer.
+const QUICK_NODES: f64 = 250.0;
+
+/// One is made for each run. Give it every report, and call [`Tuner::decide`] when [`Tuner::is_due`], except
+/// while a switch is being prepared.
+pub struct Tuner {
+    model: Model,
+    pace: Pace,
+    sharing: Sharing,
+    switching: Switching,
+    steps: u64,
+    next_step: Duration,
+}
+
+impl Tuner {
+    pub fn new(graph: &Graph) -> Tuner {
+        Tuner {
+            model: Model::new(graph),
+            pace: Pace::default(),
+            sharing: Sharing::default(),
+            switching: Switching::new(),
+            steps: 0,
+            next_step: Duration::ZERO,
+        }
+    }
+
+    pub fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage) {
+        self.model.observe(now, node, usage);
+    }
+
+    pub fn observe_puts(&mut self, puts: &PutUsage) {
+        self.model.receipts(puts);
+    }
+
+    /// The operator has chosen a plan, which is left alone for half a minute. Shares still follow the nodes.
+    pub fn hold(&mut self, now: Duration) {
+        self.switching.hold(now);
+    }
+
+    /// `known`, with what has been measured: for plans that others ask for.
+    pub fn machines(&self, known: &Machines) -> Machines {
+        self.model.machines(known, Outlook::Dependable)
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.next_step
+    }
+
+    pub fn decide(&mut self, at: &Situation) -> Vec<Decision> {
+        self.next_step = at.now + STEP.mul_f64((at.machines.nodes.len() as f64 / QUICK_NODES).max(1.0));
+        self.steps += 1;
+        self.pace.record(at);
+        self.switching.follow(at, &self.pace);
+        let is_weighing = self.steps.is_multiple_of(STEPS_TO_WEIGH);
+        if is_weighing {
+            self.model.learn(at, self.switching.is_settled(at.now));
+        }
+        if at.paused || at.machines.nodes.is_empty() {
+            return Vec::new();
+        }
+        let of_plan = is_weighing.then(|| self.switching.decide(at, &self.model, &self.pace)).flatten();
+        let is_switch = of_plan.as_ref().is_some_and(|decision| matches!(decision.action, Action::Switch(_)));
+        let of_shares =
+            (!is_switch).then(|| self.sharing.decide(at, &self.model, self.pace.demand())).flatten();
+        of_plan.into_iter().chain(of_shares).collect()
+    }
+}

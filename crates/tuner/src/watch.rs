@@ -1,0 +1,166 @@
+//! Turns one node's counters into samples of its processor, its link and its disk.
+//!
+//! A processor is timed whenever it works. Links and disks look slow when they are merely idle, so they count
+//! as ample until sources wait for receipts, and then the counters say which of the three is to blame.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::level::Level;
+use crate::{PutUsage, Usage};
+
+/// Bytes a second that no plan will ask of a link or a disk.
+pub(crate) const AMPLE: f64 = 1e11;
+
+/// A sample of speed takes this much work, or else a second and a little work.
+const ENOUGH_WORK: Duration = Duration::from_millis(100);
+const LITTLE_WORK: Duration = Duration::from_millis(2);
+const WINDOW: Duration = Duration::from_secs(1);
+/// Each sample leaves this much of what was known of a piece's cost.
+const COST_MEMORY: f64 = 0.9;
+/// By now sources have begun to send third copies.
+const LATE_SECONDS: f64 = 0.3;
+/// A resource that is in use for this part of the time is what the others wait for.
+const DISK_BOUND: f64 = 0.6;
+const PROCESSOR_BOUND: f64 = 0.4;
+const SEND_BOUND: f64 = 0.8;
+/// What has not been measured for this long is assumed to have mended, so that it is tried again.
+const STALE: Duration = Duration::from_secs(8);
+
+/// An epoch, and a piece of its plan.
+pub(crate) type PieceId = (u64, usize);
+
+pub(crate) struct Watch {
+    /// Of each core, where a median node with the core to itself has 1.
+    pub speed: Level,
+    /// Bytes a second.
+    pub link: Level,
+    pub disk: Level,
+    /// The part of the last window for which its sends could not go on.
+    pub blocked: f64,
+    pub latest: Usage,
+    /// Recent work, and the processor seconds that it took.
+    pieces: BTreeMap<PieceId, (f64, f64)>,
+    efficiency: f64,
+    speed_from: Usage,
+    window_from: Usage,
+    /// Since the window began: how many, and their seconds in all.
+    receipts: (u64, f64),
+}
+
+/// What a node is measured against.
+#[derive(Default)]
+pub(crate) struct Norms {
+    /// Processor seconds for one position, on the median node.
+    pub pieces: BTreeMap<PieceId, f64>,
+    pub blocked: f64,
+    /// Processor seconds for a byte of input.
+    pub ingest: f64,
+    pub frame_bytes: f64,
+}
+
+impl Watch {
+    pub fn new(usage: &Usage) -> Watch {
+        Watch {
+            speed: Level::new(1.0),
+            link: Level::new(AMPLE),
+            disk: Level::new(AMPLE),
+            blocked: 0.0,
+            latest: usage.clone(),
+            pieces: BTreeMap::new(),
+            efficiency: 1.0,
+            speed_from: usage.clone(),
+            window_from: usage.clone(),
+            receipts: (0, 0.0),
+        }
+    }
+
+    pub fn receipts(&mut self, puts: &PutUsage) {
+        self.receipts = (self.receipts.0 + puts.blocks, self.receipts.1 + puts.elapsed.as_secs_f64());
+    }
+
+    pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
+        let worked = usage.busy.saturating_sub(self.speed_from.busy);
+        if worked >= ENOUGH_WORK || (worked >= LITTLE_WORK && usage.clock >= self.speed_from.clock + WINDOW) {
+            self.time_work(now, usage, norms);
+        }
+        if usage.clock >= self.window_from.clock + WINDOW {
+            self.time_traffic(now, usage, norms);
+        }
+        self.latest.clone_from(usage);
+    }
+
+    /// The processor seconds that one position of each piece has lately taken here.
+    pub fn costs(&self) -> impl Iterator<Item = (PieceId, f64)> {
+        let measured = self.pieces.iter().filter(|(_, (work, seconds))| *work > 0.0 && *seconds > 0.0);
+        measured.map(|(&piece, (work, seconds))| (piece, seconds / work))
+    }
+
+    /// Call only while input flows, when to go unmeasured is to be left out.
+    pub fn probe(&mut self, now: Duration) {
+        for (level, usual) in [(&mut self.speed, 1.0), (&mut self.link, AMPLE), (&mut self.disk, AMPLE)] {
+            if level.last_sample().is_some_and(|last| now > last + STALE) {
+                level.record(now, level.present().max(usual));
+            }
+        }
+    }
+
+    /// Speed is how much of a core the node gets while it wants one, times how much it gets done with that.
+    fn time_work(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
+        let old = std::mem::replace(&mut self.speed_from, usage.clone());
+        let (mut usual, mut taken) = (0.0, 0.0);
+        self.pieces.retain(|&id, _| usage.pieces.iter().any(|piece| (piece.epoch, piece.piece) == id));
+        for piece in &usage.pieces {
+            let id = (piece.epoch, piece.piece);
+            let before =
+                old.pieces.iter().find(|old| (old.epoch, old.piece) == id).cloned().unwrap_or_default();
+            let (work, seconds) = (piece.work - before.work, since(piece.processor, before.processor));
+            if work > 0.0 {
+                let sums = self.pieces.entry(id).or_default();
+                *sums = (sums.0 * COST_MEMORY + work, sums.1 * COST_MEMORY + seconds);
+                if let Some(cost) = norms.pieces.get(&id) {
+                    (usual, taken) = (usual + work * cost, taken + seconds);
+                }
+            }
+        }
+        if taken > 0.0 {
+            self.efficiency = usual / taken;
+        }
+        let (new, old) = (usage.meters.workers, old.meters.workers);
+        let elapsed = since(new.elapsed, old.elapsed);
+        let granted = if elapsed > 0.0 { since(new.granted, old.granted) / elapsed } else { 1.0 };
+        self.speed.record(now, (self.efficiency * granted.min(1.0)).clamp(0.01, 100.0));
+    }
+
+    fn time_traffic(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
+        let old = std::mem::replace(&mut self.window_from, usage.clone());
+        let (meters, window) = (&usage.meters, since(usage.clock, old.clock));
+        let received = meters.received_bytes.saturating_sub(old.meters.received_bytes) as f64 / window;
+        let sent = meters.sent_bytes.saturating_sub(old.meters.sent_bytes) as f64 / window;
+        let written = usage.disk_bytes.saturating_sub(old.disk_bytes) as f64;
+        let writing = since(meters.disk_busy, old.meters.disk_busy);
+        self.blocked = since(meters.send_blocked, old.meters.send_blocked) / window;
+        let (count, seconds) = std::mem::take(&mut self.receipts);
+        let wait = seconds / count.max(1) as f64;
+
+        let (mut link, mut disk) = (AMPLE, AMPLE);
+        let is_receiving_flat_out = received * norms.ingest > PROCESSOR_BOUND * self.speed.present();
+        if wait > LATE_SECONDS && written > 0.0 && writing > DISK_BOUND * window.min(wait) {
+            disk = written / writing;
+        } else if wait > LATE_SECONDS && !is_receiving_flat_out {
+            // A frame arrives all at once, so even a link that is idle in between shows its rate.
+            link = received.max(sent).max(norms.frame_bytes / (2.0 * wait));
+        } else if self.blocked > SEND_BOUND + 3.0 * norms.blocked && !is_receiving_flat_out {
+            // A slow receiver would block everybody alike.
+            link = received.max(sent);
+        } else if count == 0 {
+            return;
+        }
+        self.link.record(now, link.max(1.0));
+        self.disk.record(now, disk.max(1.0));
+    }
+}
+
+pub(crate) fn since(later: Duration, earlier: Duration) -> f64 {
+    later.saturating_sub(earlier).as_secs_f64()
+}

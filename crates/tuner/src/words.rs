@@ -1,0 +1,97 @@
+//! Puts measurements and predictions into words, for `retune why`.
+
+use retune_compiler::{Choices, Compiled, NodeId, Prediction, rate_text};
+
+use crate::Situation;
+use crate::model::Model;
+use crate::trial::{Standing, Trial, structure};
+use crate::watch::AMPLE;
+
+pub(crate) const MOST_NAMED: usize = 3;
+/// A node below this speed is worth naming.
+const SLOW: f64 = 0.8;
+
+pub(crate) fn rate(model: &Model, positions_per_second: f64) -> String {
+    rate_text(positions_per_second * model.position_bytes)
+}
+
+pub(crate) fn gain(ratio: f64) -> String {
+    format!("{:+.0}%", 100.0 * (ratio - 1.0))
+}
+
+/// The first few of `count` things.
+pub(crate) fn list(first: impl Iterator<Item = String>, count: usize) -> String {
+    let rest = (count > MOST_NAMED).then(|| format!("and likewise {} more", count - MOST_NAMED));
+    first.take(MOST_NAMED).chain(rest).collect::<Vec<_>>().join("; ")
+}
+
+/// Names the node, and which of its processor, link and disk is to blame.
+pub(crate) fn condition(at: &Situation, model: &Model, node: NodeId) -> String {
+    let name = (at.name)(node);
+    let Some(watch) = model.nodes.get(&node) else { return format!("{name} has not been measured yet") };
+    let (speed, link, disk) = (&watch.speed, watch.link.dependable(), watch.disk.dependable());
+    if disk < AMPLE / 2.0 && disk <= link {
+        format!("the disk of {name} writes only {}", rate_text(disk))
+    } else if link < AMPLE / 2.0 {
+        format!("the link of {name} carries only {}", rate_text(link))
+    } else if speed.is_restless() {
+        format!(
+            "the processor of {name} swings about {:.2} of the usual speed, too fast to follow",
+            speed.expected()
+        )
+    } else {
+        format!("the processor of {name} runs at {:.2} of the usual speed", speed.expected())
+    }
+}
+
+/// What the present plan can do, what limits it, and who is slow.
+pub(crate) fn state(
+    at: &Situation,
+    model: &Model,
+    prediction: &Prediction,
+    standing: &Standing,
+    demand: f64,
+) -> String {
+    let is_impaired = |node: &NodeId| {
+        model.nodes.get(node).is_some_and(|watch| {
+            watch.speed.expected() < SLOW
+                || watch.link.dependable().min(watch.disk.dependable()) < AMPLE / 2.0
+        })
+    };
+    let impaired: Vec<NodeId> = at.machines.nodes.iter().map(|node| node.id).filter(is_impaired).collect();
+    let mut text = format!(
+        "{} comes in, and the plan can carry {}, limited by {}",
+        rate(model, demand),
+        rate(model, standing.modelled),
+        prediction.bottleneck.text(at.plan, &(at.name)(prediction.bottleneck.node))
+    );
+    if standing.is_flat_out {
+        text += &format!("; it is behind, and delivers {}", rate(model, standing.delivery));
+    } else if demand > standing.modelled * (1.0 - 1.0 / at.machines.nodes.len() as f64) {
+        text += "; that is too little slack to lose a node";
+    }
+    if !impaired.is_empty() {
+        text +=
+            &format!("; {}", list(impaired.iter().map(|&node| condition(at, model, node)), impaired.len()));
+    }
+    text
+}
+
+pub(crate) fn change(old: &Compiled, new: &Compiled) -> String {
+    match structure(Choices::of(old)) == structure(Choices::of(new)) {
+        true => "Placing the same pieces again".into(),
+        false => format!("Changing to [{}]", new.summary()),
+    }
+}
+
+pub(crate) fn outcome(at: &Situation, model: &Model, trial: &Trial, after: &Standing) -> String {
+    let how = if after.is_flat_out { "flat out it delivers" } else { "by its own timings it can carry" };
+    format!(
+        "epoch {} was to carry {} where the last carried {}; {how} {}, a gain of {}",
+        at.epoch,
+        rate(model, trial.expected),
+        rate(model, trial.before.limit()),
+        rate(model, after.limit()),
+        gain(after.limit() / trial.before.limit())
+    )
+}
