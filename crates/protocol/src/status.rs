@@ -84,6 +84,10 @@ pub struct NodeStatus {
     pub catching_up: bool,
     /// Its fraction of new input.
     pub share: f64,
+    /// As measured, where a median node with a core to itself has 1.
+    pub speed: Option<f64>,
+    /// `processor`, `link` or `disk`, for as long as one of them counts as slow.
+    pub blame: Option<String>,
     pub blocks: u64,
     pub single_copies: u64,
     pub stored_bytes: u64,

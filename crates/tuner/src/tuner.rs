@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Machines, NodeId};
+use retune_compiler::{Machines, NodeId, Resource};
 use retune_graph::Graph;
 
 use crate::model::{Model, Outlook};
@@ -56,6 +56,17 @@ impl Tuner {
     /// `known`, with what has been measured: for plans that others ask for.
     pub fn machines(&self, known: &Machines) -> Machines {
         self.model.machines(known, Outlook::Dependable)
+    }
+
+    /// Of each of its cores, once it has been timed. A median node with a core to itself has 1.
+    pub fn speed(&self, node: NodeId) -> Option<f64> {
+        let speed = &self.model.nodes.get(&node)?.speed;
+        speed.last_sample().map(|_| speed.present())
+    }
+
+    /// Its processor, link or disk, for as long as one of them counts as slow.
+    pub fn blame(&self, node: NodeId) -> Option<Resource> {
+        self.model.nodes.get(&node)?.blame()
     }
 
     pub fn is_due(&self, now: Duration) -> bool {

@@ -6,11 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use retune_compiler::Resource;
+
 use crate::level::Level;
 use crate::{PutUsage, Usage};
 
 /// Bytes a second that no plan will ask of a link or a disk.
 pub(crate) const AMPLE: f64 = 1e11;
+/// A processor below this speed is worth naming.
+const SLOW: f64 = 0.8;
 
 /// A sample of speed takes this much work, or else a second and a little work.
 const ENOUGH_WORK: Duration = Duration::from_millis(100);
@@ -94,6 +98,15 @@ impl Watch {
     pub fn costs(&self) -> impl Iterator<Item = (PieceId, f64)> {
         let measured = self.pieces.iter().filter(|(_, (work, seconds))| *work > 0.0 && *seconds > 0.0);
         measured.map(|(&piece, (work, seconds))| (piece, seconds / work))
+    }
+
+    /// Which of its resources is short, if any.
+    pub fn blame(&self) -> Option<Resource> {
+        let (link, disk) = (self.link.dependable(), self.disk.dependable());
+        if link.min(disk) < AMPLE / 2.0 {
+            return Some(if disk <= link { Resource::Disk } else { Resource::Link });
+        }
+        (self.speed.expected() < SLOW).then_some(Resource::Processor)
     }
 
     /// Call only while input flows, when to go unmeasured is to be left out.

@@ -1,15 +1,12 @@
 //! Puts measurements and predictions into words, for `retune why`.
 
-use retune_compiler::{Choices, Compiled, NodeId, Prediction, rate_text};
+use retune_compiler::{Choices, Compiled, NodeId, Prediction, Resource, rate_text};
 
 use crate::Situation;
 use crate::model::Model;
 use crate::trial::{Standing, Trial, structure};
-use crate::watch::AMPLE;
 
 pub(crate) const MOST_NAMED: usize = 3;
-/// A node below this speed is worth naming.
-const SLOW: f64 = 0.8;
 
 pub(crate) fn rate(model: &Model, positions_per_second: f64) -> String {
     rate_text(positions_per_second * model.position_bytes)
@@ -29,18 +26,18 @@ pub(crate) fn list(first: impl Iterator<Item = String>, count: usize) -> String 
 pub(crate) fn condition(at: &Situation, model: &Model, node: NodeId) -> String {
     let name = (at.name)(node);
     let Some(watch) = model.nodes.get(&node) else { return format!("{name} has not been measured yet") };
-    let (speed, link, disk) = (&watch.speed, watch.link.dependable(), watch.disk.dependable());
-    if disk < AMPLE / 2.0 && disk <= link {
-        format!("the disk of {name} writes only {}", rate_text(disk))
-    } else if link < AMPLE / 2.0 {
-        format!("the link of {name} carries only {}", rate_text(link))
-    } else if speed.is_restless() {
-        format!(
-            "the processor of {name} swings about {:.2} of the usual speed, too fast to follow",
-            speed.expected()
-        )
-    } else {
-        format!("the processor of {name} runs at {:.2} of the usual speed", speed.expected())
+    let speed = watch.speed.expected();
+    match watch.blame() {
+        Some(Resource::Disk) => {
+            format!("the disk of {name} writes only {}", rate_text(watch.disk.dependable()))
+        }
+        Some(Resource::Link) => {
+            format!("the link of {name} carries only {}", rate_text(watch.link.dependable()))
+        }
+        _ if watch.speed.is_restless() => {
+            format!("the processor of {name} swings about {speed:.2} of the usual speed, too fast to follow")
+        }
+        _ => format!("the processor of {name} runs at {speed:.2} of the usual speed"),
     }
 }
 
@@ -52,12 +49,7 @@ pub(crate) fn state(
     standing: &Standing,
     demand: f64,
 ) -> String {
-    let is_impaired = |node: &NodeId| {
-        model.nodes.get(node).is_some_and(|watch| {
-            watch.speed.expected() < SLOW
-                || watch.link.dependable().min(watch.disk.dependable()) < AMPLE / 2.0
-        })
-    };
+    let is_impaired = |node: &NodeId| model.nodes.get(node).is_some_and(|watch| watch.blame().is_some());
     let impaired: Vec<NodeId> = at.machines.nodes.iter().map(|node| node.id).filter(is_impaired).collect();
     let mut text = format!(
         "{} comes in, and the plan can carry {}, limited by {}",

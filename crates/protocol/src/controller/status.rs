@@ -66,6 +66,8 @@ impl Controller {
             address: member.profile.address.clone(),
             catching_up: member.doubt.is_some(),
             share: share(Some(node)) / share(None).max(1.0),
+            speed: self.speed(node),
+            blame: self.blame(node),
             blocks: report.blocks,
             single_copies: report.single_copies,
             stored_bytes: report.stored_bytes,

@@ -1,6 +1,6 @@
 //! Tells the tuner what nodes and clients report, and carries out what it decides.
 
-use retune_compiler::NodeId;
+use retune_compiler::{NodeId, Resource};
 use retune_tuner::{Action, Decision, Situation, Tuner};
 
 use super::Controller;
@@ -33,6 +33,19 @@ impl Controller {
         if let Some(tuner) = &mut self.tuner {
             tuner.hold(self.now);
         }
+    }
+
+    pub(super) fn speed(&self, node: NodeId) -> Option<f64> {
+        self.tuner.as_ref()?.speed(node)
+    }
+
+    pub(super) fn blame(&self, node: NodeId) -> Option<String> {
+        let resource = match self.tuner.as_ref()?.blame(node)? {
+            Resource::Link => "link",
+            Resource::Disk => "disk",
+            _ => "processor",
+        };
+        Some(resource.into())
     }
 
     pub(super) fn tune(&mut self) {
