@@ -15,15 +15,13 @@ use crate::progress::{Observer, Progress};
 use crate::record::{self, Entry, Event};
 use crate::report::{Attempt, Report, speed};
 use crate::rig::{IN_MEMORY, Machine};
-use crate::scenario::{ByteRate, Load, Offer, Scenario};
+use crate::scenario::{BOUNDLESS, ByteRate, Load, Offer, Scenario};
 use crate::search;
 use crate::trial::Trial;
 
 /// Seconds of warm-up and of measurement, in a probe and in a trial that only narrows the search.
 const PROBE: (f64, f64) = (3.0, 6.0);
 const SHORT: (f64, f64) = (5.0, 15.0);
-/// A probe's sources wait only for its gate.
-const BOUNDLESS: ByteRate = ByteRate(1e13);
 
 pub struct Bench<'a> {
     machine: &'a Machine,
@@ -53,6 +51,7 @@ impl<'a> Bench<'a> {
         let mut bench = Bench { machine, observer, records, job, seed, done: vec![] };
         match scenario.load.rate {
             Offer::Fixed(rate) => bench.attempt(scenario, rate, Manner::Complete).map(drop)?,
+            Offer::FlatOut => bench.attempt(scenario, BOUNDLESS, Manner::Probe).map(drop)?,
             Offer::Share(share) => {
                 let rate = ByteRate(share * bench.undisturbed_rate(scenario)?);
                 bench.attempt(scenario, rate, Manner::Complete)?;

@@ -73,7 +73,7 @@ impl Part<'_> {
             };
             tokio::select! {
                 outcome = agenda => outcome,
-                () = conductor.observe() => Ok(()),
+                () = conductor.observe(|_| ()) => Ok(()),
                 () = log.clock.until(load.window().end + load.patience) => Ok(()),
             }
         })

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::judge::*;
 use crate::record::Entry;
-use crate::scenario::FULL_HOLD;
+use crate::scenario::{BOUNDLESS, FULL_HOLD};
 use crate::trial::Trial;
 use crate::who::list;
 
@@ -79,6 +79,9 @@ impl Report {
 
     fn headline(&self) -> String {
         let Measures { offered_rate, cores, shortfalls, .. } = &self.measures;
+        if *offered_rate == BOUNDLESS.0 {
+            return "flat out, so nothing falls due, and delays mean nothing".into();
+        }
         let per_core = self.rate_per_core.map(|rate| format!(", {} a core over {cores} cores", speed(rate)));
         let outcome = match self.rate {
             Some(_) if self.shortened => format!("held for {} s: too short to count as sustained", self.hold),

@@ -52,7 +52,7 @@ pub struct Bench {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Variants of the scenario")]
 struct Changes {
-    /// Such as 500MB/s, or 70% of the undisturbed rate, or `sustained` to search for it
+    /// Such as 500MB/s, or 70% of the undisturbed rate, `flat-out`, or `sustained` to search for it
     #[arg(long)]
     rate: Option<Offer>,
     /// Leave out slowdowns, pauses and faults

@@ -2,10 +2,13 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::fs::File;
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
+use retune_client::status::Status;
 use retune_client::{Client, SourceOptions};
 
 use super::follower::Follower;
@@ -85,10 +88,15 @@ impl Local<'_> {
             tokio::try_join!(switches, faults, self.rig.disturb(&log))?;
             std::future::pending().await
         };
+        let statuses = File::create(self.records.join("statuses.ndjson"))?;
+        let keep = |status: &Status| {
+            let line = serde_json::json!({ "at": log.clock.now(), "status": status }).to_string() + "\n";
+            (&statuses).write_all(line.as_bytes()).expect("the record is being written to the same folder");
+        };
         let outcome = tokio::select! {
             failure = agenda => failure,
             outcome = self.follow(&conductor, &switched, &struck) => outcome,
-            () = conductor.observe() => Ok(()),
+            () = conductor.observe(keep) => Ok(()),
         };
         self.keep_last_words(&client).await?;
         outcome
@@ -101,9 +109,7 @@ impl Local<'_> {
             }
             sleep(0.05).await;
         };
-        let up = |status: retune_client::status::Status| {
-            status.nodes.iter().filter(|node| node.state == "up").count()
-        };
+        let up = |status: Status| status.nodes.iter().filter(|node| node.state == "up").count();
         while client.status().await.map_or(0, up) < self.trial.scenario.cluster.nodes {
             sleep(0.05).await;
         }

@@ -72,9 +72,9 @@ impl<'a> Conductor<'a> {
         }
     }
 
-    /// Goes on for as long as it is awaited.
-    pub async fn observe(&self) {
-        tokio::join!(self.watch_plans(), self.watch_status());
+    /// Goes on for as long as it is awaited. `keep` sees every status that is read.
+    pub async fn observe(&self, keep: impl Fn(&Status)) {
+        tokio::join!(self.watch_plans(), self.watch_status(keep));
     }
 
     /// The view is pushed to every client, so looking often costs the cluster nothing.
@@ -92,12 +92,13 @@ impl<'a> Conductor<'a> {
         }
     }
 
-    async fn watch_status(&self) {
+    async fn watch_status(&self, keep: impl Fn(&Status)) {
         let mut work = WorkCount::default();
         loop {
             if let Ok(Ok(status)) = tokio::time::timeout(STATUS_PATIENCE, self.client.status()).await {
                 self.leader.set(status.controller_pid);
                 self.log.note(work.add(&status));
+                keep(&status);
                 let subscriptions = status.run.iter().flat_map(|run| &run.subscriptions);
                 let has = |name: &str| subscriptions.clone().any(|subscription| subscription.name == name);
                 let mut consumers = Role::Consumer.first(self.trial.job.consumers.len());

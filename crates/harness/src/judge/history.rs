@@ -7,6 +7,7 @@ use std::ops::Range;
 use super::DEADLINE;
 use super::series::{Series, highest};
 use crate::record::{Entry, Event};
+use crate::scenario::BOUNDLESS;
 use crate::trial::Trial;
 use crate::who::Who;
 
@@ -68,7 +69,6 @@ impl<'a> History<'a> {
         history
     }
 
-    /// Worked out on first use, because in a probe everything is due at once, without end.
     pub(super) fn arrivals(&self) -> &[Vec<Arrival>] {
         self.arrivals
             .get_or_init(|| (0..self.received.len()).map(|consumer| self.arrivals_at(consumer)).collect())
@@ -88,7 +88,12 @@ impl<'a> History<'a> {
     fn arrivals_at(&self, consumer: usize) -> Vec<Arrival> {
         let (job, tap) = (&self.trial.job, &self.trial.job.consumers[consumer]);
         let step = (job.tokens_per_position(tap) * job.graph().frame as f64 / TIMED_PER_FRAME).max(1.0);
-        let tokens = (0..job.tokens_before(tap, self.trial.end())).step_by(step as usize);
+        // In a probe everything is due at once, without end.
+        let end = match self.trial.rate == BOUNDLESS {
+            true => self.received[consumer].at(self.end) as u64,
+            false => job.tokens_before(tap, self.trial.end()),
+        };
+        let tokens = (0..end).step_by(step as usize);
         let arrivals = tokens.map(|token| Arrival {
             due: self.trial.timetable.due(job.position_of(tap, token) + 1),
             at: self.received[consumer].passed(token as f64).unwrap_or(self.end),

@@ -117,7 +117,12 @@ impl<'a> Rig<'a> {
             member.cores = self.seating.clients.clone();
             self.members.insert(who, RefCell::new(member));
         }
-        for drift in self.trial.scenario.drifts(self.trial.seed) {
+        let scenario = &self.trial.scenario;
+        for who in Role::Node.first(scenario.most_nodes()).filter(|_| scenario.cluster.core_share < 1.0) {
+            self.member(who).quota = Some(Quota::new().context("`core_share` needs control groups")?);
+            self.throttle(who, 1.0)?;
+        }
+        for drift in scenario.drifts(self.trial.seed).iter().filter(|_| scenario.cluster.core_share == 1.0) {
             let quota = Quota::new().ok();
             let note = "speeds were lowered by stop and continue signals, for want of control groups".into();
             if quota.is_none() && !self.notes.contains(&note) {

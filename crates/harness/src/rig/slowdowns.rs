@@ -24,19 +24,23 @@ impl Rig<'_> {
         tokio::try_join!(try_join_all(drifts), async { Ok(join_all(pauses).await) }).map(drop)
     }
 
+    /// Holds a node to this part of its usual speed, if it has a quota.
+    pub(super) fn throttle(&self, who: Who, speed: f64) -> Result<()> {
+        let cluster = &self.trial.scenario.cluster;
+        let share = speed * cluster.core_share;
+        let cores = (share < 1.0).then_some(share * cluster.cores as f64);
+        Ok(self.member(who).quota.iter().try_for_each(|quota| quota.limit(cores))?)
+    }
+
     async fn drift(&self, drift: Drift, log: &Log) -> Result<()> {
-        let (who, cores) = (drift.node, self.trial.scenario.cluster.cores as f64);
-        let mut present = 1.0;
+        let (who, mut present) = (drift.node, 1.0);
         loop {
             let now = log.clock.now();
             let speed = (drift.speed(now) * 100.0).round() / 100.0;
             let change = speed - std::mem::replace(&mut present, speed);
             if change != 0.0 {
                 log.note(Event::Slowed { who, speed, sudden: change.abs() > 0.2 });
-                self.member(who)
-                    .quota
-                    .iter()
-                    .try_for_each(|it| it.limit((speed < 1.0).then_some(speed * cores)))?;
+                self.throttle(who, speed)?;
             }
             let period = PERIOD_MICROSECONDS as f64 / 1e6;
             while speed < 1.0 && self.member(who).quota.is_none() && log.clock.now() < now + STEP {

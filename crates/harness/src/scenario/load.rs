@@ -11,6 +11,8 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 /// A rate counts as sustained only if it is held for so many seconds.
 pub const FULL_HOLD: f64 = 60.0;
+/// A probe's sources wait only for its gate.
+pub const BOUNDLESS: ByteRate = ByteRate(1e13);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -35,6 +37,8 @@ pub struct Step {
 pub enum Offer {
     /// Search for the highest rate that is sustained.
     Sustained,
+    /// All that the cluster will deliver: the sources keep about a second ahead of the output.
+    FlatOut,
     /// So much of what the cluster sustains undisturbed.
     Share(f64),
     Fixed(ByteRate),
@@ -79,7 +83,8 @@ impl FromStr for Offer {
         match share {
             Some(percent) if percent > 0.0 => Ok(Offer::Share(percent / 100.0)),
             _ if text == "sustained" => Ok(Offer::Sustained),
-            _ => text.parse().map(Offer::Fixed).map_err(|error| format!("{error}, 70% or sustained")),
+            _ if text == "flat-out" => Ok(Offer::FlatOut),
+            _ => text.parse().map(Offer::Fixed).map_err(|it| format!("{it}, 70%, flat-out or sustained")),
         }
     }
 }
@@ -88,6 +93,7 @@ impl fmt::Display for Offer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Offer::Sustained => write!(f, "sustained"),
+            Offer::FlatOut => write!(f, "flat-out"),
             Offer::Share(share) => write!(f, "{}%", share * 100.0),
             Offer::Fixed(rate) => rate.fmt(f),
         }

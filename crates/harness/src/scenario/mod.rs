@@ -60,6 +60,8 @@ pub struct Cluster {
     pub disk: ByteSize,
     /// Whether each node is held to cores of its own.
     pub pinned: bool,
+    /// The part of each of its cores that a node may use, so that a large cluster fits a small machine.
+    pub core_share: f64,
     pub in_memory: bool,
     pub etcd: bool,
     pub tuner: bool,
@@ -82,6 +84,7 @@ impl Default for Cluster {
             memory: ByteSize::gb(2),
             disk: ByteSize::gb(4),
             pinned: true,
+            core_share: 1.0,
             in_memory: false,
             etcd: false,
             tuner: true,
@@ -194,6 +197,7 @@ impl Scenario {
     pub fn validate(&self) -> Result<()> {
         ensure!(self.cluster.nodes >= 2, "two copies need two nodes; raise `cluster.nodes`");
         ensure!(self.cluster.cores >= 1, "`cluster.cores` must be 1 or more");
+        ensure!((0.05..=1.0).contains(&self.cluster.core_share), "`cluster.core_share` must be 0.05 to 1");
         self.load.validate()?;
         self.slowdowns.iter().try_for_each(Slowdown::validate)?;
         self.pauses.iter().try_for_each(Pauses::validate)?;
