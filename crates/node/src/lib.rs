@@ -16,6 +16,7 @@ mod reader;
 mod settings;
 mod shell;
 mod tables;
+mod timesheet;
 mod workers;
 mod writer;
 

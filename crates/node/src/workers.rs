@@ -1,9 +1,9 @@
 //! The threads that compute: one for each core, and one that builds kernels ahead of need.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use retune_compiler::Compiled;
@@ -14,8 +14,8 @@ use retune_protocol::report::WorkerTime;
 use retune_protocol::view::RunId;
 use retune_store::Reader;
 
-use crate::meters::{process_time, thread_time};
 use crate::tables::StoredTables;
+use crate::timesheet::Timesheet;
 use crate::{Events, spawn};
 
 /// On a shared core this leaves the network and the disk three quarters of the time, if they want it.
@@ -43,30 +43,10 @@ pub struct Workers {
     timesheet: Arc<Timesheet>,
 }
 
-struct Timesheet {
-    cores: u32,
-    total: Mutex<WorkerTime>,
-}
-
-impl Timesheet {
-    /// Returns how long `task` took by the clock, and in this thread's processor time.
-    fn time<T>(&self, task: impl FnOnce() -> T) -> (T, Duration, Duration) {
-        let (start, thread, process) = (Instant::now(), thread_time(), process_time());
-        let result = task();
-        let (processor, elapsed) = (thread_time() - thread, start.elapsed());
-        let granted = processor.max(process_time().saturating_sub(process) / self.cores).min(elapsed);
-        let mut total = self.total.lock().expect("a panic ends the process");
-        total.elapsed += elapsed;
-        total.processor += processor;
-        total.granted += granted;
-        (result, elapsed, processor)
-    }
-}
-
 impl Workers {
     pub fn start(cores: usize, store: &Reader, events: &Events) -> Workers {
         let (orders, queue) = crossbeam_channel::unbounded();
-        let timesheet = Arc::new(Timesheet { cores: cores as u32, total: Mutex::default() });
+        let timesheet = Arc::new(Timesheet::new(cores));
         for index in 0..cores {
             let (queue, store, events, timesheet) =
                 (queue.clone(), store.clone(), events.clone(), timesheet.clone());
@@ -97,7 +77,7 @@ impl Workers {
     }
 
     pub fn time(&self) -> WorkerTime {
-        *self.timesheet.total.lock().expect("a panic ends the process")
+        self.timesheet.total()
     }
 
     pub fn reserve(&self, bytes: usize) {
@@ -159,9 +139,14 @@ fn fulfil(
     scratch: &mut Scratch,
     timesheet: &Timesheet,
 ) -> Event {
-    let (tables, abandoned) = (StoredTables::new(&work.tables, store), || abandoned.load(Relaxed));
-    let (result, elapsed, processor) =
-        timesheet.time(|| workshop.run(&work.plan, &work.task, &work.given, &tables, scratch, &abandoned));
+    let tables = StoredTables::new(&work.tables, store);
+    let (result, elapsed, processor) = timesheet.time(|book| {
+        let abandoned = || {
+            book();
+            abandoned.load(Relaxed)
+        };
+        workshop.run(&work.plan, &work.task, &work.given, &tables, scratch, &abandoned)
+    });
     let outcome = match result {
         Ok(parts) => Outcome::Made(parts),
         Err(Stopped::Abandoned) => Outcome::Abandoned,

@@ -37,6 +37,9 @@ pub struct RunStatus {
     /// Bytes of input whose output has not reached the foremost consumer.
     pub backlog_bytes: u64,
     pub tuning: bool,
+    /// Bytes of input a second that the newest plan can carry by the tuner's model: now, and as forecast when it began.
+    pub capacity: Option<f64>,
+    pub forecast: Option<f64>,
     /// How many times the tuner has changed the shares of input without a switch, under this leader.
     pub sharings: u64,
     pub plans: Vec<PlanStatus>,

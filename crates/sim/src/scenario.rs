@@ -92,7 +92,7 @@ const AMPLE: u64 = 1 << 30;
 impl Scenario {
     /// A sixth are calm. Even seeds run a stateless program first.
     pub fn draw(seed: u64, nodes: Option<usize>) -> Scenario {
-        let mut scenario = Scenario::without_faults(seed, nodes, seed / 2 % 6 == 0);
+        let mut scenario = Scenario::without_faults(seed, nodes, (seed / 2).is_multiple_of(6));
         if !scenario.is_calm {
             scenario.faults = faults::draw(&scenario, &mut Chance::new(seed, 1));
         }

@@ -6,7 +6,7 @@ use retune_compiler::{Compiled, Machines, Prediction, Prices};
 use retune_graph::StageId;
 
 /// No measurement is believed beyond these factors. A cluster that is nearly idle spends most on heartbeats.
-const STAGE_RANGE: f64 = 100.0;
+const STAGE_RANGE: f64 = 1e6;
 const PRICE_RANGE: f64 = 5.0;
 /// How much of the prices' error one second of measurements mends.
 const GAIN: f64 = 0.4;

@@ -10,6 +10,7 @@ use crate::{apart, median};
 /// The present level is the median of the samples in this time, or else of the last few.
 const RECENT: Duration = Duration::from_millis(1500);
 const FEWEST_SAMPLES: usize = 3;
+const FIRST_SAMPLES: usize = 6;
 /// A fall counts against a plan once no sample has contradicted it for this long.
 const SUSTAINED: Duration = Duration::from_millis(2500);
 /// A median this far from the level is a change. Anything less is averaged in.
@@ -29,6 +30,8 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(300);
 #[derive(Clone, Debug)]
 pub(crate) struct Level {
     samples: VecDeque<(Duration, f64)>,
+    /// How many more samples it takes before the level has a past to be judged by.
+    unripe: usize,
     present: f64,
     swings: Swings,
     dependable: f64,
@@ -53,6 +56,7 @@ impl Level {
     pub fn new(usual: f64) -> Level {
         Level {
             samples: VecDeque::new(),
+            unripe: 0,
             present: usual,
             swings: Swings { reach: usual, from: usual, times: VecDeque::new(), restless: None },
             dependable: usual,
@@ -60,6 +64,15 @@ impl Level {
             recovered: None,
             doubt: FIRST_DOUBT,
         }
+    }
+
+    /// It is whatever its first samples say.
+    pub fn unknown() -> Level {
+        Level { unripe: FIRST_SAMPLES, ..Level::new(1.0) }
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.samples.len() >= FEWEST_SAMPLES
     }
 
     pub fn present(&self) -> f64 {
@@ -89,12 +102,17 @@ impl Level {
         while self.samples.len() > FEWEST_SAMPLES && self.samples[0].0 + SUSTAINED < now {
             self.samples.pop_front();
         }
-        if self.samples.len() < FEWEST_SAMPLES {
+        if !self.is_known() {
             return;
         }
         let newest = self.samples.iter().rev().enumerate();
         let recent = newest.take_while(|(age, (time, _))| *age < FEWEST_SAMPLES || *time + RECENT >= now);
         let middle = median(recent.map(|(_, &(_, sample))| sample)).expect("there are samples");
+        if self.unripe > 0 {
+            let (samples, unripe) = (std::mem::take(&mut self.samples), self.unripe - 1);
+            *self = Level { samples, unripe, last_low: now, ..Level::new(middle) };
+            return;
+        }
         let weight = step.div_duration_f64(SMOOTHING).min(0.5);
         self.present = if apart(middle, self.present) > JUMP {
             middle

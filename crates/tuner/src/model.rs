@@ -3,24 +3,30 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_compiler::{Machine, Machines, NodeId, predict};
+use retune_compiler::{Machine, Machines, NodeId, Resource, predict};
 use retune_graph::Graph;
 
 use crate::costs::{Costs, Overhead};
+use crate::level::Level;
 use crate::watch::{AMPLE, Norms, Watch, since};
-use crate::{PutUsage, Situation, Usage, apart, median};
+use crate::{PutUsage, Situation, Usage, apart, median, quantile};
 
 /// A plan treats nodes this close to the median as equal, so that noise can never show a gain.
-const SAME_SPEED: f64 = 1.15;
+const SAME_SPEED: f64 = 1.2;
 /// Links and disks are timed more roughly than processors.
 const SAME_RATE: f64 = 1.5;
-/// A link or a disk that is planned to be always busy is always late.
+/// A good node is better than this part of them.
+const GOOD: f64 = 0.8;
+/// One slow link or disk is not worth planning to its limit, where it would always be late.
 const USABLE: f64 = 0.8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Outlook {
     /// For the next few seconds.
     Expected,
+    /// The same, without what limits all links or all disks alike. That may be one disk or one switch that
+    /// they share, and no reason to give a slow processor as much as a fast one.
+    Relative,
     /// For the life of a plan.
     Dependable,
 }
@@ -30,7 +36,9 @@ pub(crate) struct Model {
     pub costs: Costs,
     /// Bytes of input in one position.
     pub position_bytes: f64,
-    norms: Norms,
+    pub norms: Norms,
+    /// What limits the link or the disk of most nodes, in bytes a second.
+    pub common: [(Resource, Level); 2],
     overhead: Overhead,
     delivered: u64,
 }
@@ -46,6 +54,7 @@ impl Model {
             costs: Costs::default(),
             position_bytes,
             norms: Norms { frame_bytes: position_bytes * graph.frame as f64, ..Norms::default() },
+            common: [Resource::Link, Resource::Disk].map(|resource| (resource, Level::new(AMPLE))),
             overhead: Overhead::default(),
             delivered: 0,
         }
@@ -78,7 +87,17 @@ impl Model {
             // Negated, so that of two nodes the faster is the norm.
             costs.entry(piece).or_default().push(-cost);
         }
-        self.norms.blocked = median(watches().map(|watch| watch.blocked)).unwrap_or(0.0);
+        let traffic = || watches().map(|watch| watch.traffic);
+        self.norms.blocked = median(traffic().map(|it| it.blocked)).unwrap_or(0.0);
+        self.norms.wait = quantile(traffic().filter_map(|it| it.wait), 1.0 - GOOD).unwrap_or(0.0);
+        self.norms.disk = quantile(traffic().filter_map(|it| it.disk_rate()), GOOD).unwrap_or(AMPLE);
+        for (resource, level) in &mut self.common {
+            let bounds = traffic().filter(|it| it.wait.is_some()).map(|it| it.bound(self.norms.frame_bytes));
+            let rates = bounds.map(|bound| bound.filter(|it| it.0 == *resource).map_or(AMPLE, |it| it.1));
+            // Of nearly all: a few good nodes are reason enough to treat the others as the odd ones.
+            quantile(rates, GOOD).into_iter().for_each(|rate| level.record(at.now, rate.max(1.0)));
+        }
+        self.norms.speed = median(watches().filter(|it| it.speed.is_known()).map(|it| it.speed.expected()));
         self.norms.pieces =
             costs.into_iter().filter_map(|(piece, all)| Some((piece, -median(all)?))).collect();
 
@@ -91,9 +110,8 @@ impl Model {
         }
         self.costs
             .learn_stages(at.plan, &predicted, |piece| self.norms.pieces.get(&(at.epoch, piece)).copied());
-        self.norms.ingest = self.costs.prices().ingest;
         if delivered > 0 {
-            self.nodes.values_mut().for_each(|watch| watch.probe(at.now));
+            self.nodes.values_mut().for_each(|watch| watch.probe(at.now, &self.norms));
         }
     }
 
@@ -102,24 +120,33 @@ impl Model {
         (0..at.plan.plan.pieces.len()).all(|piece| self.norms.pieces.contains_key(&(at.epoch, piece)))
     }
 
+    pub fn blame(&self, node: NodeId) -> Option<Resource> {
+        self.nodes.get(&node)?.blame(&self.norms)
+    }
+
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
+        let usual = self.norms.speed.unwrap_or(1.0);
+        let [common_link, common_disk] = self
+            .common
+            .each_ref()
+            .map(|it| if outlook == Outlook::Relative { AMPLE } else { it.1.dependable() });
         let nodes = known.nodes.iter().map(|node| {
-            let (speed, link, disk) = self.nodes.get(&node.id).map_or((1.0, AMPLE, AMPLE), |watch| {
+            let (speed, link, disk) = self.nodes.get(&node.id).map_or((usual, AMPLE, AMPLE), |watch| {
                 let speed = match outlook {
-                    Outlook::Expected => watch.speed.expected(),
+                    _ if !watch.speed.is_known() => usual,
+                    Outlook::Expected | Outlook::Relative => watch.speed.expected(),
                     Outlook::Dependable => watch.speed.dependable(),
                 };
                 // Relieving a link or a disk hides its limit, so their present level would swing for ever.
                 (speed, watch.link.dependable(), watch.disk.dependable())
             });
-            Machine { speed, link_rate: link * USABLE, disk_rate: disk * USABLE, ..node.clone() }
+            let (link_rate, disk_rate) = (common_link.min(link * USABLE), common_disk.min(disk * USABLE));
+            Machine { speed, link_rate, disk_rate, ..node.clone() }
         });
         let mut nodes: Vec<Machine> = nodes.collect();
         even_out(&mut nodes, SAME_RATE, |node| &mut node.link_rate);
         even_out(&mut nodes, SAME_RATE, |node| &mut node.disk_rate);
-        if outlook == Outlook::Dependable {
-            even_out(&mut nodes, SAME_SPEED, |node| &mut node.speed);
-        }
+        even_out(&mut nodes, SAME_SPEED, |node| &mut node.speed);
         self.costs.apply(Machines { nodes, ..known.clone() })
     }
 }

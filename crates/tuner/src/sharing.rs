@@ -12,10 +12,10 @@ use crate::model::{Model, Outlook};
 use crate::words::{self, MOST_NAMED};
 use crate::{Action, Decision, Situation, apart};
 
-/// How wrong a share must be to be mended at once, and how wrong to be mended at all.
-const FAR: f64 = 1.25;
-const NEAR: f64 = 1.12;
-const SOON: Duration = Duration::from_secs(1);
+/// How wrong a share must be to be mended at once, and how wrong to be mended if it stays so.
+const FAR: f64 = 1.5;
+const NEAR: f64 = 1.2;
+const SOON: Duration = Duration::from_millis(500);
 const LATER: Duration = Duration::from_secs(10);
 /// Below this load no share is urgent, and below the second none matters.
 const BUSY: f64 = 0.5;
@@ -23,13 +23,13 @@ const IDLE: f64 = 0.05;
 /// Added to shares before they are compared, as a part of the mean share, since small ones are coarse.
 const GRAIN: f64 = 0.1;
 /// With more shares than this in the view, each change is no longer cheap, so changes are spaced out.
-const CHEAP_ENTRIES: f64 = 1000.0;
+const CHEAP_ENTRIES: f64 = 500.0;
 
 #[derive(Default)]
 pub(crate) struct Sharing {
     changed: Duration,
-    /// When the shares were last near enough.
-    fitted: Duration,
+    /// Since when each node's share has been wrong without a break.
+    wrong_since: BTreeMap<NodeId, Duration>,
 }
 
 impl Sharing {
@@ -38,7 +38,7 @@ impl Sharing {
         if at.now < self.changed + SOON.mul_f64((entries / CHEAP_ENTRIES).max(1.0)) {
             return None;
         }
-        let machines = model.machines(&at.machines, Outlook::Expected);
+        let machines = model.machines(&at.machines, Outlook::Relative);
         let shares = with_probes(input_shares(at.plan, &machines));
         let (old, new) = (fractions(at.shares), fractions(&shares));
         let grain = GRAIN / new.len() as f64;
@@ -47,33 +47,35 @@ impl Sharing {
             new.iter().map(|(&node, &due)| (apart(held(node) + grain, due + grain), node)).collect();
         errors.retain(|&(error, _)| error > NEAR);
         errors.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let Some(&(worst, _)) = errors.first() else {
-            self.fitted = at.now;
-            return None;
-        };
+        let since = |&(_, node): &(f64, NodeId)| (node, *self.wrong_since.get(&node).unwrap_or(&at.now));
+        self.wrong_since = errors.iter().map(since).collect();
+        errors.first()?;
 
-        let before = predict(at.plan, at.shares, &machines);
-        let load = demand / before.positions_per_second;
-        let has_lasted = at.now >= self.fitted.max(self.changed) + LATER;
-        let is_due = match load {
-            ..IDLE => false,
-            ..BUSY => worst > FAR && has_lasted,
-            _ => worst > FAR || has_lasted,
+        let before = predict(at.plan, at.shares, &machines).positions_per_second;
+        let after = predict(at.plan, &shares, &machines).positions_per_second;
+        let is_due = |&(error, node): &(f64, NodeId)| {
+            let has_lasted = at.now >= self.wrong_since[&node] + LATER;
+            match demand / before {
+                ..IDLE => false,
+                ..BUSY => error > FAR && has_lasted,
+                _ => error > FAR || has_lasted,
+            }
         };
-        if !is_due {
+        if !errors.iter().any(is_due) {
             return None;
         }
-        self.changed = at.now;
+        (self.changed, self.wrong_since) = (at.now, BTreeMap::new());
         let moves = errors.iter().take(MOST_NAMED).map(|&(_, node)| {
             let (from, to) = (100.0 * held(node), 100.0 * new[&node]);
             format!("{}, so its share goes from {from:.1}% to {to:.1}%", words::condition(at, model, node))
         });
         let reason = format!(
-            "{}. The nodes can then keep up with {} instead of {}, and {} comes in",
+            "{}. {} comes in, and without taking work from each other the nodes then keep up with {} instead \
+             of {}. It costs no switch",
             words::list(moves, errors.len()),
-            words::rate(model, predict(at.plan, &shares, &machines).positions_per_second),
-            words::rate(model, before.positions_per_second),
             words::rate(model, demand),
+            words::rate(model, after),
+            words::rate(model, before),
         );
         Some(Decision { action: Action::Share(shares), reason })
     }

@@ -26,6 +26,14 @@ pub struct Situation<'a> {
     pub paused: bool,
 }
 
+/// The most input that a plan can carry, in bytes a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Estimate {
+    /// As predicted when it began, from what other plans had cost.
+    pub forecast: f64,
+    pub present: f64,
+}
+
 #[derive(Debug)]
 pub struct Decision {
     pub action: Action,

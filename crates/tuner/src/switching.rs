@@ -230,7 +230,7 @@ impl Switching {
         self.trial =
             Some(Trial { from_epoch: at.epoch, from: Choices::of(at.plan), before, expected, is_return });
         (self.asked, self.began, self.gaining_since) = (Some(at.now), None, None);
-        let shares = input_shares(&proposal.compiled, &model.machines(&at.machines, Outlook::Expected));
+        let shares = input_shares(&proposal.compiled, &model.machines(&at.machines, Outlook::Relative));
         Decision {
             action: Action::Switch(Box::new(Proposal { shares: with_probes(shares), ..proposal })),
             reason,
@@ -239,6 +239,6 @@ impl Switching {
 }
 
 /// With the shares that suit it, since a gain that new shares would bring needs no switch.
-fn at_its_best(plan: &Compiled, machines: &Machines) -> Prediction {
+pub(crate) fn at_its_best(plan: &Compiled, machines: &Machines) -> Prediction {
     predict(plan, &input_shares(plan, machines), machines)
 }

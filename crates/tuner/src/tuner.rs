@@ -8,8 +8,8 @@ use retune_graph::Graph;
 use crate::model::{Model, Outlook};
 use crate::pace::Pace;
 use crate::sharing::Sharing;
-use crate::switching::Switching;
-use crate::{Action, Decision, PutUsage, Situation, Usage};
+use crate::switching::{Switching, at_its_best};
+use crate::{Action, Decision, Estimate, PutUsage, Situation, Usage};
 
 const STEP: Duration = Duration::from_millis(250);
 /// Costs are learnt, and plans weighed, at every so many steps.
@@ -24,6 +24,8 @@ pub struct Tuner {
     pace: Pace,
     sharing: Sharing,
     switching: Switching,
+    /// With the epoch that it is about.
+    estimate: Option<(u64, Estimate)>,
     steps: u64,
     next_step: Duration,
 }
@@ -35,6 +37,7 @@ impl Tuner {
             pace: Pace::default(),
             sharing: Sharing::default(),
             switching: Switching::new(),
+            estimate: None,
             steps: 0,
             next_step: Duration::ZERO,
         }
@@ -61,12 +64,17 @@ impl Tuner {
     /// Of each of its cores, once it has been timed. A median node with a core to itself has 1.
     pub fn speed(&self, node: NodeId) -> Option<f64> {
         let speed = &self.model.nodes.get(&node)?.speed;
-        speed.last_sample().map(|_| speed.present())
+        speed.is_known().then(|| speed.present())
     }
 
     /// Its processor, link or disk, for as long as one of them counts as slow.
     pub fn blame(&self, node: NodeId) -> Option<Resource> {
-        self.model.nodes.get(&node)?.blame()
+        self.model.blame(node)
+    }
+
+    /// What the plan of this epoch can carry, once anything has been measured.
+    pub fn estimate(&self, epoch: u64) -> Option<Estimate> {
+        self.estimate.filter(|&(about, _)| about == epoch).map(|(_, estimate)| estimate)
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
@@ -79,6 +87,10 @@ impl Tuner {
         self.pace.record(at);
         self.switching.follow(at, &self.pace);
         let is_weighing = self.steps.is_multiple_of(STEPS_TO_WEIGH);
+        // Before learning, so that a new plan's forecast owes nothing to its own timings.
+        if is_weighing || self.estimate(at.epoch).is_none() {
+            self.revise_estimate(at);
+        }
         if is_weighing {
             self.model.learn(at, self.switching.is_settled(at.now));
         }
@@ -90,5 +102,14 @@ impl Tuner {
         let of_shares =
             (!is_switch).then(|| self.sharing.decide(at, &self.model, self.pace.demand())).flatten();
         of_plan.into_iter().chain(of_shares).collect()
+    }
+
+    fn revise_estimate(&mut self, at: &Situation) {
+        if self.model.norms.pieces.is_empty() && self.estimate.is_none() {
+            return;
+        }
+        let present = at_its_best(at.plan, &self.model.machines(&at.machines, Outlook::Expected)).rate;
+        let forecast = self.estimate(at.epoch).map_or(present, |old| old.forecast);
+        self.estimate = Some((at.epoch, Estimate { forecast, present }));
     }
 }

@@ -48,7 +48,7 @@ pub struct Meters {
     pub disk_busy: Duration,
 }
 
-/// Summed over all tasks, whether or not they were finished.
+/// Summed over all tasks, with those that were abandoned and those that still run.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerTime {
     pub elapsed: Duration,

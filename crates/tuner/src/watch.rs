@@ -9,12 +9,13 @@ use std::time::Duration;
 use retune_compiler::Resource;
 
 use crate::level::Level;
+use crate::traffic::Traffic;
 use crate::{PutUsage, Usage};
 
 /// Bytes a second that no plan will ask of a link or a disk.
 pub(crate) const AMPLE: f64 = 1e11;
-/// A processor below this speed is worth naming.
-const SLOW: f64 = 0.8;
+/// A processor below this part of the usual speed is worth naming.
+const SLOW: f64 = 0.7;
 
 /// A sample of speed takes this much work, or else a second and a little work.
 const ENOUGH_WORK: Duration = Duration::from_millis(100);
@@ -22,12 +23,6 @@ const LITTLE_WORK: Duration = Duration::from_millis(2);
 const WINDOW: Duration = Duration::from_secs(1);
 /// Each sample leaves this much of what was known of a piece's cost.
 const COST_MEMORY: f64 = 0.9;
-/// By now sources have begun to send third copies.
-const LATE_SECONDS: f64 = 0.3;
-/// A resource that is in use for this part of the time is what the others wait for.
-const DISK_BOUND: f64 = 0.6;
-const PROCESSOR_BOUND: f64 = 0.4;
-const SEND_BOUND: f64 = 0.8;
 /// What has not been measured for this long is assumed to have mended, so that it is tried again.
 const STALE: Duration = Duration::from_secs(8);
 
@@ -40,12 +35,14 @@ pub(crate) struct Watch {
     /// Bytes a second.
     pub link: Level,
     pub disk: Level,
-    /// The part of the last window for which its sends could not go on.
-    pub blocked: f64,
+    /// Of the last whole window.
+    pub traffic: Traffic,
     pub latest: Usage,
     /// Recent work, and the processor seconds that it took.
     pieces: BTreeMap<PieceId, (f64, f64)>,
     efficiency: f64,
+    /// The part of a core that it last got while it wanted one.
+    granted: f64,
     speed_from: Usage,
     window_from: Usage,
     /// Since the window began: how many, and their seconds in all.
@@ -57,22 +54,26 @@ pub(crate) struct Watch {
 pub(crate) struct Norms {
     /// Processor seconds for one position, on the median node.
     pub pieces: BTreeMap<PieceId, f64>,
+    /// Of the median node, once any has been timed.
+    pub speed: Option<f64>,
     pub blocked: f64,
-    /// Processor seconds for a byte of input.
-    pub ingest: f64,
+    /// Of a good node, since most of them may have gone bad together.
+    pub wait: f64,
+    pub disk: f64,
     pub frame_bytes: f64,
 }
 
 impl Watch {
     pub fn new(usage: &Usage) -> Watch {
         Watch {
-            speed: Level::new(1.0),
+            speed: Level::unknown(),
             link: Level::new(AMPLE),
             disk: Level::new(AMPLE),
-            blocked: 0.0,
+            traffic: Traffic::default(),
             latest: usage.clone(),
             pieces: BTreeMap::new(),
             efficiency: 1.0,
+            granted: 1.0,
             speed_from: usage.clone(),
             window_from: usage.clone(),
             receipts: (0, 0.0),
@@ -84,7 +85,7 @@ impl Watch {
     }
 
     pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
-        let worked = usage.busy.saturating_sub(self.speed_from.busy);
+        let worked = usage.meters.workers.elapsed.saturating_sub(self.speed_from.meters.workers.elapsed);
         if worked >= ENOUGH_WORK || (worked >= LITTLE_WORK && usage.clock >= self.speed_from.clock + WINDOW) {
             self.time_work(now, usage, norms);
         }
@@ -101,17 +102,18 @@ impl Watch {
     }
 
     /// Which of its resources is short, if any.
-    pub fn blame(&self) -> Option<Resource> {
+    pub fn blame(&self, norms: &Norms) -> Option<Resource> {
         let (link, disk) = (self.link.dependable(), self.disk.dependable());
         if link.min(disk) < AMPLE / 2.0 {
             return Some(if disk <= link { Resource::Disk } else { Resource::Link });
         }
-        (self.speed.expected() < SLOW).then_some(Resource::Processor)
+        (self.speed.is_known() && self.speed.expected() < SLOW * norms.speed?).then_some(Resource::Processor)
     }
 
     /// Call only while input flows, when to go unmeasured is to be left out.
-    pub fn probe(&mut self, now: Duration) {
-        for (level, usual) in [(&mut self.speed, 1.0), (&mut self.link, AMPLE), (&mut self.disk, AMPLE)] {
+    pub fn probe(&mut self, now: Duration, norms: &Norms) {
+        let speed = norms.speed.unwrap_or(1.0);
+        for (level, usual) in [(&mut self.speed, speed), (&mut self.link, AMPLE), (&mut self.disk, AMPLE)] {
             if level.last_sample().is_some_and(|last| now > last + STALE) {
                 level.record(now, level.present().max(usual));
             }
@@ -119,6 +121,7 @@ impl Watch {
     }
 
     /// Speed is how much of a core the node gets while it wants one, times how much it gets done with that.
+    /// The first can change at a stroke. The second wanders from task to task, so it is averaged.
     fn time_work(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
         let old = std::mem::replace(&mut self.speed_from, usage.clone());
         let (mut usual, mut taken) = (0.0, 0.0);
@@ -131,46 +134,27 @@ impl Watch {
             if work > 0.0 {
                 let sums = self.pieces.entry(id).or_default();
                 *sums = (sums.0 * COST_MEMORY + work, sums.1 * COST_MEMORY + seconds);
-                if let Some(cost) = norms.pieces.get(&id) {
-                    (usual, taken) = (usual + work * cost, taken + seconds);
-                }
+            }
+            if let Some(((work, seconds), cost)) = self.pieces.get(&id).zip(norms.pieces.get(&id)) {
+                (usual, taken) = (usual + work * cost, taken + seconds);
             }
         }
         if taken > 0.0 {
             self.efficiency = usual / taken;
         }
         let (new, old) = (usage.meters.workers, old.meters.workers);
-        let elapsed = since(new.elapsed, old.elapsed);
-        let granted = if elapsed > 0.0 { since(new.granted, old.granted) / elapsed } else { 1.0 };
-        self.speed.record(now, (self.efficiency * granted.min(1.0)).clamp(0.01, 100.0));
+        self.granted = (since(new.granted, old.granted) / since(new.elapsed, old.elapsed)).clamp(0.01, 1.0);
+        self.speed.record(now, (self.efficiency * self.granted).clamp(0.01, 100.0));
     }
 
     fn time_traffic(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
         let old = std::mem::replace(&mut self.window_from, usage.clone());
-        let (meters, window) = (&usage.meters, since(usage.clock, old.clock));
-        let received = meters.received_bytes.saturating_sub(old.meters.received_bytes) as f64 / window;
-        let sent = meters.sent_bytes.saturating_sub(old.meters.sent_bytes) as f64 / window;
-        let written = usage.disk_bytes.saturating_sub(old.disk_bytes) as f64;
-        let writing = since(meters.disk_busy, old.meters.disk_busy);
-        self.blocked = since(meters.send_blocked, old.meters.send_blocked) / window;
-        let (count, seconds) = std::mem::take(&mut self.receipts);
-        let wait = seconds / count.max(1) as f64;
-
-        let (mut link, mut disk) = (AMPLE, AMPLE);
-        let is_receiving_flat_out = received * norms.ingest > PROCESSOR_BOUND * self.speed.present();
-        if wait > LATE_SECONDS && written > 0.0 && writing > DISK_BOUND * window.min(wait) {
-            disk = written / writing;
-        } else if wait > LATE_SECONDS && !is_receiving_flat_out {
-            // A frame arrives all at once, so even a link that is idle in between shows its rate.
-            link = received.max(sent).max(norms.frame_bytes / (2.0 * wait));
-        } else if self.blocked > SEND_BOUND + 3.0 * norms.blocked && !is_receiving_flat_out {
-            // A slow receiver would block everybody alike.
-            link = received.max(sent);
-        } else if count == 0 {
-            return;
+        self.traffic = Traffic::between(&old, usage, self.granted, std::mem::take(&mut self.receipts));
+        let scarce = |level: &Level| Some(level.dependable()).filter(|&rate| rate < AMPLE / 2.0);
+        if let Some((link, disk)) = self.traffic.rates(norms, scarce(&self.link), scarce(&self.disk)) {
+            self.link.record(now, link.max(1.0));
+            self.disk.record(now, disk.max(1.0));
         }
-        self.link.record(now, link.max(1.0));
-        self.disk.record(now, disk.max(1.0));
     }
 }
 

@@ -5,6 +5,7 @@ use retune_compiler::{Choices, Compiled, NodeId, Prediction, Resource, rate_text
 use crate::Situation;
 use crate::model::Model;
 use crate::trial::{Standing, Trial, structure};
+use crate::watch::AMPLE;
 
 pub(crate) const MOST_NAMED: usize = 3;
 
@@ -26,14 +27,15 @@ pub(crate) fn list(first: impl Iterator<Item = String>, count: usize) -> String 
 pub(crate) fn condition(at: &Situation, model: &Model, node: NodeId) -> String {
     let name = (at.name)(node);
     let Some(watch) = model.nodes.get(&node) else { return format!("{name} has not been measured yet") };
-    let speed = watch.speed.expected();
-    match watch.blame() {
+    let speed = watch.speed.expected() / model.norms.speed.unwrap_or(1.0);
+    match model.blame(node) {
         Some(Resource::Disk) => {
             format!("the disk of {name} writes only {}", rate_text(watch.disk.dependable()))
         }
         Some(Resource::Link) => {
             format!("the link of {name} carries only {}", rate_text(watch.link.dependable()))
         }
+        _ if !watch.speed.is_known() => format!("{name} has not been measured yet"),
         _ if watch.speed.is_restless() => {
             format!("the processor of {name} swings about {speed:.2} of the usual speed, too fast to follow")
         }
@@ -49,7 +51,7 @@ pub(crate) fn state(
     standing: &Standing,
     demand: f64,
 ) -> String {
-    let is_impaired = |node: &NodeId| model.nodes.get(node).is_some_and(|watch| watch.blame().is_some());
+    let is_impaired = |node: &NodeId| model.blame(*node).is_some();
     let impaired: Vec<NodeId> = at.machines.nodes.iter().map(|node| node.id).filter(is_impaired).collect();
     let mut text = format!(
         "{} comes in, and the plan can carry {}, limited by {}",
@@ -61,6 +63,10 @@ pub(crate) fn state(
         text += &format!("; it is behind, and delivers {}", rate(model, standing.delivery));
     } else if demand > standing.modelled * (1.0 - 1.0 / at.machines.nodes.len() as f64) {
         text += "; that is too little slack to lose a node";
+    }
+    for (resource, level) in model.common.iter().filter(|(_, level)| level.dependable() < AMPLE / 2.0) {
+        let what = if *resource == Resource::Link { "links" } else { "disks" };
+        text += &format!("; sources wait for all {what} alike, at {} each", rate_text(level.dependable()));
     }
     if !impaired.is_empty() {
         text +=

@@ -57,6 +57,7 @@ fn summary(run: &RunStatus) -> Vec<String> {
         ),
         format!("positions: confirmed {}, acknowledged {}, admitted {}", run.floor, run.ingested, run.limit),
     ];
+    lines.extend(run.capacity.map(|rate| format!("the plan can carry about {}/s", bytes(rate as u64))));
     lines.extend(run.horizon.map(|horizon| format!("tables are final before position {horizon}")));
     lines.extend(
         run.plans.iter().map(|plan| format!("epoch {} from {}: {}", plan.epoch, plan.cut, plan.summary)),
@@ -94,13 +95,15 @@ fn nodes(nodes: &[NodeStatus]) -> String {
             node.name.clone(),
             node.state.clone() + if node.catching_up { ", catching up" } else { "" },
             format!("{:.0}%", node.share * 100.0),
+            node.speed.map_or("?".into(), |speed| format!("{speed:.2}"))
+                + &node.blame.as_ref().map_or(String::new(), |blame| format!(", slow {blame}")),
             node.blocks.to_string(),
             bytes(node.stored_bytes),
             bytes(node.memory_bytes),
             node.address.clone(),
         ]
     });
-    columns(["NODE", "STATE", "SHARE", "BLOCKS", "DISK", "MEMORY", "ADDRESS"], rows)
+    columns(["NODE", "STATE", "SHARE", "SPEED", "BLOCKS", "DISK", "MEMORY", "ADDRESS"], rows)
 }
 
 fn bytes(count: u64) -> String {

@@ -120,6 +120,8 @@ impl Controller {
             backlog_bytes: (view.marks.ingested.0.saturating_sub(self.flow.delivery.position().0) as f64
                 * bytes) as u64,
             tuning: view.plans.tune,
+            capacity: self.estimate().map(|estimate| estimate.present),
+            forecast: self.estimate().map(|estimate| estimate.forecast),
             sharings: self.decisions.sharings,
             plans: plans.collect(),
             preparing: view.plans.proposed.as_ref().map(|entry| entry.epoch),

@@ -1,7 +1,7 @@
 //! Tells the tuner what nodes and clients report, and carries out what it decides.
 
 use retune_compiler::{NodeId, Resource};
-use retune_tuner::{Action, Decision, Situation, Tuner};
+use retune_tuner::{Action, Decision, Estimate, Situation, Tuner};
 
 use super::Controller;
 use super::log::edit;
@@ -17,14 +17,12 @@ impl Controller {
 
     pub(super) fn measure_node(&mut self, node: NodeId, report: &NodeReport) {
         if let Some(tuner) = self.tuner.as_mut().filter(|_| report.run == self.log.draft.view.run_id()) {
-            tracing::trace!(node = node.0, usage = ?report.usage, "measured");
             tuner.observe(self.now, node, &report.usage);
         }
     }
 
     pub(super) fn measure_source(&mut self, report: &SourceReport) {
         if let Some(tuner) = &mut self.tuner {
-            tracing::trace!(puts = ?report.puts, "measured");
             report.puts.iter().for_each(|puts| tuner.observe_puts(puts));
         }
     }
@@ -33,6 +31,10 @@ impl Controller {
         if let Some(tuner) = &mut self.tuner {
             tuner.hold(self.now);
         }
+    }
+
+    pub(super) fn estimate(&self) -> Option<Estimate> {
+        self.tuner.as_ref()?.estimate(self.view().plans.log.last()?.epoch)
     }
 
     pub(super) fn speed(&self, node: NodeId) -> Option<f64> {

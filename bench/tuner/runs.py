@@ -1,0 +1,131 @@
+"""Runs scenarios side by side, each on cores of its own, and reads back what they recorded."""
+
+import json
+import os
+import queue
+import random
+import shutil
+import subprocess
+import threading
+import tomllib
+from collections import defaultdict
+from functools import cached_property
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+NODES = 12
+
+
+class Lab:
+    """At scale k a node has 1/k of a core and a frame 1/k of its size, so every time stays as it was."""
+
+    def __init__(self, retune, folder, scale, lanes, seeds):
+        self.retune, self.folder, self.scale, self.seeds = retune, folder, scale, seeds
+        cores = sorted(os.sched_getaffinity(0))
+        width = len(cores) // lanes
+        self.lanes = queue.Queue()
+        for lane in range(lanes):
+            self.lanes.put(cores[lane * width : (lane + 1) * width])
+        self.locks = defaultdict(threading.Lock)
+
+    def defines(self, program):
+        return {"antennas": 256} if program == "receiver" else {"channels": 1024 // self.scale}
+
+    def run(self, name, scenario, program="kestrel", flags=(), **changes):
+        """A run that has been made before is read, and never made again."""
+        run = Run(self.folder / name)
+        with self.locks[name]:
+            if not (run.folder / "report.json").exists():
+                shutil.rmtree(run.folder, ignore_errors=True)
+                run.folder.mkdir(parents=True)
+                self.write_scenario(run.folder / "scenario.toml", scenario, program, changes)
+                self.make(run.folder, flags)
+        return run
+
+    def write_scenario(self, path, scenario, program, changes):
+        settings = {"extends": str(ROOT / "scenarios" / scenario), "define": self.defines(program)}
+        settings["program"] = str(ROOT / f"programs/{program}.toml")
+        if program == "receiver":
+            settings["consumers"] = [{"output": name} for name in ("baseband", "levels", "strongest")]
+            settings["sources"] = [{"count": 2}]
+        cluster = {"in_memory": True, **changes.pop("cluster", {})}
+        if self.scale > 1:
+            megabytes = 2000 // self.scale
+            cluster |= {"core_share": 1 / self.scale}
+            cluster |= {"memory": f"{megabytes}MB", "disk": f"{2 * megabytes}MB"}
+        settings |= {"cluster": cluster, **changes}
+        path.write_text("".join(f"{key} = {toml(value)}\n" for key, value in settings.items()))
+
+    def make(self, folder, flags):
+        cores = self.lanes.get()
+        words = [self.retune, "bench", folder / "scenario.toml", "--json", "--timeline", *flags]
+        words += ["--records", folder / "records", "--cores", ",".join(map(str, cores))]
+        words += ["--seed", str(random.randrange(10**6))]
+        try:
+            done = subprocess.run(words, capture_output=True, text=True)
+        finally:
+            self.lanes.put(cores)
+        if not done.stdout:
+            raise RuntimeError(f"{folder.name} gave no report: {done.stderr}")
+        (folder / "report.json").write_text(done.stdout)
+
+
+class Run:
+    def __init__(self, folder):
+        self.folder = folder
+
+    @cached_property
+    def report(self):
+        return json.loads((self.folder / "report.json").read_text())
+
+    @cached_property
+    def trial(self):
+        return self.folder / f"records/trial{len(self.report['trials']) - 1}"
+
+    @cached_property
+    def statuses(self):
+        return [(line["at"], line["status"]) for line in lines(self.trial / "statuses.ndjson")]
+
+    def events(self, kind, writer="conductor"):
+        entries = lines(self.trial / f"{writer}.jsonl")
+        return [(entry["at"], entry["event"][kind]) for entry in entries if kind in entry["event"]]
+
+    def node(self, name):
+        """Its part of each status."""
+        return [(at, node) for at, status in self.statuses for node in status["nodes"] if node["name"] == name]
+
+    def switches(self, start=0, end=1e9):
+        return sum(start <= at < end for at, _ in self.events("epoch"))
+
+    def sharings(self, start=0, end=1e9):
+        counts = [status["run"]["sharings"] for at, status in self.statuses if start <= at < end]
+        return counts[-1] - counts[0]
+
+    def rate(self, start, end):
+        """Bytes of input a second, along the line that best fits what was delivered in these seconds."""
+        total, points = 0, []
+        for second in self.report["timeline"]:
+            points.append((second["start"], total))
+            total += second["delivered_bytes"]
+        points = [point for point in points if start <= point[0] <= end]
+        middle = sum(time for time, _ in points) / len(points)
+        return sum((t - middle) * b for t, b in points) / sum((t - middle) ** 2 for t, _ in points)
+
+    def broken(self):
+        return [promise["number"] for promise in self.report["promises"] if promise["outcome"] == "broken"]
+
+
+def scenario_file(name):
+    return tomllib.loads((ROOT / "scenarios" / name).read_text())
+
+
+def lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def toml(value):
+    if isinstance(value, dict):
+        return "{ " + ", ".join(f"{key} = {toml(item)}" for key, item in value.items()) + " }"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(toml, value)) + "]"
+    return json.dumps(value)

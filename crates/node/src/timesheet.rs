@@ -1,0 +1,68 @@
+//! How much of a core the workers get while they want one. A task is booked as it goes, since it is on a slow
+//! node that it takes longest to end.
+
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use retune_protocol::report::WorkerTime;
+
+use crate::meters::{process_time, thread_time};
+
+const BOOK_EVERY: Duration = Duration::from_millis(20);
+
+pub struct Timesheet {
+    cores: u32,
+    total: Mutex<WorkerTime>,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    clock: Instant,
+    thread: Duration,
+    process: Duration,
+}
+
+impl Reading {
+    fn now() -> Reading {
+        Reading { clock: Instant::now(), thread: thread_time(), process: process_time() }
+    }
+}
+
+impl Timesheet {
+    pub fn new(cores: usize) -> Timesheet {
+        Timesheet { cores: cores as u32, total: Mutex::default() }
+    }
+
+    /// Returns how long `task` took by the clock, and in this thread's processor time. The task should call
+    /// its argument now and then, from this thread.
+    pub fn time<T>(&self, task: impl FnOnce(&(dyn Fn() + Sync)) -> T) -> (T, Duration, Duration) {
+        let start = Reading::now();
+        let booked = Mutex::new(start);
+        let result = task(&|| {
+            let mut booked = lock(&booked);
+            if booked.clock.elapsed() >= BOOK_EVERY {
+                *booked = self.book(*booked);
+            }
+        });
+        let end = self.book(*lock(&booked));
+        (result, end.clock - start.clock, end.thread - start.thread)
+    }
+
+    pub fn total(&self) -> WorkerTime {
+        *lock(&self.total)
+    }
+
+    fn book(&self, from: Reading) -> Reading {
+        let to = Reading::now();
+        let (processor, elapsed) = (to.thread.saturating_sub(from.thread), to.clock - from.clock);
+        let mut total = lock(&self.total);
+        total.elapsed += elapsed;
+        total.processor += processor;
+        total.granted += processor.max(to.process.saturating_sub(from.process) / self.cores).min(elapsed);
+        to
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
