@@ -174,6 +174,16 @@ impl Graph {
         let at = |firing| saturate(u128::from(firing) * u128::from(rate.per) / u128::from(rate.count));
         Position(at(firings.start))..Position(at(firings.end.saturating_sub(1)).saturating_add(1))
     }
+
+    /// No table version from this position or later changes anything before `front`.
+    pub fn tables_needed(&self, front: &Front) -> Position {
+        let stages = front.firings.iter().enumerate();
+        let users = stages.filter(|&(index, &firings)| firings > 0 && !self.stages[index].tables.is_empty());
+        users
+            .map(|(index, &firings)| self.table_positions(StageId(index), &(0..firings)).end)
+            .max()
+            .unwrap_or_default()
+    }
 }
 
 fn saturate(wide: u128) -> u64 {

@@ -41,6 +41,8 @@ impl Edge {
 #[derive(Default)]
 pub struct Builder {
     inputs: Vec<(String, Shape, Span)>,
+    /// For the inputs that state it, the positions from one token to the next.
+    every: BTreeMap<usize, u64>,
     stages: Vec<Declared>,
     outputs: Vec<(String, String, Span)>,
     frame: Option<(u64, Span)>,
@@ -69,6 +71,13 @@ impl Builder {
 
     pub fn input(&mut self, name: &str, shape: Shape) -> &mut Builder {
         self.inputs.push((name.into(), shape, self.span.clone()));
+        self
+    }
+
+    /// Gives the input that was added last one token for so many positions.
+    pub fn every(&mut self, positions: u64) -> &mut Builder {
+        assert!(positions > 0 && !self.inputs.is_empty(), "an input has a token now and then");
+        self.every.insert(self.inputs.len() - 1, positions);
         self
     }
 

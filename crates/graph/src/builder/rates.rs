@@ -19,6 +19,17 @@ fn scaled(rate: Rate, times: u64, over: u64) -> Option<Rate> {
 
 pub(super) fn solve(graph: &mut Graph, builder: &Builder) -> Result<(), Diagnostic> {
     let mut streams: Vec<Option<Rate>> = vec![None; graph.streams.len()];
+    for (&input, &per) in &builder.every {
+        if input == 0 && per != 1 {
+            return Err(Diagnostic::new(
+                "positions count the tokens of the first input, so it has no `every`",
+            )
+            .at(builder.inputs[0].2.clone(), "")
+            .help("list a faster input first"));
+        }
+        streams[graph.inputs[0].stream.0] = Some(ONE);
+        streams[graph.inputs[input].stream.0] = Some(Rate { count: 1, per });
+    }
     let mut open: Vec<usize> = (0..graph.stages.len()).collect();
     while !open.is_empty() {
         let Some((index, known)) = next(graph, &open, &streams) else {

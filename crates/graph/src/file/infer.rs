@@ -95,7 +95,7 @@ fn order(layout: &Layout, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>, 
 
 impl<'a> Inference<'a> {
     fn round(&mut self, order: &[usize]) -> Result<(Vec<Defined>, Signals), Diagnostic> {
-        let inputs = self.layout.inputs.iter().map(|(name, shape, _)| (name.clone(), shape.clone().into()));
+        let inputs = self.layout.inputs.iter().map(|input| (input.name.clone(), input.token.clone().into()));
         let mut signals: Signals = inputs.collect();
         let mut defined: Vec<Option<Defined>> = self.layout.stages.iter().map(|_| None).collect();
         for &stage in order {

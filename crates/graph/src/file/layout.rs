@@ -11,10 +11,18 @@ pub(crate) struct Layout {
     pub parameters: Parameters,
     pub parameter_names: Section,
     pub frame: Option<(usize, Span)>,
-    pub inputs: Vec<(String, Shape, Span)>,
+    pub inputs: Vec<InputLayout>,
     pub stages: Vec<StageLayout>,
     pub tables: Section,
     pub outputs: Vec<(String, String, Span)>,
+}
+
+pub(crate) struct InputLayout {
+    pub name: String,
+    pub span: Span,
+    pub token: Shape,
+    /// The positions from one token to the next, if the program states them.
+    pub every: Option<usize>,
 }
 
 pub(crate) struct StageLayout {
@@ -54,7 +62,11 @@ impl Layout {
         }
         let layout = Layout {
             frame: frame.transpose()?,
-            inputs: values(&inputs, &parameters)?,
+            inputs: inputs
+                .entries()
+                .iter()
+                .map(|entry| input(entry, &parameters))
+                .collect::<Result<_, _>>()?,
             stages: stages
                 .entries()
                 .iter()
@@ -115,6 +127,24 @@ fn values<T: FromValue>(
         Ok((entry.key.clone(), T::from_value(&entry.value, parameters)?, entry.value.span.clone()))
     };
     section.entries().iter().map(value).collect()
+}
+
+fn input(entry: &Entry, parameters: &Parameters) -> Result<InputLayout, Diagnostic> {
+    let (token, every) = match &entry.value.data {
+        Data::Section(section) => {
+            section.allow(&["token", "every"], "an input has no")?;
+            let example = "{ token = \"f32[channel=16]\", every = 8 }";
+            let token = section.get("token").ok_or_else(|| entry.value.expected("a token", example))?;
+            (token, section.get("every"))
+        }
+        _ => (&entry.value, None),
+    };
+    Ok(InputLayout {
+        name: entry.key.clone(),
+        span: entry.value.span.clone(),
+        token: Shape::from_value(token, parameters)?,
+        every: every.map(|every| usize::from_value(every, parameters)).transpose()?,
+    })
 }
 
 fn stage(entry: &Entry, parameters: &Parameters) -> Result<StageLayout, Diagnostic> {

@@ -39,6 +39,11 @@ impl Program {
         Ok(layout.stages.into_iter().map(|stage| (stage.kind, stage.kind_span)).collect())
     }
 
+    /// The values under `[parameters]`, after any `-D` settings.
+    pub fn parameters(&self) -> Result<Parameters, Diagnostic> {
+        Ok(Layout::parse(self).map_err(|error| self.locate(error))?.parameters)
+    }
+
     /// Says that an error's places are in this program's text.
     pub fn locate(&self, error: Diagnostic) -> Diagnostic {
         error.in_file(&self.file, &self.text)
@@ -49,8 +54,11 @@ fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
     let layout = Layout::parse(program)?;
     let mut builder = Builder::default();
     let mut contents = std::collections::BTreeMap::new();
-    for (name, shape, span) in &layout.inputs {
-        builder.at(span.clone()).input(name, shape.clone());
+    for input in &layout.inputs {
+        builder.at(input.span.clone()).input(&input.name, input.token.clone());
+        if let Some(positions) = input.every {
+            builder.every(positions as u64);
+        }
     }
     for (stage, defined) in layout.stages.iter().zip(infer::define_all(program, &layout, library)?) {
         let names = defined.tables.iter().map(|(name, _)| name.clone()).collect();

@@ -46,6 +46,16 @@ impl Parameters {
         Ok(parameters)
     }
 
+    /// A parameter's value, if there is such a one and it is a number.
+    pub fn real(&self, name: &str) -> Option<f64> {
+        Some(self.0.get(name)?.number.as_ref().ok()?.real())
+    }
+
+    /// The same, if it is text.
+    pub fn text(&self, name: &str) -> Option<&str> {
+        self.0.get(name)?.value.text()
+    }
+
     /// A `-D` setting, which must be the same sort of value as the one that it replaces.
     fn setting(&self, entry: &Entry, setting: &str) -> Result<Value, Diagnostic> {
         let text = Value { span: entry.value.span.clone(), data: Data::Text(setting.into()) };
