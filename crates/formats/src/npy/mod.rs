@@ -6,35 +6,8 @@ mod header;
 mod reader;
 mod writer;
 
-use std::path::{Path, PathBuf};
-
 pub use reader::{Reader, read_table};
 pub use writer::{Writer, write_table};
 
-#[derive(Debug, thiserror::Error)]
-#[error("{}: {problem}", path.display())]
-pub struct Error {
-    pub path: PathBuf,
-    pub problem: Problem,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum Problem {
-    #[error("{0}")]
-    Io(#[from] std::io::Error),
-    #[error("this is not a .npy file of plain numbers ({0}); write it with numpy.save")]
-    Malformed(&'static str),
-    #[error("the array is in Fortran order; save numpy.ascontiguousarray(array) instead")]
-    FortranOrder,
-    #[error("the array is {found}, but must be {expected}; {advice}")]
-    Mismatch { found: String, expected: String, advice: &'static str },
-    #[error("the file is cut short: its header promises {promised} bytes of data, and there are {found}")]
-    Truncated { promised: u64, found: u64 },
-    #[error("its header has no room for a longer stream; remove the file or name another")]
-    NoRoom,
-}
-
-/// Runs `work`, and blames any failure on the file at `path`.
-fn on_file<T>(path: &Path, work: impl FnOnce() -> Result<T, Problem>) -> Result<T, Error> {
-    work().map_err(|problem| Error { path: path.into(), problem })
-}
+use crate::error::on_file;
+pub use crate::error::{Error, Problem};

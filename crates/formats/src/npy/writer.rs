@@ -10,6 +10,7 @@ use retune_graph::Shape;
 
 use super::header::{Header, data_end};
 use super::{Error, Problem, on_file};
+use crate::durable::sync_folder;
 
 #[derive(Debug)]
 pub struct Writer {
@@ -75,8 +76,7 @@ impl Writer {
             self.file.sync_data()?;
             self.write_header()?;
             self.file.sync_data()?;
-            let folder = self.path.parent().filter(|folder| !folder.as_os_str().is_empty());
-            Ok(File::open(folder.unwrap_or(Path::new(".")))?.sync_all()?)
+            Ok(sync_folder(&self.path)?)
         })
     }
 

@@ -1,0 +1,10 @@
+//! PSRDADA's files of voltages: a header of text, and then samples with time as the slowest axis.
+//!
+//! An observation is a row of *segments*, each with a header. Usually a file has one, but it may have several.
+
+mod header;
+mod reader;
+mod writer;
+
+pub use reader::Reader;
+pub use writer::Writer;

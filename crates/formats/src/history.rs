@@ -1,0 +1,109 @@
+//! A folder with every version of a run's tables, from which its output can be made again without a cluster.
+//!
+//! `history.toml` lists the versions. Contents are `.npy` files named by their hash, so none is ever overwritten.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use retune_graph::{Position, Shape};
+use serde::{Deserialize, Serialize};
+
+use crate::durable::replace;
+use crate::error::on_file;
+use crate::{Error, Problem, npy};
+
+const LIST: &str = "history.toml";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    pub run: String,
+    /// The program file and its `-D` settings, for people.
+    pub program: String,
+    pub defines: BTreeMap<String, String>,
+    /// A later update cannot act before this position. `None` if there can be no update.
+    pub horizon: Option<Position>,
+    /// By rising position.
+    #[serde(rename = "version", default)]
+    pub versions: Vec<Version>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    pub table: String,
+    pub from: Position,
+    /// Of the bare contents, in hexadecimal.
+    pub blake3: String,
+    pub origin: String,
+}
+
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    pub fn has_history(&self) -> bool {
+        self.0.join(LIST).exists()
+    }
+
+    pub fn history(&self) -> Result<History, Error> {
+        let path = self.0.join(LIST);
+        on_file(&path, || {
+            toml::from_str(&std::fs::read_to_string(&path)?)
+                .map_err(|error| Problem::Unfit(error.to_string()))
+        })
+    }
+
+    pub fn write_history(&self, history: &History) -> Result<(), Error> {
+        let text = toml::to_string(history).expect("it is plain data");
+        self.write(&self.0.join(LIST), |draft| Ok(std::fs::write(draft, text)?))
+    }
+
+    /// Where a version's contents are kept, if they are.
+    pub fn path(&self, version: &Version) -> PathBuf {
+        self.0.join(format!("{}-{:.32}.npy", version.table, version.blake3))
+    }
+
+    /// From here, or else from the file that they first came from, if that has not changed.
+    pub fn contents(&self, version: &Version, shape: &Shape) -> Option<Bytes> {
+        // An origin is any words, and opening a pipe could wait for ever.
+        let files =
+            [self.path(version), version.origin.clone().into()].into_iter().filter(|path| path.is_file());
+        files.filter_map(|path| npy::read_table(path, shape).ok()).find(|bytes| version.is(bytes))
+    }
+
+    pub fn keep(&self, version: &Version, shape: &Shape, bytes: &[u8]) -> Result<(), Error> {
+        self.write(&self.path(version), |draft| {
+            npy::write_table(draft, shape, bytes).map_err(|error| error.problem)
+        })
+    }
+
+    fn write(&self, path: &Path, write: impl FnOnce(&Path) -> Result<(), Problem>) -> Result<(), Error> {
+        on_file(&self.0, || Ok(std::fs::create_dir_all(&self.0)?))?;
+        on_file(path, || replace(path, write))
+    }
+}
+
+impl History {
+    pub fn of(&self, table: &str) -> impl Iterator<Item = &Version> {
+        self.versions.iter().filter(move |version| version.table == table)
+    }
+
+    /// Adds the oldest versions, which a controller forgets, from an earlier history of the same run.
+    /// Returns false, and adds nothing, if some may have been forgotten before that one knew of them.
+    pub fn extend_back(&mut self, earlier: &History) -> bool {
+        let begins = |old: &Version| self.of(&old.table).next().map(|first| first.from);
+        if earlier.versions.iter().any(|old| earlier.horizon.is_some() && begins(old) > earlier.horizon) {
+            return false;
+        }
+        let forgotten: Vec<_> =
+            earlier.versions.iter().filter(|old| Some(old.from) < begins(old)).cloned().collect();
+        self.versions.extend(forgotten);
+        self.versions.sort_by_key(|version| version.from);
+        true
+    }
+}
+
+impl Version {
+    pub fn is(&self, contents: &[u8]) -> bool {
+        blake3::hash(contents).to_hex().as_str() == self.blake3
+    }
+}

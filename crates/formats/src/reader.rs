@@ -1,0 +1,57 @@
+//! A stream in files of whichever format their names say.
+
+use std::ops::Range;
+use std::path::Path;
+
+use bytes::Bytes;
+use retune_graph::Shape;
+
+use crate::{Error, Problem, dada, npy};
+
+#[derive(Debug)]
+pub enum Reader {
+    Npy(npy::Reader),
+    Dada(dada::Reader),
+}
+
+impl Reader {
+    /// One `.npy` file, or the `.dada` files of one observation.
+    pub fn open(paths: &[impl AsRef<Path>], shape: &Shape) -> Result<Reader, Error> {
+        match (paths.iter().find(|path| !has_extension(path.as_ref(), "dada")), paths) {
+            (None, _) => dada::Reader::open(paths, shape).map(Reader::Dada),
+            (Some(path), [_]) => npy::Reader::open(path, shape).map(Reader::Npy),
+            (Some(path), _) => Err(Error {
+                path: path.as_ref().into(),
+                problem: Problem::Unfit("only .dada files can be joined; give this one by itself".into()),
+            }),
+        }
+    }
+
+    pub fn tokens(&self) -> u64 {
+        match self {
+            Reader::Npy(reader) => reader.tokens(),
+            Reader::Dada(reader) => reader.tokens(),
+        }
+    }
+
+    pub fn read(&self, tokens: Range<u64>) -> Result<Bytes, Error> {
+        let token_bytes = match self {
+            Reader::Npy(reader) => return reader.read(tokens),
+            Reader::Dada(reader) => reader.token_bytes,
+        };
+        let mut bytes = vec![0; ((tokens.end - tokens.start) * token_bytes) as usize];
+        self.read_into(tokens.start, &mut bytes).map(|()| bytes.into())
+    }
+
+    /// Fills `into` with whole tokens, from number `first` on.
+    pub fn read_into(&self, first: u64, into: &mut [u8]) -> Result<(), Error> {
+        match self {
+            Reader::Npy(reader) => reader.read_into(first, into),
+            Reader::Dada(reader) => reader.read_into(first, into),
+        }
+    }
+}
+
+pub fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|its| its.eq_ignore_ascii_case(extension))
+}

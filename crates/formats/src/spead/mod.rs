@@ -1,0 +1,105 @@
+//! SPEAD, in which digitisers send samples over UDP: packets become heaps, and heaps become a stream.
+//!
+//! There is no I/O and no clock here. docs/formats.md says which items a heap must have.
+
+mod clock;
+mod heaps;
+mod packet;
+mod window;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use self::heaps::{Heap, Heaps};
+use self::packet::Packet;
+use self::window::Window;
+pub use self::window::{Settings, Settled};
+
+/// The items of a heap, with the numbers that MeerKAT's digitisers give them.
+const TIMESTAMP: u64 = 0x1600;
+const FIRST_ANTENNA: u64 = 0x3101;
+const SAMPLES: u64 = 0x3300;
+const STREAM_CONTROL: u64 = 0x6;
+const STOP: u64 = 2;
+
+/// What became of all that was sent. Samples are counted for each antenna.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Counts {
+    pub real_samples: u64,
+    /// Settled as flagged zeros.
+    pub missing_samples: u64,
+    pub packets: u64,
+    pub malformed_packets: u64,
+    /// Those that were used. The rest of the counts are of heaps that were not.
+    pub heaps: u64,
+    pub repeated: u64,
+    /// Some of their packets never came.
+    pub incomplete: u64,
+    /// Their place had been settled.
+    pub late: u64,
+    /// The buffer was full, because the cluster was not taking samples.
+    pub overflowed: u64,
+    /// Their antennas, length or timestamp made no sense.
+    pub misfit: u64,
+    /// What was wrong with the last of those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_misfit: Option<String>,
+}
+
+impl Counts {
+    fn misfit(&mut self, why: String) {
+        self.misfit += 1;
+        self.last_misfit = Some(why);
+    }
+}
+
+/// Takes packets as they come, and gives each position once, in order. Times are since any fixed moment.
+pub struct Receiver {
+    heaps: Heaps,
+    window: Window,
+    counts: Counts,
+    stopped: bool,
+}
+
+impl Receiver {
+    /// All before position `first` is settled already.
+    pub fn new(settings: Settings, first: u64) -> Receiver {
+        let heaps = Heaps::new(settings.wait, settings.buffer_bytes);
+        Receiver { heaps, window: Window::new(settings, first), counts: Counts::default(), stopped: false }
+    }
+
+    pub fn counts(&self) -> &Counts {
+        &self.counts
+    }
+
+    pub fn receive(&mut self, now: Duration, sender: SocketAddr, bytes: &[u8]) {
+        self.counts.packets += 1;
+        let Some(packet) = Packet::parse(bytes) else {
+            self.counts.malformed_packets += 1;
+            return;
+        };
+        let Some(heap) = self.heaps.add(now, sender, packet, &mut self.counts) else { return };
+        let Heap { items, payload } = &heap;
+        self.stopped |= items.number(STREAM_CONTROL, payload) == Some(STOP);
+        // Other heaps have descriptors, or news for somebody else.
+        let Some(samples) = items.bytes(SAMPLES, payload) else { return };
+        let antenna = items.number(FIRST_ANTENNA, payload).unwrap_or(0);
+        match items.number(TIMESTAMP, payload) {
+            Some(timestamp) => self.window.add(now, timestamp, antenna, samples, &mut self.counts),
+            None => self.counts.misfit(format!("it has no timestamp, which is item {TIMESTAMP:#x}")),
+        }
+    }
+
+    /// The next stretch whose content is decided. Until it is asked for, latecomers can still get in.
+    pub fn settle(&mut self, now: Duration) -> Option<Settled> {
+        self.heaps.expire(now, &mut self.counts);
+        self.window.settle(now, &mut self.counts)
+    }
+
+    /// Whether a sender has said that the stream stops, and all have since fallen silent.
+    pub fn has_stopped(&self, now: Duration) -> bool {
+        self.stopped && self.window.is_silent(now)
+    }
+}

@@ -1,0 +1,72 @@
+//! One packet of SPEAD version 4, in any flavour with 64-bit item pointers.
+
+const HEAP_NUMBER: u64 = 1;
+const HEAP_BYTES: u64 = 2;
+const PAYLOAD_OFFSET: u64 = 3;
+const PAYLOAD_BYTES: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Pointer {
+    id: u64,
+    /// If not, the value is where the item begins in the heap's payload.
+    is_immediate: bool,
+    value: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Items(pub Vec<Pointer>);
+
+pub(super) struct Packet<'a> {
+    pub heap: u64,
+    pub heap_bytes: usize,
+    pub offset: usize,
+    pub items: Items,
+    pub payload: &'a [u8],
+}
+
+impl Packet<'_> {
+    pub fn parse(bytes: &[u8]) -> Option<Packet<'_>> {
+        let (&[0x53, 4, id_bytes @ 1..8, address_bytes @ 1..8, _, _, high, low], rest) =
+            bytes.split_first_chunk()?
+        else {
+            return None;
+        };
+        let (pointers, rest) = rest.split_at_checked(8 * usize::from(u16::from_be_bytes([high, low])))?;
+        let pointers = pointers.as_chunks().0.iter().map(|&word| {
+            let (word, bits) = (u64::from_be_bytes(word), 8 * address_bytes);
+            Pointer { id: word << 1 >> 1 >> bits, is_immediate: word >> 63 == 1, value: word % (1 << bits) }
+        });
+        let mut items = Items(pointers.collect());
+        let length = |id| usize::try_from(items.number(id, &[])?).ok();
+        let (heap, heap_bytes) = (items.number(HEAP_NUMBER, &[])?, length(HEAP_BYTES)?);
+        let (offset, payload) = (length(PAYLOAD_OFFSET)?, rest.get(..length(PAYLOAD_BYTES)?)?);
+        items.0.retain(|pointer| !(HEAP_NUMBER..=PAYLOAD_BYTES).contains(&pointer.id));
+        (id_bytes + address_bytes == 8 && offset + payload.len() <= heap_bytes).then_some(Packet {
+            heap,
+            heap_bytes,
+            offset,
+            items,
+            payload,
+        })
+    }
+}
+
+impl Items {
+    /// An item runs up to the next, or to the end of the heap.
+    pub fn bytes<'a>(&self, id: u64, payload: &'a [u8]) -> Option<&'a [u8]> {
+        let addressed = || self.0.iter().filter(|pointer| !pointer.is_immediate);
+        let start = addressed().find(|pointer| pointer.id == id)?.value;
+        let end = addressed().map(|pointer| pointer.value).filter(|&other| other > start).min();
+        payload.get(start as usize..end.map_or(payload.len(), |end| end as usize))
+    }
+
+    /// Immediate, or else big-endian in the payload.
+    pub fn number(&self, id: u64, payload: &[u8]) -> Option<u64> {
+        let pointer = self.0.iter().find(|pointer| pointer.id == id)?;
+        if pointer.is_immediate {
+            return Some(pointer.value);
+        }
+        let bytes = self.bytes(id, payload).filter(|bytes| (1..=8).contains(&bytes.len()))?;
+        Some(bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+    }
+}

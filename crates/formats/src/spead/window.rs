@@ -1,0 +1,242 @@
+//! The frames that are still open to heaps, and the decision, made once for each position, of what it holds.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+
+use super::Counts;
+use super::clock::Clock;
+
+/// When all fall silent, heaps this far beyond the clock are still taken for the stream's last.
+const LAST_HEAPS: u64 = 16;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The antennas that are ours, and how many of them one heap has.
+    pub antennas: Range<usize>,
+    pub heap_antennas: usize,
+    /// Of one sample of one antenna.
+    pub sample_bytes: usize,
+    /// The samples that one flag stands for. Heaps and frames are whole stretches.
+    pub stretch: u64,
+    pub frame: u64,
+    /// The timestamp of position zero.
+    pub origin: u64,
+    /// How long a heap may trail the others.
+    pub wait: Duration,
+    /// The most samples that are ever made up for in one go.
+    pub longest_gap: u64,
+    pub buffer_bytes: usize,
+}
+
+/// Whole stretches, within one frame.
+#[derive(Debug)]
+pub struct Settled {
+    /// As `[samples][antennas]`.
+    pub samples: Bytes,
+    /// As `[stretches][antennas]`: 1 where the samples arrived, and 0 where they are zeros in their place.
+    pub flags: Bytes,
+}
+
+pub(super) struct Window {
+    settings: Settings,
+    /// Only those in which something has arrived, so an outage takes no memory.
+    frames: BTreeMap<u64, Frame>,
+    most_frames: usize,
+    zeros: Bytes,
+    clock: Clock,
+    longest_heap: u64,
+    settled: u64,
+}
+
+struct Frame {
+    samples: Buffer,
+    flags: Vec<u8>,
+    lacking: usize,
+}
+
+impl Settings {
+    fn token_bytes(&self) -> usize {
+        self.antennas.len() * self.sample_bytes
+    }
+
+    fn frame_bytes(&self) -> usize {
+        self.frame as usize * self.token_bytes()
+    }
+
+    /// Where the samples and the flags of these positions lie in their frame.
+    fn places(&self, positions: &Range<u64>) -> (Range<usize>, Range<usize>) {
+        let (start, len) =
+            ((positions.start % self.frame) as usize, (positions.end - positions.start) as usize);
+        let flags = |samples| samples / self.stretch as usize * self.antennas.len();
+        (start * self.token_bytes()..(start + len) * self.token_bytes(), flags(start)..flags(start + len))
+    }
+
+    fn frame_end(&self, position: u64) -> u64 {
+        (position / self.frame + 1) * self.frame
+    }
+}
+
+impl Window {
+    pub fn new(settings: Settings, first: u64) -> Window {
+        assert!(settings.frame.is_multiple_of(settings.stretch) && first.is_multiple_of(settings.stretch));
+        Window {
+            frames: BTreeMap::new(),
+            most_frames: (settings.buffer_bytes / settings.frame_bytes()).max(2),
+            zeros: Buffer::zeroed(settings.frame_bytes()).freeze(),
+            clock: Clock::new(settings.antennas.len(), settings.wait, first),
+            longest_heap: 0,
+            settled: first,
+            settings,
+        }
+    }
+
+    /// The positions of a heap, and the place of its first antenna among ours.
+    fn locate(&self, timestamp: u64, antenna: u64, bytes: usize) -> Result<(Range<u64>, usize), String> {
+        let Settings { antennas, heap_antennas, sample_bytes, stretch, origin, longest_gap, .. } =
+            &self.settings;
+        let column = usize::try_from(antenna).ok().and_then(|antenna| antenna.checked_sub(antennas.start));
+        let Some(column) =
+            column.filter(|column| *column < antennas.len() && column.is_multiple_of(*heap_antennas))
+        else {
+            return Err(format!("antenna {antenna} begins no group of {heap_antennas} in {antennas:?}"));
+        };
+        let (first, stretch_bytes) = (timestamp - origin, *stretch as usize * heap_antennas * sample_bytes);
+        let ahead = first.saturating_sub(self.clock.position);
+        if bytes == 0 || !bytes.is_multiple_of(stretch_bytes) {
+            Err(format!("its samples take {bytes} bytes, which is no multiple of {stretch_bytes}"))
+        } else if !first.is_multiple_of(*stretch) {
+            Err(format!("timestamp {timestamp} is no multiple of {stretch} after the origin, {origin}"))
+        } else if ahead > *longest_gap {
+            Err(format!("timestamp {timestamp} is {ahead} samples ahead, which is over the longest gap"))
+        } else {
+            Ok((first..first + (bytes / heap_antennas / sample_bytes) as u64, column))
+        }
+    }
+
+    pub fn add(&mut self, now: Duration, timestamp: u64, antenna: u64, samples: &[u8], counts: &mut Counts) {
+        if timestamp < self.settings.origin {
+            counts.late += 1;
+            return;
+        }
+        let (positions, column) = match self.locate(timestamp, antenna, samples.len()) {
+            Ok(place) => place,
+            Err(why) => return counts.misfit(why),
+        };
+        self.clock.hear(now, column, positions.end);
+        self.longest_heap = self.longest_heap.max(positions.end - positions.start);
+        let stretch = self.settings.stretch;
+        let stretch_bytes = stretch as usize * self.settings.heap_antennas * self.settings.sample_bytes;
+        let (mut is_used, mut has_room) = (false, true);
+        for (first, samples) in positions.clone().step_by(stretch as usize).zip(samples.chunks(stretch_bytes))
+        {
+            if first >= self.settled {
+                has_room &= self.make_room(first / self.settings.frame, counts);
+                is_used |= has_room && self.put(first, column, samples);
+            }
+        }
+        *match (is_used, has_room) {
+            (true, _) => &mut counts.heaps,
+            (_, false) => &mut counts.overflowed,
+            _ if positions.end <= self.settled => &mut counts.late,
+            _ => &mut counts.repeated,
+        } += 1;
+    }
+
+    /// The youngest frame gives way, or else strays from the future could fill the buffer for good.
+    fn make_room(&mut self, number: u64, counts: &mut Counts) -> bool {
+        if !self.frames.contains_key(&number) && self.frames.len() >= self.most_frames {
+            let Some(last) = self.frames.last_entry().filter(|last| *last.key() > number) else {
+                return false;
+            };
+            let frame = last.remove();
+            let samples = (frame.flags.len() - frame.lacking) as u64 * self.settings.stretch;
+            let heaps = (samples / self.settings.heap_antennas as u64 / self.longest_heap).min(counts.heaps);
+            (counts.heaps, counts.overflowed) = (counts.heaps - heaps, counts.overflowed + heaps);
+        }
+        true
+    }
+
+    /// Returns false if that stretch has come before. The first to come stands.
+    fn put(&mut self, first: u64, column: usize, samples: &[u8]) -> bool {
+        let settings = &self.settings;
+        let frame = self.frames.entry(first / settings.frame).or_insert_with(|| {
+            let flags = vec![0; (settings.frame / settings.stretch) as usize * settings.antennas.len()];
+            Frame { samples: Buffer::zeroed(settings.frame_bytes()), lacking: flags.len(), flags }
+        });
+        let (tokens, flags) = settings.places(&(first..first + settings.stretch));
+        let flags = &mut frame.flags[flags][column..][..settings.heap_antennas];
+        if flags[0] == 1 {
+            return false;
+        }
+        flags.fill(1);
+        frame.lacking -= flags.len();
+        let tokens = frame.samples[tokens].chunks_exact_mut(settings.token_bytes());
+        let start = column * settings.sample_bytes;
+        match settings.heap_antennas * settings.sample_bytes {
+            // One antenna in a heap is usual, and a call of `memcpy` for each two bytes would be slow.
+            2 => tokens
+                .zip(samples.as_chunks::<2>().0)
+                .for_each(|(to, from)| to[start..][..2].copy_from_slice(from)),
+            len => tokens
+                .zip(samples.chunks_exact(len))
+                .for_each(|(to, from)| to[start..][..len].copy_from_slice(from)),
+        }
+        true
+    }
+
+    pub fn is_silent(&self, now: Duration) -> bool {
+        self.clock.heard_at.is_none_or(|then| now.saturating_sub(then) >= self.settings.wait)
+    }
+
+    /// Where the last heaps end, now that no more are coming.
+    fn last_heard(&self) -> u64 {
+        let Settings { frame, stretch, antennas, .. } = &self.settings;
+        let near = self.clock.position.max(self.settled) + LAST_HEAPS * self.longest_heap;
+        let mut stretches = self.frames.range(..near.div_ceil(*frame)).rev().flat_map(|(number, open)| {
+            let rows = open.flags.chunks(antennas.len()).enumerate().rev();
+            rows.filter(|(_, row)| row.contains(&1))
+                .map(move |(row, _)| number * frame + (row as u64 + 1) * stretch)
+        });
+        stretches.find(|&end| end <= near).unwrap_or(0)
+    }
+
+    pub fn settle(&mut self, now: Duration, counts: &mut Counts) -> Option<Settled> {
+        let (number, frame_end) = (self.settled / self.settings.frame, self.settings.frame_end(self.settled));
+        let overdue = self.clock.overdue(now);
+        let end = if overdue >= frame_end || self.frames.get(&number).is_some_and(|frame| frame.lacking == 0)
+        {
+            frame_end
+        } else if self.is_silent(now) {
+            self.last_heard().max(overdue).min(frame_end)
+        } else {
+            return None;
+        };
+        let positions = Some(self.settled..end).filter(|positions| !positions.is_empty())?;
+        let (samples, flags) = self.settings.places(&positions);
+        let settled = match self.frames.get(&number) {
+            None => {
+                Settled { samples: self.zeros.slice(..samples.len()), flags: self.zeros.slice(..flags.len()) }
+            }
+            Some(frame) if end < frame_end => Settled {
+                samples: Buffer::copy_of(&frame.samples[samples]).freeze(),
+                flags: Bytes::copy_from_slice(&frame.flags[flags]),
+            },
+            Some(_) => {
+                let frame = self.frames.remove(&number)?;
+                Settled {
+                    samples: frame.samples.freeze().slice(samples),
+                    flags: Bytes::from(frame.flags).slice(flags),
+                }
+            }
+        };
+        let real = settled.flags.iter().filter(|&&flag| flag == 1).count() as u64;
+        counts.real_samples += real * self.settings.stretch;
+        counts.missing_samples += (settled.flags.len() as u64 - real) * self.settings.stretch;
+        self.settled = end;
+        Some(settled)
+    }
+}
