@@ -1,5 +1,6 @@
 //! The requests that come with tables: starting a run, and changing a table in it.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,8 @@ use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 
 /// The program is one value in the control store, and etcd takes 1.5 MiB in a commit.
 const PROGRAM_BYTES: usize = 512 << 10;
+/// The origin of a table that no file holds.
+pub(crate) const FROM_THE_PROGRAM: &str = "the program";
 
 #[derive(Clone, Debug)]
 pub struct SubmitOptions {
@@ -55,8 +58,8 @@ impl Client {
         }
         let contents = loaded.tables().map_err(Box::new)?;
         let tables = contents.iter().enumerate().map(|(table, bytes)| {
-            let file = loaded.table_file(TableId(table));
-            entry(table, bytes, file.map_or("the program".into(), |file| file.display().to_string()))
+            let file = loaded.table_file(TableId(table)).and_then(|file| std::path::absolute(file).ok());
+            entry(table, bytes, file.map_or(FROM_THE_PROGRAM.into(), |file| file.display().to_string()))
         });
         let tables: Vec<_> = tables.collect();
         let outputs = 0..loaded.graph.outputs.len();
@@ -106,25 +109,36 @@ impl Client {
         let (wanted, given) = (graph[table].shape.bytes(), bytes.len());
         if given != wanted {
             let shape = &graph[table].shape;
-            return Err(Error::Invalid(format!(
-                "`{name}` is {shape}, which takes {wanted} bytes and not {given}"
-            )));
+            return Err(self
+                .refuse(format!("`{name}` is {shape}, which takes {wanted} bytes and not {given}"))
+                .await);
         }
-        check_table(&bytes, &graph[table].shape).map_err(Box::new)?;
+        if let Err(diagnostic) = check_table(&bytes, &graph[table].shape) {
+            return Err(self.refuse(diagnostic).await);
+        }
 
         let entry = entry(table.0, &bytes, origin.into());
-        let hash = entry.hash;
+        let (update, hash) = (entry.update, entry.hash);
         self.order(Request::StageTable { run, entry }).await?;
         self.operator.act(|operator| operator.upload(run, hash, bytes));
-        match self.request(Request::SetTable { run, table: table.0, hash, at }).await? {
+        match self.request(Request::SetTable { run, update, at }).await? {
             Reply::TableSet { from } => Ok(from),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// Turns down the contents of an update, and says from where better ones could take effect.
+    pub async fn refuse(&self, problem: impl Display) -> Error {
+        let earliest = self.status().await.ok().and_then(|status| status.run?.earliest_update);
+        let advice =
+            earliest.map(|at| format!("; once that is mended, the earliest position that will do is {at}"));
+        Error::Invalid(format!("{problem}{}", advice.unwrap_or_default()))
     }
 }
 
 fn entry(table: usize, bytes: &[u8], origin: String) -> TableEntry {
     TableEntry {
+        update: rand::random(),
         table,
         hash: blake3::hash(bytes).into(),
         bytes: bytes.len(),

@@ -1,7 +1,7 @@
 //! The cluster's protocols, as state machines without I/O: events in, effects out.
 //!
-//! There are five machines: [`node::Node`], [`controller::Controller`], and for clients [`Source`],
-//! [`Consumer`] and [`Operator`]. The real shells and the simulator drive them through [`Machine`].
+//! There are six machines: [`node::Node`], [`controller::Controller`], and for clients [`Source`],
+//! [`Consumer`], [`Operator`] and [`Retriever`]. Shells, real or simulated, drive them through [`Machine`].
 
 pub mod block;
 mod consumer;
@@ -19,6 +19,7 @@ mod plausible;
 mod pull;
 pub mod report;
 pub mod request;
+mod retriever;
 mod route;
 mod source;
 pub mod status;
@@ -31,4 +32,5 @@ pub use machine::{Link, Machine, Net, Time};
 pub use message::*;
 pub use operator::Operator;
 pub use outlook::{Build, Outlook, Running};
+pub use retriever::Retriever;
 pub use source::{Found, Source};

@@ -7,7 +7,7 @@ use retune_graph::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::Right;
-use crate::block::{Hash, SourceId};
+use crate::block::SourceId;
 use crate::status::{Decision, Status};
 use crate::view::{Run, RunId, TableEntry};
 
@@ -29,8 +29,7 @@ pub enum Request {
     /// Replies once a staged version is safe on the nodes and has a position: `at`, or the earliest possible.
     SetTable {
         run: RunId,
-        table: usize,
-        hash: Hash,
+        update: u64,
         at: Option<Position>,
     },
     /// Replies once the node has no work and no copy that matters. With `undo`, puts it back in service.

@@ -31,6 +31,8 @@ pub struct RunStatus {
     pub floor: u64,
     pub limit: u64,
     pub horizon: Option<u64>,
+    /// The position to name for a change of table that is asked for within a second or two.
+    pub earliest_update: Option<u64>,
     /// Bytes of input a second, coming in and going out as output.
     pub ingest_rate: f64,
     pub output_rate: f64,

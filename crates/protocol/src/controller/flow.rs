@@ -20,6 +20,7 @@ pub(super) struct Flow {
     pub next_frame: u64,
     pub ingress: Gauge,
     pub delivery: Gauge,
+    pub trail: Trail,
 }
 
 /// A position that rises, and its recent rate.
@@ -68,5 +69,29 @@ impl Gauge {
 
     pub fn moving_for(&self) -> Duration {
         self.moving.map_or(Duration::ZERO, |(began, last)| last - began)
+    }
+}
+
+/// When ingress reached each position. Unlike a gauge it looks far back, and a pause does not wear it away.
+#[derive(Default)]
+pub(super) struct Trail {
+    steps: VecDeque<(Time, Position)>,
+}
+
+impl Trail {
+    /// Remembers as much as `span` before the last step.
+    pub fn record(&mut self, now: Time, position: Position, span: Duration) {
+        if self.steps.back().is_none_or(|&(_, last)| position > last) {
+            self.steps.push_back((now, position));
+            while self.steps.get(1).is_some_and(|&(then, _)| then + span <= now) {
+                self.steps.pop_front();
+            }
+        }
+    }
+
+    /// Where it stood so long before its last step, unless that was before this leader's time.
+    pub fn back(&self, time: Duration) -> Option<Position> {
+        let moment = self.steps.back()?.0.checked_sub(time)?;
+        Some(self.steps[self.steps.partition_point(|&(then, _)| then <= moment).checked_sub(1)?].1)
     }
 }

@@ -74,9 +74,10 @@ impl Controller {
     }
 
     pub(super) fn move_marks(&mut self) {
-        let Some(run) = &self.log.draft.run else { return };
+        let (Some(run), keep) = (&self.log.draft.run, self.keep()) else { return };
         let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
         marks.ingested = marks.ingested.max(self.ingested(run));
+        self.flow.trail.record(self.now, marks.ingested, keep);
         let confirmed = self.confirmed(run).min(marks.ingested);
         if graph.is_sequential() {
             self.move_snapshot(&mut marks, confirmed, snapshot_interval(&graph));
@@ -191,6 +192,10 @@ impl Controller {
         !self.is_quiet(node) && self.report(node).is_some_and(|report| report.disk_trouble.is_none())
     }
 
+    fn keep(&self) -> Duration {
+        self.view().run.as_ref().map_or(Duration::ZERO, |run| run.keep)
+    }
+
     /// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
     fn move_limit(&self, run: &Running, marks: &mut Marks) {
         let (graph, view) = (&run.graph, self.view());
@@ -210,10 +215,8 @@ impl Controller {
             .enumerate()
             .map(|(input, endpoint)| frame_of(graph, input, first[endpoint.stream.0]))
             .min();
-        let keep = view.run.as_ref().map_or(Duration::ZERO, |run| run.keep);
-        let is_resting = !keep.is_zero() && self.flow.ingress.rate() == 0.0;
-        let kept = if is_resting { fits / 2 } else { self.flow.ingress.over(keep).min(fits / 2) };
-        let kept_from = marks.ingested.0.saturating_sub(kept) / graph.frame;
+        let wanted_from = self.flow.trail.back(self.keep()).map_or(0, |position| position.0);
+        let kept_from = wanted_from.max(marks.ingested.0.saturating_sub(fits / 2)) / graph.frame;
         marks.first_frame = marks.first_frame.max(needed.unwrap_or(0).min(kept_from));
 
         let least = least_limit(run, marks.floor);
@@ -225,12 +228,7 @@ impl Controller {
         let Some(lead) = self.view().run.as_ref().and_then(|run| run.lead) else { return };
         let ahead = self.flow.ingress.over(lead.min(self.flow.ingress.moving_for() * 2));
         let front = run.graph.front(Position(marks.ingested.0 + ahead), &run.bounds.ends);
-        for (index, &firings) in front.firings.iter().enumerate() {
-            if firings > 0 && !run.graph.stages[index].tables.is_empty() {
-                marks.horizon =
-                    marks.horizon.max(run.graph.table_positions(StageId(index), &(0..firings)).end);
-            }
-        }
+        marks.horizon = marks.horizon.max(run.graph.tables_needed(&front));
     }
 
     fn window(&self, run: &Running, old: u64) -> u64 {
@@ -250,18 +248,5 @@ impl Controller {
         let window = wanted.min(fits).max(2 * span);
         // A mark that never rests would mean a commit with every tick.
         if window.abs_diff(old) * 8 > old { window } else { old }
-    }
-
-    fn expire_tables(&mut self, oldest_use: Position) {
-        let tables = self.view().tables.clone();
-        for (index, entry) in
-            tables.iter().enumerate().filter(|(_, entry)| !entry.expired && entry.from.is_some())
-        {
-            let replaces =
-                |later: &crate::view::TableEntry| later.from > entry.from && later.from <= Some(oldest_use);
-            if tables.iter().any(|later| later.table == entry.table && replaces(later)) {
-                edit!(self, tables)[index].expired = true;
-            }
-        }
     }
 }

@@ -13,6 +13,7 @@ mod planning;
 mod requests;
 mod status;
 mod switch;
+mod tables;
 mod tuning;
 
 use std::collections::{BTreeMap, VecDeque};

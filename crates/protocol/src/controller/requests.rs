@@ -8,7 +8,6 @@ use retune_graph::Position;
 use super::log::edit;
 use super::switch::MOST_PLANS;
 use super::{Controller, Pending};
-use crate::block::Hash;
 use crate::machine::ms;
 use crate::outlook::Running;
 use crate::request::{Reply, Request, Submission, Switch};
@@ -17,8 +16,6 @@ use crate::view::{RunId, State, Subscription, TableEntry};
 /// A switch has taken over when output passes its cut, or after this long if none does.
 const TAKEOVER_PATIENCE: Duration = ms(1000);
 const FLOWING_TAKEOVER_PATIENCE: Duration = ms(10_000);
-/// How long an update waits for the last nodes, so that it does not stall them when it takes effect.
-const TABLE_PATIENCE: Duration = ms(5000);
 
 /// `Ok(None)` means not yet.
 pub(super) type Outcome = Result<Option<Reply>, String>;
@@ -44,9 +41,7 @@ impl Controller {
                 DONE
             }
             Request::StageTable { run, entry } => self.stage_table(run, entry),
-            Request::SetTable { run, table, hash, at } => {
-                self.set_table(run, table, hash, at, &mut pending.since)
-            }
+            Request::SetTable { run, update, at } => self.set_table(run, update, at, &mut pending.since),
             Request::Drain { node, undo: false } => {
                 Ok(self.drain(self.node_named(&node)?)?.then_some(Reply::Done))
             }
@@ -200,70 +195,5 @@ impl Controller {
         let has_taken_over =
             self.has_passed(entry.cut) != (false, false) || self.now > self.switched + patience;
         Ok(has_taken_over.then_some(Reply::Switched { epoch: entry.epoch, cut: entry.cut }))
-    }
-
-    fn stage_table(&mut self, run: RunId, entry: TableEntry) -> Outcome {
-        if self
-            .current(Some(run))?
-            .graph
-            .tables
-            .get(entry.table)
-            .is_none_or(|table| table.shape.bytes() != entry.bytes)
-        {
-            return Err("that is not the size of any such table".into());
-        }
-        if self.view().run.as_ref().is_some_and(|run| run.lead.is_none()) {
-            return Err("this run's tables are fixed; submit it without --fixed-tables to update them".into());
-        }
-        // One staged version for each table, so that abandoned ones do not pile up.
-        let tables = edit!(self, tables);
-        tables.retain(|old| old.from.is_some() || old.table != entry.table);
-        tables.push(TableEntry { from: None, expired: false, ..entry });
-        DONE
-    }
-
-    fn set_table(
-        &mut self,
-        run: RunId,
-        table: usize,
-        hash: Hash,
-        at: Option<Position>,
-        safe_since: &mut Option<crate::Time>,
-    ) -> Outcome {
-        self.current(Some(run))?;
-        let view = self.view();
-        let is_it = |entry: &TableEntry| entry.table == table && entry.hash == hash;
-        let Some(index) = view.tables.iter().position(|entry| is_it(entry) && entry.from.is_none()) else {
-            let set =
-                view.tables.iter().rfind(|entry| is_it(entry) && at.is_none_or(|at| entry.from == Some(at)));
-            let reply = set.and_then(|entry| entry.from).map(|from| Some(Reply::TableSet { from }));
-            return reply.ok_or_else(|| "another update of that table came in between; try again".into());
-        };
-        let horizon = view.marks.horizon;
-        let from = at.unwrap_or(horizon);
-        if from < horizon {
-            edit!(self, tables).remove(index);
-            return Err(format!(
-                "too late: tables are final up to there; the earliest position that will do is {}",
-                horizon.0
-            ));
-        }
-        let reports =
-            || view.roster.serving().filter(|&node| !self.is_quiet(node)).map(|node| self.report(node));
-        if reports().flatten().filter(|report| report.tables.contains(&hash)).count() < 2 {
-            return Ok(None);
-        }
-        let is_everywhere =
-            reports().all(|report| report.is_some_and(|report| report.tables_prepared.contains(&hash)));
-        let is_closing = at.is_some_and(|at| at.0 < horizon.0 + self.flow.ingress.over(ms(500)));
-        if !is_everywhere && !is_closing && self.now < *safe_since.get_or_insert(self.now) + TABLE_PATIENCE {
-            return Ok(None);
-        }
-        let tables = edit!(self, tables);
-        let entry = TableEntry { from: Some(from), ..tables.remove(index) };
-        // Beyond the horizon nothing has been computed, so a version at the same position can be replaced.
-        tables.retain(|old| old.table != table || old.from != Some(from));
-        tables.push(entry);
-        Ok(Some(Reply::TableSet { from }))
     }
 }

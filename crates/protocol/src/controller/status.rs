@@ -115,6 +115,7 @@ impl Controller {
             floor: view.marks.floor.0,
             limit: view.marks.limit.0,
             horizon: settings.lead.map(|_| view.marks.horizon.0),
+            earliest_update: self.earliest_update().map(|position| position.0),
             ingest_rate: self.flow.ingress.rate() * bytes,
             output_rate: self.flow.delivery.rate() * bytes,
             backlog_bytes: (view.marks.ingested.0.saturating_sub(self.flow.delivery.position().0) as f64

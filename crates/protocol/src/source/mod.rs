@@ -29,6 +29,8 @@ use crate::{Link, Machine, Message, Net, Time};
 pub struct Found {
     /// How many tokens exist. Sending any of them again is harmless, if the bytes are the same.
     pub extent: u64,
+    /// The tokens that exist beyond a gap, in order, and frame by frame.
+    pub strays: Vec<Range<u64>>,
     pub note: String,
 }
 
@@ -103,7 +105,7 @@ impl Source {
         let writer = self.writer().filter(|writer| writer.has_adopted)?;
         let note =
             self.up.view().sources.get(writer.id.source).map_or(String::new(), |entry| entry.note.clone());
-        Some(Found { extent: writer.extent, note })
+        Some(Found { extent: writer.extent, strays: writer.strays(), note })
     }
 
     /// Says which token the first `push` starts with. Without this it is token zero.

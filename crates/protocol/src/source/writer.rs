@@ -107,6 +107,14 @@ impl Writer {
         !self.adopting.is_empty() && self.adopted_last.is_some_and(|since| now > since + ADOPTION_PATIENCE)
     }
 
+    pub fn strays(&self) -> Vec<Range<u64>> {
+        let blocks = self.found.iter().map(|(&frame, finding)| {
+            let first = self.id.tokens(frame).start;
+            first..first + (finding.label.len / self.id.token_bytes) as u64
+        });
+        blocks.filter(|tokens| tokens.start > self.extent).collect()
+    }
+
     pub fn begin(&mut self, token: u64) {
         (self.begun, self.cursor, self.checked) = (token, token, token);
     }

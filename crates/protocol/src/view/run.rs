@@ -87,6 +87,8 @@ impl SourceEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableEntry {
+    /// Drawn at random by whoever asks, since the same contents may be asked for more than once.
+    pub update: u64,
     pub table: usize,
     pub hash: Hash,
     pub bytes: usize,

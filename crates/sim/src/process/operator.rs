@@ -35,10 +35,13 @@ pub struct OperatorShell {
     waiting: Vec<Errand>,
     /// The program that is to run as soon as it has a plan.
     loading: Option<usize>,
+    /// The number of the last update, which are made one at a time.
+    updates: u64,
 }
 
-fn entry(table: usize, version: &TableVersion) -> TableEntry {
+fn entry(update: u64, table: usize, version: &TableVersion) -> TableEntry {
     TableEntry {
+        update,
         table,
         hash: version.hash,
         bytes: version.bytes.len(),
@@ -52,7 +55,7 @@ impl OperatorShell {
     pub fn new(world: &mut World) -> OperatorShell {
         let (operator, waiting) =
             (Operator::new(build, world.chance.number()), vec![Errand::Submit(0), Errand::Status]);
-        OperatorShell { operator, errands: BTreeMap::new(), waiting, loading: None }
+        OperatorShell { operator, errands: BTreeMap::new(), waiting, loading: None, updates: 0 }
     }
 
     /// Any plan at all, on the nodes that we believe in.
@@ -82,7 +85,7 @@ impl OperatorShell {
                 .tables
                 .iter()
                 .enumerate()
-                .map(|(table, versions)| entry(table, &versions[0]))
+                .map(|(table, versions)| entry(u64::MAX - table as u64, table, &versions[0]))
                 .collect(),
             subscriptions: workload
                 .readings
@@ -122,16 +125,20 @@ impl OperatorShell {
                 Request::Switch(self.switch(world, run))
             }
             Errand::StageTable { run, table, version } => {
-                Request::StageTable { run: world.observer.runs[*run].id, entry: entry(*table, version) }
+                self.updates += 1;
+                Request::StageTable {
+                    run: world.observer.runs[*run].id,
+                    entry: entry(self.updates, *table, version),
+                }
             }
-            Errand::SetTable { run, table, version } => {
+            Errand::SetTable { run, .. } => {
                 let (horizon, record) =
                     (self.operator.outlook().view.marks.horizon, &world.observer.runs[*run]);
                 let at = world
                     .chance
                     .odds(0.3)
                     .then(|| Position(horizon.0 + world.chance.within(0..30 * record.graph.frame)));
-                Request::SetTable { run: record.id, table: *table, hash: version.hash, at }
+                Request::SetTable { run: record.id, update: self.updates, at }
             }
             Errand::Drain { node, undo } => Request::Drain { node: format!("n{node}"), undo: *undo },
             Errand::Forget(node) => Request::Forget { node: format!("n{node}") },

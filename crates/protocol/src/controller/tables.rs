@@ -1,0 +1,158 @@
+//! A table's versions: staged, given a position beyond the horizon, and at last expired.
+
+use std::time::Duration;
+
+use retune_graph::Position;
+
+use super::Controller;
+use super::log::edit;
+use super::requests::{DONE, Outcome};
+use crate::Time;
+use crate::machine::ms;
+use crate::request::Reply;
+use crate::view::{RunId, TableEntry};
+
+/// How long an update waits for the last nodes, so that it does not stall them when it takes effect.
+const TABLE_PATIENCE: Duration = ms(5000);
+/// The horizon moves on while a refusal is read, so the position that it names allows this long to ask again.
+const TIME_TO_ASK_AGAIN: Duration = ms(2000);
+/// The versions are one value in the control store, whose size is limited. Expired ones are forgotten beyond this.
+const HISTORY_BYTES: usize = 256 << 10;
+
+impl Controller {
+    pub(super) fn stage_table(&mut self, run: RunId, entry: TableEntry) -> Outcome {
+        let table = self.current(Some(run))?.graph.tables.get(entry.table);
+        if table.is_none_or(|table| table.shape.bytes() != entry.bytes) {
+            return Err("that is not the size of any such table".into());
+        }
+        if self.earliest_update().is_none() {
+            return Err("this run's tables are fixed; submit it without --fixed-tables to update them".into());
+        }
+        if self.view().tables.iter().any(|old| old.update == entry.update) {
+            return DONE;
+        }
+        if recorded_bytes(self.view().tables.iter().filter(|old| !old.expired).chain([&entry]))
+            > HISTORY_BYTES
+        {
+            return Err("too many versions are still needed; try again when output has passed some".into());
+        }
+        // One staged version for each table, so that abandoned ones do not pile up.
+        let tables = edit!(self, tables);
+        tables.retain(|old| old.from.is_some() || old.table != entry.table);
+        tables.push(TableEntry { from: None, expired: false, ..entry });
+        forget_oldest(tables);
+        DONE
+    }
+
+    pub(super) fn set_table(
+        &mut self,
+        run: RunId,
+        update: u64,
+        at: Option<Position>,
+        safe_since: &mut Option<Time>,
+    ) -> Outcome {
+        self.current(Some(run))?;
+        let (view, horizon) = (self.view(), self.view().marks.horizon);
+        let from = at.unwrap_or(horizon);
+        let Some(index) = view.tables.iter().position(|entry| entry.update == update) else {
+            let displaced = || "another update of that table came in between; try again".into();
+            return Err(if from < horizon { self.too_late() } else { displaced() });
+        };
+        let TableEntry { table, hash, from: settled, .. } = view.tables[index];
+        if let Some(from) = settled {
+            return Ok(Some(Reply::TableSet { from }));
+        }
+        if from < horizon {
+            // Whoever never heard the outcome of an update can simply ask for it again.
+            let is_there = view.tables.iter().any(|old| (old.table, old.hash, old.from) == (table, hash, at));
+            let outcome = if is_there { Ok(Some(Reply::TableSet { from })) } else { Err(self.too_late()) };
+            edit!(self, tables).remove(index);
+            return outcome;
+        }
+        let reports =
+            || view.roster.serving().filter(|&node| !self.is_quiet(node)).map(|node| self.report(node));
+        if reports().flatten().filter(|report| report.tables.contains(&hash)).count() < 2 {
+            return Ok(None);
+        }
+        let is_everywhere =
+            reports().all(|report| report.is_some_and(|report| report.tables_prepared.contains(&hash)));
+        let is_closing = at.is_some_and(|at| at < self.horizon_after(TIME_TO_ASK_AGAIN / 2));
+        if !is_everywhere && !is_closing && self.now < *safe_since.get_or_insert(self.now) + TABLE_PATIENCE {
+            return Ok(None);
+        }
+        let tables = edit!(self, tables);
+        let entry = TableEntry { from: Some(from), ..tables.remove(index) };
+        // Beyond the horizon nothing has been computed, so a version at the same position can be replaced.
+        tables.retain(|old| old.table != table || old.from != Some(from));
+        tables.push(entry);
+        Ok(Some(Reply::TableSet { from }))
+    }
+
+    /// The position to name for an update that is about to be asked for. `None` if the tables are fixed.
+    pub(super) fn earliest_update(&self) -> Option<Position> {
+        self.view().run.as_ref()?.lead.map(|_| self.horizon_after(TIME_TO_ASK_AGAIN))
+    }
+
+    fn horizon_after(&self, time: Duration) -> Position {
+        let (marks, ingress) = (&self.view().marks, &self.flow.ingress);
+        let Some(lead) = self.view().run.as_ref().and_then(|run| run.lead).filter(|_| ingress.rate() > 0.0)
+        else {
+            return marks.horizon;
+        };
+        Position(marks.horizon.0.max(marks.ingested.0 + ingress.over(lead)) + ingress.over(time))
+    }
+
+    fn too_late(&self) -> String {
+        let earliest = self.horizon_after(TIME_TO_ASK_AGAIN).0;
+        format!("too late: tables are final up to there; the earliest position that will do is {earliest}")
+    }
+
+    /// `oldest_use` is the earliest position whose tables anything still needs.
+    pub(super) fn expire_tables(&mut self, oldest_use: Position) {
+        let tables = self.view().tables.clone();
+        let live = || tables.iter().enumerate().filter(|(_, entry)| !entry.expired && entry.from.is_some());
+        for (index, entry) in live().filter(|(_, entry)| entry.from < Some(oldest_use)) {
+            let replaces = |later: &TableEntry| later.from > entry.from && later.from <= Some(oldest_use);
+            if live().any(|(_, later)| later.table == entry.table && replaces(later)) {
+                edit!(self, tables)[index].expired = true;
+            }
+        }
+    }
+}
+
+/// At least what they take when encoded.
+fn recorded_bytes<'a>(entries: impl IntoIterator<Item = &'a TableEntry>) -> usize {
+    entries.into_iter().map(|entry| 80 + entry.origin.len()).sum()
+}
+
+/// By position, so that what is left of each table's history has no holes.
+fn forget_oldest(tables: &mut Vec<TableEntry>) {
+    while recorded_bytes(&*tables) > HISTORY_BYTES {
+        let expired = (0..tables.len()).filter(|&index| tables[index].expired);
+        let Some(oldest) = expired.min_by_key(|&index| tables[index].from) else { return };
+        tables.remove(oldest);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_history_loses_only_its_oldest_expired_versions() {
+        let entry = |table, from, expired| TableEntry {
+            update: from,
+            table,
+            hash: [0; 32],
+            bytes: 1,
+            origin: "x".repeat(944),
+            from: Some(Position(from)),
+            expired,
+        };
+        let mut tables: Vec<_> = (0..1000).rev().map(|from| entry(0, from, from < 999)).collect();
+        tables.push(entry(1, 0, false));
+        forget_oldest(&mut tables);
+        let left: Vec<u64> = tables.iter().map(|entry| entry.update).collect();
+        assert_eq!(left, (745..1000).rev().chain([0]).collect::<Vec<_>>());
+    }
+}

@@ -1,0 +1,183 @@
+//! The client that reads back what nodes store: stretches of input, and tables.
+//!
+//! It holds nothing back and tells the controller nothing, so it cannot stall a stream. The price is that what
+//! it asks for may be released first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+use retune_compiler::NodeId;
+use retune_graph::{Name, Part, Writer, gather};
+
+use crate::block::{Hash, Key};
+use crate::failure::{Failure, check_run};
+use crate::frames::frame_tokens;
+use crate::machine::ms;
+use crate::outlook::{Build, Outlook};
+use crate::pull::Puller;
+use crate::report::ClientReport;
+use crate::route::Origin;
+use crate::uplink::Uplink;
+use crate::view::RunId;
+use crate::{Link, Machine, Message, Net, Time};
+
+const CHUNKS_IN_FLIGHT: usize = 4;
+const FETCH_AGAIN: Duration = ms(1000);
+
+pub struct Retriever {
+    up: Uplink,
+    run: Option<RunId>,
+    puller: Puller<u64>,
+    /// The answers so far for each stretch.
+    stretches: BTreeMap<u64, (Name, Vec<Part>)>,
+    next_stretch: u64,
+    chunks: BTreeMap<Key, Chunk>,
+}
+
+enum Chunk {
+    Wanted { ask_at: Time },
+    Here(Bytes),
+}
+
+impl Retriever {
+    pub fn new(run: RunId, build: Build, seed: u64) -> Retriever {
+        let (stretches, chunks) = Default::default();
+        let up = Uplink::new(build, seed);
+        Retriever { up, run: Some(run), puller: Puller::new(), stretches, next_stretch: 0, chunks }
+    }
+
+    pub fn outlook(&self) -> &Outlook {
+        &self.up.outlook
+    }
+
+    /// Nothing may be asked for until it is.
+    pub fn is_ready(&mut self) -> Result<bool, Failure> {
+        Ok(check_run(&self.up, &mut self.run)?.is_some())
+    }
+
+    /// Asks for a stretch of an input, which need not have come yet. Returns a ticket for [`Retriever::take`].
+    pub fn want(&mut self, name: Name) -> u64 {
+        self.next_stretch += 1;
+        self.puller.want(&mut self.up, self.next_stretch, Origin::Output, &name);
+        self.stretches.insert(self.next_stretch, (name, Vec::new()));
+        self.next_stretch
+    }
+
+    pub fn take(&mut self, ticket: u64) -> Result<Option<Bytes>, Failure> {
+        self.is_ready()?;
+        let (run, name) = (self.up.outlook.run.as_ref().expect("it is ready"), &self.stretches[&ticket].0);
+        if self.puller.is_waiting(ticket) {
+            let Writer::Input(input) = run.graph[name.stream].writer else { panic!("only input is stored") };
+            let oldest = frame_tokens(&run.graph, input, self.up.view().marks.first_frame).start;
+            let why = match run.length(name.stream) {
+                _ if name.tokens.start < oldest => format!(
+                    "the input before token {oldest} has been released; `submit --keep SECONDS` keeps more"
+                ),
+                end if name.tokens.end > end => format!("the stream has ended after {end} tokens"),
+                _ => return Ok(None),
+            };
+            return Err(Failure::Refused(why));
+        }
+        let (name, parts) = self.stretches.remove(&ticket).expect("it was just seen");
+        Ok(Some(parts[0].stretch(&name).unwrap_or_else(|| {
+            let mut buffer = Buffer::new(run.graph.bytes(&name));
+            gather(&parts, &name, &mut buffer);
+            buffer.freeze()
+        })))
+    }
+
+    /// Asks for a version of a table, until its chunks are here. It is `Some(None)` if the nodes have let it go.
+    pub fn table(&mut self, hash: Hash) -> Option<Option<Bytes>> {
+        let entry = self.up.view().tables.iter().find(|entry| entry.hash == hash && !entry.expired);
+        let Some(entry) = entry else {
+            self.chunks.clear();
+            return Some(None);
+        };
+        for chunk in 0..entry.chunks() {
+            self.chunks.entry(Key::Table { hash, chunk }).or_insert(Chunk::Wanted { ask_at: Time::ZERO });
+        }
+        let here = self
+            .chunks
+            .values()
+            .map(|chunk| if let Chunk::Here(bytes) = chunk { Some(&**bytes) } else { None });
+        let bytes = here.collect::<Option<Vec<_>>>()?.concat();
+        self.chunks.clear();
+        Some(Some(bytes.into()))
+    }
+
+    fn fetch_chunks(&mut self) {
+        let (up, Some(run)) = (&mut self.up, self.run) else { return };
+        let wanted = self.chunks.iter_mut().filter_map(|(&key, chunk)| match chunk {
+            Chunk::Wanted { ask_at } => Some((key, ask_at)),
+            Chunk::Here(_) => None,
+        });
+        for (key, ask_at) in wanted.take(CHUNKS_IN_FLIGHT) {
+            let nodes = up.outlook.view.roster.serving().filter(|&node| !up.peers.is_lost(node));
+            if let Some(node) = (up.now >= *ask_at).then(|| up.dice.pick(nodes)).flatten() {
+                *ask_at = up.now + FETCH_AGAIN;
+                up.send(Link::Node(node), Message::Fetch { run, key });
+            }
+        }
+    }
+
+    fn digest(&mut self) {
+        if self.is_ready().is_err() {
+            self.puller.clear(&mut self.up);
+        }
+        while let Some(news) = self.up.news.pop_front() {
+            self.puller.hear(&mut self.up, &news);
+        }
+    }
+}
+
+impl Machine for Retriever {
+    type Effect = Net;
+
+    fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
+        let message = self.up.receive(now, link, message);
+        self.digest();
+        match (link, message) {
+            (Link::Node(node), Some(Message::Answer { id, crc, .. })) => {
+                if let Some((ticket, part)) = self.puller.answer(&mut self.up, node, id, crc, body) {
+                    self.stretches.entry(ticket).and_modify(|(_, parts)| parts.push(part));
+                }
+            }
+            (_, Some(Message::Fetched(item))) if item.label.describes(&body) => {
+                self.chunks.entry(item.label.key).and_modify(|chunk| *chunk = Chunk::Here(body));
+            }
+            _ => {}
+        }
+    }
+
+    fn lost(&mut self, now: Time, link: Link) {
+        self.up.lost(now, link);
+        self.digest();
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.up.tick(now);
+        self.digest();
+        self.puller.tick(&mut self.up);
+        if self.up.beat_is_due() {
+            self.up.beat_as_client(ClientReport::Nothing);
+        }
+    }
+
+    fn next_tick(&self) -> Time {
+        self.up.next_tick()
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Net> {
+        self.up.advance(now);
+        if self.up.out.is_empty() {
+            self.fetch_chunks();
+        }
+        self.up.out.pop_front()
+    }
+
+    fn address(&self, node: NodeId) -> Option<&str> {
+        self.up.address(node)
+    }
+}
