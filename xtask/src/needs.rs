@@ -28,12 +28,15 @@ pub const PRIVILEGED: &[Package] = &[
 
 /// Installed in `target/venv`, whose `python3` comes first on the tests' `PATH`.
 pub const PYTHON: &[&str] = &[
+    "baseband>=4.3,<5",
     "matplotlib>=3.8,<4",
     "maturin>=1.9.4,<2",
     "mypy>=1.11,<3",
     "numpy>=2,<3",
     "pytest>=8,<10",
     "scipy>=1.13,<2",
+    "spead2>=4.3,<5",
+    "your>=0.6.7,<0.7",
 ];
 
 /// Where pytest looks for tests, in those that exist.

@@ -1,41 +1,54 @@
 //! The `--input` and `--output` files of the commands that need no cluster.
 
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_formats::npy::{Reader, Writer};
-use retune_graph::{Endpoint, Graph, suggest};
+use retune_formats::Reader;
+use retune_formats::history::Folder;
+use retune_formats::npy::Writer;
+use retune_graph::{Endpoint, Position, TableId, TableVersion, suggest};
+use retune_stages::Loaded;
 
 use crate::program::assignment;
 
 #[derive(clap::Args)]
 pub struct FileArgs {
-    /// The file of an input; each input needs one
-    #[arg(long = "input", value_name = "NAME=FILE.npy", value_parser = assignment)]
+    /// The .npy or .dada file of an input; each input needs one
+    #[arg(long = "input", value_name = "NAME=FILE", value_parser = assignment)]
     inputs: Vec<(String, String)>,
     /// The file for an output; outputs without one are dropped
     #[arg(long = "output", value_name = "NAME=FILE.npy", value_parser = assignment)]
     outputs: Vec<(String, String)>,
+    /// Change the tables just as a run on a cluster did; `retune tables --save` makes this folder
+    #[arg(long, value_name = "DIR")]
+    history: Option<PathBuf>,
 }
 
 /// In the order of the graph's inputs and outputs.
 pub struct Files {
     pub inputs: Vec<Reader>,
     pub outputs: Vec<Option<Writer>>,
+    pub tables: Vec<Vec<TableVersion>>,
 }
 
 impl FileArgs {
     /// Creates no output until every input has been found good.
-    pub fn open(&self, graph: &Graph) -> Result<Files> {
-        let mut files = Files { inputs: vec![], outputs: vec![] };
+    pub fn open(&self, loaded: &Loaded) -> Result<Files> {
+        let graph = &loaded.graph;
+        let mut files = Files { inputs: vec![], outputs: vec![], tables: vec![] };
         let (inputs, outputs) =
             (paths(&self.inputs, &graph.inputs, "input")?, paths(&self.outputs, &graph.outputs, "output")?);
         for (Endpoint { name, stream }, path) in graph.inputs.iter().zip(&inputs) {
             let Some(path) = path else {
                 bail!(help = format!("add --input {name}=FILE.npy"), "the input `{name}` has no file");
             };
-            files.inputs.push(Reader::open(path, &graph[*stream].shape).into_diagnostic()?);
+            files.inputs.push(Reader::open(&[path], &graph[*stream].shape).into_diagnostic()?);
         }
+        files.tables = match &self.history {
+            Some(folder) => replay(&Folder(folder.clone()), loaded, &files.inputs)?,
+            None => loaded.table_versions()?,
+        };
         let mut used: Vec<&str> = inputs.into_iter().flatten().collect();
         for (output, path) in graph.outputs.iter().zip(outputs) {
             if let Some(path) = path.filter(|path| used.iter().any(|other| same_file(path, other))) {
@@ -50,6 +63,51 @@ impl FileArgs {
         }
         Ok(files)
     }
+}
+
+/// The versions of each table that a history has for these inputs.
+fn replay(folder: &Folder, loaded: &Loaded, inputs: &[Reader]) -> Result<Vec<Vec<TableVersion>>> {
+    let (graph, history) = (&loaded.graph, folder.history().into_diagnostic()?);
+    let ends: Vec<u64> = inputs.iter().map(Reader::tokens).collect();
+    let needed = graph.tables_needed(&graph.front(Position(1 << 56), &ends));
+    if let Some(Position(horizon)) = history.horizon.filter(|&horizon| horizon < needed) {
+        bail!(
+            help = "save it again",
+            "the history is complete only up to position {horizon}, and the input is longer"
+        );
+    }
+    if let Some(other) = history.versions.iter().find(|version| graph.table(&version.table).is_none()) {
+        bail!(
+            "the history is of {}, with a table `{}` that this program lacks",
+            history.program,
+            other.table
+        );
+    }
+    let versions = |(index, table): (usize, &retune_graph::Table)| {
+        let mut versions = vec![];
+        for version in history.of(&table.name).filter(|version| version.from < needed.max(Position(1))) {
+            let own = || loaded.table(TableId(index)).ok().filter(|bytes| version.is(bytes));
+            let Some(bytes) = folder.contents(version, &table.shape).or_else(own) else {
+                bail!(
+                    help = format!(
+                        "give the run's -D settings, or put it at {}",
+                        folder.path(version).display()
+                    ),
+                    "the history has no {} for `{}` from position {}, which came from {}",
+                    table.shape,
+                    table.name,
+                    version.from.0,
+                    version.origin
+                );
+            };
+            versions.push(TableVersion::new(version.from, bytes));
+        }
+        if versions.first().is_none_or(|first| first.from > Position(0)) {
+            bail!("the history of `{}` does not go back to position 0", table.name);
+        }
+        Ok(versions)
+    };
+    graph.tables.iter().enumerate().map(versions).collect()
 }
 
 fn same_file(a: &str, b: &str) -> bool {

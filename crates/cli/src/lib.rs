@@ -4,6 +4,7 @@ mod cluster;
 mod commands;
 mod display;
 mod files;
+mod observation;
 mod program;
 mod progress;
 mod slice;

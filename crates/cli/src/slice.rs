@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use retune_graph::Slice;
+use miette::{Result, bail};
+use retune_graph::{Shape, Slice};
 
 #[derive(clap::Args)]
 pub struct SliceArgs {
@@ -14,6 +15,14 @@ pub struct SliceArgs {
 impl SliceArgs {
     pub fn slice(&self) -> Slice {
         Slice(self.slice.iter().cloned().collect())
+    }
+
+    /// Sources share an input along its first axis only.
+    pub fn first_axis(&self, input: &str, shape: &Shape) -> Result<Option<Range<usize>>> {
+        if let Some((axis, _)) = self.slice.iter().find(|(axis, _)| shape.axis(axis) != Some(0)) {
+            bail!("`{input}` is {shape}, and is fed in slices of its first axis, not of `{axis}`");
+        }
+        Ok(self.slice.last().map(|(_, range)| range.clone()))
     }
 }
 

@@ -24,7 +24,9 @@ pub enum Error {
     #[error(transparent)]
     Program(#[from] Box<Diagnostic>),
     #[error(transparent)]
-    Npy(#[from] retune_formats::npy::Error),
+    File(#[from] retune_formats::Error),
+    #[error("cannot listen for packets: {0}")]
+    Listen(std::io::Error),
     #[error("cannot write {}: {reason}", path.display())]
     Write { path: std::path::PathBuf, reason: std::io::Error },
     #[error(transparent)]

@@ -14,7 +14,6 @@ use crate::{Result, Samples, Source};
 pub struct Feed {
     source: Source,
     samples: Arc<Samples>,
-    /// The token of the stream that is the first of the samples.
     start: u64,
 }
 
@@ -32,6 +31,11 @@ impl Feed {
             source.mark(&format!("file {digest} at {start}")).await?;
         }
         Ok(Feed { source, samples: samples.into(), start })
+    }
+
+    /// The token of the stream that is the first of the samples.
+    pub fn start(&self) -> u64 {
+        self.start
     }
 
     pub fn bytes_left(&self) -> Option<u64> {

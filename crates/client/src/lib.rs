@@ -1,5 +1,6 @@
 //! The client library. A [`Client`] operates a cluster, and opens a [`Source`] to feed an input or a
-//! [`Consumer`] to read an output. A [`Feed`] and a [`Recording`] join those to files.
+//! [`Consumer`] to read an output. A [`Feed`] and a [`Recording`] join those to files, and a
+//! [`gateway::Gateway`] to digitisers. A [`Retriever`] reads stored input back.
 //!
 //! Each has a task of its own on the current tokio runtime, which rides out lost nodes and changes of
 //! leader unasked. Dropping a handle at any moment is as safe as a crash.
@@ -26,17 +27,21 @@ mod driver;
 mod endpoint;
 mod error;
 mod feed;
+pub mod gateway;
+mod history;
 mod recording;
+mod retriever;
 mod samples;
 mod source;
 mod submit;
 
 pub use client::Client;
 pub use consumer::{Consumer, ConsumerOptions};
-pub use endpoint::{find_input, find_output};
+pub use endpoint::{check_slice, find_input, find_output};
 pub use error::{Error, Result};
 pub use feed::Feed;
-pub use recording::Recording;
+pub use recording::{Format, Recording};
+pub use retriever::{Retrieval, Retriever};
 pub use retune_net::ClusterFile;
 pub use retune_protocol::request::{Switch, Target};
 pub use retune_protocol::{Delivery, Failure, status, view};

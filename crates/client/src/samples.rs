@@ -6,8 +6,7 @@ use std::path::Path;
 use bytes::Bytes;
 use rayon::prelude::*;
 use retune_buffer::Buffer;
-use retune_formats::npy::Reader;
-use retune_formats::{Noise, Sky};
+use retune_formats::{Noise, Observation, Reader, Sky};
 use retune_graph::{Elem, Region, Shape, Slice};
 
 use crate::Result;
@@ -33,13 +32,13 @@ enum Origin {
 }
 
 impl Samples {
-    /// The file may hold just the slice, or `whole` tokens.
-    pub fn file(path: &Path, whole: &Shape, slice: &Slice) -> Result<Samples> {
+    /// One `.npy` file, or the `.dada` files of one observation. They may hold just the slice, or `whole` tokens.
+    pub fn files(paths: &[impl AsRef<Path>], whole: &Shape, slice: &Slice) -> Result<Samples> {
         check_slice(whole, slice)?;
-        let origin = match Reader::open(path, &whole.sliced(slice)) {
+        let origin = match Reader::open(paths, &whole.sliced(slice)) {
             Ok(reader) => Origin::File { reader, holds_more: false },
             Err(error) => {
-                Origin::File { reader: Reader::open(path, whole).map_err(|_| error)?, holds_more: true }
+                Origin::File { reader: Reader::open(paths, whole).map_err(|_| error)?, holds_more: true }
             }
         };
         Ok(Samples { origin, whole: whole.clone(), region: whole.region(slice) })
@@ -54,6 +53,12 @@ impl Samples {
             _ => Origin::Noise { noise: Noise::new(seed, input), until },
         };
         Ok(Samples { origin, whole: whole.clone(), region: whole.region(slice) })
+    }
+
+    /// What the files' headers say, with the time of their first token as the start.
+    pub fn observation(&self) -> Option<Observation> {
+        let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return None };
+        reader.observation()
     }
 
     /// How many there are, if they end.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::Shape;
-use retune_protocol::Source as Machine;
+use retune_protocol::{Found, Source as Machine};
 use retune_shell::build;
 
 use crate::driver::Driver;
@@ -30,6 +30,7 @@ pub struct Source {
     receipts: Receipts,
     shape: Shape,
     note: String,
+    strays: Vec<Range<u64>>,
     position: u64,
     begun: bool,
 }
@@ -57,7 +58,8 @@ impl Client {
         let driver = Driver::start(&self.access, machine);
         let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await?;
         let receipts = Receipts(Arc::new(driver));
-        Ok(Source { receipts, shape, note: found.note, position: found.extent, begun: false })
+        let Found { extent, strays, note } = found;
+        Ok(Source { receipts, shape, note, strays, position: extent, begun: false })
     }
 }
 
@@ -75,6 +77,11 @@ impl Source {
     /// What was last given to [`Source::mark`], by this source or an earlier one.
     pub fn note(&self) -> &str {
         &self.note
+    }
+
+    /// Tokens that an earlier source left beyond a gap. They keep their content like all others.
+    pub fn strays(&self) -> &[Range<u64>] {
+        &self.strays
     }
 
     pub fn receipts(&self) -> Receipts {

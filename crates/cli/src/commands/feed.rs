@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use miette::{IntoDiagnostic, Result, bail};
+use miette::{IntoDiagnostic, Result};
 use retune_client::{Feed as Feeding, Samples, SourceOptions};
 
 use crate::cluster::ClusterArgs;
+use crate::observation::Stated;
 use crate::progress::{byte_counter, explaining, waiting};
 use crate::slice::SliceArgs;
 use crate::units::rate;
@@ -14,9 +15,9 @@ use crate::units::rate;
 #[command(group = clap::ArgGroup::new("samples").required(true))]
 pub struct Feed {
     input: String,
-    /// Append this file to the stream. If its last feed was interrupted, go on with that one instead
-    #[arg(long, value_name = "FILE.npy", group = "samples")]
-    from: Option<PathBuf>,
+    /// Append a .npy file, or the .dada files of one observation. If their last feed was interrupted, go on with it
+    #[arg(long, value_name = "FILE", num_args = 1.., group = "samples")]
+    from: Vec<PathBuf>,
     /// Feed the synthetic sky with this seed; for an input that is not antennas, noise
     #[arg(long, value_name = "SEED", group = "samples")]
     sky: Option<u64>,
@@ -41,21 +42,25 @@ impl Feed {
         cluster.with_client(async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
-            let slice = self.slice.slice();
-            if let Some(axis) = slice.0.keys().find(|axis| shape.axis(axis) != Some(0)) {
-                bail!("`{}` is {shape}, and is fed in slices of its first axis, not of `{axis}`", self.input);
-            }
-            let range = slice.0.values().next().cloned();
+            let (slice, range) = (self.slice.slice(), self.slice.first_axis(&self.input, shape)?);
             // A file that will not do must not cost a running source its place.
-            let samples = match (&self.from, self.sky) {
-                (Some(path), _) => Samples::file(path, shape, &slice),
-                (None, seed) => Samples::sky(seed.unwrap_or(0), input, shape, &slice, self.until),
+            let samples = match self.sky {
+                None => Samples::files(&self.from, shape, &slice),
+                Some(seed) => Samples::sky(seed, input, shape, &slice, self.until),
             };
             let samples = samples.into_diagnostic()?;
+            let headers = samples.observation();
             let options = SourceOptions { range, ..SourceOptions::default() };
             let source = waiting(&client, client.source(&self.input, options)).await;
             let feeding =
                 Feeding::begin(source.into_diagnostic()?, samples, self.at).await.into_diagnostic()?;
+            if let Some(headers) = headers {
+                let corrections = Stated::of(&client)?.corrections(headers, feeding.start());
+                if !corrections.is_empty() {
+                    let corrections = corrections.join(" -D ");
+                    eprintln!("note: for headers that agree with these files, submit with -D {corrections}");
+                }
+            }
             let bar = byte_counter(feeding.bytes_left());
             let feed = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
             explaining(&client, &bar, feed).await.into_diagnostic()

@@ -6,8 +6,10 @@ mod controller;
 mod demo;
 mod down;
 mod drain;
+mod dump;
 mod feed;
 mod forget;
+mod gateway;
 mod init;
 mod node;
 mod plan;
@@ -63,8 +65,12 @@ enum Command {
     Submit(submit::Submit),
     /// Send a file or the synthetic sky to an input
     Feed(feed::Feed),
+    /// Receive SPEAD over UDP from digitisers, and feed it to an input
+    Gateway(gateway::Gateway),
     /// Write an output to a file, until the stream ends
     Read(read::Read),
+    /// Save a recent stretch of an input
+    Dump(dump::Dump),
     /// Show what the cluster is doing, and what it is waiting for
     Status(status::Status),
     /// Show the controller's recent decisions
@@ -75,7 +81,7 @@ enum Command {
     Tune(tune::Tune),
     /// Change a table from some position on
     Set(set::Set),
-    /// List every version of every table
+    /// List every version of every table, or save them for a replay
     Tables(tables::Tables),
     /// Move a node's work and copies away, for maintenance
     Drain(drain::Drain),
@@ -107,7 +113,9 @@ impl Cli {
             Command::Controller(command) => command.run(&self.cluster),
             Command::Submit(command) => command.run(&self.cluster),
             Command::Feed(command) => command.run(&self.cluster),
+            Command::Gateway(command) => command.run(&self.cluster),
             Command::Read(command) => command.run(&self.cluster),
+            Command::Dump(command) => command.run(&self.cluster),
             Command::Status(command) => command.run(&self.cluster),
             Command::Why(command) => command.run(&self.cluster),
             Command::Switch(command) => command.run(&self.cluster),

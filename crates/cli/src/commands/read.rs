@@ -3,23 +3,28 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result};
-use retune_client::{ConsumerOptions, DEFAULT_SUBSCRIPTION, Recording};
+use retune_client::{ConsumerOptions, DEFAULT_SUBSCRIPTION, Format, Recording};
+use retune_formats::has_extension;
 
 use crate::cluster::ClusterArgs;
+use crate::observation::ObservationArgs;
 use crate::progress::{byte_counter, explaining};
 use crate::slice::SliceArgs;
 
 #[derive(clap::Args)]
 pub struct Read {
     output: String,
-    /// A .npy file, which is continued if it is from this run; or `-` for raw tokens on standard output
-    #[arg(long, value_name = "FILE.npy")]
+    /// A .npy file, or .fil files with {beam} for each beam's number, which are continued if they are from this
+    /// run; or `-` for raw tokens on standard output
+    #[arg(long, value_name = "FILE")]
     to: PathBuf,
     /// Created if it is new. Readers that run side by side need one each
     #[arg(long, value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscription: String,
     #[command(flatten)]
     slice: SliceArgs,
+    #[command(flatten)]
+    observation: ObservationArgs,
 }
 
 impl Read {
@@ -30,9 +35,15 @@ impl Read {
             ..ConsumerOptions::default()
         };
         cluster.with_client(async |client| {
+            let format = if has_extension(&self.to, "fil") {
+                client.run().await.into_diagnostic()?;
+                Format::Filterbank(self.observation.observation(&client)?)
+            } else {
+                Format::Npy
+            };
             let recording = match self.to.to_str() {
                 Some("-") => Recording::to_pipe(&client, &self.output, options, std::io::stdout()).await,
-                _ => Recording::to_file(&client, &self.output, options, &self.to).await,
+                _ => Recording::to_file(&client, &self.output, options, &self.to, format).await,
             };
             let recording = recording.into_diagnostic()?;
             if recording.first() > 0 {

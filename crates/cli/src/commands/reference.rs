@@ -18,8 +18,7 @@ pub struct Reference {
 impl Reference {
     pub fn run(self) -> Result<()> {
         let loaded = self.program.load()?;
-        let (graph, tables) = (&loaded.graph, loaded.table_versions()?);
-        let Files { inputs, mut outputs } = self.files.open(graph)?;
+        let (graph, Files { inputs, mut outputs, tables }) = (&loaded.graph, self.files.open(&loaded)?);
         let mut interpreter = Interpreter::new(graph, &tables);
         // A frame at a time, so that files of any length fit in memory.
         for frames in 1.. {

@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use miette::{IntoDiagnostic, Result};
 use retune_buffer::Buffer;
 use retune_exec::{Local, Stretch};
-use retune_formats::npy::{Error, Reader};
+use retune_formats::{Error, Reader};
 use retune_graph::{Name, Part, Writer};
 
 use crate::files::{FileArgs, Files};
@@ -27,8 +27,7 @@ pub struct Run {
 impl Run {
     pub fn run(self) -> Result<()> {
         let loaded = self.program.load()?;
-        let Files { inputs, mut outputs } = self.files.open(&loaded.graph)?;
-        let tables = loaded.table_versions()?;
+        let Files { inputs, mut outputs, tables } = self.files.open(&loaded)?;
         let graph = Arc::new(loaded.graph);
         let threads =
             self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);

@@ -1,6 +1,7 @@
 //! `retune set`
 
 use miette::{IntoDiagnostic, Result, bail};
+use retune_formats::npy;
 use retune_graph::{Position, suggest};
 
 use crate::cluster::ClusterArgs;
@@ -26,7 +27,10 @@ impl Set {
                 let help = suggest(&name, graph.tables.iter().map(|table| table.name.as_str()));
                 bail!(help = help, "the program has no table `{name}`");
             };
-            let bytes = retune_stages::read_table(path.as_ref(), &graph[table].shape)?;
+            let bytes = match npy::read_table(&path, &graph[table].shape) {
+                Ok(bytes) => bytes,
+                Err(problem) => return Err(client.refuse(problem).await).into_diagnostic(),
+            };
             let origin = std::path::absolute(&path).into_diagnostic()?.display().to_string();
             let set = client.set_table(&name, bytes, &origin, self.at.map(Position));
             let from = waiting(&client, set).await.into_diagnostic()?;

@@ -1,27 +1,71 @@
 //! `retune tables`
 
-use miette::{IntoDiagnostic, Result};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use miette::{IntoDiagnostic, Result, bail};
+use retune_client::{Client, Error};
+use retune_formats::history::Folder;
 
 use crate::cluster::ClusterArgs;
+use crate::progress::waiting;
 use crate::text::{columns, print};
 
+/// Far less than the lead, which is the least that the nodes keep a version while the stream flows.
+const SAVE_EVERY: Duration = Duration::from_millis(500);
+
 #[derive(clap::Args)]
-pub struct Tables {}
+pub struct Tables {
+    /// Bring this folder up to date with the history and the tables' contents, for `reference --history`
+    #[arg(long, value_name = "DIR")]
+    save: Option<PathBuf>,
+    /// Keep it up to date until the stream ends, so that no version's contents are missed
+    #[arg(long, requires = "save")]
+    follow: bool,
+    #[arg(long, conflicts_with = "save")]
+    json: bool,
+}
 
 impl Tables {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
         cluster.with_client(async |client| {
-            let graph = client.graph().await.into_diagnostic()?;
-            let view = client.view();
-            let rows = view.tables.iter().map(|entry| {
-                [
-                    graph.tables[entry.table].name.clone(),
-                    entry.from.map_or("staged".into(), |from| from.0.to_string()),
-                    entry.hash[..8].iter().map(|byte| format!("{byte:02x}")).collect(),
-                    entry.origin.clone(),
-                ]
+            if let Some(folder) = self.save {
+                return waiting(&client, save(&client, &Folder(folder), self.follow)).await;
+            }
+            let history = client.history().await.into_diagnostic()?;
+            if self.json {
+                return print(&format!("{}\n", serde_json::to_string_pretty(&history).into_diagnostic()?));
+            }
+            let rows = history.versions.into_iter().map(|version| {
+                [version.table, version.from.0.to_string(), version.blake3[..16].into(), version.origin]
             });
             print(&columns(["TABLE", "FROM", "BLAKE3", "ORIGIN"], rows))
         })
     }
+}
+
+async fn save(client: &Client, folder: &Folder, follow: bool) -> Result<()> {
+    let mut has_begun = false;
+    let lost = loop {
+        let attempt = async {
+            let is_last = !follow || client.status().await?.state == "ended";
+            Ok((is_last, client.save_history(folder).await?))
+        };
+        match attempt.await {
+            Ok((true, lost)) => break lost,
+            Ok(_) => has_begun = true,
+            Err(Error::Unreachable { .. }) if has_begun => {}
+            Err(error) => return Err(error).into_diagnostic(),
+        }
+        tokio::time::sleep(SAVE_EVERY).await;
+    };
+    if !lost.is_empty() {
+        let places = lost.iter().map(|it| format!("{}, once {}", folder.path(it).display(), it.origin));
+        bail!(
+            help = "put them there if you have them; `--follow` saves each version while the nodes have it",
+            "the history is saved, but the contents of these are gone:\n{}",
+            places.collect::<Vec<_>>().join("\n")
+        );
+    }
+    Ok(())
 }

@@ -1,0 +1,159 @@
+//! `retune dump`
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use miette::{IntoDiagnostic, Result, bail, miette};
+use retune_client::{Client, Retriever, check_slice, find_input};
+use retune_formats::{Observation, Timestamp, dada, has_extension, npy};
+use retune_graph::{Graph, Position, Shape};
+use tokio::task::spawn_blocking;
+
+use crate::cluster::ClusterArgs;
+use crate::observation::{ObservationArgs, Stated};
+use crate::progress::{byte_counter, explaining};
+use crate::slice::SliceArgs;
+use crate::units::seconds;
+
+#[derive(clap::Args)]
+pub struct Dump {
+    /// [default: the program's first]
+    input: Option<String>,
+    /// A sample's number, a time such as 2027-01-04T10:00:00.25Z, or -2.5s for so long before the newest sample
+    #[arg(long, value_name = "WHEN", value_parser = when, allow_hyphen_values = true)]
+    from: When,
+    /// The first sample that is left out, in the same words. It may be yet to come [default: after the newest]
+    #[arg(long, value_name = "WHEN", value_parser = when, allow_hyphen_values = true)]
+    to: Option<When>,
+    /// A .dada or .npy file [default: INPUT-FROM.dada]
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    slice: SliceArgs,
+    #[command(flatten)]
+    observation: ObservationArgs,
+}
+
+#[derive(Clone, Copy)]
+enum When {
+    Sample(u64),
+    Time(Timestamp),
+    SecondsAgo(f64),
+}
+
+fn when(word: &str) -> Result<When, String> {
+    let ago = word.strip_prefix('-').filter(|ago| ago.ends_with('s')).and_then(|ago| seconds(ago).ok());
+    let sample = word.parse().ok().filter(|&sample| sample < 1 << 56);
+    let when = sample.map(When::Sample).or_else(|| word.parse().ok().map(When::Time));
+    let when = when.or(ago.map(|ago| When::SecondsAgo(ago.as_secs_f64())));
+    when.ok_or("expected a sample's number, a time such as 2027-01-04T10:00:00.25Z, or -2.5s".into())
+}
+
+impl Dump {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        cluster.with_client(async |client| {
+            let retriever = client.retriever().await.into_diagnostic()?;
+            let name = self.input.as_ref().unwrap_or(&retriever.graph().inputs[0].name);
+            let (input, whole) = find_input(retriever.graph(), name).into_diagnostic()?;
+            check_slice(whole, &self.slice.slice()).into_diagnostic()?;
+            let tokens = self.tokens(&client, retriever.graph(), input)?;
+            let path = self.output.clone().unwrap_or_else(|| format!("{name}-{}.dada", tokens.start).into());
+            // Half a dump must not pass for a whole one, nor take the place of an earlier one.
+            let draft = path.with_added_extension("part");
+            let saved = self.save(&client, &retriever, input, &tokens, &path, &draft).await;
+            saved.inspect_err(|_| _ = std::fs::remove_file(&draft))?;
+            let finish =
+                std::fs::rename(&draft, &path).and_then(|()| retune_formats::durable::sync_folder(&path));
+            finish.into_diagnostic()?;
+            println!("{} has tokens {tokens:?} of `{name}`", path.display());
+            Ok(())
+        })
+    }
+
+    fn tokens(&self, client: &Client, graph: &Graph, input: usize) -> Result<Range<u64>> {
+        let view = client.view();
+        // With several inputs, the mark may lie a little beyond the end of a stream that has ended.
+        let ends = view.sources.iter().filter(|source| source.input == 0).filter_map(|source| source.end);
+        let newest = ends.fold(view.marks.ingested.0, u64::min);
+        let position = |when| match when {
+            When::Sample(sample) => Ok(sample),
+            When::Time(time) => {
+                let observation = self.observation.observation(client)?;
+                let position = observation.position(time).filter(|&position| position < 1 << 56);
+                position
+                    .ok_or_else(|| miette!("{time} is not in this run, which began at {}", observation.start))
+            }
+            When::SecondsAgo(seconds) => match Stated::of(client)?.sample_rate {
+                Some(rate) => Ok(newest.saturating_sub((seconds * rate) as u64)),
+                None => bail!("the program has no parameter `sample_rate`, so count in samples"),
+            },
+        };
+        let (from, to) = (position(self.from)?, self.to.map_or(Ok(newest), position)?);
+        let [first, end] = [from, to].map(|position| graph.input_before(input, Position(position)));
+        if first >= end {
+            bail!("there is nothing from sample {from} to {to}");
+        }
+        Ok(first..end)
+    }
+
+    async fn save(
+        &self,
+        client: &Client,
+        retriever: &Retriever,
+        input: usize,
+        tokens: &Range<u64>,
+        path: &Path,
+        draft: &Path,
+    ) -> Result<()> {
+        let (graph, slice) = (retriever.graph(), self.slice.slice());
+        let stream = &graph[graph.inputs[input].stream];
+        let shape = stream.shape.sliced(&slice);
+        let observation = (!has_extension(path, "npy")).then(|| self.observation.observation(client));
+        let observation = observation.transpose()?.map(|it| Observation {
+            sample_rate: it.sample_rate * stream.rate.count as f64 / stream.rate.per as f64,
+            ..it
+        });
+        let mut file = File::create(draft, &shape, observation, tokens.start).into_diagnostic()?;
+        let bar = byte_counter(Some((tokens.end - tokens.start).saturating_mul(shape.bytes() as u64)));
+        let mut stored = retriever.input(input, tokens.clone(), stream.shape.region(&slice));
+        let copy = async {
+            while let Some(bytes) = stored.next().await? {
+                bar.inc(bytes.len() as u64);
+                // On another thread, so that the links stay alive however slow the disk.
+                file = spawn_blocking(move || file.append(&bytes).map(|()| file))
+                    .await
+                    .expect("writing panicked")?;
+            }
+            Ok::<_, retune_client::Error>(file.commit()?)
+        };
+        explaining(client, &bar, copy).await.into_diagnostic()
+    }
+}
+
+enum File {
+    Dada(dada::Writer),
+    Npy(npy::Writer),
+}
+
+impl File {
+    fn create(path: &Path, shape: &Shape, dada: Option<Observation>, first: u64) -> Result<File, npy::Error> {
+        match dada {
+            Some(observation) => dada::Writer::create(path, shape, observation, first).map(File::Dada),
+            None => npy::Writer::create(path, shape).map(File::Npy),
+        }
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> Result<(), npy::Error> {
+        match self {
+            File::Dada(file) => file.append(bytes),
+            File::Npy(file) => file.append(bytes),
+        }
+    }
+
+    fn commit(&mut self) -> Result<(), npy::Error> {
+        match self {
+            File::Dada(file) => file.commit(),
+            File::Npy(file) => file.commit(),
+        }
+    }
+}

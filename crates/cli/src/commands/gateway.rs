@@ -1,0 +1,113 @@
+//! `retune gateway`
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use miette::{IntoDiagnostic, Result};
+use retune_client::find_input;
+use retune_client::gateway::{self, GatewayOptions, Monitor};
+use retune_formats::spead::Counts;
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::cluster::ClusterArgs;
+use crate::observation::Stated;
+use crate::progress::waiting;
+use crate::slice::SliceArgs;
+use crate::text::print;
+use crate::units::{bytes, seconds};
+
+/// In seconds.
+const USUAL_LONGEST_GAP: f64 = 600.0;
+
+#[derive(clap::Args)]
+pub struct Gateway {
+    input: String,
+    /// Where the packets come: an address of this machine, or a multicast group
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// The address of the interface on which to join a multicast group [default: as the system routes it]
+    #[arg(long, value_name = "IP")]
+    interface: Option<Ipv4Addr>,
+    /// The input that is told which samples arrived
+    #[arg(long, value_name = "INPUT", default_value = "arrived")]
+    flags: String,
+    /// How many antennas each heap has, side by side in every sample
+    #[arg(long, value_name = "N", default_value = "1")]
+    heap_antennas: NonZeroUsize,
+    /// The timestamp of sample 0 [default: what an earlier gateway of these antennas had, or 0]
+    #[arg(long, value_name = "TIMESTAMP")]
+    origin: Option<u64>,
+    /// How long a heap may trail the others before zeros take its place
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "0.2")]
+    wait: Duration,
+    /// A heap from further ahead is taken for a mistake, and not the end of an outage [default: 10 minutes' worth]
+    #[arg(long, value_name = "SAMPLES")]
+    longest_gap: Option<u64>,
+    /// Memory for samples that the cluster has not yet acknowledged
+    #[arg(long, value_name = "SIZE", value_parser = bytes, default_value = "1GiB")]
+    buffer: f64,
+    /// How often the counts are printed, as a line of JSON
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "10")]
+    report: Duration,
+    /// End the stream when a sender says that it stops, and all have fallen silent
+    #[arg(long)]
+    close: bool,
+    #[command(flatten)]
+    slice: SliceArgs,
+}
+
+impl Gateway {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        cluster.with_client(async |client| {
+            let graph = client.graph().await.into_diagnostic()?;
+            let shape = find_input(&graph, &self.input).into_diagnostic()?.1;
+            let usual_gap =
+                Stated::of(&client)?.sample_rate.map_or(1 << 32, |rate| (rate * USUAL_LONGEST_GAP) as u64);
+            let options = GatewayOptions {
+                flags: self.flags,
+                antennas: self.slice.first_axis(&self.input, shape)?,
+                heap_antennas: self.heap_antennas.get(),
+                origin: self.origin,
+                wait: self.wait,
+                longest_gap: self.longest_gap.unwrap_or(usual_gap),
+                buffer_bytes: self.buffer as usize,
+                close: self.close,
+            };
+            let socket = gateway::bind(self.listen, self.interface).into_diagnostic()?;
+            let address = socket.local_addr().into_diagnostic()?;
+            let open = gateway::Gateway::open(&client, &self.input, socket, options);
+            let gateway = waiting(&client, open).await.into_diagnostic()?;
+            let mut interrupt = signal(SignalKind::interrupt()).into_diagnostic()?;
+            let mut terminate = signal(SignalKind::terminate()).into_diagnostic()?;
+            let start = json!({ "listening": address, "first": gateway.first(), "gaps": gateway.gaps() });
+            print(&format!("{start}\n"))?;
+
+            let monitor = gateway.monitor();
+            // A second signal is for when the cluster is not there to take the last samples.
+            let stop = async {
+                for _ in 0..2 {
+                    tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+                    monitor.stop();
+                }
+            };
+            tokio::select! {
+                counts = gateway.run() => report(&counts.into_diagnostic()?),
+                outcome = keep_reporting(&monitor, self.report) => outcome,
+                () = stop => miette::bail!("stopped before all that had arrived was acknowledged"),
+            }
+        })
+    }
+}
+
+async fn keep_reporting(monitor: &Monitor, every: Duration) -> Result<()> {
+    loop {
+        tokio::time::sleep(every).await;
+        report(&monitor.counts())?;
+    }
+}
+
+fn report(counts: &Counts) -> Result<()> {
+    print(&format!("{}\n", serde_json::to_string(counts).into_diagnostic()?))
+}

@@ -1,0 +1,93 @@
+//! Saving the history of a run's tables, contents and all.
+//!
+//! The controller remembers each version's position and hash, but nodes keep its contents only while they are
+//! needed. So contents are sought in the folder, then in the file that they came from, and then on the nodes.
+
+use std::sync::Arc;
+
+use retune_formats::history::{Folder, History, Version};
+use retune_graph::{Graph, TableId};
+use retune_protocol::Failure;
+use retune_protocol::view::{TableEntry, View};
+
+use crate::submit::FROM_THE_PROGRAM;
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// Every version that has been committed.
+    pub async fn history(&self) -> Result<History> {
+        let (graph, view) = self.fresh_view().await?;
+        Ok(history(&graph, &view))
+    }
+
+    /// Brings a folder up to date. Returns the versions whose contents are nowhere to be found.
+    pub async fn save_history(&self, folder: &Folder) -> Result<Vec<Version>> {
+        let (graph, view) = self.fresh_view().await?;
+        let mut history = history(&graph, &view);
+        if folder.has_history() {
+            let (earlier, name) = (folder.history()?, folder.0.display());
+            if earlier.run != history.run {
+                return Err(Error::Invalid(format!(
+                    "{name} has the history of another run; name a new folder"
+                )));
+            }
+            if !history.extend_back(&earlier) {
+                let problem =
+                    format!("versions have been forgotten since {name} was saved; name a new folder");
+                return Err(Error::Invalid(problem));
+            }
+        }
+        let (mut retriever, mut lost) = (None, Vec::new());
+        for (entry, version) in versions(&graph, &view) {
+            if folder.path(&version).exists() {
+                continue;
+            }
+            let shape = &graph[TableId(entry.table)].shape;
+            let mut bytes = folder.contents(&version, shape);
+            if bytes.is_none() && view.tables.iter().any(|it| it.hash == entry.hash && !it.expired) {
+                let retriever = match &mut retriever {
+                    Some(retriever) => retriever,
+                    none => none.insert(self.retriever().await?),
+                };
+                bytes = retriever.table(entry.hash).await?;
+            }
+            match bytes {
+                Some(bytes) => folder.keep(&version, shape, &bytes)?,
+                // Whoever replays the history has the program.
+                None if version.origin == FROM_THE_PROGRAM => {}
+                None => lost.push(version),
+            }
+        }
+        folder.write_history(&history)?;
+        Ok(lost)
+    }
+
+    /// A view that is no older than this call, and the graph of its run.
+    async fn fresh_view(&self) -> Result<(Arc<Graph>, View)> {
+        let (run, graph) = self.run().await?;
+        let view = self.view();
+        if view.run_id() == Some(run) { Ok((graph, view)) } else { Err(Failure::Stopped.into()) }
+    }
+}
+
+fn history(graph: &Graph, view: &View) -> History {
+    let run = view.run.as_ref().expect("the view has a run");
+    History {
+        run: format!("{:016x}", run.id.0),
+        program: run.program.file.clone(),
+        defines: run.program.defines.clone(),
+        horizon: run.lead.map(|_| view.marks.horizon),
+        versions: versions(graph, view).into_iter().map(|(_, version)| version).collect(),
+    }
+}
+
+fn versions<'a>(graph: &Graph, view: &'a View) -> Vec<(&'a TableEntry, Version)> {
+    let versions = view.tables.iter().filter_map(|entry| {
+        let (table, blake3) =
+            (graph.tables[entry.table].name.clone(), blake3::Hash::from(entry.hash).to_string());
+        Some((entry, Version { table, from: entry.from?, blake3, origin: entry.origin.clone() }))
+    });
+    let mut versions: Vec<_> = versions.collect();
+    versions.sort_by_key(|(_, version)| version.from);
+    versions
+}

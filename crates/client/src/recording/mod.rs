@@ -1,0 +1,148 @@
+//! Writing a consumer's tokens to files or a pipe. Nothing is confirmed until it is safe there.
+
+mod provenance;
+mod sink;
+
+use std::io::Write;
+use std::path::Path;
+use std::time::Duration;
+
+use retune_formats::{Observation, filterbank};
+use tokio::time::{Instant, timeout_at};
+
+use self::provenance::{Provenance, lock};
+use self::sink::{Sink, Target};
+use crate::endpoint::{check_slice, find_output};
+use crate::{Client, Consumer, ConsumerOptions, Error, Result};
+
+const SYNC_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Format {
+    Npy,
+    /// SIGPROC's, with a file for each beam.
+    Filterbank(Observation),
+}
+
+pub struct Recording {
+    consumer: Consumer,
+    sink: Sink,
+    first: u64,
+    _lock: Option<std::fs::File>,
+}
+
+impl Recording {
+    /// A token counts as safe once the pipe has taken it, so after a crash the last few may come again.
+    pub async fn to_pipe(
+        client: &Client,
+        output: &str,
+        options: ConsumerOptions,
+        pipe: impl Write + Send + 'static,
+    ) -> Result<Recording> {
+        let consumer = client.consumer(output, options).await?;
+        Ok(Recording { first: consumer.position(), consumer, sink: Sink::Pipe(Box::new(pipe)), _lock: None })
+    }
+
+    /// Goes on with the file if it is of this run, output and slice. Otherwise starts it afresh, unless it
+    /// may hold tokens that the cluster has forgotten.
+    pub async fn to_file(
+        client: &Client,
+        output: &str,
+        mut options: ConsumerOptions,
+        path: &Path,
+        format: Format,
+    ) -> Result<Recording> {
+        let (run, graph) = client.run().await?;
+        let (index, whole) = find_output(&graph, output)?;
+        check_slice(whole, &options.slice)?;
+        let (run, slice) = (format!("{:016x}", run.0), options.slice.clone());
+        let target = match format {
+            Format::Npy => Target::Npy(path.into(), whole.sliced(&slice)),
+            Format::Filterbank(observation) => {
+                let stream = graph.outputs[index].stream;
+                Target::Filterbank(filterbank::Layout::new(path, &graph, stream, &slice, observation)?)
+            }
+        };
+        let path = target.path();
+        let ours =
+            |first| Provenance { run: run.clone(), output: output.into(), first, slice: slice.clone() };
+
+        let (lock, has_contents) = lock(path)?;
+        let found = Provenance::read(path).filter(|_| has_contents);
+        let (consumer, sink, first) = match found {
+            Some(found) if found == ours(found.first) => {
+                let subscriptions = client.view().subscriptions;
+                let own =
+                    subscriptions.iter().find(|it| it.name == options.subscription && it.output == index);
+                let confirmed = own.map_or(u64::MAX, |own| own.confirmed.saturating_sub(found.first));
+                let (sink, tokens) = target.resume(found.first, confirmed)?;
+                options.from = Some(found.first + tokens);
+                (client.consumer(output, options).await?, sink, found.first)
+            }
+            Some(found) if found.run == run => return Err(would_lose(path)),
+            _ => {
+                let consumer = client.consumer(output, options).await?;
+                let first = consumer.position();
+                if found.is_none() && first > 0 && has_contents && target.may_hold_tokens() {
+                    return Err(would_lose(path));
+                }
+                // In this order, no crash leaves a provenance that describes other contents.
+                Provenance::remove(path)?;
+                let sink = target.create(first)?;
+                ours(first).write(path)?;
+                (consumer, sink, first)
+            }
+        };
+        if format!("{:016x}", consumer.run().0) != run {
+            return Err(retune_protocol::Failure::Stopped.into());
+        }
+        Ok(Recording { consumer, sink, first, _lock: Some(lock) })
+    }
+
+    /// The number of the first token in the file or pipe.
+    pub fn first(&self) -> u64 {
+        self.first
+    }
+
+    /// Returns at the end of the stream. `written` is told of each delivery's bytes.
+    pub async fn run(self, mut written: impl FnMut(u64)) -> Result<()> {
+        let Recording { mut consumer, mut sink, _lock, .. } = self;
+        consumer.confirm(consumer.position());
+        let mut sync_at = None;
+        let outcome = loop {
+            let next = match sync_at {
+                Some(deadline) if Instant::now() >= deadline => None,
+                Some(deadline) => timeout_at(deadline, consumer.next()).await.ok(),
+                None => Some(consumer.next().await),
+            };
+            match next {
+                Some(Ok(Some(delivery))) => {
+                    written(delivery.bytes.len() as u64);
+                    sink = sink.apart(move |sink| sink.append(&delivery.bytes)).await?;
+                    sync_at.get_or_insert(Instant::now() + SYNC_EVERY);
+                }
+                Some(end) => break end.map(drop),
+                None => {
+                    sink = sink.apart(Sink::sync).await?;
+                    consumer.confirm(consumer.position());
+                    sync_at = None;
+                }
+            }
+        };
+        sink.apart(Sink::sync).await?;
+        outcome?;
+        consumer.confirm(consumer.position());
+        consumer.commit().await
+    }
+}
+
+fn would_lose(path: &Path) -> Error {
+    let path = path.display();
+    Error::Invalid(format!(
+        "{path} may hold output of this run that cannot be read again; move it, or name another file"
+    ))
+}
+
+fn failed(path: &Path) -> impl FnOnce(std::io::Error) -> Error {
+    move |reason| Error::Write { path: path.into(), reason }
+}

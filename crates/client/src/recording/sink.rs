@@ -1,0 +1,93 @@
+//! Where a recording's tokens go, in whichever format.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use retune_formats::{filterbank, npy};
+use retune_graph::Shape;
+use tokio::task::spawn_blocking;
+
+use super::failed;
+use crate::Result;
+
+/// Files that are yet to be opened.
+pub(super) enum Target {
+    Npy(PathBuf, Shape),
+    Filterbank(filterbank::Layout),
+}
+
+pub(super) enum Sink {
+    Npy(npy::Writer),
+    Filterbank(filterbank::Writer),
+    Pipe(Box<dyn Write + Send>),
+}
+
+impl Target {
+    /// The first file, which stands for all.
+    pub fn path(&self) -> &Path {
+        match self {
+            Target::Npy(path, _) => path,
+            Target::Filterbank(layout) => layout.paths().next().expect("there is a beam"),
+        }
+    }
+
+    pub fn may_hold_tokens(&self) -> bool {
+        match self {
+            Target::Npy(path, shape) => npy::Reader::open(path, shape).is_ok_and(|file| file.tokens() > 0),
+            Target::Filterbank(_) => true,
+        }
+    }
+
+    pub fn create(&self, first: u64) -> Result<Sink> {
+        let mut sink = match self {
+            Target::Npy(path, shape) => Sink::Npy(npy::Writer::create(path, shape)?),
+            Target::Filterbank(layout) => Sink::Filterbank(filterbank::Writer::create(layout, first)?),
+        };
+        sink.sync().map(|()| sink)
+    }
+
+    /// Returns how many tokens it goes on from. Those that were `confirmed` are known to have been synced.
+    pub fn resume(&self, first: u64, confirmed: u64) -> Result<(Sink, u64)> {
+        let (tokens, mut sink) = match self {
+            Target::Npy(path, shape) => {
+                let writer = npy::Writer::resume(path, shape)?;
+                (writer.tokens(), Sink::Npy(writer))
+            }
+            Target::Filterbank(layout) => {
+                let mut writer = filterbank::Writer::resume(layout, first)?;
+                writer.truncate(confirmed)?;
+                (writer.tokens(), Sink::Filterbank(writer))
+            }
+        };
+        // The last life may have been killed between writing and syncing.
+        sink.sync().map(|()| (sink, tokens))
+    }
+}
+
+impl Sink {
+    /// Works on another thread, so that the consumer's links stay alive however slow the disk or pipe.
+    pub async fn apart(
+        mut self,
+        work: impl FnOnce(&mut Sink) -> Result<()> + Send + 'static,
+    ) -> Result<Sink> {
+        spawn_blocking(move || work(&mut self).map(|()| self)).await.expect("writing panicked")
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        match self {
+            Sink::Npy(writer) => Ok(writer.append(bytes)?),
+            Sink::Filterbank(writer) => Ok(writer.append(bytes)?),
+            Sink::Pipe(pipe) => {
+                pipe.write_all(bytes).and_then(|()| pipe.flush()).map_err(failed("the pipe".as_ref()))
+            }
+        }
+    }
+
+    pub fn sync(&mut self) -> Result<()> {
+        match self {
+            Sink::Npy(writer) => Ok(writer.commit()?),
+            Sink::Filterbank(writer) => Ok(writer.commit()?),
+            Sink::Pipe(_) => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Reading back what the nodes store, without holding up the stream.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use retune_graph::{Graph, Name, Region};
+use retune_protocol::Retriever as Machine;
+use retune_protocol::block::Hash;
+use retune_protocol::frames::{frame_of, frame_tokens};
+use retune_shell::build;
+
+use crate::driver::Driver;
+use crate::{Client, Result};
+
+/// Answers wait in the nodes' memory until they are sent, so only this much is asked for at a time.
+const AHEAD_BYTES: usize = 64 << 20;
+const AHEAD_FRAMES: usize = 16;
+
+/// Once open, it waits out any outage.
+pub struct Retriever {
+    driver: Driver<Machine>,
+    graph: Arc<Graph>,
+}
+
+/// A stretch of an input on its way, oldest first, since that is what the nodes will release first.
+pub struct Retrieval<'a> {
+    retriever: &'a Retriever,
+    input: usize,
+    region: Region,
+    unasked: Range<u64>,
+    /// Tickets, with the bytes that each stands for.
+    asked: VecDeque<(u64, usize)>,
+}
+
+impl Client {
+    pub async fn retriever(&self) -> Result<Retriever> {
+        let (run, graph) = self.run().await?;
+        let driver = Driver::start(&self.access, Machine::new(run, build, rand::random()));
+        driver.until_or_alone(self.patience, |machine| Ok(machine.is_ready()?.then_some(()))).await?;
+        Ok(Retriever { driver, graph })
+    }
+}
+
+impl Retriever {
+    pub fn graph(&self) -> &Graph {
+        &self.graph
+    }
+
+    /// Tokens that have yet to be fed are waited for.
+    pub fn input(&self, input: usize, tokens: Range<u64>, region: Region) -> Retrieval<'_> {
+        assert!(
+            self.graph[self.graph.inputs[input].stream].shape.whole().contains(&region),
+            "no such region"
+        );
+        Retrieval { retriever: self, input, region, unasked: tokens, asked: VecDeque::new() }
+    }
+
+    /// The contents with this hash, unless nothing needs them any more and the nodes have let them go.
+    pub async fn table(&mut self, hash: Hash) -> Result<Option<Bytes>> {
+        let fetch = |machine: &mut Machine| Ok(machine.is_ready().map(|_| machine.table(hash))?);
+        self.driver.until(fetch).await
+    }
+}
+
+impl Retrieval<'_> {
+    /// The next tokens, a frame at most.
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        let Retriever { driver, graph } = self.retriever;
+        while !self.unasked.is_empty()
+            && self.asked.len() < AHEAD_FRAMES
+            && self.asked.iter().map(|&(_, bytes)| bytes).sum::<usize>() < AHEAD_BYTES
+        {
+            let frame = frame_tokens(graph, self.input, frame_of(graph, self.input, self.unasked.start));
+            let tokens = self.unasked.start..frame.end.min(self.unasked.end);
+            self.unasked.start = tokens.end;
+            let name = Name { stream: graph.inputs[self.input].stream, tokens, region: self.region.clone() };
+            let bytes = graph.bytes(&name);
+            self.asked.push_back((driver.act(|machine| machine.want(name)), bytes));
+        }
+        let Some(&(ticket, _)) = self.asked.front() else { return Ok(None) };
+        let bytes = driver.until(|machine| Ok(machine.take(ticket)?)).await?;
+        self.asked.pop_front();
+        Ok(Some(bytes))
+    }
+}

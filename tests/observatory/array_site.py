@@ -1,0 +1,111 @@
+"""A small array with a cluster of real processes, driven through the `retune` command alone."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+
+ROOT = Path(__file__).parents[2]
+RETUNE = os.environ.get("RETUNE", str(ROOT / "target/debug/retune"))
+ANTENNAS, CHANNELS, TAPS, BEAMS, INTEGRATE = 8, 64, 4, 8, 16
+SMALL = dict(antennas=ANTENNAS, channels=CHANNELS, taps=TAPS, beams=BEAMS, integrate=INTEGRATE)
+PATIENCE = 120
+"""Only so that a test that hangs fails."""
+
+
+def noise(samples, seed=0):
+    """No value is zero, so that samples are never mistaken for what stands in for lost ones."""
+    values = np.random.default_rng(seed).integers(-20, 20, (samples, ANTENNAS, 2), np.int8)
+    return values + (values >= 0)
+
+
+def wait_for(what, holds):
+    deadline = time.monotonic() + PATIENCE
+    while not holds():
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+
+
+class Site:
+    def __init__(self, folder):
+        self.folder, self.children, self.program = folder, [], ""
+
+    def up(self, options=""):
+        self.retune(f"up --dir cluster {options}")
+
+    def submit(self, program, options="", nodes=4, **defines):
+        self.up(f"--nodes {nodes} --cores 1 --memory 512MiB --disk 512MiB")
+        settings = "".join(f" -D {name}={value}" for name, value in (SMALL | defines).items())
+        (self.folder / "program.toml").write_text((ROOT / f"programs/{program}.toml").read_text())
+        self.program = f"program.toml{settings}"
+        self.retune(f"submit {self.program} {options}")
+
+    def start(self, line):
+        words = [RETUNE, "-c", "cluster/cluster.toml", *line.split()]
+        pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        self.children.append(subprocess.Popen(words, cwd=self.folder, **pipes))
+        return self.children[-1]
+
+    def finish(self, child):
+        """Demands success, and returns all that it printed."""
+        output, errors = child.communicate(timeout=PATIENCE)
+        assert child.returncode == 0, errors
+        return output + errors
+
+    def retune(self, line):
+        return self.finish(self.start(line))
+
+    def refusal(self, line):
+        """Demands failure, and returns the complaint as one line."""
+        child = self.start(line)
+        _, errors = child.communicate(timeout=PATIENCE)
+        assert child.returncode == 1, errors
+        return " ".join(word for word in errors.split() if word not in "│|")
+
+    def status(self):
+        return json.loads(self.retune("status --json"))
+
+    def mark(self, name):
+        return self.status()["run"][name]
+
+    def await_progress(self):
+        """Until output of input that is yet to come has been read."""
+        ingested = self.mark("ingested")
+        wait_for("the floor to rise", lambda: self.mark("floor") > ingested)
+
+    def await_rest(self):
+        """Until the controller takes the stream to be at rest."""
+        wait_for("the stream to rest", lambda: self.mark("ingested") > 0 and self.mark("ingest_rate") == 0)
+
+    def pids(self, *names):
+        return [node["pid"] for node in self.status()["nodes"] if node["name"] in names]
+
+    def kill(self, name):
+        os.kill(*self.pids(name), signal.SIGKILL)
+
+    def load(self, name):
+        return np.load(self.folder / name)
+
+    def save(self, name, array):
+        np.save(self.folder / name, array)
+
+    def reference(self, options="", output="beams", **inputs):
+        for name, array in inputs.items():
+            self.save(f"true-{name}.npy", array)
+        files = "".join(f" --input {name}=true-{name}.npy" for name in inputs)
+        self.retune(f"reference {self.program}{files} --output {output}=true.npy {options}")
+        return self.load("true.npy")
+
+    def close(self):
+        for child in self.children:
+            child.kill()
+            child.communicate()
+        self.retune("down --dir cluster")
+        for log in (self.folder / "cluster/logs").iterdir():
+            assert "panicked" not in log.read_text(), log
+        for blocks in self.folder.glob("cluster/node*/blocks"):
+            blocks.unlink()

@@ -1,0 +1,170 @@
+"""SPEAD from spead2, through gateways, into a running cluster."""
+
+import os
+import signal
+
+import numpy as np
+import pytest
+from array_site import ANTENNAS, CHANNELS, INTEGRATE, TAPS, noise, wait_for
+from digitisers import HEAP, Array, BadNetwork, Digitiser, Gateway
+from numpy.lib.stride_tricks import sliding_window_view
+
+
+def read_outputs(site):
+    return [site.start(f"read {name} --to {name}.npy") for name in ["beams", "real"]]
+
+
+def stored(site, end):
+    """The samples before `end` and their flags, as the cluster has them."""
+    for name in ["antennas", "arrived"]:
+        site.retune(f"dump {name} --from 0 --to {end} --output {name}.npy")
+    return site.load("antennas.npy"), site.load("arrived.npy")
+
+
+def check(site, readers, sent, flags):
+    """Flagged samples are zeros, all others are what was sent, and the outputs follow from that."""
+    for reader in readers:
+        site.finish(reader)
+    samples = sent * flags.repeat(CHANNELS, axis=0)[..., None].astype(np.int8)
+    found_samples, found_flags = stored(site, len(sent))
+    np.testing.assert_array_equal(found_flags, flags)
+    np.testing.assert_array_equal(found_samples, samples)
+    assert site.load("beams.npy").tobytes() == site.reference(antennas=samples, arrived=flags).tobytes()
+    windows = sliding_window_view(flags, INTEGRATE + TAPS - 1, axis=0)[::INTEGRATE]
+    np.testing.assert_allclose(site.load("real.npy"), windows.mean(axis=-1), rtol=1e-6)
+    assert len(site.load("real.npy")) == len(site.load("beams.npy"))
+
+
+@pytest.mark.parametrize("width, flavour", [(1, (64, 48)), (2, (64, 40))])
+def test_loss_reordering_and_repeats(site, width, flavour):
+    site.submit("live", "--keep 600")
+    sent, origin, half = noise(60 * HEAP), 123_456_789, ANTENNAS // 2
+    options = f"--origin {origin} --heap-antennas {width} --wait 3 --close"
+    gateways = [Gateway(site, f"{options} --slice antenna={a}..{a + half}") for a in [0, half]]
+    networks, readers = [BadNetwork(1), BadNetwork(2)], read_outputs(site)
+    groups = [range(a, a + width) for a in range(0, ANTENNAS, width)]
+    digitisers = [Digitiser(networks[g.start // half].address, g, origin, flavour=flavour) for g in groups]
+    flags = np.zeros((len(sent) // HEAP, ANTENNAS), np.uint8)
+    for digitiser in digitisers:
+        digitiser.describe()
+        networks[digitiser.antennas.start // half].take()
+    for heap, first in enumerate(range(0, len(sent), HEAP)):
+        for digitiser in digitisers:
+            side = digitiser.antennas.start // half
+            # One digitiser is away for a while, and later all of them are.
+            is_away = (heap in range(10, 20) and digitiser.antennas.start == 2) or heap in range(30, 35)
+            digitiser.send(first, sent[first:])
+            loss = 1 if is_away else 0 if first + HEAP == len(sent) else 0.03
+            flags[heap, digitiser.antennas] = networks[side].take(loss)
+            networks[side].deliver(gateways[side], hold=30)
+    for digitiser in digitisers:
+        digitiser.stop()
+    for network, gateway in zip(networks, gateways):
+        network.take()
+        network.deliver(gateway)
+
+    for gateway, own in zip(gateways, np.hsplit(flags, 2)):
+        counts = gateway.counts()
+        assert counts["real_samples"] == np.count_nonzero(own) * HEAP
+        assert counts["missing_samples"] == np.count_nonzero(own == 0) * HEAP
+        assert counts["incomplete"] > 0 and counts["late"] == counts["misfit"] == 0
+    check(site, readers, sent, flags.repeat(HEAP // CHANNELS, axis=0))
+
+
+def test_a_position_is_settled_once(site):
+    site.submit("live", "--keep 600")
+    sent, other, readers = noise(8 * HEAP), noise(8 * HEAP, seed=1), read_outputs(site)
+
+    def send(gateway, heaps, samples, antennas=range(ANTENNAS)):
+        for heap in heaps:
+            for antenna in antennas:
+                digitiser = digitisers.setdefault(antenna, Digitiser(gateway.address, range(antenna, antenna + 1), 640))
+                digitiser.send(heap * HEAP, samples[heap * HEAP % len(samples) :])
+                gateway.catch_up()
+
+    gateway, digitisers = Gateway(site, "--origin 640 --wait 1"), {}
+    send(gateway, range(4), sent, antennas=range(1, ANTENNAS))
+    send(gateway, [3], other, antennas=[1])
+    # One stray from the future must not turn all up to there into zeros.
+    send(gateway, [10_000, 10**9], other, antennas=[2])
+    wait_for("the first heaps to be settled", lambda: site.mark("ingested") >= 4 * HEAP)
+    send(gateway, [0], sent, antennas=[0])
+    gateway.process.terminate()
+    counts = gateway.counts()
+    assert [counts[what] for what in ["repeated", "late", "misfit"]] == [1, 1, 1]
+    assert "longest gap" in counts["last_misfit"]
+
+    assert "keeps that origin" in site.refusal("gateway antennas --listen 127.0.0.1:0 --origin 0")
+    gateway = Gateway(site, "--wait 1 --close", gateway.port)
+    assert gateway.start["first"] == 4 * HEAP
+    send(gateway, range(4), other)
+    send(gateway, range(4, 8), sent)
+    digitisers[0].stop()
+    assert gateway.counts()["late"] == 4 * ANTENNAS
+    flags = np.ones((len(sent) // CHANNELS, ANTENNAS), np.uint8)
+    flags[: len(flags) // 2, 0] = 0
+    check(site, readers, sent, flags)
+
+
+def test_gateways_and_nodes_crash_while_the_digitisers_go_on(site):
+    site.submit("live", "--keep 600", nodes=6)
+    gateway, readers, seen = Gateway(site, "--close"), read_outputs(site), []
+    array = Array(gateway.address, rate=500_000)
+
+    def crash_and_restart(*pids):
+        gateway.process.kill()
+        gateway.process.wait()
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        for pid in pids:
+            wait_for("a node to die", lambda: not os.path.exists(f"/proc/{pid}/exe"))
+        site.up()
+        return Gateway(site, "--close", gateway.port)
+
+    for frozen in [[], ["node1"], ["node0", "node2", "node3", "node5"]]:
+        site.await_progress()
+        seen.append(stored(site, site.mark("ingested")))
+        # Frames whose candidates are all frozen go nowhere, and later ones do. That leaves gaps.
+        pids, until = site.pids(*frozen), array.sent + array.rate
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        wait_for("a second of samples", lambda: array.sent > until)
+        gateway = crash_and_restart(*pids)
+        print(gateway.start)
+    site.await_progress()
+    site.kill("node4")
+    site.await_progress()
+    sent = array.stop()
+    gateway.counts()
+
+    end = next(source["end"] for source in site.mark("sources") if source["input"] == "antennas")
+    samples, flags = stored(site, end)
+    for earlier_samples, earlier_flags in seen:
+        np.testing.assert_array_equal(samples[: len(earlier_samples)], earlier_samples)
+        np.testing.assert_array_equal(flags[: len(earlier_flags)], earlier_flags)
+    assert 0.05 < flags.mean() < 1
+    check(site, readers, sent[:end], flags)
+
+
+def test_a_full_buffer_costs_samples_and_flags_them(site):
+    site.submit("live", "--keep 600")
+    gateway, readers = Gateway(site, "--close --buffer 2MiB --report 0.1"), read_outputs(site)
+    array, pids = Array(gateway.address, rate=1_000_000), site.pids("node0", "node1", "node2")
+    site.await_progress()
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_for("the buffer to fill", lambda: '"overflowed":0' not in gateway.process.stdout.readline())
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    site.await_progress()
+    sent, counts = array.stop(), gateway.counts()
+
+    end = (counts["real_samples"] + counts["missing_samples"]) // ANTENNAS
+    _, flags = stored(site, end)
+    assert counts["missing_samples"] == np.count_nonzero(flags == 0) * CHANNELS > 0
+    check(site, readers, sent[:end], flags)
+
+
+def test_a_program_without_flags_is_turned_down(site):
+    site.submit("kestrel", nodes=2)
+    assert "programs/live.toml" in site.refusal("gateway antennas --listen 127.0.0.1:0")
