@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 
 use crate::checker::Checker;
@@ -47,6 +47,9 @@ impl<'a> Bench<'a> {
         records: &'a Path,
         observer: &'a Observer<'a>,
     ) -> Result<Report> {
+        // Updates fall at other positions in each trial, so one check would not do for all.
+        let is_one_trial = matches!(scenario.load.rate, Offer::Fixed(_));
+        ensure!(is_one_trial || scenario.updates.is_none(), "updates need a fixed rate, as in --rate 1GB/s");
         let job = Arc::new(Job::new(scenario)?);
         let mut bench = Bench { machine, observer, records, job, seed, done: vec![] };
         match scenario.load.rate {

@@ -1,7 +1,7 @@
 //! Works out, from the seed alone, what the consumers should have got.
 //!
 //! Every frame is run compiled, in this one process. That shares kernels with the cluster, so some frames
-//! are also run by the plain reference: a seeded sample, and those on both sides of each cut.
+//! are also run by the plain reference: a seeded sample, and those on both sides of each cut and update.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -33,7 +33,7 @@ pub struct Checker<'a> {
     pub trial: &'a Trial,
     /// How many to check, from the first on.
     pub frames: u64,
-    /// Where the cuts are found.
+    /// Where the cuts and the updates are found.
     pub record: &'a [Entry],
 }
 
@@ -57,7 +57,7 @@ impl Checker<'_> {
             Share { index, .. } if job.graph().is_sequential() => 0..if index == 0 { self.frames } else { 0 },
             Share { index, count } => self.frames * index / count..self.frames * (index + 1) / count,
         };
-        let tables = job.loaded.table_versions()?;
+        let tables = self.tables()?;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(cores.0.len()).build()?;
         pool.broadcast(|_| cores.enter()).into_iter().collect::<Result<()>>()?;
         pool.install(|| {
@@ -74,13 +74,27 @@ impl Checker<'_> {
         })
     }
 
+    /// With each update where the cluster said that it would be.
+    fn tables(&self) -> Result<Vec<Vec<TableVersion>>> {
+        let mut tables = self.trial.job.loaded.table_versions()?;
+        for entry in self.record {
+            let Event::Updated { number, from, .. } = entry.event else { continue };
+            let (table, bytes) = self.trial.update(number)?;
+            let versions = &mut tables[table.0];
+            versions.retain(|version| version.from != Position(from));
+            versions.push(TableVersion::new(Position(from), bytes));
+            versions.sort_by_key(|version| version.from);
+        }
+        Ok(tables)
+    }
+
     fn spots(&self) -> BTreeSet<u64> {
         let job = &self.trial.job;
         let mut rng = dice(self.trial.seed, "plain reference");
         let last = self.frames.min(self.trial.frames()).max(1);
         let sample = (0..SAMPLE).map(|_| rng.random_range(0..last));
         let cuts = self.record.iter().filter_map(|entry| match entry.event {
-            Event::Epoch { cut, .. } => Some(cut),
+            Event::Epoch { cut, .. } | Event::Updated { from: cut, .. } => Some(cut),
             _ => None,
         });
         let beside = cuts.flat_map(|cut| {

@@ -64,7 +64,7 @@ impl Part<'_> {
             );
             let (conductor, load) = (Conductor::new(self.trial, &client, &log), &self.trial.scenario.load);
             let agenda = async {
-                conductor.request_switches().await?;
+                tokio::try_join!(conductor.request_switches(), conductor.request_updates())?;
                 log.clock.until(load.window().end).await;
                 while !client.status().await.is_ok_and(|status| status.state == "ended") {
                     sleep(0.25).await;

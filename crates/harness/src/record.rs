@@ -83,7 +83,13 @@ pub enum Event {
         number: usize,
         step: SwitchStep,
     },
-    /// The cluster would not switch or drain.
+    /// The cluster said that update number so-and-so, asked for at that time, takes effect `from` there.
+    Updated {
+        number: usize,
+        asked: f64,
+        from: u64,
+    },
+    /// The cluster would not switch, update or drain.
     RequestFailed {
         what: String,
         why: String,
@@ -237,6 +243,7 @@ impl Event {
         Some(match self {
             Event::Switch { number, step: SwitchStep::Prepare } => format!("switch {number} requested"),
             Event::RequestFailed { what, why } => format!("{what} failed: {why}"),
+            Event::Updated { number, from, .. } => format!("update {number} set for position {from}"),
             Event::Epoch { epoch, .. } => format!("plan {epoch} committed"),
             Event::FaultBegan { kind, on, .. } => format!("{kind}: {}", list(on)),
             Event::FaultEnded { on, .. } => format!("restored: {}", list(on)),

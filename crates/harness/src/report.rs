@@ -155,6 +155,7 @@ impl Display for Report {
         let mut row = |label: &str, text: &dyn Display| writeln!(f, "{label:<16} {text}");
         self.trials.iter().filter(|_| self.trials.len() > 1).try_for_each(|trial| row("trial", trial))?;
         self.figures().iter().try_for_each(|(label, text)| row(label, text))?;
+        self.measures.updates.iter().try_for_each(|update| row("update", update))?;
         self.measures.faults.iter().try_for_each(|fault| row("fault", fault))?;
         self.measures.notes.iter().try_for_each(|note| row("note", note))?;
         if self.measures.foreign_load > 0.05 {
@@ -193,6 +194,13 @@ impl Display for Spread {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let [p50, p99, max] = [self.p50, self.p99, self.max].map(milliseconds);
         write!(f, "p50 {p50}, p99 {p99}, max {max}")
+    }
+}
+
+impl Display for UpdateMeasure {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let stall = milliseconds(self.stall);
+        write!(f, "at position {}, {:.2} s after it was asked for; stall {stall}", self.from, self.wait)
     }
 }
 

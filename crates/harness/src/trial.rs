@@ -4,12 +4,12 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
 use retune_buffer::Buffer;
 use retune_formats::{Noise, Sky};
-use retune_graph::{Name, Writer};
+use retune_graph::{Name, TableId, Writer};
 
 use crate::job::{Job, Tap};
 use crate::scenario::{ByteRate, Fault, Kind, Offer, Scenario, Target, dice};
@@ -58,6 +58,15 @@ impl Trial {
     /// What one source sends for these tokens.
     pub fn block(&self, tap: &Tap, tokens: Range<u64>) -> Bytes {
         self.samples(&self.job.name(tap, tokens))
+    }
+
+    /// The table and the contents of one of the scenario's updates, counting from 1.
+    pub fn update(&self, number: usize) -> Result<(TableId, Bytes)> {
+        let names = &self.scenario.updates.as_ref().context("the scenario has no updates")?.tables;
+        let (graph, name) = (self.job.graph(), &names[(number - 1) % names.len()]);
+        let table = graph.table(name).with_context(|| format!("the program has no table `{name}`"))?;
+        let (noise, shape) = (Noise::new(self.seed, graph.inputs.len() + number), &graph[table].shape);
+        Ok((table, noise.make(shape, 0..1, &shape.whole()).into()))
     }
 
     /// All of a role that are there from the start.

@@ -66,6 +66,8 @@ scenarios![
     clients,
     everything_killed,
     control,
+    updates,
+    privileged_updates,
     privileged_power,
     privileged_network,
     privileged_forger,

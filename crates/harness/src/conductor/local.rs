@@ -85,7 +85,7 @@ impl Local<'_> {
                 async { conductor.request_switches().await.map(|()| switched.set(Some(log.clock.now()))) };
             let faults = try_join_all(self.rig.saboteurs().map(|saboteur| saboteur.run(&conductor)));
             let faults = async { faults.await.map(|_| struck.set(Some(log.clock.now()))) };
-            tokio::try_join!(switches, faults, self.rig.disturb(&log))?;
+            tokio::try_join!(switches, conductor.request_updates(), faults, self.rig.disturb(&log))?;
             std::future::pending().await
         };
         let statuses = File::create(self.records.join("statuses.ndjson"))?;

@@ -1,4 +1,4 @@
-//! Plays the operator: submits the program, asks for switches, and writes down what the cluster shows.
+//! Plays the operator: submits the program, asks for switches and updates, and writes down what the cluster shows.
 
 mod follower;
 mod local;
@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use retune_client::status::Status;
 use retune_client::{Client, DEFAULT_SUBSCRIPTION, SubmitOptions, Switch, Target};
 use retune_compiler::Plan;
+use retune_graph::Position;
 use tokio::sync::watch;
 
 pub use local::{Manner, conduct};
@@ -37,6 +38,7 @@ pub async fn submit(trial: &Trial, client: &Client) -> Result<()> {
     let cluster = &trial.scenario.cluster;
     let options = SubmitOptions {
         fixed_tables: cluster.fixed_tables,
+        lead: Duration::from_secs_f64(cluster.lead),
         hedging: cluster.hedging,
         tune: cluster.tuner,
         first_plan: Switch { to: target(trial, cluster.plan.as_deref())?, ..Switch::default() },
@@ -129,6 +131,22 @@ impl<'a> Conductor<'a> {
                     self.enter(number, SwitchStep::Retire);
                 }
                 Err(error) => self.failed(format!("switch {number}"), error),
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn request_updates(&self) -> Result<()> {
+        let Some(updates) = &self.trial.scenario.updates else { return Ok(()) };
+        for number in 1..=updates.count {
+            let trial = self.trial.clone();
+            let (table, bytes) = tokio::task::spawn_blocking(move || trial.update(number)).await??;
+            self.log.clock.until(updates.first + (number - 1) as f64 * updates.every).await;
+            let asked = self.log.clock.now();
+            let at = updates.ahead.map(|ahead| Position(self.trial.timetable.position(asked + ahead) as u64));
+            match self.client.set_table(&self.trial.job.graph()[table].name, bytes, "a scenario", at).await {
+                Ok(from) => self.log.note(Event::Updated { number, asked, from: at.unwrap_or(from).0 }),
+                Err(error) => self.failed(format!("update {number}"), error),
             }
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! What each switch and each fault cost.
+//! What each switch, update and fault cost.
 
 use std::ops::Range;
 
@@ -46,7 +46,29 @@ pub struct FaultMeasure {
     pub recovery: f64,
 }
 
+#[derive(Clone, Debug, Serialize)]
+pub struct UpdateMeasure {
+    pub from: u64,
+    /// From the request until its position fell due.
+    pub wait: f64,
+    /// From the request until every consumer has passed it.
+    pub stall: f64,
+}
+
 impl History<'_> {
+    /// Those that took effect before the stream's end.
+    pub(super) fn updates(&self) -> Vec<UpdateMeasure> {
+        let updates = self.events().filter_map(|(at, event)| match *event {
+            Event::Updated { asked, from, .. } if from < self.trial.end() => Some(UpdateMeasure {
+                from,
+                wait: self.trial.timetable.due(from) - asked,
+                stall: self.stall(&(asked..self.passed(from).fold(at, f64::max))),
+            }),
+            _ => None,
+        });
+        updates.collect()
+    }
+
     pub(super) fn switches(&self) -> Vec<SwitchMeasure> {
         let (disturbances, mut asked) = (self.disturbances(), None);
         let switches = self.events().filter_map(|(at, event)| match *event {

@@ -29,7 +29,18 @@ pub fn expectations(history: &History, measures: &Measures) -> Vec<Expectation> 
     let unstruck = (0..scenario.faults.len()).filter(|&index| !began(index));
     let failed = history.events().filter(|(_, event)| matches!(event, Event::RequestFailed { .. }));
     let late_switches = measures.switches.iter().filter(|switch| switch.during.end > scenario.load.warm_up);
+    let updates = scenario.updates.as_ref().map_or(0, |updates| updates.count);
     let cases = [
+        (
+            "updates that did not take effect",
+            zero_if(updates > 0),
+            updates.saturating_sub(measures.updates.len()) as f64,
+        ),
+        (
+            "longest wait for an update",
+            expect.update_wait,
+            highest(measures.updates.iter().map(|it| it.wait)),
+        ),
         ("requested switches not completed", zero_if(asked > 0), unswitched.count() as f64),
         ("faults not imposed", zero_if(!scenario.faults.is_empty()), unstruck.count() as f64),
         ("requests that failed", zero_if(asked > 0 || !scenario.faults.is_empty()), failed.count() as f64),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::series::{Series, highest, quantile, ratio, slope};
-use super::{DEADLINE, FaultMeasure, GROWTH, History, SwitchMeasure};
+use super::{DEADLINE, FaultMeasure, GROWTH, History, SwitchMeasure, UpdateMeasure};
 use crate::record::Event;
 use crate::who::{Role, Who};
 
@@ -29,6 +29,7 @@ pub struct Measures {
     pub refused_in_warm_up: f64,
     pub rejections: usize,
     pub switches: Vec<SwitchMeasure>,
+    pub updates: Vec<UpdateMeasure>,
     pub faults: Vec<FaultMeasure>,
     /// The highest resident size of any node, in bytes, since it started.
     pub peak_memory: u64,
@@ -85,6 +86,7 @@ impl Measures {
             refused_bytes: history.refused(&window),
             refused_in_warm_up: history.refused(&(0.0..window.start)),
             rejections: history.events().filter(|(_, event)| matches!(event, Event::Rejected { .. })).count(),
+            updates: history.updates(),
             faults: history.faults(&switches),
             switches,
             peak_memory: highest(memory(history, &(f64::MIN..f64::MAX)).map(|(_, peak)| peak)) as u64,

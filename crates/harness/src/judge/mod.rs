@@ -7,7 +7,7 @@ mod measures;
 mod promises;
 mod series;
 
-pub use events::{FaultMeasure, SwitchMeasure};
+pub use events::{FaultMeasure, SwitchMeasure, UpdateMeasure};
 pub use expectations::{Expectation, expectations};
 pub use history::History;
 pub use measures::{Measures, Second, Spread, timeline};

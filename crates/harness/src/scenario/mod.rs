@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use retune_client::view::Run;
 use serde::{Deserialize, Serialize};
 
 pub use fault::*;
@@ -42,6 +43,7 @@ pub struct Scenario {
     pub slowdowns: Vec<Slowdown>,
     pub pauses: Option<Pauses>,
     pub switches: Option<Switches>,
+    pub updates: Option<Updates>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
     #[serde(default)]
@@ -67,6 +69,8 @@ pub struct Cluster {
     pub tuner: bool,
     pub hedging: bool,
     pub fixed_tables: bool,
+    /// Of the tables' horizon, in seconds.
+    pub lead: f64,
     /// The first plan: a layout, or a plan file.
     pub plan: Option<String>,
 }
@@ -90,6 +94,7 @@ impl Default for Cluster {
             tuner: true,
             hedging: true,
             fixed_tables: false,
+            lead: Run::USUAL_LEAD.as_secs_f64(),
             plan: None,
         }
     }
@@ -125,6 +130,19 @@ pub struct Switches {
     pub stop_the_world: bool,
 }
 
+/// Changes of tables to seeded contents. Each waits for its time, and for the one before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Updates {
+    pub count: usize,
+    pub first: f64,
+    pub every: f64,
+    /// Taken in turn.
+    pub tables: Vec<String>,
+    /// Each names the position that falls due so much later. Without, it takes the earliest possible.
+    pub ahead: Option<f64>,
+}
+
 /// Targets beyond the promises. A miss fails the run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -139,6 +157,8 @@ pub struct Expect {
     pub takeover: Option<f64>,
     /// From the start of each fault until delay is back under 2 s.
     pub recovery: Option<f64>,
+    /// From asking for each update until its position falls due.
+    pub update_wait: Option<f64>,
     /// After warm-up.
     pub most_switches: Option<usize>,
     pub repeated_work: Option<f64>,
@@ -198,6 +218,11 @@ impl Scenario {
         ensure!(self.cluster.nodes >= 2, "two copies need two nodes; raise `cluster.nodes`");
         ensure!(self.cluster.cores >= 1, "`cluster.cores` must be 1 or more");
         ensure!((0.05..=1.0).contains(&self.cluster.core_share), "`cluster.core_share` must be 0.05 to 1");
+        ensure!((0.0..1e6).contains(&self.cluster.lead), "`cluster.lead` is in seconds");
+        ensure!(
+            self.updates.as_ref().is_none_or(|it| !it.tables.is_empty()),
+            "`updates` needs some `tables`"
+        );
         self.load.validate()?;
         self.slowdowns.iter().try_for_each(Slowdown::validate)?;
         self.pauses.iter().try_for_each(Pauses::validate)?;
