@@ -1,8 +1,10 @@
 //! `scramble`: a stage of any rates and shapes whose every result is a hash of all that it may depend on.
 //! A token too early or late, a wrong slice, a stale state or a stale table changes every byte downstream.
 
+use std::ops::Range;
+
 use retune_graph::{Definition, Diagnostic, Shape, Site};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::general::bulk::{Bulk, BulkOp, Work};
 
@@ -59,28 +61,58 @@ impl Bulk for Scramble {
         let first = work.writes[0].shape;
         let axes = || first.axes.iter().filter(|axis| self.independent.contains(&axis.name));
         let lanes: usize = axes().map(|axis| axis.len).product();
-        for (done, mut rest) in (0..work.count).flat_map(|done| (0..lanes).map(move |lane| (done, lane))) {
+        for mut rest in 0..lanes {
             let lane = axes().map(|axis| {
                 let place = rest % axis.len;
                 rest /= axis.len;
                 (axis.name.as_str(), place)
             });
             let lane: Lane<'_> = lane.collect();
-            let mut hash = Hash(self.salt << 40 ^ (work.first + done as u64));
-            for (read, (pop, peek)) in work.reads.iter().zip(&self.reads) {
-                let size = read.shape.bytes();
-                hash.absorb(read.shape, &lane, &read.bytes[done * pop * size..][..peek * size]);
-            }
-            work.tables.iter().for_each(|table| hash.absorb(table.shape, &lane, table.bytes));
-            if let Some(state) = &mut work.state {
-                hash.absorb(state.shape, &lane, state.bytes);
-                hash.squeeze(state.shape, &lane, state.bytes);
-            }
-            for write in work.writes.iter_mut() {
-                let size = write.bytes.len() / work.count;
-                hash.squeeze(write.shape, &lane, &mut write.bytes[done * size..][..size]);
+            let reads: Vec<_> = work.reads.iter().map(|read| Share::of(read.shape, &lane)).collect();
+            let tables: Vec<_> = work.tables.iter().map(|table| Share::of(table.shape, &lane)).collect();
+            let writes: Vec<_> = work.writes.iter().map(|write| Share::of(write.shape, &lane)).collect();
+            let state = work.state.as_ref().map(|state| Share::of(state.shape, &lane));
+            for done in 0..work.count {
+                let mut hash = Hash(self.salt << 40 ^ (work.first + done as u64));
+                for ((read, share), (pop, peek)) in work.reads.iter().zip(&reads).zip(&self.reads) {
+                    hash.absorb(
+                        share,
+                        &read.bytes[done * pop * share.token_bytes..][..peek * share.token_bytes],
+                    );
+                }
+                work.tables.iter().zip(&tables).for_each(|(table, share)| hash.absorb(share, table.bytes));
+                if let Some((state, share)) = work.state.as_mut().zip(state.as_ref()) {
+                    hash.absorb(share, state.bytes);
+                    hash.squeeze(share, state.bytes);
+                }
+                for (write, share) in work.writes.iter_mut().zip(&writes) {
+                    let size = write.bytes.len() / work.count;
+                    hash.squeeze(share, &mut write.bytes[done * size..][..size]);
+                }
             }
         }
+    }
+}
+
+/// The bytes of a token that lie in one lane.
+struct Share {
+    token_bytes: usize,
+    stretches: SmallVec<[Range<usize>; 8]>,
+}
+
+impl Share {
+    fn of(shape: &Shape, lane: &Lane<'_>) -> Share {
+        let token_bytes = shape.bytes();
+        let (mut stretches, mut step): (SmallVec<_>, _) = (smallvec![0..token_bytes], token_bytes);
+        for axis in &shape.axes {
+            let whole = step;
+            step /= axis.len;
+            if let Some(&(_, place)) = lane.iter().find(|(name, _)| *name == axis.name) {
+                let starts = stretches.into_iter().flat_map(|stretch: Range<usize>| stretch.step_by(whole));
+                stretches = starts.map(|start| start + place * step..start + (place + 1) * step).collect();
+            }
+        }
+        Share { token_bytes, stretches }
     }
 }
 
@@ -93,24 +125,19 @@ impl Hash {
         (self.0 >> 56) as u8
     }
 
-    fn absorb(&mut self, shape: &Shape, lane: &Lane<'_>, bytes: &[u8]) {
-        for token in bytes.chunks(shape.bytes()) {
-            visit(shape, lane, 0, 0, &mut |at| _ = self.step(token[at]));
+    fn absorb(&mut self, share: &Share, bytes: &[u8]) {
+        for token in bytes.chunks(share.token_bytes) {
+            for stretch in &share.stretches {
+                token[stretch.clone()].iter().for_each(|&byte| _ = self.step(byte));
+            }
         }
     }
 
-    fn squeeze(&mut self, shape: &Shape, lane: &Lane<'_>, bytes: &mut [u8]) {
-        for token in bytes.chunks_mut(shape.bytes()) {
-            visit(shape, lane, 0, 0, &mut |at| token[at] = self.step(0));
+    fn squeeze(&mut self, share: &Share, bytes: &mut [u8]) {
+        for token in bytes.chunks_mut(share.token_bytes) {
+            for stretch in &share.stretches {
+                token[stretch.clone()].fill_with(|| self.step(0));
+            }
         }
     }
-}
-
-/// Calls `each` with the offset of every byte of a token that lies in `lane`.
-fn visit(shape: &Shape, lane: &Lane<'_>, depth: usize, index: usize, each: &mut impl FnMut(usize)) {
-    let Some(axis) = shape.axes.get(depth) else {
-        return (index * shape.elem.bytes()..(index + 1) * shape.elem.bytes()).for_each(each);
-    };
-    let places = lane.iter().find(|(name, _)| *name == axis.name).map_or(0..axis.len, |&(_, at)| at..at + 1);
-    places.for_each(|place| visit(shape, lane, depth + 1, index * axis.len + place, each));
 }
