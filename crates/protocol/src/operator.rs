@@ -19,6 +19,8 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 /// A node that has stored nothing for this long is passed over.
 const PATIENCE: Duration = ms(3000);
 const RETRY: Duration = ms(100);
+/// A version that the controller is still waiting for after this long is sent again.
+const AGAIN: Duration = ms(15_000);
 
 pub struct Operator {
     up: Uplink,
@@ -31,6 +33,8 @@ struct Upload {
     bytes: Bytes,
     sent: BTreeMap<NodeId, Time>,
     stored: BTreeSet<NodeId>,
+    /// Since when two nodes have had it.
+    done: Option<Time>,
 }
 
 impl Operator {
@@ -55,25 +59,31 @@ impl Operator {
         for (chunk, start) in (0..table.len()).step_by(TABLE_CHUNK).enumerate() {
             let bytes = table.slice(start..table.len().min(start + TABLE_CHUNK));
             let label = Label::new(run, Key::Table { hash, chunk }, 0, &bytes);
-            self.uploads.insert(label, Upload { bytes, sent: BTreeMap::new(), stored: BTreeSet::new() });
+            self.uploads
+                .insert(label, Upload { bytes, sent: BTreeMap::new(), stored: BTreeSet::new(), done: None });
         }
-    }
-
-    pub fn uploading(&self) -> bool {
-        !self.uploads.is_empty()
     }
 
     fn send_chunks(&mut self) {
         let (now, view) = (self.up.now, self.up.view());
-        let is_listed =
-            |key| matches!(key, Key::Table { hash, .. } if view.tables.iter().any(|t| t.hash == hash));
+        let is_listed = |key, staged_only: bool| {
+            let mut entries = view.tables.iter().filter(|entry| !staged_only || entry.from.is_none());
+            matches!(key, Key::Table { hash, .. } if entries.any(|entry| entry.hash == hash))
+        };
+        // Until the controller has seen it on the nodes and relies on it, both copies may yet be dropped or lost.
         self.uploads.retain(|label, upload| {
-            upload.stored.len() < 2 && view.run_id() == Some(label.run) && is_listed(label.key)
+            let is_done = upload.stored.len() >= 2;
+            if is_done && now >= *upload.done.get_or_insert(now) + AGAIN {
+                (upload.stored, upload.done) = Default::default();
+            }
+            view.run_id() == Some(label.run) && is_listed(label.key, is_done && !view.plans.log.is_empty())
         });
         self.shunned.retain(|_, until| now < *until);
         let usable = |node: &NodeId| !self.up.peers.is_lost(*node) && !self.shunned.contains_key(node);
         let nodes: Vec<NodeId> = view.roster.serving().filter(usable).take(4).collect();
-        for (&label, upload) in self.uploads.iter_mut().take(CHUNKS_IN_FLIGHT) {
+        for (&label, upload) in
+            self.uploads.iter_mut().filter(|(_, upload)| upload.done.is_none()).take(CHUNKS_IN_FLIGHT)
+        {
             for (node, _) in upload.sent.extract_if(.., |_, sent| now >= *sent + PATIENCE) {
                 self.shunned.insert(node, now + PATIENCE);
             }
@@ -129,7 +139,7 @@ impl Machine for Operator {
                 self.uploads.values_mut().for_each(|upload| _ = upload.sent.remove(&node));
             }
         }
-        if self.up.out.is_empty() && self.uploading() {
+        if self.up.out.is_empty() && !self.uploads.is_empty() {
             self.send_chunks();
         }
         self.up.out.pop_front()

@@ -13,6 +13,8 @@ use crate::view::RunId;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeReport {
     pub run: Option<RunId>,
+    /// The version of the view that it speaks under.
+    pub version: u64,
     /// The newest epoch, proposed or committed, whose kernels are built.
     pub prepared: u64,
     /// Table versions that are whole on its disk.

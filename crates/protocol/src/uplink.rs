@@ -295,6 +295,10 @@ impl Uplink {
         self.controller.heard.is_some_and(|heard| self.now < heard + CONTROLLER_SILENT)
     }
 
+    pub fn controller_silence(&self) -> Duration {
+        self.now - self.controller.heard.unwrap_or_default()
+    }
+
     pub fn is_connected(&self) -> bool {
         self.controller.open
     }

@@ -81,7 +81,8 @@ impl Watch {
     }
 
     pub fn receipts(&mut self, puts: &PutUsage) {
-        self.receipts = (self.receipts.0 + puts.blocks, self.receipts.1 + puts.elapsed.as_secs_f64());
+        self.receipts =
+            (self.receipts.0.saturating_add(puts.blocks), self.receipts.1 + puts.elapsed.as_secs_f64());
     }
 
     pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {

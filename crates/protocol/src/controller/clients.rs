@@ -8,7 +8,7 @@ use super::Controller;
 use super::log::edit;
 use super::requests::{DONE, Outcome};
 use crate::block::SourceId;
-use crate::frames::input_width;
+use crate::frames::{frame_tokens, input_width};
 use crate::machine::ms;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::Reply;
@@ -40,7 +40,9 @@ impl Controller {
     pub(super) fn watch(&mut self, report: &ClientReport) {
         match report {
             ClientReport::Source(source)
-                if self.source(source.run, source.source, source.incarnation).is_ok() =>
+                if self
+                    .vouched(source.run, source.source, source.incarnation, source.acknowledged)
+                    .is_ok() =>
             {
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
                 *acknowledged = source.acknowledged.max(*acknowledged);
@@ -99,6 +101,20 @@ impl Controller {
         entry.ok_or_else(|| crate::Failure::Fenced.to_string())
     }
 
+    /// No source is let beyond the limit, and to believe one that says so would set the nodes endless work.
+    fn vouched(
+        &self,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        acknowledged: u64,
+    ) -> Result<(), String> {
+        let (input, graph) = (self.source(run, source, incarnation)?.input, &self.current(Some(run))?.graph);
+        let last_frame = self.view().marks.limit.0.div_ceil(graph.frame);
+        let is_possible = acknowledged <= frame_tokens(graph, input, last_frame).end;
+        is_possible.then_some(()).ok_or_else(|| format!("{acknowledged} tokens cannot have been stored yet"))
+    }
+
     pub(super) fn adopt(&mut self, run: RunId, source: SourceId, incarnation: u32, from: u64) -> Outcome {
         self.source(run, source, incarnation)?;
         let adoptions = &mut edit!(self, sources)[source].adoptions;
@@ -120,7 +136,7 @@ impl Controller {
         note: String,
         end: bool,
     ) -> Outcome {
-        self.source(run, source, incarnation)?;
+        self.vouched(run, source, incarnation, acknowledged)?;
         let entry = &mut edit!(self, sources)[source];
         (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
         entry.end = entry.end.or(end.then_some(entry.acknowledged));

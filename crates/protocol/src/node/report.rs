@@ -63,6 +63,7 @@ impl Node {
             + self.holdings.writing_bytes;
         NodeReport {
             run: view.run_id(),
+            version: view.version(),
             prepared: self.kernels.epoch(view.run_id()),
             tables: self.tables.hashes(),
             tables_prepared: self.kernels.tables(),

@@ -80,11 +80,14 @@ impl Node {
     /// A task with state brings on every unit before it, so one wild request could take all our memory.
     fn is_far_off(&self, job: Job) -> bool {
         let (Some(run), marks) = (&self.up.outlook.run, &self.up.view().marks) else { return false };
-        let known = if self.up.has_controller() { marks.ingested } else { marks.limit };
+        // With no controller the input runs on unseen. Doubling soon outgrows any rate, but not in a brief gap.
+        let doublings = self.up.controller_silence().as_secs().min(32);
+        let unseen = (marks.window + FAR_FRAMES * run.graph.frame).saturating_mul((1 << doublings) - 1);
+        let known = marks.ingested.0.saturating_add(unseen).min(marks.limit.0);
         let positions =
             run.plans.get(&job.epoch).and_then(|plan| plan.positions(job.task.piece, job.task.unit));
         positions.is_some_and(|positions| {
-            positions.start.0.saturating_sub(known.0) > 2 * marks.window + FAR_FRAMES * run.graph.frame
+            positions.start.0.saturating_sub(known) > 2 * marks.window + FAR_FRAMES * run.graph.frame
         })
     }
 

@@ -21,8 +21,8 @@ pub(super) struct Survey {
     /// Each item with whether it is surely synced.
     answers: BTreeMap<NodeId, (Receipt, Vec<(Item, bool)>)>,
     asked: BTreeMap<NodeId, Time>,
-    /// Doubts that stood at any time since we began. A block may have moved past us while one was cleared.
-    doubted: BTreeSet<NodeId>,
+    /// The version of the roster under which they were asked.
+    roster: u64,
     /// The highest that any node has trimmed to.
     pub first_frame: u64,
 }
@@ -60,12 +60,15 @@ impl Survey {
         incarnation: u32,
     ) -> Option<BTreeMap<u64, Finding>> {
         let roster = up.view().roster.clone();
-        if self.doubted.iter().any(|&node| roster.get(node).is_some_and(|member| member.doubt.is_none())) {
-            *self = Survey::default();
+        // Repair may move a block to a node that has answered, from one that then loses it and answers too.
+        // Any such loss shows in the roster, so only answers under the newest roster count.
+        if std::mem::replace(&mut self.roster, roster.changed) != roster.changed {
+            self.asked.clear();
         }
-        self.doubted.extend(roster.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node));
-        self.answers
-            .retain(|_, (receipt, _)| receipt.roster > roster.changed || roster.vouches_for(receipt.holder));
+        self.answers.retain(|_, (receipt, _)| {
+            receipt.roster > roster.changed
+                || (receipt.roster == roster.changed && roster.vouches_for(receipt.holder))
+        });
         let mut missing = BTreeSet::new();
         for (node, member) in
             roster.iter().filter(|(_, member)| member.state != State::Down || member.is_awaited())
@@ -86,8 +89,9 @@ impl Survey {
         }
         // A node that is only slow is waited for, or blocks that it shares might look single and be written again.
         let are_absent = missing.iter().all(|&node| !roster.is_alive(node) || up.peers.is_silent(node));
-        (missing.is_empty() || (are_absent && missing.union(&self.doubted).count() == 1))
-            .then(|| self.findings())
+        let doubted =
+            roster.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node).collect();
+        (missing.is_empty() || (are_absent && missing.union(&doubted).count() == 1)).then(|| self.findings())
     }
 
     fn findings(&self) -> BTreeMap<u64, Finding> {
