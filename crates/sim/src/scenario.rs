@@ -90,11 +90,34 @@ pub struct Reading {
 const AMPLE: u64 = 1 << 30;
 
 impl Scenario {
-    /// A sixth are calm. Even seeds run a stateless program first.
+    /// A sixth are calm, and a twenty-fourth drift. Even seeds run a stateless program first.
     pub fn draw(seed: u64, nodes: Option<usize>) -> Scenario {
-        let mut scenario = Scenario::without_faults(seed, nodes, (seed / 2).is_multiple_of(6));
+        let mut scenario = match seed / 2 % 24 {
+            23 => Scenario::drifting(seed, nodes),
+            kind => Scenario::without_faults(seed, nodes, kind.is_multiple_of(6)),
+        };
         if !scenario.is_calm {
-            scenario.faults = faults::draw(&scenario, &mut Chance::new(seed, 1));
+            scenario.faults.extend(faults::draw(&scenario, &mut Chance::new(seed, 1)));
+        }
+        scenario
+    }
+
+    /// Long and busy enough for the tuner to act, with nodes that slow down and no operator to overrule it.
+    pub fn drifting(seed: u64, nodes: Option<usize>) -> Scenario {
+        let (mut scenario, chance) =
+            (Scenario::without_faults(seed, nodes, false), &mut Chance::new(seed, 3));
+        scenario.programs.truncate(1);
+        let workload = &mut scenario.programs[0];
+        workload.period = chance.millis(15_000..30_000) / workload.frames as u32;
+        workload.cost = workload.period * chance.within(40..150) / 100;
+        (workload.tune, workload.switches) = (true, Vec::new());
+        for _ in 0..chance.within(1..=3) {
+            let slow = Fault::SlowNode(
+                chance.within(0..scenario.nodes),
+                chance.within(2..10),
+                chance.millis(4000..15_000),
+            );
+            scenario.faults.push((When::After(chance.millis(0..10_000)), slow));
         }
         scenario
     }

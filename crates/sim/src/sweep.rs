@@ -16,6 +16,8 @@ pub struct Tally {
     pub faults: u64,
     pub disks_destroyed: u64,
     pub switches: u64,
+    /// The times that input was shared out anew under the same plan and nodes, which only the tuner does.
+    pub sharings: u64,
     pub table_updates: u64,
     /// Tokens that consumers took, each of which was checked.
     pub outputs: u64,
@@ -54,6 +56,7 @@ impl Tally {
         self.faults += other.faults;
         self.disks_destroyed += other.disks_destroyed;
         self.switches += other.switches;
+        self.sharings += other.sharings;
         self.table_updates += other.table_updates;
         self.outputs += other.outputs;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
@@ -79,6 +82,7 @@ impl fmt::Display for Sweep {
             tally.switches, tally.seeds_with_a_fault_in_a_switch
         )?;
         writeln!(f, "longest stall    {:.0?} in a switch without faults", tally.longest_stall)?;
+        writeln!(f, "new shares       {} by the tuner", tally.sharings)?;
         writeln!(f, "table updates    {}", tally.table_updates)?;
         writeln!(f, "outputs checked  {}", tally.outputs)?;
         write!(

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use retune_protocol::block::Label;
+use retune_protocol::block::{Key, Label};
 use retune_protocol::status::Status;
 
 use super::Return;
 use crate::chance::ms;
 use crate::observer::{Loss, Promise};
 use crate::process::Errand;
-use crate::world::{Host, Image, World};
+use crate::world::{Disk, Host, Image, World};
 
 impl World {
     /// The worst that would come of giving a node this disk instead of its own.
@@ -97,6 +97,27 @@ impl World {
                 self.must_be_dispensable(node, "it was drained");
             }
             self.crash_node(node, true, Return::Empty, ms(500));
+        }
+    }
+
+    /// Unless a fault has destroyed one, each table version that the view relies on has two copies.
+    pub fn check_tables(&mut self) {
+        let view = &self.control.records.view;
+        if view.plans.log.is_empty()
+            || !self.mischief.destroyed.is_empty()
+            || self.mischief.has_rot
+            || self.mischief.rolled_back.is_some()
+        {
+            return;
+        }
+        for entry in view.tables.iter().filter(|entry| entry.from.is_some() && !entry.expired) {
+            let key = Key::Table { hash: entry.hash, chunk: 0 };
+            let has = |disk: &&Disk| disk.image.blocks.keys().rev().any(|label| label.key == key);
+            if self.disks.iter().filter(has).nth(1).is_none() {
+                let what =
+                    format!("table {} from {:?} is in force, but not on two nodes", entry.table, entry.from);
+                self.observer.violate(Promise::TwoCopies, what);
+            }
         }
     }
 

@@ -29,7 +29,23 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
     if chance.odds(0.03) {
         faults.push((When::After(duration * chance.within(50..100) / 100), Fault::RollBack));
     }
+    for _ in 0..chance.pick(&[0, 0, 0, 1, 3]) {
+        let when = if chance.odds(0.5) {
+            chance.pick(&faults).0
+        } else {
+            When::After(duration * chance.within(0..100) / 100)
+        };
+        faults.push((when, distortion(scenario.nodes, chance)));
+    }
     faults
+}
+
+/// Time itself goes wrong for one process.
+fn distortion(nodes: usize, chance: &mut Chance) -> Fault {
+    let (target, is_forward) = (target(nodes, chance), chance.odds(0.6));
+    let by = if is_forward && chance.odds(0.3) { ms(3_600_000) } else { chance.spread(ms(10_000)) };
+    let slow = Fault::SlowNode(chance.within(0..nodes), chance.within(2..30), chance.millis(200..5000));
+    chance.pick(&[Fault::StepClock { target, is_forward, by }, slow])
 }
 
 fn target(nodes: usize, chance: &mut Chance) -> Target {

@@ -48,6 +48,14 @@ pub enum Fault {
     /// Of every node and controller.
     PowerCut(Duration),
     Pause(Target, Duration),
+    /// Its tasks take this many times as long.
+    SlowNode(usize, u32, Duration),
+    /// The machines read a clock that should never step, but a virtual machine's can.
+    StepClock {
+        target: Target,
+        is_forward: bool,
+        by: Duration,
+    },
     Isolate(Target, Duration),
     Partition(Duration),
     /// The target is not heard, or else does not hear.
@@ -58,6 +66,7 @@ pub enum Fault {
     },
     /// Between two processes only.
     CutLink(Target, Target, Duration),
+    /// Or lossy ones, as TCP turns loss into delay.
     SlowLinks(Target, Duration),
     BreakConnections(Target),
     FullDisk(usize, Duration),
@@ -99,6 +108,8 @@ pub struct Mischief {
     /// Nodes that never come back, and those that are being drained, with until when.
     gone: BTreeSet<usize>,
     draining: BTreeMap<usize, Time>,
+    /// By how much each node is slowed, and until when.
+    slow: BTreeMap<usize, (u32, Time)>,
     trusting: Option<usize>,
     has_rot: bool,
     /// For each node whose disk has lost something, the first process number that can know of it.
@@ -124,6 +135,14 @@ impl World {
             self.agenda.after(delay, Event::Fault(fault));
         }
         *count += 1;
+    }
+
+    pub fn slowdown(&self, node: usize) -> u32 {
+        self.mischief
+            .slow
+            .get(&node)
+            .filter(|&&(_, until)| self.now() < until)
+            .map_or(1, |&(factor, _)| factor)
     }
 
     /// The newest live process that fits.
@@ -222,6 +241,15 @@ impl World {
             Fault::Pause(target, duration) => {
                 let pid = self.find(target)?;
                 self.processes[pid].paused_until = self.lasts(duration).max(self.processes[pid].paused_until);
+            }
+            Fault::SlowNode(node, factor, duration) => {
+                let until = self.lasts(duration);
+                self.mischief.slow.insert(node % self.disks.len(), (factor, until));
+            }
+            Fault::StepClock { target, is_forward, by } => {
+                let (pid, now) = (self.find(target)?, self.now());
+                self.processes[pid].step_clock(now, is_forward, by);
+                self.lasts(if is_forward { Duration::ZERO } else { by });
             }
             Fault::Isolate(target, duration) => {
                 self.cut_both_ways(self.side(target)?, Side::All, None, duration)

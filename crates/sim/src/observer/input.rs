@@ -155,13 +155,23 @@ impl Observer {
         self.synced.get(&(label.run, label.key)).map_or(&[], Vec::as_slice)
     }
 
-    pub fn acknowledged(&mut self, run: usize, feed: usize, tokens: Range<u64>, variant: u8) {
+    /// The incarnation found tokens up to `repeats_until` when it began.
+    pub fn acknowledged(
+        &mut self,
+        run: usize,
+        feed: usize,
+        tokens: Range<u64>,
+        variant: u8,
+        repeats_until: u64,
+    ) {
         if tokens.is_empty() {
             return;
         }
         // Nothing is left to compare a repeat with once its outputs are confirmed, and nothing can come of it.
+        // What it did not find is no repeat, even if no output needs it.
         let record = &self.runs[run];
-        let tokens = tokens.start.max(record.first_needed(feed)).min(tokens.end)..tokens.end;
+        let first = record.first_needed(feed).min(repeats_until);
+        let tokens = tokens.start.max(first).min(tokens.end)..tokens.end;
         let source = record.feeds[feed].id.unwrap_or(usize::MAX);
         let mut frame =
             record.graph.position_of(record.name(feed, 0..1).stream, tokens.start).0 / record.graph.frame;
@@ -228,8 +238,11 @@ impl Observer {
         let record = self.run(label.run);
         let Some((feed, tokens)) = record.needed(label) else { return };
         let bytes = &bytes[..(tokens.end - tokens.start) as usize * record.token_bytes(feed)];
-        let holders = copies(label, bytes, disks, true, self.history(label).iter().map(|&(node, _)| node));
-        if holders.len() < 2 && !holders.contains(&node) && record.is_accepted(feed, tokens.clone(), bytes) {
+        let nodes = || self.history(label).iter().map(|&(node, _)| node);
+        let (believed, holders) =
+            (copies(label, bytes, disks, true, nodes()), copies(label, bytes, disks, false, nodes()));
+        let is_short = holders.is_empty() || (believed.len() < 2 && !believed.contains(&node));
+        if is_short && record.is_accepted(feed, tokens.clone(), bytes) {
             let what = format!(
                 "n{node} freed tokens {tokens:?} of source {feed}, which are needed and now only on {holders:?}"
             );

@@ -76,7 +76,7 @@ pub struct Record {
     pub readings: Vec<Read>,
     /// Each input as its sources send it, unless they contradict themselves.
     inputs: Vec<Part>,
-    /// By epoch, to tell the natural spacing of outputs from a stall.
+    /// Those that were written by hand, by epoch, to tell the natural spacing of outputs from a stall.
     plans: BTreeMap<u64, Compiled>,
 }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use retune_compiler::{Bounds, Compiled};
 use retune_graph::{Name, Part, StreamId, TableVersion};
-use retune_protocol::view::View;
+use retune_protocol::request::Target;
+use retune_protocol::view::{PlanEntry, View};
 use retune_protocol::{Delivery, Time};
 
 use super::{Observer, Promise};
@@ -26,7 +27,7 @@ pub struct Read {
     pub is_complete: bool,
     /// What its present consumer must get next.
     next: u64,
-    /// When its last delivery came, and the position that its plan had waited for.
+    /// When its last delivery came, and under which epoch.
     last: Option<(Time, u64)>,
     deliveries: Vec<Delivery>,
 }
@@ -46,7 +47,10 @@ impl Observer {
 
     pub fn switching(&mut self, now: Time, view: &View) {
         let plans = &view.plans;
-        if let (Some(run), Some(entry)) = (view.run_id().filter(|_| self.is_calm), plans.log.last()) {
+        let is_asked_for =
+            |entry: &&PlanEntry| matches!(&plans.target, Target::Plan(plan) if *plan == *entry.plan);
+        let by_hand = plans.log.last().into_iter().chain(&plans.proposed).find(is_asked_for);
+        if let (Some(run), Some(entry)) = (view.run_id().filter(|_| self.is_calm), by_hand) {
             let record = &mut self.runs[run.0 as usize - 1];
             let compile = || {
                 Compiled::new(record.graph.clone(), (*entry.plan).clone()).expect("a committed plan is sound")
@@ -92,19 +96,15 @@ impl Observer {
             return;
         }
         let stream = graph.outputs[record.workload.readings[reading].output].stream;
-        let awaited = awaited(&record.plans[&delivery.epoch], stream, end - 1);
-        let last = read.last.replace((now, awaited));
-        // Nodes do the oldest work first, so under a backlog one consumer rightly waits while another catches up with it.
-        if record.workload.cost > record.workload.period {
-            let ahead = record
-                .readings
-                .iter_mut()
-                .filter_map(|other| other.last.as_mut())
-                .filter(|(_, theirs)| *theirs > awaited);
-            ahead.for_each(|(last, _)| *last = now);
-        }
-        if let Some((last, before)) = last.filter(|&(last, _)| self.switching_until > Some(last)) {
-            let spacing = record.workload.period * awaited.saturating_sub(before) as u32 / graph.frame as u32;
+        let last = read.last.replace((now, delivery.epoch));
+        if let Some((last, epoch)) = last.filter(|&(last, _)| self.switching_until > Some(last)) {
+            // A plan that was written by hand may deliver in bursts. That is its natural spacing, but never at a cut.
+            let due = |token| match record.plans.get(&epoch).filter(|_| epoch == delivery.epoch) {
+                Some(plan) => awaited(plan, stream, token),
+                None => graph.position_of(stream, token).0,
+            };
+            let spacing = record.workload.period * due(end - 1).saturating_sub(due(first - 1)) as u32
+                / graph.frame as u32;
             let stall = (now - last).saturating_sub(spacing);
             self.longest_stall = self.longest_stall.max(stall);
             if stall > LONGEST_STALL {

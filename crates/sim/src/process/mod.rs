@@ -99,6 +99,12 @@ impl Process {
         self.is_alive && now >= self.paused_until
     }
 
+    pub fn step_clock(&mut self, now: Time, is_forward: bool, by: Duration) {
+        let reading = now - self.started + self.origin;
+        (self.started, self.origin) =
+            (now, if is_forward { reading + by } else { reading.saturating_sub(by) });
+    }
+
     pub fn allegiance(&self) -> Option<(u64, bool)> {
         self.shell.as_ref()?.allegiance()
     }

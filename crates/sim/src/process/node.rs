@@ -38,6 +38,7 @@ struct Running {
     work: Work,
     workshop: Arc<Workshop>,
     started: Time,
+    slowdown: u32,
     is_abandoned: bool,
 }
 
@@ -103,7 +104,8 @@ impl NodeShell {
             * shape.region(&task.slice).elements() as f64
             / shape.elements() as f64;
         let usual = world.observer.run(work.run).workload.cost.mul_f64(frames * share) * self.slowness / 100;
-        let duration = usual + world.chance.heavy(Duration::from_micros(200), world.weather.worst);
+        let slowdown = world.slowdown(self.index);
+        let duration = usual * slowdown + world.chance.heavy(Duration::from_micros(200), world.weather.worst);
         world.observer.computed_from(work.run, &work.given);
         if self.running.len() >= self.cores {
             world.observer.violate(Promise::Conduct, "a node ran more tasks than it has cores".into());
@@ -111,11 +113,14 @@ impl NodeShell {
         turn.trace(format_args!("runs {:?} {:?}", task.id, task.positions));
         turn.later(duration, Input::Compute(work.ticket));
         let workshop = self.workshop(Some(work.run));
-        self.running.insert(work.ticket, Running { work, workshop, started: turn.now, is_abandoned: false });
+        self.running.insert(
+            work.ticket,
+            Running { work, workshop, started: turn.now, slowdown, is_abandoned: false },
+        );
     }
 
     fn compute(&mut self, now: Time, ticket: u64, image: &Image) -> Option<Event> {
-        let Running { work, workshop, started, is_abandoned } = self.running.remove(&ticket)?;
+        let Running { work, workshop, started, slowdown, is_abandoned } = self.running.remove(&ticket)?;
         let tables = StoredTables(&work.tables, image);
         let outcome =
             match workshop
@@ -131,7 +136,8 @@ impl NodeShell {
                 Err(Stopped::NoTable(hash)) => Outcome::Unreadable(hash),
                 Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
             };
-        Some(Event::Finished { ticket, outcome, elapsed: now - started, processor: now - started })
+        let elapsed = now.saturating_sub(started);
+        Some(Event::Finished { ticket, outcome, elapsed, processor: elapsed / slowdown })
     }
 
     fn prepare(&mut self, image: &Image) -> Option<Event> {

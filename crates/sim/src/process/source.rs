@@ -26,6 +26,8 @@ pub struct SourceShell {
     variant: u8,
     /// How many tokens had been acknowledged when it started.
     inherited: u64,
+    /// How many it found.
+    found: u64,
     /// Once it has begun: the first token that is not acknowledged, and the first that is not pushed.
     tokens: Option<(u64, u64)>,
     next_push: Time,
@@ -54,6 +56,7 @@ impl SourceShell {
             habit,
             variant,
             inherited,
+            found: 0,
             tokens: None,
             next_push: Time::ZERO,
             is_ending: false,
@@ -156,7 +159,7 @@ impl Shell for SourceShell {
                 turn.world.observer.violate(Promise::TwoCopies, what);
             }
             self.source.begin(first);
-            self.tokens = Some((first, first));
+            (self.found, self.tokens) = (found.extent, Some((first, first)));
         }
         if let Some((first, mut cursor)) = self.tokens {
             if turn.now >= self.next_push && !self.is_ending {
@@ -164,7 +167,7 @@ impl Shell for SourceShell {
                 turn.drain(&mut self.source);
             }
             let (world, acknowledged) = (&mut *turn.world, self.source.acknowledged().max(first));
-            world.observer.acknowledged(self.run, self.feed, first..acknowledged, self.variant);
+            world.observer.acknowledged(self.run, self.feed, first..acknowledged, self.variant, self.found);
             self.tokens = Some((acknowledged, cursor));
             if self.is_ending && self.source.marked() {
                 world.observer.runs[self.run].feeds[self.feed].has_ended = true;

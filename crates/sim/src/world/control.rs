@@ -105,6 +105,7 @@ impl World {
             (View::from_entries(&commit.entries).expect("a commit decodes"), records.view.plans.clone());
         records.version = commit.version;
         records.entries.extend(commit.entries);
+        self.tally.sharings += u64::from(new.placements.changed > 0 && new.plans.changed == 0);
         let view = &mut records.view;
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
@@ -117,6 +118,7 @@ impl World {
             (plans.proposed.as_ref().map(|entry| entry.epoch), plans.log.last().map(|entry| entry.epoch))
         };
         let ((was_proposed, was_last), (proposed, last)) = (epochs(&old), epochs(&plans));
+        self.check_tables();
         self.observer.switching(self.agenda.now, &self.control.records.view);
         if was_last.is_some() && last.is_some() {
             let steps = [

@@ -1,0 +1,46 @@
+//! `retune sim --seeds N --trace` replays any seed of the first three tests.
+
+use retune_sim::Scenario;
+
+use crate::holds;
+
+fn draw(seed: u64) -> Scenario {
+    Scenario::draw(seed, None)
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    holds(0..120, draw);
+}
+
+#[test]
+fn two_thousand_seeds_keep_every_promise() {
+    let tally = holds(120..2000, draw);
+    // Passing would prove little if nothing had happened.
+    assert!(tally.seeds_with_a_fault_in_a_switch > tally.seeds / 2);
+    assert!(tally.disks_destroyed > tally.seeds / 5 && tally.table_updates > tally.seeds / 2);
+    assert!(!tally.longest_stall.is_zero());
+}
+
+#[test]
+fn a_thousand_nodes_keep_every_promise() {
+    let tally = holds(2..4, |seed| Scenario::draw(seed, Some(1000)));
+    assert!(tally.faults > 0 && tally.switches > 0);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(holds(24..48, draw), holds(24..48, draw));
+}
+
+#[test]
+fn the_tuner_acts_by_itself_and_keeps_every_promise() {
+    let tally = holds(0..40, |seed| Scenario::drifting(seed, None));
+    assert!(tally.sharings > 0 && tally.switches > 0);
+}
+
+#[test]
+fn no_message_that_decodes_makes_a_node_or_a_controller_panic() {
+    holds(0..100, |seed| Scenario { is_garbled: true, ..draw(seed) });
+}

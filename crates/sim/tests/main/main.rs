@@ -1,0 +1,15 @@
+//! The promises, under drawn faults and under scripted ones.
+
+mod drawn;
+mod scripted;
+
+use std::ops::Range;
+
+use retune_sim::{Scenario, Tally, sweep};
+
+fn holds(seeds: Range<u64>, scenario: impl Fn(u64) -> Scenario + Sync) -> Tally {
+    let sweep = sweep(seeds, scenario, || ());
+    println!("{sweep}");
+    assert!(sweep.failures.is_empty(), "a promise was broken");
+    sweep.tally
+}

@@ -1,0 +1,52 @@
+//! Each of these was first a rare seed. Seeds change their meaning with the code, so the faults are spelt out,
+//! and chance only varies the programs and the timing.
+
+use std::time::Duration;
+
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Return, Scenario, Target};
+
+use crate::holds;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// One program, ample memory and disks, and these faults, each so many milliseconds in.
+fn script(seed: u64, nodes: usize, faults: &[(u64, Fault)]) -> Scenario {
+    let mut scenario = Scenario::without_faults(seed, Some(nodes), true);
+    scenario.programs.truncate(1);
+    let faults = faults.iter().map(|&(at, fault)| (When::After(ms(at)), fault)).collect();
+    Scenario { is_calm: false, faults, ..scenario }
+}
+
+fn crash(node: usize, disk: Return, milliseconds: u64) -> Fault {
+    Fault::Crash { target: Target::Node(node), has_power: true, disk, duration: ms(milliseconds) }
+}
+
+#[test]
+fn a_survey_does_not_miss_a_block_that_moves_while_it_waits() {
+    let faults = [
+        (60, Fault::StopReading(0, ms(10_000))),
+        (1000, crash(2, Return::Intact, 5000)),
+        (1000, crash(3, Return::Empty, 100)),
+        (1010, Fault::RestartSource { feed: 0, contradicts: true, zombie: None }),
+        (4000, crash(1, Return::Empty, 100)),
+    ];
+    holds(0..12, |seed| script(seed, 4, &faults));
+}
+
+#[test]
+fn a_table_can_go_back_to_contents_that_have_just_expired() {
+    // The nodes hear of the expiry only after they have said that they have the new version.
+    let deaf = |node| Fault::CutLink(Target::Leader, Target::Node(node), ms(500));
+    let faults: Vec<_> = (1..5).flat_map(|round| (0..3).map(move |node| (round * 900, deaf(node)))).collect();
+    holds(0..60, |seed| {
+        let mut scenario = script(seed, 3, &faults);
+        let workload = &mut scenario.programs[0];
+        if workload.lead.is_some() {
+            (workload.lead, workload.table_updates) = (Some(ms(100)), vec![ms(100); 30]);
+        }
+        scenario
+    });
+}
