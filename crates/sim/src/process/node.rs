@@ -10,6 +10,7 @@ use retune_exec::{Scratch, Stopped, Tables, Workshop};
 use retune_graph::{Part, Position, Slice, TableId};
 use retune_protocol::block::Hash;
 use retune_protocol::node::{Effect, Event, Node, Outcome, TableIndex, Work};
+use retune_protocol::report::Meters;
 use retune_protocol::view::{Profile, RunId};
 use retune_protocol::{Machine, Time};
 
@@ -28,6 +29,7 @@ pub struct NodeShell {
     /// Its tasks take this many hundredths of the usual time.
     slowness: u32,
     memory: Memory,
+    meters: Meters,
     workshop: (Option<RunId>, Arc<Workshop>),
     scratch: Scratch,
     preparing: Option<(Arc<Workshop>, Shards, Arc<TableIndex>)>,
@@ -81,6 +83,7 @@ impl NodeShell {
             cores,
             slowness: world.chance.within(60..140),
             memory: Memory::default(),
+            meters: Meters::default(),
             workshop: Default::default(),
             scratch: Scratch::default(),
             preparing: None,
@@ -137,7 +140,13 @@ impl NodeShell {
                 Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
             };
         let elapsed = now.saturating_sub(started);
-        Some(Event::Finished { ticket, outcome, elapsed, processor: elapsed / slowdown })
+        let (processor, workers) = (elapsed / slowdown, &mut self.meters.workers);
+        workers.elapsed += elapsed;
+        workers.processor += processor;
+        workers.granted += processor;
+        self.meters.processor += processor;
+        self.node.meter(self.meters.clone());
+        Some(Event::Finished { ticket, outcome, elapsed, processor })
     }
 
     fn prepare(&mut self, image: &Image) -> Option<Event> {
