@@ -144,6 +144,11 @@ pub enum Event {
         done: f64,
         repeated: f64,
     },
+    /// What `status` told the operator.
+    Status {
+        single_copies: u64,
+        waiting_for: Vec<String>,
+    },
     /// The trial was cut short, because it was clear that its rate would not be sustained.
     Abandoned {
         why: String,

@@ -212,6 +212,11 @@ impl Display for FaultMeasure {
         if self.recovery > 0.0 {
             write!(f, ", delay back under {DEADLINE} s after {:.1} s", self.recovery)?;
         }
+        if self.single_copies > 0 {
+            write!(f, "; {} blocks had one copy", self.single_copies)?;
+            self.restored.iter().try_for_each(|after| write!(f, ", and none after {after:.1} s"))?;
+        }
+        self.explanation.iter().try_for_each(|line| write!(f, "; status said: waiting for {line}"))?;
         Ok(())
     }
 }

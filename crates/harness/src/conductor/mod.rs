@@ -101,6 +101,8 @@ impl<'a> Conductor<'a> {
                 self.leader.set(status.controller_pid);
                 self.log.note(work.add(&status));
                 keep(&status);
+                let (single_copies, waiting_for) = (status.single_copies, status.waiting_for.clone());
+                self.log.note(Event::Status { single_copies, waiting_for });
                 let subscriptions = status.run.iter().flat_map(|run| &run.subscriptions);
                 let has = |name: &str| subscriptions.clone().any(|subscription| subscription.name == name);
                 let mut consumers = Role::Consumer.first(self.trial.job.consumers.len());

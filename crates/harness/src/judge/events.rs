@@ -29,6 +29,8 @@ pub struct SwitchMeasure {
     pub stall: f64,
     /// The worst delay in it, over the median of the second before.
     pub delay_rise: f64,
+    /// Bytes of input that were acknowledged, and whose output had not come, when it began.
+    pub backlog: f64,
     /// Whether a fault, a pause or a slowdown may have had a hand in its stall.
     pub disturbed: bool,
 }
@@ -40,10 +42,16 @@ pub struct FaultMeasure {
     pub began: f64,
     pub ended: Option<f64>,
     pub inside_switch: bool,
-    /// These two run until the next fault begins.
+    /// These and all below run until the next fault begins.
     pub stall: f64,
     /// From its beginning until delay was last over 2 s.
     pub recovery: f64,
+    /// The most blocks that `status` counted with only one copy.
+    pub single_copies: u64,
+    /// From its beginning until that count was back at zero for good, if it rose and came back.
+    pub restored: Option<f64>,
+    /// The first line of `status` that named a position, and one of the victims as what it waits for.
+    pub explanation: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -85,6 +93,7 @@ impl History<'_> {
             // Retiring the old plan, and the first units of the new, may still stall what comes next.
             let felt = during.start..during.end + super::SWITCH_STALL;
             let before = quantile(self.delays(&(felt.start - 1.0..felt.start)), 0.5);
+            let so_far = f64::MIN..during.start;
             SwitchMeasure {
                 epoch,
                 cut,
@@ -92,6 +101,7 @@ impl History<'_> {
                 takeover: during.end - committed,
                 stall: self.stall(&felt),
                 delay_rise: (highest(self.delays(&felt)) - before).max(0.0),
+                backlog: self.acknowledged_bytes(&so_far) - self.delivered_bytes(&so_far),
                 disturbed: disturbances.iter().any(|times| times.start < felt.end && times.end > felt.start),
                 during,
             }
@@ -132,7 +142,22 @@ impl History<'_> {
                 .iter()
                 .flatten()
                 .filter(|it| it.delay() > DEADLINE && it.due + DEADLINE < next);
+            let shown = self.events().filter_map(|(time, event)| match event {
+                Event::Status { single_copies, waiting_for } if (at..next).contains(&time) => {
+                    Some((time, *single_copies, waiting_for))
+                }
+                _ => None,
+            });
+            let shown: Vec<_> = shown.collect();
+            let last_counted = shown.iter().rposition(|&(_, single_copies, _)| single_copies > 0);
+            let explains = |line: &&String| {
+                let mut words = line.split(|letter: char| !letter.is_alphanumeric());
+                line.contains("position") && words.any(|word| on.iter().any(|who| who.to_string() == word))
+            };
             FaultMeasure {
+                single_copies: shown.iter().map(|it| it.1).max().unwrap_or(0),
+                restored: last_counted.and_then(|index| Some(shown.get(index + 1)?.0 - at)),
+                explanation: shown.iter().flat_map(|it| it.2).find(explains).cloned(),
                 kind: kind.clone(),
                 on: on.clone(),
                 began: at,

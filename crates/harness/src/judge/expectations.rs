@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::series::highest;
 use super::{History, Measures};
 use crate::record::Event;
-use crate::scenario::SwitchStep;
+use crate::scenario::{Kind, SwitchStep};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Expectation {
@@ -30,6 +30,10 @@ pub fn expectations(history: &History, measures: &Measures) -> Vec<Expectation> 
     let failed = history.events().filter(|(_, event)| matches!(event, Event::RequestFailed { .. }));
     let late_switches = measures.switches.iter().filter(|switch| switch.during.end > scenario.load.warm_up);
     let updates = scenario.updates.as_ref().map_or(0, |updates| updates.count);
+    let kills = measures.faults.iter().filter(|fault| matches!(fault.kind, Kind::Kill { .. }));
+    let unexplained = measures.faults.iter().filter(|fault| fault.explanation.is_none());
+    let least_backlog = expect.backlog.map_or(0.0, |bytes| bytes.0 as f64);
+    let shallow = measures.switches.iter().filter(|switch| switch.backlog < least_backlog);
     let cases = [
         (
             "updates that did not take effect",
@@ -55,6 +59,13 @@ pub fn expectations(history: &History, measures: &Measures) -> Vec<Expectation> 
         ),
         ("slowest takeover", expect.takeover, highest(measures.switches.iter().map(|it| it.takeover))),
         ("slowest recovery", expect.recovery, highest(measures.faults.iter().map(|it| it.recovery))),
+        (
+            "slowest restoring of copies",
+            expect.restored,
+            highest(kills.map(|it| it.restored.unwrap_or(f64::INFINITY))),
+        ),
+        ("faults that status did not explain", zero_if(expect.explained), unexplained.count() as f64),
+        ("switches with too little backlog", zero_if(expect.backlog.is_some()), shallow.count() as f64),
         (
             "switches after warm-up",
             expect.most_switches.map(|most| most as f64),

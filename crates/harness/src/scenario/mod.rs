@@ -159,6 +159,12 @@ pub struct Expect {
     pub recovery: Option<f64>,
     /// From asking for each update until its position falls due.
     pub update_wait: Option<f64>,
+    /// From the start of each kill until `status`, having counted blocks with one copy, counts none.
+    pub restored: Option<f64>,
+    /// Whether during each fault `status` must name a position that waits, and a victim that it waits for.
+    pub explained: bool,
+    /// The least input that must wait to be computed when each switch begins.
+    pub backlog: Option<ByteSize>,
     /// After warm-up.
     pub most_switches: Option<usize>,
     pub repeated_work: Option<f64>,

@@ -21,6 +21,8 @@ pub(super) struct Ask<T> {
     /// Who has the request, and how many had been given up when it was sent.
     sent: SmallVec<[(NodeId, usize); 3]>,
     pub asked: Time,
+    /// Since when it has been the first of its stream with all its input there. Until then it only stands ahead.
+    pub awaited: Option<Time>,
     /// When something no older was first answered, or when we last gave a node up.
     pub overtaken: Option<Time>,
 }
@@ -38,6 +40,7 @@ impl<T> Ask<T> {
             width,
             sent: SmallVec::new(),
             asked: now,
+            awaited: None,
             overtaken: None,
         }
     }

@@ -199,6 +199,9 @@ impl<T: Copy + Ord> Puller<T> {
                 let Some(run) = &up.outlook.run else { return };
                 let is_input = matches!(ask.route.via, Some(Via::Block(Key::Input { .. })));
                 let exists = run.is_computable(&ask.route.name) || !has_controller;
+                if exists && token == first {
+                    ask.awaited.get_or_insert(now);
+                }
                 if just_answered >= Some(token) {
                     ask.overtaken.get_or_insert(now);
                 }
@@ -231,11 +234,10 @@ impl<T: Copy + Ord> Puller<T> {
     /// What has been waited for longest among the values whose input is known to exist, blocks first.
     pub fn waiting(&self, up: &Uplink) -> Option<Waiting> {
         let run = up.outlook.run.as_ref()?;
-        let heads =
-            self.lanes.values().filter_map(|lane| Some((&self.asks[&lane.order.first()?.1], lane.head?.1)));
+        let heads = self.lanes.values().filter_map(|lane| Some(&self.asks[&lane.order.first()?.1]));
+        let heads = heads.filter_map(|ask| Some((ask, ask.awaited?)));
         let is_block = |ask: &Ask<T>| matches!(ask.route.via, Some(Via::Block(_)));
-        let heads = heads.filter(|(ask, _)| run.is_computable(&ask.route.name));
-        let (ask, _) = heads.min_by_key(|&(ask, since)| (!is_block(ask), since))?;
+        let (ask, since) = heads.min_by_key(|&(ask, since)| (!is_block(ask), since))?;
         let (Name { stream, tokens, region }, stream_name) =
             (&ask.route.name, &run.graph[ask.route.name.stream].name);
         let kind = match ask.route.via {
@@ -247,7 +249,7 @@ impl<T: Copy + Ord> Puller<T> {
             position: run.graph.position_of(*stream, tokens.start),
             what: format!("{kind} `{stream_name}` {tokens:?} {:?}", region.0),
             on: ask.nodes().to_vec(),
-            waited: up.now - ask.asked,
+            waited: up.now - since,
         })
     }
 }
