@@ -14,8 +14,8 @@ pub trait Tables: Sync {
     /// When each version takes effect, and its hash, in order. The first covers all before it.
     fn versions(&self, table: TableId) -> Vec<(Position, [u8; 32])>;
 
-    /// `None` if it cannot be read just now.
-    fn contents(&self, hash: &[u8; 32]) -> Option<Bytes>;
+    /// A stretch of a version. `None` if it cannot be read just now.
+    fn contents(&self, hash: &[u8; 32], bytes: Range<usize>) -> Option<Bytes>;
 }
 
 /// The versions of each table, all in memory.
@@ -24,8 +24,9 @@ impl Tables for Vec<Vec<TableVersion>> {
         self[table.0].iter().map(|version| (version.from, version.hash)).collect()
     }
 
-    fn contents(&self, hash: &Hash) -> Option<Bytes> {
-        self.iter().flatten().find(|version| version.hash == *hash).map(|version| version.bytes.clone())
+    fn contents(&self, hash: &Hash, bytes: Range<usize>) -> Option<Bytes> {
+        let whole = &self.iter().flatten().find(|version| version.hash == *hash)?.bytes;
+        (bytes.end <= whole.len()).then(|| whole.slice(bytes))
     }
 }
 

@@ -156,9 +156,7 @@ fn tool(
     }
     let mut contents = Vec::new();
     for (&table, hash) in link.stages.iter().flat_map(|&stage| &graph[stage].tables).zip(&key.tables) {
-        let shape = &graph[table].shape;
-        let whole = tables.contents(hash).filter(|bytes| bytes.len() == shape.bytes());
-        contents.push(sliced(whole.ok_or(Stopped::NoTable(*hash))?, shape, &key.slice));
+        contents.push(sliced(tables, hash, &graph[table].shape, &key.slice).ok_or(Stopped::NoTable(*hash))?);
     }
     let tool = match &link.recipe {
         Some(recipe) => Tool::Kernel(recipe.build(&contents)),
@@ -167,16 +165,23 @@ fn tool(
     Ok(slot.insert(Arc::new(tool)).clone())
 }
 
-/// A table's slice, aligned for its elements. A part of one is copied, so that the whole can be freed.
-fn sliced(bytes: Bytes, shape: &Shape, slice: &Slice) -> Bytes {
+/// A table's slice, aligned for its elements. Only the rows that it touches are read, so that preparing a plan
+/// of small shards does not take a whole table's time and memory.
+fn sliced(tables: &dyn Tables, hash: &Hash, shape: &Shape, slice: &Slice) -> Option<Bytes> {
     let name = |region| Name { stream: StreamId(0), tokens: 0..1, region };
-    let (whole, wanted) = (name(shape.whole()), name(shape.region(slice)));
-    if wanted == whole && bytes.as_ptr().addr().is_multiple_of(shape.elem.bytes()) {
-        return bytes;
+    let (mut read, wanted) = (name(shape.whole()), name(shape.region(slice)));
+    let mut stretch = 0..shape.bytes();
+    if let Some((all, rows)) = read.region.0.first_mut().zip(wanted.region.0.first()) {
+        let row_bytes = shape.bytes() / all.len();
+        (*all, stretch) = (rows.clone(), rows.start * row_bytes..rows.end * row_bytes);
+    }
+    let bytes = tables.contents(hash, stretch)?;
+    if wanted == read && bytes.as_ptr().addr().is_multiple_of(shape.elem.bytes()) {
+        return Some(bytes);
     }
     let mut buffer = Buffer::new(wanted.elements() * shape.elem.bytes());
-    Part { name: whole, bytes }.copy_into(&wanted, &mut buffer);
-    buffer.freeze()
+    Part { name: read, bytes }.copy_into(&wanted, &mut buffer);
+    Some(buffer.freeze())
 }
 
 /// What these locks guard is whole at every moment, so another worker's panic does not spoil it.

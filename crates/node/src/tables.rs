@@ -1,5 +1,6 @@
 //! Tables, put together from their blocks when a kernel has to be built.
 
+use std::ops::Range;
 use std::sync::Mutex;
 
 use bytes::Bytes;
@@ -15,8 +16,8 @@ use crate::reader::read;
 pub struct StoredTables<'a> {
     index: &'a TableIndex,
     store: &'a Reader,
-    /// Several shards in a row usually want slices of one table.
-    last: Mutex<Option<(Hash, Bytes)>>,
+    /// Several shards in a row usually want slices of the same rows.
+    last: Mutex<Option<(Hash, Range<usize>, Bytes)>>,
 }
 
 impl<'a> StoredTables<'a> {
@@ -24,14 +25,17 @@ impl<'a> StoredTables<'a> {
         StoredTables { index, store, last: Mutex::default() }
     }
 
-    fn assemble(&self, hash: &Hash) -> Option<Bytes> {
-        let chunks = self.index.chunks.get(hash)?;
-        let mut whole = Buffer::new(chunks.iter().map(|chunk| chunk.len).sum());
-        let mut rest = &mut whole[..];
-        for chunk in chunks {
-            rest.split_off_mut(..chunk.len)?.copy_from_slice(&read(self.store, chunk)?);
+    fn assemble(&self, hash: &Hash, wanted: &Range<usize>) -> Option<Bytes> {
+        let (mut bytes, mut start) = (Buffer::new(wanted.len()), 0);
+        for chunk in self.index.chunks.get(hash)? {
+            let shared = wanted.start.max(start)..wanted.end.min(start + chunk.len);
+            if !shared.is_empty() {
+                bytes[shared.start - wanted.start..][..shared.len()]
+                    .copy_from_slice(&read(self.store, chunk)?[shared.start - start..][..shared.len()]);
+            }
+            start += chunk.len;
         }
-        Some(whole.freeze())
+        (start >= wanted.end).then(|| bytes.freeze())
     }
 }
 
@@ -40,12 +44,12 @@ impl Tables for StoredTables<'_> {
         self.index.versions[table.0].clone()
     }
 
-    fn contents(&self, hash: &Hash) -> Option<Bytes> {
+    fn contents(&self, hash: &Hash, bytes: Range<usize>) -> Option<Bytes> {
         let mut last = self.last.lock().expect("a panic ends the process");
-        last.take_if(|(held, _)| held != hash);
+        last.take_if(|(held, stretch, _)| held != hash || *stretch != bytes);
         if last.is_none() {
-            *last = Some((*hash, self.assemble(hash)?));
+            *last = Some((*hash, bytes.clone(), self.assemble(hash, &bytes)?));
         }
-        last.as_ref().map(|(_, bytes)| bytes.clone())
+        last.as_ref().map(|(_, _, bytes)| bytes.clone())
     }
 }

@@ -18,9 +18,9 @@ impl Tables for Counted<'_> {
         self.0.versions(table)
     }
 
-    fn contents(&self, hash: &[u8; 32]) -> Option<Bytes> {
+    fn contents(&self, hash: &[u8; 32], bytes: std::ops::Range<usize>) -> Option<Bytes> {
         self.1.fetch_add(1, Ordering::Relaxed);
-        self.0.contents(hash)
+        self.0.contents(hash, bytes)
     }
 }
 

@@ -6,6 +6,7 @@ use super::series::highest;
 use super::{History, Measures};
 use crate::record::Event;
 use crate::scenario::{Kind, SwitchStep};
+use crate::who::Role;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Expectation {
@@ -31,7 +32,8 @@ pub fn expectations(history: &History, measures: &Measures) -> Vec<Expectation> 
     let late_switches = measures.switches.iter().filter(|switch| switch.during.end > scenario.load.warm_up);
     let updates = scenario.updates.as_ref().map_or(0, |updates| updates.count);
     let kills = measures.faults.iter().filter(|fault| matches!(fault.kind, Kind::Kill { .. }));
-    let unexplained = measures.faults.iter().filter(|fault| fault.explanation.is_none());
+    let on_nodes = measures.faults.iter().filter(|fault| fault.on.iter().any(|who| who.role == Role::Node));
+    let unexplained = on_nodes.filter(|fault| fault.explanation.is_none());
     let least_backlog = expect.backlog.map_or(0.0, |bytes| bytes.0 as f64);
     let shallow = measures.switches.iter().filter(|switch| switch.backlog < least_backlog);
     let cases = [

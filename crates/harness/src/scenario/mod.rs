@@ -161,7 +161,7 @@ pub struct Expect {
     pub update_wait: Option<f64>,
     /// From the start of each kill until `status`, having counted blocks with one copy, counts none.
     pub restored: Option<f64>,
-    /// Whether during each fault `status` must name a position that waits, and a victim that it waits for.
+    /// Whether during each fault of nodes `status` must name a position that waits, and a victim that it waits for.
     pub explained: bool,
     /// The least input that must wait to be computed when each switch begins.
     pub backlog: Option<ByteSize>,

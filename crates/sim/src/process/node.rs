@@ -51,9 +51,9 @@ impl Tables for StoredTables<'_> {
         self.0.versions[table.0].clone()
     }
 
-    fn contents(&self, hash: &Hash) -> Option<Bytes> {
+    fn contents(&self, hash: &Hash, bytes: std::ops::Range<usize>) -> Option<Bytes> {
         let chunks = self.0.chunks.get(hash)?.iter().map(|label| self.1.read(label).map(|bytes| &bytes[..]));
-        Some(chunks.collect::<Option<Vec<_>>>()?.concat().into())
+        chunks.collect::<Option<Vec<_>>>()?.concat().get(bytes).map(Bytes::copy_from_slice)
     }
 }
 
