@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use retune_compiler::Compiled;
 use retune_graph::{Graph, Position};
 use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{Reply, Request, Switch};
@@ -50,6 +51,14 @@ impl Client {
     /// What the controller has committed, as of a moment ago.
     pub fn view(&self) -> View {
         self.operator.look(|operator| operator.outlook().view.clone())
+    }
+
+    /// The newest plan in force, as of a moment ago.
+    pub fn plan(&self) -> Option<Arc<Compiled>> {
+        self.operator.look(|operator| {
+            let outlook = operator.outlook();
+            outlook.run.as_ref()?.plans.get(&outlook.view.plans.log.last()?.epoch).cloned()
+        })
     }
 
     /// The program that is running.

@@ -72,11 +72,6 @@ impl Consumer {
 
     /// The next tokens, or nothing at the end of the stream. Loses nothing if cancelled.
     pub async fn next(&mut self) -> Result<Option<Delivery>> {
-        let take = |consumer: &mut Machine| match consumer.take() {
-            Some(delivery) => Ok(Some(Some(delivery))),
-            None if consumer.ended() => Ok(Some(None)),
-            None => sound(consumer).map(|_| None),
-        };
         let delivery = self.driver.until(take).await?;
         self.position += delivery.as_ref().map_or(0, |delivery| delivery.count);
         Ok(delivery)
@@ -98,6 +93,15 @@ impl Consumer {
                 if consumer.committed() >= confirmed { Ok(Some(())) } else { sound(consumer).map(|_| None) }
             })
             .await
+    }
+}
+
+/// Nothing if there is nothing yet, and then nothing inside at the end of the stream.
+pub(crate) fn take(consumer: &mut Machine) -> Result<Option<Option<Delivery>>> {
+    match consumer.take() {
+        Some(delivery) => Ok(Some(Some(delivery))),
+        None if consumer.ended() => Ok(Some(None)),
+        None => sound(consumer).map(|_| None),
     }
 }
 

@@ -34,6 +34,7 @@ mod retriever;
 mod samples;
 mod source;
 mod submit;
+mod viewer;
 
 pub use client::Client;
 pub use consumer::{Consumer, ConsumerOptions};
@@ -48,6 +49,7 @@ pub use retune_protocol::{Delivery, Failure, status, view};
 pub use samples::Samples;
 pub use source::{Receipts, Source, SourceOptions};
 pub use submit::SubmitOptions;
+pub use viewer::Viewer;
 
 /// The subscription that holds every output unless others are asked for.
 pub const DEFAULT_SUBSCRIPTION: &str = "default";

@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
@@ -14,13 +14,14 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::SetupError;
 
-/// Each includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Right {
-    /// To see the cluster's status.
+    /// To see the cluster's status and its data, and to change nothing.
     Watch,
-    /// To move data: to be a source or a consumer.
+    /// To be a source.
     Feed,
+    /// To be a consumer, whose subscription holds output back and lets it go.
+    Read,
     /// To submit, switch, set, drain and stop.
     Control,
     /// To be a node or a controller.
@@ -28,7 +29,12 @@ pub enum Right {
 }
 
 impl Right {
-    pub const ALL: [Right; 4] = [Right::Watch, Right::Feed, Right::Control, Right::Member];
+    pub const ALL: [Right; 5] = [Right::Watch, Right::Feed, Right::Read, Right::Control, Right::Member];
+
+    /// Feeding, reading and controlling exclude each other. None of them can be done blind, so each may watch.
+    pub fn allows(self, needed: Right) -> bool {
+        self == needed || self == Right::Member || needed == Right::Watch
+    }
 
     pub(crate) fn subject(self) -> ServerName<'static> {
         format!("{self}.retune").try_into().expect("a valid host name")
@@ -37,16 +43,19 @@ impl Right {
     /// Says nothing of whether the certificate is to be trusted.
     pub(crate) fn of(certificate: &CertificateDer) -> Option<Right> {
         let parsed = ParsedCertificate::try_from(certificate).ok()?;
-        Right::ALL.into_iter().find(|it| rustls::client::verify_server_name(&parsed, &it.subject()).is_ok())
+        let is_named = |it: &Right| rustls::client::verify_server_name(&parsed, &it.subject()).is_ok();
+        // A member's also names hosts, which may be called anything.
+        Right::ALL.into_iter().rfind(is_named)
     }
 }
 
 impl fmt::Display for Right {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(["watch", "feed", "control", "member"][*self as usize])
+        f.write_str(["watch", "feed", "read", "control", "member"][*self as usize])
     }
 }
 
+/// All in PEM.
 /// All in PEM.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,6 +63,16 @@ pub struct Credentials {
     pub authority: String,
     pub certificate: String,
     pub key: String,
+}
+
+impl Credentials {
+    /// What shows `right` over HTTP. Only a member's tokens count. They are one-way digests of its key, so
+    /// every controller can check them, and no token leads to another.
+    pub fn token(&self, right: Right) -> String {
+        let key: String = self.key.split_whitespace().collect();
+        let digest = blake3::derive_key("retune HTTP token", format!("{right} {key}").as_bytes());
+        format!("{right}-{}", &blake3::Hash::from(digest).to_hex()[..40])
+    }
 }
 
 impl fmt::Debug for Credentials {
@@ -70,12 +89,20 @@ impl Authority {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "retune authority");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = KeyPair::generate().map_err(unusable)?;
         CertifiedIssuer::self_signed(params, key).map(Authority).map_err(unusable)
     }
 
     pub fn issue(&self, right: Right) -> Result<Credentials, SetupError> {
-        let mut params = CertificateParams::new([right.subject().to_str().into()]).map_err(unusable)?;
+        self.issue_at(right, &[])
+    }
+
+    /// The certificate also names `hosts`. Only web browsers and their like care.
+    pub fn issue_at(&self, right: Right, hosts: &[String]) -> Result<Credentials, SetupError> {
+        let names = [&[right.subject().to_str().into()], hosts].concat();
+        let mut params = CertificateParams::new(names).map_err(unusable)?;
+        params.use_authority_key_identifier_extension = true;
         params.distinguished_name.push(DnType::CommonName, format!("retune {right}"));
         let key = KeyPair::generate().map_err(unusable)?;
         let certificate = params.signed_by(&key, &self.0).map_err(unusable)?;

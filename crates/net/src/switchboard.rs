@@ -182,7 +182,7 @@ where
             Report::Ended(why) => why,
             Report::Received(received) => {
                 let needed = (self.needs)(&received.message);
-                if right >= needed {
+                if right.allows(needed) {
                     return Some(Event::Message { link, message: received.message, body: received.body });
                 }
                 let reason =

@@ -11,7 +11,7 @@ use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId, gather}
 use crate::failure::{Failure, check_run, find_endpoint};
 use crate::frames::input_width;
 use crate::machine::ms;
-use crate::outlook::{Build, Outlook};
+use crate::outlook::{Build, Outlook, Running};
 use crate::pull::Puller;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Reply, Request};
@@ -36,7 +36,8 @@ pub struct Delivery {
 
 pub struct Consumer {
     up: Uplink,
-    subscription: String,
+    /// A viewer has none.
+    subscription: Option<String>,
     output_name: String,
     slice: Slice,
     from: Option<u64>,
@@ -79,9 +80,23 @@ impl Consumer {
         build: Build,
         seed: u64,
     ) -> Consumer {
+        let viewer = Consumer::viewer(output, slice, from, most_bytes, build, seed);
+        Consumer { subscription: Some(subscription.into()), ..viewer }
+    }
+
+    /// One that only looks, from `from` or else from the newest input on. The controller never hears of it, so it
+    /// can neither hold output nor confirm it. When what it has yet to get is released, it skips ahead.
+    pub fn viewer(
+        output: &str,
+        slice: Slice,
+        from: Option<u64>,
+        most_bytes: usize,
+        build: Build,
+        seed: u64,
+    ) -> Consumer {
         Consumer {
             up: Uplink::new(build, seed),
-            subscription: subscription.into(),
+            subscription: None,
             output_name: output.into(),
             slice,
             from,
@@ -132,8 +147,10 @@ impl Consumer {
 
     /// Makes the confirmations so far durable; see [`Consumer::committed`].
     pub fn commit(&mut self) {
-        if let (Some(run), Some(reading)) = (self.run, &mut self.reading) {
-            let (name, output, confirmed) = (self.subscription.clone(), reading.output, reading.confirmed);
+        if let (Some(run), Some(reading), Some(name)) =
+            (self.run, &mut self.reading, self.subscription.clone())
+        {
+            let (output, confirmed) = (reading.output, reading.confirmed);
             reading
                 .commits
                 .push((self.up.request(Request::Confirm { run, name, output, confirmed }), confirmed));
@@ -160,8 +177,16 @@ impl Consumer {
         let (view, running) = (self.up.view(), self.up.outlook.run.as_ref().expect("the run was checked"));
         let (graph, stream) = (&running.graph, reading.stream);
         if reading.delivered < graph.written(&running.floor, stream) {
-            let why = "was removed, or is confirmed by another consumer, so the outputs it needs are gone";
-            return Err(Failure::Refused(format!("the subscription `{}` {why}", self.subscription)));
+            if let Some(name) = &self.subscription {
+                let why =
+                    "was removed, or is confirmed by another consumer, so the outputs it needs are gone";
+                return Err(Failure::Refused(format!("the subscription `{name}` {why}")));
+            }
+            // Well clear of the floor, which would otherwise overtake it again before the first answer.
+            let clear = Position(view.marks.floor.0 + view.marks.window / 2).min(view.marks.ingested);
+            reading.skip_to(graph.written(&graph.front(clear, &running.bounds.ends), stream));
+            self.puller.clear(&mut self.up);
+            return Ok(());
         }
         if let Some(fault) =
             view.marks.fault.as_ref().filter(|_| self.up.now > reading.progressed + LAST_OUTPUTS)
@@ -213,12 +238,7 @@ impl Consumer {
                 )));
             }
         }
-        let request = || Request::Subscribe { run, name: self.subscription.clone(), output, from: self.from };
-        let id = *self.subscribing.get_or_insert_with(|| self.up.request(request()));
-        let Some(Reply::Subscribed { from }) = self.up.reply(id).transpose().map_err(Failure::Refused)?
-        else {
-            return Ok(None);
-        };
+        let Some(from) = self.first_token(run, output)? else { return Ok(None) };
         Ok(Some(Reading {
             output,
             stream,
@@ -236,11 +256,26 @@ impl Consumer {
         }))
     }
 
+    fn first_token(&mut self, run: RunId, output: usize) -> Result<Option<u64>, Failure> {
+        let Some(name) = &self.subscription else {
+            let Running { graph, ingested, .. } = self.up.outlook.run.as_ref().expect("the run was checked");
+            let newest = graph.written(ingested, graph.outputs[output].stream);
+            return Ok(Some(self.from.map_or(newest, |from| from.min(newest))));
+        };
+        let request = || Request::Subscribe { run, name: name.clone(), output, from: self.from };
+        let id = *self.subscribing.get_or_insert_with(|| self.up.request(request()));
+        match self.up.reply(id).transpose().map_err(Failure::Refused)? {
+            Some(Reply::Subscribed { from }) => Ok(Some(from)),
+            _ => Ok(None),
+        }
+    }
+
     fn report(&self) -> Option<ConsumerReport> {
         let (reading, run) = (self.reading.as_ref()?, self.up.outlook.run.as_ref()?);
+        let subscription = self.subscription.clone()?;
         self.failure.is_none().then(|| ConsumerReport {
             run: run.id,
-            subscription: self.subscription.clone(),
+            subscription,
             output: reading.output,
             confirmed: reading.confirmed,
             delivered: reading.delivered,
@@ -278,6 +313,12 @@ fn may_outrun(graph: &Graph, view: &View, slice: &Slice) -> bool {
 }
 
 impl Reading {
+    fn skip_to(&mut self, token: u64) {
+        self.parts.clear();
+        self.ready.clear();
+        (self.taken, self.delivered, self.asked) = (token, token, token);
+    }
+
     fn accept(&mut self, part: Part, epoch: u64, now: Time) {
         self.answered = self.answered.max(part.name.tokens.end);
         self.parts.entry(part.name.tokens.start).or_default().push((part, epoch));

@@ -154,30 +154,39 @@ pub enum Message {
     },
 }
 
-/// What a caller's credentials allow. Each includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What a caller's credentials must allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Right {
     Watch,
     Feed,
+    Read,
     Control,
     Member,
+}
+
+impl Right {
+    pub fn allows(self, needed: Right) -> bool {
+        self == needed || self == Right::Member || needed == Right::Watch
+    }
 }
 
 impl Message {
     /// Raise it with any change to how a message is encoded. Peers that differ refuse each other.
     pub const VERSION: u32 = 1;
 
-    /// The least right with which a caller may send this.
+    /// The right that a caller needs in order to send this.
     pub fn right(&self) -> Right {
         use Message::*;
         match self {
             Ping { .. } | Tell { .. } | Want(_) | Cancel { .. } => Right::Watch,
             Watch { report: ClientReport::Nothing, .. } => Right::Watch,
-            Watch { .. } => Right::Feed,
+            Watch { report: ClientReport::Source(_), .. } => Right::Feed,
+            Watch { report: ClientReport::Consumer(_), .. } => Right::Read,
             Request { request, .. } => request.right(),
             Put(Item { label: Label { key: Key::Input { .. }, .. }, settled: 0 }) => Right::Feed,
             Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,
-            Settled { .. } | Fetch { .. } | Survey { .. } => Right::Feed,
+            Settled { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
+            Fetch { .. } | Survey { .. } => Right::Feed,
             _ => Right::Member,
         }
     }

@@ -131,7 +131,8 @@ impl Request {
         use Request::*;
         match self {
             Status | Why => Right::Watch,
-            Open { .. } | Adopt { .. } | Mark { .. } | Subscribe { .. } | Confirm { .. } => Right::Feed,
+            Open { .. } | Adopt { .. } | Mark { .. } => Right::Feed,
+            Subscribe { .. } | Confirm { .. } => Right::Read,
             _ => Right::Control,
         }
     }

@@ -11,6 +11,7 @@ pub struct Status {
     /// `idle`, `loading`, `running`, `ended` or `halted`.
     pub state: String,
     pub run: Option<RunStatus>,
+    /// All but those that were forgotten.
     pub nodes: Vec<NodeStatus>,
     /// Blocks of input, tables and snapshots that are known to be on only one node.
     pub single_copies: u64,
@@ -38,6 +39,8 @@ pub struct RunStatus {
     pub output_rate: f64,
     /// Bytes of input whose output has not reached the foremost consumer.
     pub backlog_bytes: u64,
+    /// The longest delay of any subscription.
+    pub delay_seconds: f64,
     pub tuning: bool,
     /// Bytes of input a second that the newest plan can carry by the tuner's model: now, and as forecast when it began.
     pub capacity: Option<f64>,
@@ -50,6 +53,14 @@ pub struct RunStatus {
     pub sources: Vec<SourceStatus>,
     pub subscriptions: Vec<SubscriptionStatus>,
     pub fault: Option<String>,
+}
+
+impl RunStatus {
+    /// The fraction of the room for input that is taken.
+    pub fn store_used(&self) -> f64 {
+        let above_floor = |position: u64| position.saturating_sub(self.floor) as f64;
+        (above_floor(self.ingested) / above_floor(self.limit).max(1.0)).min(1.0)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,6 +85,8 @@ pub struct SubscriptionStatus {
     pub name: String,
     pub output: String,
     pub confirmed: u64,
+    /// How long ago the input of the oldest output that it lacks was acknowledged, or this leader's term began.
+    pub delay_seconds: f64,
     pub connected: bool,
 }
 
@@ -85,6 +98,8 @@ pub struct NodeStatus {
     /// `up`, `joining`, `silent`, `down`, `draining` or `drained`.
     pub state: String,
     pub address: String,
+    pub host: String,
+    pub cores: usize,
     /// Whether others are still checking that it lacks nothing that it once had.
     pub catching_up: bool,
     /// Its fraction of new input.

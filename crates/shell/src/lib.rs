@@ -48,6 +48,7 @@ impl Links {
         self.board.listen(listener, Link::Caller, |message| match message.right() {
             retune_protocol::Right::Watch => Right::Watch,
             retune_protocol::Right::Feed => Right::Feed,
+            retune_protocol::Right::Read => Right::Read,
             retune_protocol::Right::Control => Right::Control,
             retune_protocol::Right::Member => Right::Member,
         });

@@ -6,5 +6,5 @@ mod load;
 pub mod random;
 mod registry;
 
-pub use load::{Loaded, check_table, load, load_program, read_table};
+pub use load::{Loaded, check_table, load, load_complete, load_program, read_table};
 pub use registry::{build, define, kinds};

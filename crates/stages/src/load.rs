@@ -42,6 +42,11 @@ pub fn load_program(mut program: Program) -> Result<Loaded, Diagnostic> {
         })?;
         program.includes.insert(file.into(), text);
     }
+    load_complete(program)
+}
+
+/// Checks a program that must include all its stages. It opens no file, so the program may be a stranger's.
+pub fn load_complete(program: Program) -> Result<Loaded, Diagnostic> {
     let Checked { graph, contents } = program.check(&define)?;
     Ok(Loaded { program, graph, contents })
 }

@@ -1,5 +1,8 @@
 //! `retune init`
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
@@ -23,7 +26,8 @@ impl Init {
         let files = [
             (Right::Member, "cluster.toml", "nodes and controllers"),
             (Right::Control, "control.toml", "operators, who submit, switch, set, drain and stop"),
-            (Right::Feed, "feed.toml", "sources and consumers"),
+            (Right::Feed, "feed.toml", "sources"),
+            (Right::Read, "read.toml", "consumers"),
             (Right::Watch, "watch.toml", "those who only look"),
         ];
         if let Some(taken) = files.iter().map(|(_, name, _)| self.dir.join(name)).find(|path| path.exists()) {
@@ -31,22 +35,41 @@ impl Init {
             bail!(help = help, "{} already exists", taken.display());
         }
         std::fs::create_dir_all(&self.dir).into_diagnostic()?;
+        let hosts: Vec<_> = self.controllers.iter().filter_map(|it| Some(split(it)?.0.into())).collect();
         let mut cluster = ClusterFile::named(self.controllers);
         cluster.encrypt_bulk = !self.plain_bulk;
         let authority = Authority::generate().into_diagnostic()?;
+        let member = authority.issue_at(Right::Member, &hosts).into_diagnostic()?;
         for (right, name, users) in files {
             let path = self.dir.join(name);
-            let credentials = authority.issue(right).into_diagnostic()?;
+            let credentials = match right {
+                Right::Member => member.clone(),
+                _ => authority.issue(right).into_diagnostic()?,
+            };
             cluster.clone().with_credentials(credentials).write(&path).into_diagnostic()?;
+            println!("{} is for {users}", path.display());
+        }
+        let for_http = [
+            ("control.token", member.token(Right::Control), "operators, on the dashboard and the API"),
+            ("watch.token", member.token(Right::Watch), "those who only look there, and Prometheus"),
+            ("authority.pem", member.authority, "browsers and scripts, to know the controllers by"),
+        ];
+        for (name, text, users) in for_http {
+            let path = self.dir.join(name);
+            let mode = if name.ends_with(".token") { 0o600 } else { 0o644 };
+            let file = File::options().write(true).create(true).truncate(true).mode(mode).open(&path);
+            file.and_then(|mut file| writeln!(file, "{}", text.trim_end())).into_diagnostic()?;
             println!("{} is for {users}", path.display());
         }
         Ok(())
     }
 }
 
+fn split(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':').filter(|(host, _)| !host.is_empty())?;
+    Some((host.trim_matches(['[', ']']), port.parse().ok()?))
+}
+
 fn address(word: &str) -> Result<String, String> {
-    match word.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(word.into()),
-        _ => Err("expected a host and a port, such as head1:7400".into()),
-    }
+    split(word).map(|_| word.into()).ok_or("expected a host and a port, such as head1:7400".into())
 }

@@ -50,10 +50,11 @@ fn summary(run: &RunStatus) -> Vec<String> {
     let mut lines = vec![
         format!("run {} of {}; the tuner is {}", run.id, run.program, if run.tuning { "on" } else { "off" }),
         format!(
-            "in {}/s, out {}/s, backlog {}",
+            "in {}/s, out {}/s, backlog {}, delay {:.1} s",
             bytes(run.ingest_rate as u64),
             bytes(run.output_rate as u64),
-            bytes(run.backlog_bytes)
+            bytes(run.backlog_bytes),
+            run.delay_seconds
         ),
         format!("positions: confirmed {}, acknowledged {}, admitted {}", run.floor, run.ingested, run.limit),
     ];

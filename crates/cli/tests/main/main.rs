@@ -8,3 +8,4 @@ mod local;
 mod operating;
 mod security;
 mod trickle;
+mod truthful;

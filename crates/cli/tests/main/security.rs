@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use retune_formats::Noise;
+use retune_formats::{Noise, npy};
 use retune_graph::{Elem, Shape};
 use retune_local::Role;
 use retune_net::ClusterFile;
@@ -32,33 +32,43 @@ fn guarded(etcd: bool, init: &str) -> Local {
 }
 
 #[test]
-fn each_right_does_its_own_job_and_every_lesser_credential_is_refused() {
+fn each_right_does_its_own_job_and_every_other_credential_is_refused() {
     let (local, chain) = (guarded(false, ""), Chain::STANDARD);
     local.make_input(1, 200_000);
-    let ranks = ["open", "foreign/cluster", "keys/watch", "keys/feed", "keys/control"];
+    let gains = Shape::new(Elem::Cf32, &[("antenna", 16), ("channel", 64)]);
+    npy::write_table(local.path("gains.npy"), &gains, &vec![0; gains.bytes()]).unwrap();
+    let (strangers, keys) = (["open", "foreign/cluster"], ["watch", "feed", "read", "control"]);
+    let is_refused = |line: &str, file: &str| {
+        let refusal = local.refusal(&format!("{line} -c {file}.toml"));
+        assert!(refusal.contains("refused") && refusal.contains("credentials"), "{line}, {file}: {refusal}");
+    };
     let needs = |right: &str, line: &str| {
-        let rank = ranks.iter().position(|file| file.ends_with(right)).unwrap();
-        for lesser in &ranks[..rank] {
-            let refusal = local.refusal(&format!("{line} -c {lesser}.toml"));
-            assert!(
-                refusal.contains("refused") && refusal.contains("credentials"),
-                "{line}, {lesser}: {refusal}"
-            );
+        strangers.iter().for_each(|file| is_refused(line, file));
+        for other in keys.iter().filter(|&&other| other != right && right != "watch") {
+            is_refused(line, &format!("keys/{other}"));
         }
-        local.retune(&format!("{line} -c {}.toml", ranks[rank]));
+        local.retune(&format!("{line} -c keys/{right}.toml"));
     };
     needs("watch", "status");
     needs("watch", "why");
     needs("control", &format!("submit {}", chain.words()));
+    needs("watch", "tables");
+    needs("control", "set gains=gains.npy --at 1000000000000");
     needs("feed", "feed antennas --from in.npy --close");
-    needs("control", "switch");
-    needs("feed", "read beams --to beams.npy");
+    for line in ["switch", "tune pause", "drain node2", "drain node2 --undo"] {
+        needs("control", line);
+    }
+    needs("read", "read beams --to beams.npy");
     local.check(chain, local.read(chain), "reference");
-    needs("control", "unsubscribe default");
-    needs("control", "stop");
+    local.layout().process("node2").unwrap().kill().unwrap();
+    local.wait_for("node2 to be down", |status| status["nodes"][2]["state"] == "down");
+    for line in ["forget node2", "unsubscribe default", "stop"] {
+        needs("control", line);
+    }
+    assert!(!local.retune("status").contains("node2"));
 
-    for lesser in &ranks[2..] {
-        assert!(local.refusal(&format!("node --dir guest -c {lesser}.toml")).contains("only a member"));
+    for key in keys {
+        assert!(local.refusal(&format!("node --dir guest -c keys/{key}.toml")).contains("only a member"));
     }
     assert!(local.refusal("init --dir keys --controllers a:1").contains("already exists"));
 }

@@ -19,11 +19,13 @@ async fn refusal(security: Security, address: &str, message: u64) -> Option<Stri
 }
 
 #[tokio::test]
-async fn no_right_allows_the_messages_of_a_higher_one() {
+async fn no_right_allows_the_messages_of_another() {
     let authority = Authority::generate().unwrap();
     let address = echo(holding(authority.issue(Right::Member).unwrap(), true), Limits::default()).await;
-    for (right, allowed) in Right::ALL.into_iter().zip([&[0][..], &[0, 1], &[0, 1, 2], &[0, 1, 2, 3]]) {
-        for message in 0..4 {
+    for (right, allowed) in
+        Right::ALL.into_iter().zip([&[0][..], &[0, 1], &[0, 2], &[0, 3], &[0, 1, 2, 3, 4]])
+    {
+        for message in 0..5 {
             let refusal = refusal(holding(authority.issue(right).unwrap(), true), &address, message).await;
             assert_eq!(refusal.is_none(), allowed.contains(&message), "{right} sent {message}");
         }

@@ -15,7 +15,7 @@ enum Link {
     Caller(u64),
 }
 
-/// Messages 0 to 3 need the right of that number, and all others need none.
+/// Messages 0 to 4 need the right of that number, and all others need none.
 type Board = Switchboard<Link, u64>;
 
 const VERSION: u32 = 7;

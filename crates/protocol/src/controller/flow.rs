@@ -12,6 +12,7 @@ use crate::machine::ms;
 const RATE_OVER: Duration = ms(2000);
 /// A stream that has not moved for this long is at rest.
 const AT_REST: Duration = ms(3000);
+const MOST_ARRIVALS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Flow {
@@ -21,6 +22,38 @@ pub(super) struct Flow {
     pub ingress: Gauge,
     pub delivery: Gauge,
     pub trail: Trail,
+    pub arrivals: Arrivals,
+}
+
+/// When input was acknowledged, from the floor on.
+#[derive(Default)]
+pub(super) struct Arrivals(VecDeque<(Time, Position)>);
+
+impl Arrivals {
+    pub fn record(&mut self, now: Time, ingested: Position, floor: Position) {
+        if self.0.back().is_none_or(|&(_, last)| ingested > last) {
+            self.0.push_back((now, ingested));
+        }
+        while self.0.len() > 1 && self.0[0].1 <= floor {
+            self.0.pop_front();
+        }
+        if self.0.len() > MOST_ARRIVALS {
+            // The older half loses detail, as an error matters less in a longer delay.
+            let older: Vec<_> = self.0.drain(..MOST_ARRIVALS / 2).collect();
+            older.chunks_exact(2).rev().for_each(|pair| self.0.push_front((pair[0].0, pair[1].1)));
+        }
+    }
+
+    /// How long the input at `position` has been there. Zero if it has yet to come.
+    pub fn age(&self, now: Time, position: Position) -> Duration {
+        let first_beyond = self.0.get(self.0.partition_point(|&(_, ingested)| ingested <= position));
+        first_beyond.map_or(Duration::ZERO, |&(when, _)| now - when)
+    }
+
+    /// How long no input has come.
+    pub fn lull(&self, now: Time) -> Duration {
+        self.0.back().map_or(Duration::ZERO, |&(when, _)| now - when)
+    }
 }
 
 /// A position that rises, and its recent rate.
@@ -93,5 +126,20 @@ impl Trail {
     pub fn back(&self, time: Duration) -> Option<Position> {
         let moment = self.steps.back()?.0.checked_sub(time)?;
         Some(self.steps[self.steps.partition_point(|&(then, _)| then <= moment).checked_sub(1)?].1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_of_backlog_takes_bounded_memory_and_never_looks_younger_than_it_is() {
+        let (mut arrivals, day) = (Arrivals::default(), 86_400);
+        (1..=day).for_each(|second| arrivals.record(ms(1000 * second), Position(second), Position(0)));
+        let age = |position| arrivals.age(ms(1000 * day), Position(position)).as_secs();
+        assert!(arrivals.0.len() <= MOST_ARRIVALS);
+        assert_eq!([age(0), age(day - 11), age(day)], [day - 1, 10, 0]);
+        assert!((0..day).all(|position| age(position) >= day - position - 1));
     }
 }

@@ -94,6 +94,7 @@ impl Controller {
         let delivered =
             self.consumers().map(|(consumer, stream)| graph.position_of(stream, consumer.delivered)).max();
         self.flow.ingress.record(self.now, marks.ingested);
+        self.flow.arrivals.record(self.now, marks.ingested, marks.floor);
         self.flow.delivery.record(self.now, delivered.unwrap_or(marks.floor).min(marks.ingested));
         if marks != *self.view().marks {
             self.expire_tables(oldest_table_use(&graph, marks.floor));

@@ -69,8 +69,14 @@ impl Controller {
         }
         if old.as_ref().is_none_or(|old| old.boot != boot) {
             // It may have come back with an old or empty disk, and there is no telling.
+            tracing::info!(
+                node = profile.name,
+                address = profile.address,
+                restarted = old.is_some(),
+                "joined"
+            );
             let (since, doubt) = (self.log.next(), old.and_then(|_| self.doubt()));
-            let member = Member { profile, boot, state: State::Up, since, doubt };
+            let member = Member { profile, boot, state: State::Up, since, doubt, is_forgotten: false };
             let members = &mut edit!(self, roster).0;
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,
@@ -83,11 +89,7 @@ impl Controller {
     }
 
     fn doubt(&self) -> Option<Doubt> {
-        self.view().run.is_some().then(|| Doubt {
-            version: self.log.next(),
-            limit: self.view().marks.limit,
-            is_forgotten: false,
-        })
+        self.view().run.is_some().then(|| Doubt { version: self.log.next(), limit: self.view().marks.limit })
     }
 
     pub(super) fn beat(&mut self, node: NodeId, report: NodeReport) {
@@ -99,7 +101,8 @@ impl Controller {
             presence.came_up = now;
             let since = self.log.next();
             let member = &mut edit!(self, roster).0[node.0 as usize];
-            (member.state, member.since) = (State::Up, since);
+            tracing::info!(node = member.profile.name, "marked up");
+            (member.state, member.since, member.is_forgotten) = (State::Up, since, false);
         }
     }
 

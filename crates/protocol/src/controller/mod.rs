@@ -15,6 +15,7 @@ mod status;
 mod switch;
 mod tables;
 mod tuning;
+mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

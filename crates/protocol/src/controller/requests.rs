@@ -57,10 +57,7 @@ impl Controller {
                 if self.view().roster.is_alive(node) {
                     return Err(format!("{name} is not down; to take it out of service, drain it"));
                 }
-                edit!(self, roster).0[node.0 as usize]
-                    .doubt
-                    .iter_mut()
-                    .for_each(|doubt| doubt.is_forgotten = true);
+                edit!(self, roster).0[node.0 as usize].is_forgotten = true;
                 DONE
             }
             Request::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),

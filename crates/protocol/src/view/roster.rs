@@ -36,6 +36,8 @@ pub struct Member {
     /// The version in which it last came up.
     pub since: u64,
     pub doubt: Option<Doubt>,
+    /// The operator says that it will never be back. It is not waited for, but the partners of its blocks must be.
+    pub is_forgotten: bool,
 }
 
 /// A node went down or restarted, so it may have had blocks that it will never show again.
@@ -45,14 +47,12 @@ pub struct Doubt {
     pub version: u64,
     /// It can have had nothing beyond this.
     pub limit: Position,
-    /// The operator says that it will never be back. It is not waited for, but the partners of its blocks must be.
-    pub is_forgotten: bool,
 }
 
 impl Member {
     /// Whether it is down, and may yet come back with blocks that nobody else has.
     pub fn is_awaited(&self) -> bool {
-        self.state == State::Down && self.doubt.is_some_and(|doubt| !doubt.is_forgotten)
+        self.state == State::Down && self.doubt.is_some() && !self.is_forgotten
     }
 }
 

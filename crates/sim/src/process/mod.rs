@@ -154,7 +154,8 @@ impl World {
             Seat::Node(index) => (Host::Node(index), Right::Member),
             Seat::Controller(index) => (Host::Controller(index), Right::Member),
             Seat::Operator => (Host::Client(pid), Right::Control),
-            Seat::Source { .. } | Seat::Consumer { .. } => (Host::Client(pid), Right::Feed),
+            Seat::Source { .. } => (Host::Client(pid), Right::Feed),
+            Seat::Consumer { .. } => (Host::Client(pid), Right::Read),
         };
         if right == Right::Member {
             if self.network.listeners.contains_key(&host) {

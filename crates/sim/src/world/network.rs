@@ -117,7 +117,7 @@ impl World {
                 self.dial(pid, link, host)
             }
         };
-        if end % 2 == 0 && message.right() > self.processes[pid].right {
+        if end % 2 == 0 && !self.processes[pid].right.allows(message.right()) {
             self.observer
                 .violate(Promise::Conduct, format!("a client sent {message:?}, which it has no right to"));
         }

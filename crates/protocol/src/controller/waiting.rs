@@ -1,0 +1,178 @@
+//! Says what is being waited for. A subscription that is late always gets a line, and so does input that
+//! has stopped; a stream that flows gets none.
+
+use std::time::Duration;
+
+use retune_compiler::{NodeId, bytes_text};
+
+use super::Controller;
+use crate::frames::{input_position, input_width, position_bytes};
+use crate::machine::ms;
+use crate::outlook::Running;
+use crate::report::{ConsumerReport, Waiting};
+use crate::status::RunStatus;
+use crate::view::Subscription;
+
+/// Output is late once its input has been there for this long.
+const LATE: Duration = ms(1500);
+const MOST_MENTIONED: usize = 4;
+
+impl Controller {
+    pub(super) fn consumer_of(&self, subscription: &Subscription) -> Option<&ConsumerReport> {
+        let mut consumers = self.consumers().map(|(consumer, _)| consumer);
+        consumers.find(|it| it.subscription == subscription.name && it.output == subscription.output)
+    }
+
+    pub(super) fn delay(&self, run: &Running, subscription: &Subscription) -> Duration {
+        let stream = run.graph.outputs[subscription.output].stream;
+        let next = self.consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
+        if next >= run.length(stream) {
+            return Duration::ZERO;
+        }
+        self.flow.arrivals.age(self.now, run.graph.position_of(stream, next))
+    }
+
+    /// Causes come before their effects.
+    pub(super) fn waiting_for(&self, run: &Running, status: &RunStatus) -> Vec<String> {
+        if let Some(fault) = &status.fault {
+            return vec![format!("nothing: the program has halted, as {fault}")];
+        }
+        let mut lines = self.waiting_for_nodes();
+        lines.extend(
+            (0..run.graph.inputs.len()).flat_map(|input| self.waiting_for_sources(run, status, input)),
+        );
+        lines.extend(self.waiting_for_room(run));
+        let (lull, is_open) =
+            (self.flow.arrivals.lull(self.now), !run.bounds.ends.iter().all(|&end| end < u64::MAX));
+        if lines.is_empty() && is_open && lull > LATE {
+            lines.push(format!("input: the sources have had nothing acknowledged for {} s", lull.as_secs()));
+        }
+        lines.extend(self.waiting_for_values());
+        let late = self.view().subscriptions.iter().filter_map(|it| self.waiting_for_consumer(run, it));
+        lines.extend(late.take(MOST_MENTIONED));
+        lines
+    }
+
+    fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {
+        let names: Vec<_> = nodes.into_iter().map(|node| self.view().roster.name(node)).collect();
+        let rest = names.len().saturating_sub(2 * MOST_MENTIONED);
+        let listed = names[..names.len() - rest].join(", ");
+        if rest == 0 { listed } else { format!("{listed} and {rest} more") }
+    }
+
+    /// The nodes that are down and may have taken a block's last copy with them.
+    fn away(&self) -> String {
+        let away = self.view().roster.iter().filter(|(_, it)| it.is_awaited());
+        self.names(away.map(|(node, _)| node))
+    }
+
+    fn waiting_for_nodes(&self) -> Vec<String> {
+        let (view, mut lines) = (self.view(), Vec::new());
+        if view.plans.log.is_empty() {
+            lines.push("the tables to reach the nodes".into());
+        }
+        if view.roster.serving().filter(|&node| !self.is_quiet(node)).count() < 2 {
+            lines.push("a second node, because input is acknowledged only on two".into());
+        }
+        let is_surveying = view
+            .sources
+            .iter()
+            .any(|source| source.adoptions.last().is_some_and(|last| last.0 != source.incarnation));
+        if let away = self.away()
+            && is_surveying
+            && !away.is_empty()
+        {
+            let why = "which may hold input that a restarted source must not contradict";
+            lines.push(format!("{away}, {why} (or `retune forget`)"));
+        }
+        let troubles = view.roster.alive().filter_map(|node| {
+            let why = self.report(node)?.disk_trouble.as_ref()?;
+            Some(format!("the disk of {}: {why}", view.roster.name(node)))
+        });
+        lines.extend(troubles.take(MOST_MENTIONED));
+        lines
+    }
+
+    fn waiting_for_sources(&self, run: &Running, status: &RunStatus, input: usize) -> Vec<String> {
+        let (graph, name) = (&run.graph, &run.graph.inputs[input].name);
+        let sources = status.sources.iter().filter(|source| source.input == *name);
+        let fed: usize = sources.clone().map(|source| source.range.1 - source.range.0).sum();
+        let width = input_width(graph, input);
+        if fed < width {
+            return vec![format!("sources of `{name}`: only {fed} of {width} are fed")];
+        }
+        // Inputs go in step, so a source can also trail one of another input.
+        let position =
+            |input, tokens: u64| input_position(graph, input, tokens.min(run.bounds.ends[input])).0;
+        let all = self.view().sources.iter().zip(&status.sources);
+        let furthest =
+            all.map(|(entry, source)| position(entry.input, source.acknowledged)).max().unwrap_or(0);
+        let lag = self.flow.ingress.over(LATE) + graph.frame;
+        let has_stopped = self.flow.arrivals.lull(self.now) > LATE;
+        let lines =
+            sources.filter(|source| source.acknowledged < run.bounds.ends[input]).filter_map(|source| {
+                let ((start, end), at) = (source.range, position(input, source.acknowledged));
+                let trouble = match source.connected {
+                    false if has_stopped => format!("has gone away at token {}", source.acknowledged),
+                    _ if at + lag < furthest => format!("is at position {at} of {furthest}"),
+                    _ => return None,
+                };
+                Some(format!("the source of `{name}` {start}..{end}, which {trouble}"))
+            });
+        lines.take(MOST_MENTIONED).collect()
+    }
+
+    fn waiting_for_room(&self, run: &Running) -> Option<String> {
+        let (view, graph) = (self.view(), &run.graph);
+        if view.marks.ingested < view.marks.limit {
+            return None;
+        }
+        let position = |it: &&Subscription| graph.position_of(graph.outputs[it.output].stream, it.confirmed);
+        let whom = match view.subscriptions.iter().min_by_key(position) {
+            Some(Subscription { name, output, confirmed }) => {
+                format!(
+                    "the subscription `{name}` to confirm `{}` beyond {confirmed}",
+                    graph.outputs[*output].name
+                )
+            }
+            None => "a first subscription".into(),
+        };
+        Some(format!("{whom}: the disks are full, so ingress is held"))
+    }
+
+    /// The oldest things that nodes and consumers have asked for.
+    fn waiting_for_values(&self) -> Vec<String> {
+        let by_nodes = self.view().roster.alive().filter_map(|node| self.report(node)?.waiting.as_ref());
+        let by_consumers = self.consumers().filter_map(|(consumer, _)| consumer.waiting.as_ref());
+        // Requests stand ahead of their input, and that part of the wait is nobody's fault.
+        let due = |waiting: &Waiting| waiting.waited.min(self.flow.arrivals.age(self.now, waiting.position));
+        let mut waits: Vec<&Waiting> = by_nodes.chain(by_consumers).filter(|it| due(it) > LATE).collect();
+        waits.sort_by_key(|waiting| (waiting.position, &waiting.what));
+        waits.dedup_by_key(|waiting| &waiting.what);
+        let away = self.away();
+        let elsewhere = if away.is_empty() { away } else { format!("; it may be only on {away} (down)") };
+        let lines = waits.into_iter().take(MOST_MENTIONED).map(|waiting| {
+            let Waiting { position, what, on, .. } = waiting;
+            let silent = self.names(on.iter().copied().filter(|&node| self.is_quiet(node)));
+            let silent = if silent.is_empty() { silent } else { format!("; no word from {silent}") };
+            let (on, seconds) = (self.names(on.iter().copied()), due(waiting).as_secs());
+            format!("{what} at position {}, asked of {on} for {seconds} s{silent}{elsewhere}", position.0)
+        });
+        lines.collect()
+    }
+
+    fn waiting_for_consumer(&self, run: &Running, subscription: &Subscription) -> Option<String> {
+        let delay = Some(self.delay(run, subscription)).filter(|&delay| delay > LATE)?;
+        let (name, output) = (&subscription.name, &run.graph.outputs[subscription.output]);
+        let whom = match self.consumer_of(subscription) {
+            None => "a consumer to connect".into(),
+            Some(ConsumerReport { waiting: None, .. }) => "the consumer to take what it has been sent".into(),
+            Some(ConsumerReport { waiting: Some(Waiting { position, .. }), .. }) => {
+                let positions = self.view().marks.ingested.0.saturating_sub(position.0);
+                let bytes = positions as f64 * position_bytes(&run.graph);
+                format!("the nodes to work off {} of input", bytes_text(bytes as u64))
+            }
+        };
+        Some(format!("{whom}: `{}` is {} s late for the subscription `{name}`", output.name, delay.as_secs()))
+    }
+}
