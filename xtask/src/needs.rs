@@ -16,6 +16,7 @@ pub const UNPACKED: &[Package] = &[
     package("etcd-client", "etcdctl"),
     package("python3", "python3"),
     package("procps", "ps"),
+    package("prometheus", "promtool"),
 ];
 
 /// Installed in the system. Only tests with `privileged` in their names may use these.
@@ -24,6 +25,8 @@ pub const PRIVILEGED: &[Package] = &[
     package("iproute2", "ip"),
     package("iptables", "iptables-restore"),
     package("faketime", "faketime"),
+    package("chromium", "chromium"),
+    package("systemd", "systemd-analyze"),
 ];
 
 /// Installed in `target/venv`, whose `python3` comes first on the tests' `PATH`.
@@ -33,7 +36,10 @@ pub const PYTHON: &[&str] = &[
     "maturin>=1.9.4,<2",
     "mypy>=1.11,<3",
     "numpy>=2,<3",
+    "playwright>=1.48,<2",
+    "pyte>=0.8,<1",
     "pytest>=8,<10",
+    "requests>=2.31,<3",
     "scipy>=1.13,<2",
     "spead2>=4.3,<5",
     "your>=0.6.7,<0.7",

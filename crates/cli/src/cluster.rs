@@ -51,8 +51,24 @@ pub fn start_logging(level: &str) {
     let filter = EnvFilter::try_from_env("RETUNE_LOG").unwrap_or_else(|_| EnvFilter::new(level));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     // A program that embeds the command may have started logging already.
-    let _ = match std::env::var("RETUNE_LOG_FORMAT").as_deref() {
-        Ok("json") => log.json().try_init(),
-        _ => log.with_ansi(std::io::stderr().is_terminal()).try_init(),
+    let _ = if logs_json() {
+        log.json().flatten_event(true).try_init()
+    } else {
+        log.with_ansi(std::io::stderr().is_terminal()).try_init()
     };
+}
+
+fn logs_json() -> bool {
+    std::env::var("RETUNE_LOG_FORMAT").is_ok_and(|format| format == "json")
+}
+
+/// Says why the command failed, in the form of the log.
+pub fn complain(report: &miette::Report) {
+    start_logging("error");
+    if logs_json() && tracing::enabled!(tracing::Level::ERROR) {
+        let help = report.help().map(|help| help.to_string());
+        tracing::error!(help, "{report:#}");
+    } else {
+        eprintln!("{report:?}");
+    }
 }

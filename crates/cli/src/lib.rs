@@ -20,7 +20,7 @@ pub fn main(words: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 
     match commands::Cli::try_parse_from(words).map(commands::Cli::run) {
         Ok(Ok(())) => 0,
         Ok(Err(report)) => {
-            eprintln!("{report:?}");
+            cluster::complain(&report);
             1
         }
         Err(usage) => {

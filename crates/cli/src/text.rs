@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Write};
 
+use bytesize::ByteSize;
 use miette::{IntoDiagnostic, Result};
 
 /// Writes to standard output. A reader that has seen enough, as `head` soon has, is no error.
@@ -22,4 +23,8 @@ pub fn columns<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item
         format!("{}\n", cells.trim_end())
     });
     lines.collect()
+}
+
+pub fn bytes(count: u64) -> String {
+    ByteSize(count).display().si().to_string()
 }

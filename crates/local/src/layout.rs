@@ -43,7 +43,8 @@ struct Saved {
     host: Ipv4Addr,
     /// For each member, the ports for clients and for peers.
     etcd: Vec<(u16, u16)>,
-    controllers: Vec<u16>,
+    /// For each, the ports for the protocol and for HTTP.
+    controllers: Vec<(u16, u16)>,
     nodes: Vec<u16>,
     allowance: Allowance,
 }
@@ -134,7 +135,8 @@ impl Layout {
     }
 
     fn controller(&self, index: usize) -> Process {
-        let controller = self.retune(Role::Controller, index, self.saved.controllers[index]);
+        let (port, http) = self.saved.controllers[index];
+        let controller = self.retune(Role::Controller, index, port).flag("http", self.address(http));
         let members = self.etcd_urls();
         if members.is_empty() { controller } else { controller.flag("etcd", members.join(",")) }
     }
@@ -168,6 +170,11 @@ impl Layout {
             .flag("log-level", "warn")
     }
 
+    /// Where each controller serves HTTP.
+    pub fn dashboards(&self) -> impl Iterator<Item = SocketAddr> {
+        self.saved.controllers.iter().map(|&(_, http)| self.address(http))
+    }
+
     /// Where clients reach each member. Empty without etcd.
     pub fn etcd_urls(&self) -> Vec<String> {
         self.saved.etcd.iter().map(|&(client, _)| self.url(client)).collect()
@@ -192,7 +199,7 @@ impl Layout {
         file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&draft))?;
         fs::rename(draft, &path).map_err(at(&path))?;
         if !self.cluster_file().exists() {
-            let controllers = self.saved.controllers.iter().map(|&port| self.address(port).to_string());
+            let controllers = self.saved.controllers.iter().map(|&(port, _)| self.address(port).to_string());
             ClusterFile::named(controllers.collect()).write(&self.cluster_file())?;
         }
         File::open(&self.dir).and_then(|dir| dir.sync_all()).map_err(at(&self.dir))
@@ -211,7 +218,7 @@ impl Saved {
             allowance: Allowance::share(wish.nodes, dir),
         };
         for _ in 0..if wish.etcd { 3 } else { 1 } {
-            saved.controllers.push(saved.free_port(0)?);
+            saved.controllers.push((saved.free_port(0)?, saved.free_port(1)?));
             if wish.etcd {
                 saved.etcd.push((saved.free_port(0)?, saved.free_port(1)?));
             }
@@ -221,8 +228,8 @@ impl Saved {
 
     /// A port above all that are taken, and not one on which some server listens at every address.
     fn free_port(&self, skipped: usize) -> Result<u16> {
-        let taken = [self.etcd.last().map(|(_, peer)| peer), self.controllers.last(), self.nodes.last()];
-        let first = taken.into_iter().flatten().max().map_or(PORTS.start, |last| last + 1);
+        let taken = self.etcd.iter().chain(&self.controllers).map(|(_, second)| second).chain(&self.nodes);
+        let first = taken.max().map_or(PORTS.start, |last| last + 1);
         let mut free = (first..PORTS.end).filter(|&port| TcpListener::bind((self.host, port)).is_ok());
         free.nth(skipped).ok_or(Error::NoPort(self.host))
     }

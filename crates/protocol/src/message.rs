@@ -178,7 +178,7 @@ impl Message {
     pub fn right(&self) -> Right {
         use Message::*;
         match self {
-            Ping { .. } | Tell { .. } | Want(_) | Cancel { .. } => Right::Watch,
+            Ping { .. } | Tell { .. } | Want(_) | Cancel { .. } | Fetch { .. } => Right::Watch,
             Watch { report: ClientReport::Nothing, .. } => Right::Watch,
             Watch { report: ClientReport::Source(_), .. } => Right::Feed,
             Watch { report: ClientReport::Consumer(_), .. } => Right::Read,
@@ -186,7 +186,7 @@ impl Message {
             Put(Item { label: Label { key: Key::Input { .. }, .. }, settled: 0 }) => Right::Feed,
             Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,
             Settled { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
-            Fetch { .. } | Survey { .. } => Right::Feed,
+            Survey { .. } => Right::Feed,
             _ => Right::Member,
         }
     }

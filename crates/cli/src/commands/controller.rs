@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use miette::{IntoDiagnostic, Result, WrapErr, bail};
 use retune_controller::store::{EtcdAccess, EtcdTls, Store};
 use retune_net::{Listener, Security};
+use retune_web::Certificate;
 
 use crate::cluster::{ClusterArgs, runtime, start_logging};
 
@@ -25,6 +26,12 @@ pub struct Controller {
     /// For etcd over TLS: its authority, and our certificate and key
     #[arg(long, num_args = 3, value_names = ["CA.pem", "CERT.pem", "KEY.pem"], requires = "etcd")]
     etcd_tls: Vec<PathBuf>,
+    /// Serve the dashboard, the API and the metrics here. Beyond loopback this needs credentials
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
+    /// For that, a certificate that browsers already trust [default: the cluster's own]
+    #[arg(long, num_args = 2, value_names = ["CERT.pem", "KEY.pem"], requires = "http")]
+    http_tls: Vec<PathBuf>,
 }
 
 impl Controller {
@@ -48,8 +55,16 @@ impl Controller {
             _ => None,
         };
         let security = Security::new(&file).into_diagnostic()?;
+        let certificate = match self.http_tls.as_slice() {
+            [chain, key] => Some(Certificate { chain: read(chain)?, key: read(key)? }),
+            _ => None,
+        };
         runtime(async {
             let listener = Listener::bind(&address, &security).await.into_diagnostic()?;
+            if let Some(http) = &self.http {
+                let http = retune_web::serve(http, file.clone(), certificate).into_diagnostic()?;
+                tracing::info!(url = retune_web::url(&file, http), "serving the dashboard");
+            }
             let store = match self.dir.filter(|_| self.etcd.is_empty()) {
                 Some(dir) => Store::embedded(dir),
                 None => {

@@ -23,6 +23,7 @@ mod stop;
 mod submit;
 mod switch;
 mod tables;
+mod top;
 mod tune;
 mod unsubscribe;
 mod up;
@@ -73,6 +74,8 @@ enum Command {
     Dump(dump::Dump),
     /// Show what the cluster is doing, and what it is waiting for
     Status(status::Status),
+    /// Keep showing that, with the nodes in trouble first
+    Top(top::Top),
     /// Show the controller's recent decisions
     Why(why::Why),
     /// Move to a different plan, without stopping
@@ -117,6 +120,7 @@ impl Cli {
             Command::Read(command) => command.run(&self.cluster),
             Command::Dump(command) => command.run(&self.cluster),
             Command::Status(command) => command.run(&self.cluster),
+            Command::Top(command) => command.run(&self.cluster),
             Command::Why(command) => command.run(&self.cluster),
             Command::Switch(command) => command.run(&self.cluster),
             Command::Tune(command) => command.run(&self.cluster),

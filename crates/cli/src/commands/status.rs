@@ -1,11 +1,10 @@
 //! `retune status`
 
-use bytesize::ByteSize;
 use miette::{IntoDiagnostic, Result};
 use retune_client::status::{self, NodeStatus, RunStatus};
 
 use crate::cluster::ClusterArgs;
-use crate::text::{columns, print};
+use crate::text::{bytes, columns, print};
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -105,8 +104,4 @@ fn nodes(nodes: &[NodeStatus]) -> String {
         ]
     });
     columns(["NODE", "STATE", "SHARE", "SPEED", "BLOCKS", "DISK", "MEMORY", "ADDRESS"], rows)
-}
-
-fn bytes(count: u64) -> String {
-    ByteSize(count).display().si().to_string()
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use miette::{IntoDiagnostic, Result};
 use retune_local::{Layout, Role, Wish};
+use retune_net::ClusterFile;
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -45,6 +46,9 @@ impl Up {
             eprintln!("warning: input is acknowledged only when it is on two nodes, so one node takes none");
         }
         println!("nodes up: {nodes}; processes started: {started}");
+        let cluster = ClusterFile::read(&layout.cluster_file()).into_diagnostic()?;
+        let urls: Vec<_> = layout.dashboards().map(|address| retune_web::url(&cluster, address)).collect();
+        println!("dashboard: {}", urls.join(" or "));
         println!("next: retune -c {} submit PROGRAM", self.dir.join("cluster.toml").display());
         Ok(())
     }

@@ -52,8 +52,9 @@ fn each_right_does_its_own_job_and_every_other_credential_is_refused() {
     needs("watch", "status");
     needs("watch", "why");
     needs("control", &format!("submit {}", chain.words()));
-    needs("watch", "tables");
     needs("control", "set gains=gains.npy --at 1000000000000");
+    fs::remove_file(local.path("gains.npy")).unwrap();
+    needs("watch", "tables --save history");
     needs("feed", "feed antennas --from in.npy --close");
     for line in ["switch", "tune pause", "drain node2", "drain node2 --undo"] {
         needs("control", line);

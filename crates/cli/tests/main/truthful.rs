@@ -58,10 +58,10 @@ fn status_names_frozen_nodes_and_falls_silent_when_all_flows() {
     let source = Trickle::start(&local);
     await_words(&local, &["a consumer to connect"]);
     let nodes = ["node0", "node1", "node2"].map(|it| local.layout().process(it).unwrap().running().unwrap());
-    nodes.iter().for_each(|node| _ = node.signal(Signal::STOP));
+    nodes.iter().for_each(|node| node.signal(Signal::STOP));
     let readers = local.read(Chain::STANDARD);
     await_words(&local, &["a second node", "no word from node", "the nodes to work off"]);
-    nodes.iter().for_each(|node| _ = node.signal(Signal::CONT));
+    nodes.iter().for_each(|node| node.signal(Signal::CONT));
     await_progress(&local);
     await_silence(&local);
     source.close();

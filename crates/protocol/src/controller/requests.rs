@@ -117,6 +117,7 @@ impl Controller {
         if self.view().roster.serving().count() < 2 {
             return Err("input is kept on two nodes, and fewer than two are up".into());
         }
+        tracing::info!(run = format!("{:016x}", run.id.0), program = run.program.file, "submitted");
         *edit!(self, run) = Some(run);
         *edit!(self, tables) = tables
             .into_iter()
@@ -139,6 +140,7 @@ impl Controller {
     }
 
     fn stop(&mut self) -> Outcome {
+        tracing::info!("stopped the run");
         *edit!(self, run) = None;
         *edit!(self, plans) = Default::default();
         *edit!(self, placements) = Default::default();

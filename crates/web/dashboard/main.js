@@ -1,0 +1,79 @@
+// Asks how things stand once a second, and hands the answer to each panel.
+
+import { $, ask, counted, delay, html, order, pill } from "./common.js";
+import { showFigures } from "./figures.js";
+import { showGraph } from "./graph.js";
+import { showNodes } from "./nodes.js";
+import { showTimeline } from "./timeline.js";
+import { showWaterfall } from "./waterfall.js";
+
+const STATE_TONES = { running: "good", loading: "blue", halted: "bad" };
+const AT_EASE = {
+  idle: "No program is running. Start one with retune submit.",
+  ended: "The stream has ended.",
+};
+
+function showWaiting(tone, lines) {
+  $("#waiting").className = tone;
+  $("#waiting").replaceChildren(...lines.map(line => html("li", {}, line)));
+}
+
+function showState(tone, state) {
+  Object.assign($("#state"), { className: `pill ${tone}`, textContent: state });
+  document.title = `${state} · retune`;
+}
+
+function showHeader(status, mayControl) {
+  const { run, state, waiting_for } = status;
+  showState(STATE_TONES[state] ?? "", state);
+  const facts = run ? [run.program.split("/").pop(), `epoch ${status.epoch}`, run.tuning ? "tuner on" : "tuner paused"] : [];
+  if (run?.preparing) facts.push(`preparing epoch ${run.preparing}`);
+  $("#facts").textContent = [...facts, `led by ${status.controller}`].join("  ·  ");
+  $("#right").textContent = mayControl ? "may control" : "watching only";
+  $("#tune").hidden = $("#switch").hidden = !(mayControl && run);
+  $("#tune").textContent = run?.tuning ? "Pause tuner" : "Release tuner";
+  $("#tune").onclick = () => order($("#tune"), run.tuning ? "tune/pause" : "tune/release");
+  $("#switch").onclick = () => order($("#switch"), "switch", "Move to the best plan that differs from this one?");
+  if (waiting_for.length) showWaiting(state === "halted" ? "bad" : "warn", waiting_for.map(what => `Waiting for ${what}`));
+  else showWaiting(state === "running" ? "good" : "", [AT_EASE[state] ?? "On time. Nothing is being waited for."]);
+}
+
+function showClients(run) {
+  const row = (state, name, note) => html("li", {}, html("span", {}, name), html("small", {}, note), state);
+  const presence = it => (it.connected ? pill("good", "connected") : pill("warn", "away"));
+  const subscriptions = (run?.subscriptions ?? []).map(it =>
+    row(presence(it), `${it.output} to ${it.name}`, `${delay(it.delay_seconds)} behind`));
+  const sources = (run?.sources ?? []).toSorted((a, b) => a.acknowledged - b.acknowledged || a.range[0] - b.range[0]).map(it =>
+    row(it.end === null ? presence(it) : pill("", "closed"), `${it.input} ${it.range.join("..")}`, counted(it.acknowledged, "token")));
+  $("#clients ul").replaceChildren(...subscriptions, ...sources);
+}
+
+let program, planned;
+
+async function refresh() {
+  const look = path => ask(path, { signal: AbortSignal.timeout(8000) });
+  const [session, status, why, history] = await Promise.all(["session", "status", "why", "history"].map(look));
+  const plan = status.epoch ? `${status.run.id} ${status.epoch}` : undefined;
+  if (plan !== planned) [program, planned] = [plan && (await look("program")), plan];
+  showHeader(status, session.right === "control");
+  showFigures(status, history);
+  showGraph(program, status.run);
+  showNodes(status.nodes, session.right === "control");
+  showWaterfall(program, status.run);
+  showTimeline(why);
+  showClients(status.run);
+}
+
+for (;;) {
+  const second = new Promise(resolve => setTimeout(resolve, 1000));
+  try {
+    await refresh();
+    document.body.className = "";
+  } catch (error) {
+    // Old figures must not pass for present ones.
+    document.body.className = "stale";
+    showState("bad", "out of touch");
+    showWaiting("bad", [`What follows is out of date: ${error.message}`]);
+  }
+  await second;
+}

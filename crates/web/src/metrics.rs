@@ -1,0 +1,123 @@
+//! The status, for Prometheus. Each scrape starts afresh, so what has left the cluster leaves the metrics.
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus::{CounterVec, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
+use retune_client::status::{NodeStatus, RunStatus, Status};
+
+use crate::routes::Site;
+
+const RUN_STATES: [&str; 5] = ["idle", "loading", "running", "ended", "halted"];
+const NODE_STATES: [&str; 6] = ["up", "joining", "silent", "down", "draining", "drained"];
+
+/// A name, its help, and how to read it off. Names that end in `_total` are counters.
+type Figure<T> = (&'static str, &'static str, fn(&T) -> f64);
+
+const OF_CLUSTER: &[Figure<Status>] = &[
+    ("epoch", "The number of the newest plan.", |it| it.epoch as f64),
+    ("single_copies", "Blocks, tables and snapshots on only one node.", |it| it.single_copies as f64),
+    ("waiting_for", "How many things the status says are being waited for.", |it| {
+        it.waiting_for.len() as f64
+    }),
+];
+
+const OF_RUN: &[Figure<RunStatus>] = &[
+    ("ingest_bytes_per_second", "Input being acknowledged.", |it| it.ingest_rate),
+    ("output_bytes_per_second", "Input whose output is reaching a consumer.", |it| it.output_rate),
+    ("backlog_bytes", "Input whose output has reached no consumer.", |it| it.backlog_bytes as f64),
+    ("delay_seconds", "The longest delay of any subscription.", |it| it.delay_seconds),
+    ("ingested_positions_total", "All input before this is acknowledged.", |it| it.ingested as f64),
+    ("confirmed_positions_total", "All output before this is confirmed.", |it| it.floor as f64),
+    ("store_used_ratio", "Of the room for input. At 1, ingress is held.", RunStatus::store_used),
+    ("tuning", "Whether the tuner is on.", |it| it.tuning.into()),
+    ("switching", "Whether a plan is being prepared, or two overlap.", |it| {
+        (it.preparing.is_some() || it.plans.len() > 1).into()
+    }),
+];
+
+const OF_NODE: &[Figure<NodeStatus>] = &[
+    ("node_share_ratio", "Its fraction of new input.", |it| it.share),
+    ("node_stored_bytes", "On its disk.", |it| it.stored_bytes as f64),
+    ("node_memory_bytes", "The part of its memory budget in use.", |it| it.memory_bytes as f64),
+    ("node_queued_tasks", "Tasks that wait for a core.", |it| it.usage.queue as f64),
+    ("node_busy_seconds_total", "Time on its workers.", |it| it.usage.busy.as_secs_f64()),
+    ("node_wasted_seconds_total", "Time on results that nobody took.", |it| it.usage.wasted.as_secs_f64()),
+    ("node_disk_busy_seconds_total", "Time in writes and syncs.", |it| {
+        it.usage.meters.disk_busy.as_secs_f64()
+    }),
+    ("node_received_bytes_total", "From the network.", |it| it.usage.meters.received_bytes as f64),
+    ("node_sent_bytes_total", "To the network.", |it| it.usage.meters.sent_bytes as f64),
+];
+
+/// Succeeds even with no leader, so that Prometheus can tell that from a controller that is down.
+pub async fn scrape(site: Site) -> impl IntoResponse {
+    let (page, sight) = (Page::default(), site.monitor.look().await);
+    page.add("leader_reachable", "Whether a leading controller answers.", [], [([], sight.is_ok().into())]);
+    if let Ok(sight) = sight {
+        page.cluster(&sight.status);
+        page.nodes(&sight.status.nodes);
+        sight.status.run.iter().for_each(|run| page.run(run));
+    }
+    let text = TextEncoder::new().encode_to_string(&page.0.gather()).expect("no family is empty");
+    ([(CONTENT_TYPE, TEXT_FORMAT)], text)
+}
+
+#[derive(Default)]
+struct Page(Registry);
+
+impl Page {
+    fn cluster(&self, status: &Status) {
+        OF_CLUSTER.iter().for_each(|(name, help, read)| self.add(name, help, [], [([], read(status))]));
+        let states = RUN_STATES.map(|state| ([state.into()], (status.state == state).into()));
+        self.add("state", "1 for the state that the run is in.", ["state"], states);
+        let count = |state| status.nodes.iter().filter(|node| node.state == state).count() as f64;
+        self.add("nodes", "Nodes in each state.", ["state"], NODE_STATES.map(|it| ([it.into()], count(it))));
+    }
+
+    fn run(&self, run: &RunStatus) {
+        OF_RUN.iter().for_each(|(name, help, read)| self.add(name, help, [], [([], read(run))]));
+        let open = run.sources.iter().filter(|source| source.end.is_none());
+        let sources = open
+            .map(|it| ([it.input.clone(), format!("{}..{}", it.range.0, it.range.1)], it.connected.into()));
+        self.add("source_connected", "For each source that has not closed.", ["input", "range"], sources);
+        let delays =
+            run.subscriptions.iter().map(|it| ([it.name.clone(), it.output.clone()], it.delay_seconds));
+        let help = "The age of the input of the oldest output that it lacks.";
+        self.add("subscription_delay_seconds", help, ["subscription", "output"], delays);
+    }
+
+    fn nodes(&self, nodes: &[NodeStatus]) {
+        let alive = || nodes.iter().filter(|node| node.state != "down");
+        for (name, help, read) in OF_NODE {
+            self.add(name, help, ["node"], alive().map(|node| ([node.name.clone()], read(node))));
+        }
+        let states = nodes.iter().map(|node| ([node.name.clone(), node.state.clone()], 1.0));
+        self.add("node_state", "1, with the state that it is in.", ["node", "state"], states);
+        let speeds = alive().filter_map(|node| Some(([node.name.clone()], node.speed?)));
+        self.add("node_speed_ratio", "Its measured speed, where a median node has 1.", ["node"], speeds);
+        let slow = alive().filter_map(|node| Some(([node.name.clone(), node.blame.clone()?], 1.0)));
+        self.add("node_slow", "1 while its processor, link or disk counts as slow.", ["node", "blame"], slow);
+    }
+
+    fn add<const N: usize>(
+        &self,
+        name: &str,
+        help: &str,
+        labels: [&str; N],
+        rows: impl IntoIterator<Item = ([String; N], f64)>,
+    ) {
+        let (options, rows) = (Opts::new(name, help).namespace("retune"), rows.into_iter());
+        let registered = if name.ends_with("_total") {
+            CounterVec::new(options, &labels).and_then(|family| {
+                rows.for_each(|(labels, value)| family.with_label_values(&labels).inc_by(value));
+                self.0.register(Box::new(family))
+            })
+        } else {
+            GaugeVec::new(options, &labels).and_then(|family| {
+                rows.for_each(|(labels, value)| family.with_label_values(&labels).set(value));
+                self.0.register(Box::new(family))
+            })
+        };
+        registered.expect("the names are valid and distinct");
+    }
+}

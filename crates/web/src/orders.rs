@@ -1,0 +1,211 @@
+//! All that the command line controls. Each answers when the command would return.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query};
+use base64::prelude::*;
+use bytes::Bytes;
+use retune_client::{SubmitOptions, Switch, Target};
+use retune_compiler::{Layout, Plan};
+use retune_formats::npy;
+use retune_graph::{Graph, Position, Program, TableId, suggest};
+use retune_stages::Loaded;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::task::block_in_place;
+
+use crate::problem::{Answer, Problem};
+use crate::routes::Site;
+
+/// They pass through a controller's memory, and it has other duties.
+pub const MOST_TABLE_BYTES: usize = 1 << 30;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Submission {
+    /// The text of the program file, and what to call it.
+    program: String,
+    file: Option<String>,
+    #[serde(default)]
+    defines: BTreeMap<String, Value>,
+    #[serde(default)]
+    includes: BTreeMap<String, String>,
+    /// Each a `.npy` file in base64.
+    #[serde(default)]
+    tables: BTreeMap<String, String>,
+    fixed_tables: Option<bool>,
+    lead: Option<f64>,
+    keep: Option<f64>,
+    tune: Option<bool>,
+    hedging: Option<bool>,
+    subscriptions: Option<Vec<String>>,
+    #[serde(default)]
+    first_plan: Choice,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Choice {
+    without: Vec<String>,
+    layout: Option<String>,
+    /// A plan file's text, or its JSON.
+    plan: Option<Value>,
+    stop_the_world: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    at: Option<u64>,
+    origin: Option<String>,
+}
+
+pub async fn submit(site: Site, body: Bytes) -> Answer {
+    let (loaded, options) = block_in_place(|| parse::<Submission>(&body)?.load())?;
+    drop(body);
+    let run = site.client()?.submit(&loaded, options).await?;
+    Ok(Json(json!({ "run": format!("{:016x}", run.0) })))
+}
+
+pub async fn stop(site: Site) -> Answer {
+    done(site.client()?.stop().await)
+}
+
+pub async fn switch(site: Site, body: Bytes) -> Answer {
+    let (choice, client) = (parse::<Choice>(&body)?, site.client()?);
+    let switch = choice.switch(&*client.graph().await?)?;
+    let (epoch, cut) = client.switch(switch).await?;
+    Ok(Json(json!({ "epoch": epoch, "cut": cut })))
+}
+
+pub async fn pause(site: Site) -> Answer {
+    done(site.client()?.tune(false).await)
+}
+
+pub async fn release(site: Site) -> Answer {
+    done(site.client()?.tune(true).await)
+}
+
+pub async fn pin(site: Site, body: Bytes) -> Answer {
+    let switched = switch(site.clone(), body).await?;
+    pause(site).await.and(Ok(switched))
+}
+
+pub async fn set(
+    site: Site,
+    Path(name): Path<String>,
+    change: Result<Query<Change>, QueryRejection>,
+    file: Bytes,
+) -> Answer {
+    let (Query(change), client) = (change.map_err(Problem::invalid)?, site.client()?);
+    let graph = client.graph().await?;
+    let bytes = match block_in_place(|| table(&graph, &name, &file)) {
+        Ok((_, bytes)) => bytes,
+        Err(problem) => return Err(client.refuse(problem).await.into()),
+    };
+    let origin = change.origin.as_deref().unwrap_or("the HTTP API");
+    Ok(Json(json!({ "from": client.set_table(&name, bytes, origin, change.at.map(Position)).await? })))
+}
+
+pub async fn drain(site: Site, Path(node): Path<String>) -> Answer {
+    done(site.client()?.drain(&node).await)
+}
+
+pub async fn undrain(site: Site, Path(node): Path<String>) -> Answer {
+    done(site.client()?.undrain(&node).await)
+}
+
+pub async fn forget(site: Site, Path(node): Path<String>) -> Answer {
+    done(site.client()?.forget(&node).await)
+}
+
+pub async fn unsubscribe(site: Site, Path(name): Path<String>) -> Answer {
+    done(site.client()?.unsubscribe(&name).await)
+}
+
+fn done(result: retune_client::Result<()>) -> Answer {
+    Ok(result.map(|()| Json(json!({})))?)
+}
+
+/// Whatever type it claims to be, so that `curl -d` will do. Nothing counts as `{}`.
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Answer<T> {
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(Problem::invalid)
+}
+
+fn text(value: Value) -> String {
+    if let Value::String(text) = value { text } else { value.to_string() }
+}
+
+fn table(graph: &Graph, name: &str, file: &[u8]) -> Result<(TableId, Bytes), String> {
+    let table = graph.table(name).ok_or_else(|| {
+        let others = suggest(name, graph.tables.iter().map(|table| table.name.as_str()));
+        format!("the program has no table `{name}`; {others}")
+    })?;
+    let copy = tempfile::NamedTempFile::new().and_then(|mut copy| copy.write_all(file).map(|()| copy));
+    let copy = copy.map_err(|error| format!("the controller cannot keep the file: {error}"))?;
+    let bytes = npy::read_table(copy.path(), &graph[table].shape);
+    Ok((table, bytes.map_err(|error| format!("cannot use that as `{name}`: {}", error.problem))?))
+}
+
+impl Submission {
+    /// Opens no file that the program names, as that would be one of the controller's.
+    fn load(self) -> Answer<(Loaded, SubmitOptions)> {
+        let mut loaded = retune_stages::load_complete(Program {
+            file: self.file.unwrap_or("program.toml".into()),
+            text: self.program,
+            defines: self.defines.into_iter().map(|(name, value)| (name, text(value))).collect(),
+            includes: self.includes,
+        })?;
+        let sizes = loaded.graph.tables.iter().map(|table| table.shape.bytes());
+        if sizes.fold(0, usize::saturating_add) > MOST_TABLE_BYTES {
+            return Err(Problem::invalid("the tables take over 1 GiB, so use `retune submit`"));
+        }
+        for (name, file) in self.tables {
+            let file = BASE64_STANDARD.decode(file).map_err(Problem::invalid)?;
+            let (table, bytes) = table(&loaded.graph, &name, &file).map_err(Problem::invalid)?;
+            loaded.set_table(table, bytes)?;
+        }
+        if let Some(table) =
+            (0..loaded.graph.tables.len()).map(TableId).find(|&it| loaded.table_file(it).is_some())
+        {
+            let name = &loaded.graph[table].name;
+            return Err(Problem::invalid(format!("`{name}` comes from a file, so put that in `tables`")));
+        }
+        let usual = SubmitOptions::default();
+        let seconds = |given: Option<f64>, usual| match given {
+            Some(seconds) if !(0.0..1e9).contains(&seconds) => {
+                Err(Problem::invalid("that is no number of seconds"))
+            }
+            _ => Ok(given.map_or(usual, Duration::from_secs_f64)),
+        };
+        let options = SubmitOptions {
+            fixed_tables: self.fixed_tables.unwrap_or(usual.fixed_tables),
+            lead: seconds(self.lead, usual.lead)?,
+            keep: seconds(self.keep, usual.keep)?,
+            hedging: self.hedging.unwrap_or(usual.hedging),
+            tune: self.tune.unwrap_or(usual.tune),
+            first_plan: self.first_plan.switch(&loaded.graph)?,
+            subscriptions: self.subscriptions.unwrap_or(usual.subscriptions),
+        };
+        Ok((loaded, options))
+    }
+}
+
+impl Choice {
+    fn switch(self, graph: &Graph) -> Answer<Switch> {
+        let to = match (self.layout, self.plan) {
+            (Some(_), Some(_)) => return Err(Problem::invalid("give `layout` or `plan`, and not both")),
+            (Some(name), None) => {
+                Target::Layout(name.parse::<Layout>().map_err(Problem::invalid)?.to_string())
+            }
+            (None, Some(plan)) => Target::Plan(Plan::parse(&text(plan), graph).map_err(Problem::invalid)?),
+            (None, None) => Target::Best,
+        };
+        Ok(Switch { to, without: self.without, stop_the_world: self.stop_the_world })
+    }
+}

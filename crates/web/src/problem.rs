@@ -1,0 +1,53 @@
+//! Every failure is a status code and `{"error": WORDS}`.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use retune_client::Error;
+use retune_graph::Diagnostic;
+use serde_json::json;
+
+pub type Answer<T = Json<serde_json::Value>> = Result<T, Problem>;
+
+#[derive(Clone)]
+pub struct Problem {
+    code: StatusCode,
+    words: String,
+}
+
+impl Problem {
+    pub fn new(code: StatusCode, words: impl ToString) -> Problem {
+        Problem { code, words: words.to_string() }
+    }
+
+    pub fn invalid(words: impl ToString) -> Problem {
+        Problem::new(StatusCode::BAD_REQUEST, words)
+    }
+
+    pub fn unavailable(words: impl ToString) -> Problem {
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, words)
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Problem {
+        match error {
+            Error::Rejected(_) | Error::Failed(_) => Problem::new(StatusCode::CONFLICT, error),
+            Error::Unreachable { .. } | Error::Denied(_) | Error::Setup(_) => Problem::unavailable(error),
+            Error::Program(diagnostic) => (*diagnostic).into(),
+            _ => Problem::invalid(error),
+        }
+    }
+}
+
+impl From<Diagnostic> for Problem {
+    fn from(diagnostic: Diagnostic) -> Problem {
+        Problem::invalid(diagnostic.render())
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.code, Json(json!({ "error": self.words }))).into_response()
+    }
+}

@@ -1,0 +1,48 @@
+//! The running program and its plan, as something to draw.
+
+use axum::Json;
+use retune_client::{Error, Failure};
+use retune_graph::{Endpoint, StreamId};
+use serde_json::{Value, json};
+
+use crate::problem::Answer;
+use crate::routes::Site;
+
+pub async fn describe(site: Site) -> Answer {
+    let sight = site.monitor.look().await?;
+    let plan = sight.plan.as_deref().ok_or(Error::from(Failure::NoRun))?;
+    let graph = &*plan.graph;
+    let streams = graph.streams.iter().map(|stream| {
+        let tokens = stream.rate.count as f64 / stream.rate.per as f64;
+        json!({
+            "name": stream.name,
+            "type": stream.shape.to_string(),
+            "axes": stream.shape.axes,
+            "tokens_per_position": tokens,
+            "bytes_per_position": tokens * stream.shape.bytes() as f64,
+        })
+    });
+    let stages = graph.stages.iter().map(|stage| {
+        json!({
+            "name": stage.name,
+            "reads": stage.reads.iter().map(|read| read.stream).collect::<Vec<StreamId>>(),
+            "writes": stage.writes.iter().map(|write| write.stream).collect::<Vec<StreamId>>(),
+            "tables": stage.tables.iter().map(|&table| &graph[table].name).collect::<Vec<_>>(),
+            "sequential": stage.is_sequential(),
+        })
+    });
+    let pieces = plan.order().iter().map(|&index| {
+        let piece = &plan.plan.pieces[index];
+        json!({ "stages": piece.stages, "splitting": plan.splitting(index) })
+    });
+    let ends = |all: &[Endpoint]| -> Value {
+        all.iter().map(|end| json!({ "name": end.name, "stream": end.stream })).collect()
+    };
+    Ok(Json(json!({
+        "streams": streams.collect::<Value>(),
+        "stages": stages.collect::<Value>(),
+        "inputs": ends(&graph.inputs),
+        "outputs": ends(&graph.outputs),
+        "pieces": pieces.collect::<Value>(),
+    })))
+}

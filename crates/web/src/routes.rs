@@ -1,0 +1,102 @@
+//! Every path, and those of them that only look. docs/http.md describes each.
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get, post, put};
+use axum::{Extension, Json, Router, middleware};
+use retune_client::{Client, ClusterFile};
+use retune_net::Right;
+use serde_json::json;
+use tokio::sync::Semaphore;
+
+use crate::guard::{self, Guard};
+use crate::monitor::Monitor;
+use crate::problem::{Answer, Problem};
+use crate::{metrics, orders, program, waterfall};
+
+macro_rules! page {
+    ($path:literal, $file:literal, $kind:literal) => {
+        ($path, $kind, include_str!(concat!("../dashboard/", $file)))
+    };
+}
+
+const PAGES: &[(&str, &str, &str)] = &[
+    page!("/", "index.html", "text/html; charset=utf-8"),
+    page!("/icon.svg", "icon.svg", "image/svg+xml"),
+    page!("/style.css", "style.css", "text/css"),
+    page!("/main.js", "main.js", "text/javascript"),
+    page!("/common.js", "common.js", "text/javascript"),
+    page!("/figures.js", "figures.js", "text/javascript"),
+    page!("/graph.js", "graph.js", "text/javascript"),
+    page!("/nodes.js", "nodes.js", "text/javascript"),
+    page!("/timeline.js", "timeline.js", "text/javascript"),
+    page!("/waterfall.js", "waterfall.js", "text/javascript"),
+];
+
+pub struct Shared {
+    cluster: ClusterFile,
+    pub monitor: Arc<Monitor>,
+    pub viewers: Arc<Semaphore>,
+}
+
+pub type Site = State<Arc<Shared>>;
+
+impl Shared {
+    /// One for each order. A client that lived on would carry an order out long after we had said that it failed.
+    pub fn client(&self) -> Answer<Client> {
+        Ok(Client::new(&self.cluster)?)
+    }
+}
+
+pub fn all(cluster: ClusterFile) -> Router {
+    let guard = Arc::new(Guard::new(cluster.credentials.as_ref()));
+    let (monitor, viewers) =
+        (Monitor::start(cluster.clone()), Semaphore::new(waterfall::MOST_VIEWERS).into());
+    let pages = PAGES.iter().fold(Router::new(), |router, &(path, kind, text)| {
+        router.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
+    });
+    let large = DefaultBodyLimit::max(orders::MOST_TABLE_BYTES);
+    pages
+        .route("/metrics", get(metrics::scrape))
+        .route("/api/session", get(session))
+        .route("/api/status", get(status))
+        .route("/api/why", get(why))
+        .route("/api/history", get(async |site: Site| Json(site.monitor.history())))
+        .route("/api/program", get(program::describe))
+        .route("/api/tables", get(tables))
+        .route("/api/outputs/{name}/waterfall", get(waterfall::stream))
+        .route("/api/submit", post(orders::submit).layer(large))
+        .route("/api/stop", post(orders::stop))
+        .route("/api/switch", post(orders::switch))
+        .route("/api/tune/pause", post(orders::pause))
+        .route("/api/tune/release", post(orders::release))
+        .route("/api/tune/pin", post(orders::pin))
+        .route("/api/tables/{name}", put(orders::set).layer(large))
+        .route("/api/nodes/{name}/drain", post(orders::drain))
+        .route("/api/nodes/{name}/undrain", post(orders::undrain))
+        .route("/api/nodes/{name}/forget", post(orders::forget))
+        .route("/api/subscriptions/{name}", delete(orders::unsubscribe))
+        .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path"))
+        .layer(middleware::from_fn_with_state(guard, guard::check))
+        .with_state(Arc::new(Shared { cluster, monitor, viewers }))
+}
+
+async fn session(site: Site, Extension(right): Extension<Right>) -> Answer {
+    Ok(Json(json!({ "cluster": site.cluster.name, "right": right.to_string() })))
+}
+
+async fn status(site: Site) -> Answer<Response> {
+    Ok(Json(&site.monitor.look().await?.status).into_response())
+}
+
+async fn why(site: Site) -> Answer<Response> {
+    Ok(Json(&site.monitor.look().await?.why).into_response())
+}
+
+async fn tables(site: Site) -> Answer<Response> {
+    Ok(Json(site.client()?.history().await?).into_response())
+}

@@ -1,0 +1,63 @@
+# docs/operations.md says what each means and what to do. Every controller reports the whole cluster,
+# hence `without (instance)`.
+groups:
+  - name: retune
+    rules:
+      - alert: RetuneNoLeader
+        expr: max without (instance) (retune_leader_reachable) == 0 or max without (instance) (up{job="retune"}) == 0
+        labels: {severity: critical}
+        annotations: {summary: "No controller is leading"}
+
+      - alert: RetuneHalted
+        expr: max without (instance) (retune_state{state="halted"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The program has halted"}
+
+      - alert: RetuneStoreFilling
+        expr: max without (instance) (retune_store_used_ratio) > 0.7
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The store is {{ $value | humanizePercentage }} full, and then ingress is held"}
+
+      - alert: RetuneInputStopped
+        expr: |
+          max without (instance) (retune_ingest_bytes_per_second) == 0
+          and on (job) count by (job) (retune_source_connected)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No input is being acknowledged"}
+
+      - alert: RetuneOutputLate
+        expr: max without (instance) (retune_subscription_delay_seconds) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.output }} is {{ $value | humanizeDuration }} late for {{ $labels.subscription }}"}
+
+      - alert: RetuneSingleCopies
+        expr: max without (instance) (retune_single_copies) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} blocks are on only one node"}
+
+      - alert: RetuneNodeDown
+        expr: max without (instance, state) (retune_node_state{state=~"down|silent"})
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is down"}
+
+      - alert: RetuneNodeSlow
+        expr: max without (instance) (retune_node_slow)
+        for: 15m
+        labels: {severity: info}
+        annotations: {summary: "The {{ $labels.blame }} of {{ $labels.node }} is slow"}
+
+      - alert: RetuneControllerDown
+        expr: up{job="retune"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The controller at {{ $labels.instance }} does not answer"}
+
+      - alert: RetuneSwitchingOften
+        expr: max without (instance) (changes(retune_epoch[10m])) > 20
+        labels: {severity: info}
+        annotations: {summary: "{{ $value }} switches in ten minutes"}

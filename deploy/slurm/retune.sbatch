@@ -1,0 +1,50 @@
+#!/bin/bash
+#SBATCH --job-name=retune
+#SBATCH --ntasks=4
+#SBATCH --cpus-per-task=2
+#SBATCH --mem-per-cpu=2G
+#SBATCH --no-kill
+#
+# Runs a cluster for as long as the job lasts: a node for each task, and a controller beside this script.
+#
+#   sbatch --ntasks=200 retune.sbatch PROGRAM [-D name=value]...
+#
+# The credentials appear in ./retune-JOBID, which every host must be able to see.
+# RETUNE names the binary, and RETUNE_DATA a folder on each host's own disk.
+set -euo pipefail
+
+retune=${RETUNE:-retune}
+keys=$PWD/retune-$SLURM_JOB_ID
+data=${RETUNE_DATA:-${TMPDIR:-/tmp}}/retune-data-$SLURM_JOB_ID
+# So that two jobs can share a host.
+port=$((20000 + SLURM_JOB_ID % 5000 * 2))
+
+"$retune" init --dir "$keys" --controllers "$(hostname):$port"
+export RETUNE_CLUSTER=$keys/cluster.toml
+"$retune" controller --dir "$keys/controller" --listen "0.0.0.0:$port" --http "0.0.0.0:$((port + 1))" &
+controller=$!
+
+# Each task is this function. It starts its node again after a crash, and clears up when the job ends.
+node() {
+    local dir=$2/$SLURM_PROCID
+    local memory=${SLURM_MEM_PER_CPU:+$((SLURM_MEM_PER_CPU * SLURM_CPUS_PER_TASK * 3 / 4))MiB}
+    trap 'rm -rf "$dir"; rmdir --ignore-fail-on-non-empty "$(dirname "$dir")"; exit' TERM
+    while true; do
+        "$1" node --dir "$dir" --name "$SLURMD_NODENAME-$SLURM_PROCID" --listen 0.0.0.0:0 \
+            --cores "$SLURM_CPUS_PER_TASK" ${memory:+--memory "$memory"}
+        sleep 1
+    done
+}
+# The loss of a task or of a host must not end the others.
+srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 --label \
+    bash -c "$(declare -f node); node \"\$@\"" node "$retune" "$data" &
+nodes=$!
+
+until (($("$retune" status --json | grep -c '"state": "up"') >= SLURM_NTASKS)); do
+    kill -0 "$controller" "$nodes"
+    ((SECONDS < 120)) || break
+    sleep 1
+done
+(($# == 0)) || "$retune" submit "$@"
+echo "ready: https://$(hostname):$((port + 1))/"
+wait "$controller"

@@ -1,0 +1,49 @@
+# For `promtool test rules`. Two controllers report the same, and each alert must still fire only once.
+rule_files: [../../deploy/prometheus/alerts.yml]
+tests:
+  - name: a healthy cluster raises nothing, even when a node restarts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="retune", instance="a"}', values: 1x20}
+      - {series: 'retune_leader_reachable{job="retune", instance="a"}', values: 1x20}
+      - {series: 'retune_state{job="retune", instance="a", state="halted"}', values: 0x20}
+      - {series: 'retune_store_used_ratio{job="retune", instance="a"}', values: 0.1x20}
+      - {series: 'retune_ingest_bytes_per_second{job="retune", instance="a"}', values: 9x20}
+      - {series: 'retune_source_connected{job="retune", instance="a", range="0..8"}', values: 1x20}
+      - {series: 'retune_single_copies{job="retune", instance="a"}', values: 0x18 7 0}
+      - {series: 'retune_node_state{job="retune", instance="a", node="n", state="down"}', values: _ _ _ 1 stale}
+      - {series: 'retune_epoch{job="retune", instance="a"}', values: 1x18 2 3}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
+
+  - name: everything is wrong
+    interval: 10s
+    input_series:
+      - {series: 'up{job="retune", instance="a"}', values: 1x120}
+      - {series: 'up{job="retune", instance="c"}', values: 0x120}
+      - {series: 'retune_leader_reachable{job="retune", instance="a"}', values: 0x120}
+      - {series: 'retune_leader_reachable{job="retune", instance="b"}', values: 0x120}
+      - {series: 'retune_state{job="retune", instance="a", state="halted"}', values: 1x120}
+      - {series: 'retune_store_used_ratio{job="retune", instance="a"}', values: 0.9x120}
+      - {series: 'retune_ingest_bytes_per_second{job="retune", instance="a"}', values: 0x120}
+      - {series: 'retune_source_connected{job="retune", instance="a", range="0..8"}', values: 0x120}
+      - {series: 'retune_subscription_delay_seconds{job="retune", instance="a", subscription="s"}', values: 3x120}
+      - {series: 'retune_single_copies{job="retune", instance="a"}', values: 7x120}
+      - {series: 'retune_node_state{job="retune", instance="a", node="n", state="down"}', values: 1x120}
+      - {series: 'retune_node_state{job="retune", instance="b", node="n", state="silent"}', values: 1x120}
+      - {series: 'retune_node_slow{job="retune", instance="a", node="m", blame="disk"}', values: 1x120}
+      - {series: 'retune_epoch{job="retune", instance="a"}', values: 1+1x120}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RetuneNoLeader"}', value: 1}
+          - {labels: '{alertname="RetuneHalted"}', value: 1}
+          - {labels: '{alertname="RetuneStoreFilling"}', value: 1}
+          - {labels: '{alertname="RetuneInputStopped"}', value: 1}
+          - {labels: '{alertname="RetuneOutputLate"}', value: 1}
+          - {labels: '{alertname="RetuneSingleCopies"}', value: 1}
+          - {labels: '{alertname="RetuneNodeDown"}', value: 1}
+          - {labels: '{alertname="RetuneNodeSlow"}', value: 1}
+          - {labels: '{alertname="RetuneControllerDown"}', value: 1}
+          - {labels: '{alertname="RetuneSwitchingOften"}', value: 1}

@@ -1,0 +1,98 @@
+"""The dashboard, in Chromium. Each test leaves a screenshot in its folder."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from observatory import PATIENCE, wait_for
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=PATIENCE * 1000)
+LIT_PIXELS = """() => {
+  const canvas = document.querySelector("canvas");
+  return new Set(new Uint32Array(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.buffer)).size;
+}"""
+
+
+@pytest.fixture
+def visit(site):
+    """Opens the dashboard with a token. No page may break, or ask anything of another site."""
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=["--no-proxy-server"])
+        faults = []
+
+        def visit(right):
+            login = {"username": "", "password": site.token(right)} if right else None
+            size = {"width": 1440, "height": 1000}
+            page = browser.new_page(http_credentials=login, ignore_https_errors=True, viewport=size)
+            page.on("pageerror", lambda error: faults.append(error))
+            page.on("request", lambda request: request.url.startswith(site.urls[0]) or faults.append(request.url))
+            page.on("console", lambda message: "Content Security" in message.text and faults.append(message.text))
+            page.on("dialog", lambda dialog: dialog.accept())
+            page.goto(site.urls[0])
+            return page
+
+        yield visit
+        assert not faults
+
+
+def test_privileged_it_follows_a_run_through_a_switch_and_a_crash(site, visit):
+    site.up_with_credentials("--nodes", 5)
+    watcher, operator = visit("watch"), visit("control")
+    expect(watcher.locator("#state")).to_have_text("idle")
+    site.flow()
+    expect(watcher.locator("#rate b")).to_contain_text("MB/s")
+    expect(watcher.locator("#graph .stage")).to_have_count(6)
+    watcher.get_by_label("beam").fill("5")
+    with watcher.expect_request(lambda request: "waterfall?beam=5" in request.url):
+        watcher.get_by_label("beam").press("Enter")
+    wait_for("a waterfall", lambda: watcher.evaluate(LIT_PIXELS) > 50)
+
+    watcher.locator("#map [value=node1]").click()
+    expect(watcher.locator("#node")).to_contain_text("node1 on")
+    expect(watcher.locator(".order:visible")).to_have_count(0)
+    assert watcher.evaluate("fetch('api/stop', {method: 'POST'}).then(response => response.status)") == 403
+    operator.get_by_text("Pause tuner").click()
+    expect(watcher.locator("#facts")).to_contain_text("tuner paused")
+    operator.locator("#map [value=node1]").click()
+    operator.get_by_role("button", name="Drain", exact=True).click()
+    expect(watcher.locator("#troubles")).to_contain_text("drainednode1")
+
+    epoch = site.api("POST", "switch", json={"layout": "unfused"})["epoch"]
+    expect(watcher.locator("#graph .piece")).to_have_count(6)
+    expect(watcher.locator("#decisions")).to_contain_text(f"epoch {epoch}")
+    os.kill(site.pid("node2"), signal.SIGKILL)
+    expect(watcher.locator("#troubles")).to_contain_text("downnode2")
+    site.readers[0].kill()
+    expect(watcher.locator("#waiting")).to_contain_text("Waiting for a consumer to connect")
+    watcher.screenshot(path=site.folder / "dashboard.png", full_page=True)
+
+    os.kill(site.status()["controller_pid"], signal.SIGKILL)
+    expect(watcher.locator("#state")).to_have_text("out of touch")
+    site.up()
+    expect(watcher.locator("#state")).to_have_text("running")
+
+
+def test_privileged_a_thousand_nodes_fit_on_the_screen_and_the_slow_are_named(site, visit):
+    site.up("--nodes", 3).flow()
+    site.await_output()
+    status = site.status()
+    well = status["nodes"][0] | {"speed": 1.0, "blame": None, "share": 0.001, "state": "up"}
+    nodes = status["nodes"] = [well | {"name": f"n{index}", "host": f"rack{index // 40}"} for index in range(1000)]
+    for node in nodes[400:440]:
+        node["blame"] = "link"
+    for index in range(13, 1000, 93):
+        nodes[index] |= {"blame": "processor", "speed": 0.3 + index / 4000}
+    nodes[77]["blame"], nodes[700]["state"], nodes[999]["name"] = "disk", "down", "<img src=//elsewhere.example>"
+
+    page = visit(None)
+    page.route("**/api/status", lambda route: route.fulfill(json=status))
+    expect(page.locator("#map button")).to_have_count(1000)
+    for words in ["downn700", "slow diskn77", "slow linkn400", "and 34 more", "slow processorn13 at 0.30×"]:
+        expect(page.locator("#troubles")).to_contain_text(words)
+    assert page.locator("#map").bounding_box()["height"] < 300
+    assert page.locator("#map [value=n77]").bounding_box()["width"] >= 10
+    page.locator("#nodes").screenshot(path=site.folder / "thousand-nodes.png")
+    page.locator("#map button[value^='<']").click()
+    expect(page.locator("#node")).to_contain_text("<img src")

@@ -1,0 +1,191 @@
+"""The HTTP API: what it does, and whom it refuses."""
+
+import base64
+import io
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import numpy as np
+import pytest
+import requests
+from observatory import DEFINES, PATIENCE, ROOT, SMALL, wait_for
+
+KESTREL = {"program": (ROOT / "programs/kestrel.toml").read_text(), "defines": SMALL}
+
+
+def npy(array):
+    np.save(file := io.BytesIO(), array)
+    return file.getvalue()
+
+
+def documented():
+    """Each method and path in the manual, which must list all that there are."""
+    rows = re.findall(r"^\| `([A-Z]+) /([^`?]*)", (ROOT / "docs/http.md").read_text(), re.M)
+    routed = re.findall(r'\.route\("/([^"]*)"', (ROOT / "crates/web/src/routes.rs").read_text())
+    assert {path for _, path in rows} == {path.replace("{name}", "NAME") for path in routed}
+    return rows
+
+
+def test_a_whole_run_can_be_operated_over_http(site):
+    site.up_with_credentials("--nodes", 4).write_input(200_000)
+    gains = np.full((16, 64), 0.5j, np.complex64)
+    np.save(site.folder / "gains.npy", gains)
+    tables = {"gains": base64.b64encode(npy(gains)).decode()}
+    run = site.api("POST", "submit", json=KESTREL | {"tables": tables, "subscriptions": ["default", "spare"]})["run"]
+    assert site.api("GET", "status")["run"]["id"] == run
+    assert [stage["name"] for stage in site.api("GET", "program")["stages"]][0] == "channelize"
+    assert site.api("PUT", f"tables/gains?at={10**12}&origin=tonight", data=npy(gains * 2)) == {"from": 10**12}
+    assert {"table": "gains", "from": 10**12, "origin": "tonight"}.items() <= site.api("GET", "tables")["versions"][-1].items()
+
+    site.run("feed", "antennas", "--from", "in.npy", "--close")
+    epoch = site.api("POST", "switch", json={"layout": "unfused", "without": ["node0"]})["epoch"]
+    assert epoch in [decision["epoch"] for decision in site.api("GET", "why")]
+    site.run("plan", ROOT / "programs/kestrel.toml", *DEFINES, "--nodes", 4, "--save", "plan.toml")
+    site.api("POST", "tune/pin", json={"plan": (site.folder / "plan.toml").read_text()})
+    assert not site.api("GET", "status")["run"]["tuning"]
+    for order, is_tuning in [("release", True), ("pause", False)]:
+        site.api("POST", f"tune/{order}")
+        assert site.api("GET", "status")["run"]["tuning"] == is_tuning
+
+    def states():
+        return {node["name"]: node["state"] for node in site.api("GET", "status")["nodes"]}
+
+    for order, state in [("drain", "drained"), ("undrain", "up")]:
+        site.api("POST", f"nodes/node1/{order}")
+        wait_for(f"node1 to be {state}", lambda: states()["node1"] == state)
+    os.kill(site.pid("node2"), signal.SIGKILL)
+    wait_for("node2 to be down", lambda: states()["node2"] == "down")
+    site.api("POST", "nodes/node2/forget")
+    assert "node2" not in states()
+
+    site.api("DELETE", "subscriptions/spare")
+    assert [it["name"] for it in site.api("GET", "status")["run"]["subscriptions"]] == ["default"]
+    site.run("read", "beams", "--to", "beams.npy")
+    assert np.array_equal(np.load(site.folder / "beams.npy"), site.reference("kestrel.toml", "-Dgains=gains.npy"))
+    site.api("POST", "stop")
+    assert site.api("GET", "status")["state"] == "idle"
+
+    for name in ["controller0", "node0"]:
+        events = [json.loads(line) for line in (site.folder / f"cluster/logs/{name}.log").read_text().splitlines()]
+        assert all({"timestamp", "level", "message"} <= event.keys() for event in events)
+        if name == "controller0":
+            assert any(event.get("path") == "/api/stop" for event in events)
+            assert any(event["message"] == "marked down" and event["node"] == "node2" for event in events)
+
+
+def test_mistakes_are_explained_and_no_file_of_the_controller_is_read(site):
+    site.up("--nodes", 2)
+    np.save(secret := site.folder / "secret.npy", np.ones((16, 64), np.complex64))
+
+    def refused(code, words, method, path, **options):
+        response = site.http(method, f"api/{path}", **options)
+        assert response.status_code == code and words in response.json()["error"], response.text
+
+    refused(409, "no program", "POST", "switch")
+    refused(404, "no such path", "GET", "nothing")
+    refused(400, "missing field", "POST", "submit")
+    refused(400, "unknown field", "POST", "submit", json=KESTREL | {"tuned": False})
+    refused(400, "seconds", "POST", "submit", json=KESTREL | {"lead": -1})
+    refused(400, "1 GiB", "POST", "submit", json=KESTREL | {"defines": {"channels": 8192}})
+    refused(400, "comes from a file", "POST", "submit", json=KESTREL | {"defines": SMALL | {"gains": str(secret)}})
+    site.api("POST", "submit", json=KESTREL)
+    refused(409, "is running", "POST", "submit", json=KESTREL)
+    refused(409, "no node", "POST", "nodes/nobody/drain")
+    refused(400, "not a plan", "POST", "switch", json={"plan": "nonsense"})
+    refused(400, "no table", "PUT", "tables/gain", data=secret.read_bytes())
+    refused(400, "cannot use", "PUT", "tables/gains", data=npy(np.ones((3, 3), np.complex64)))
+    refused(400, "not finite", "PUT", "tables/gains", data=npy(np.full((16, 64), np.nan, np.complex64)))
+    refused(400, "no part of", "GET", "outputs/beams/waterfall?beam=8")
+
+
+def test_every_path_refuses_every_wrong_credential(site):
+    site.up_with_credentials("--nodes", 2).api("POST", "submit", json=KESTREL)
+    watch = site.token("watch")
+    forged = [site.token("control", "foreign"), watch.replace("watch", "control"), watch[:-1], "x"]
+    for method, path in documented() + [("GET", ""), ("GET", "main.js"), ("GET", "nothing")]:
+        assert site.http(method, path, right=None).status_code == 401
+        assert site.http(method, path, right=None, auth=("retune", forged[0])).status_code == 401
+        for token in forged:
+            assert site.http(method, path, headers={"Authorization": f"Bearer {token}"}).status_code == 401
+        assert (site.http(method, path, right="watch").status_code == 403) == (method != "GET")
+        assert site.http(method, path, headers={"Origin": "https://elsewhere.example"}).status_code == 403
+    assert site.api("GET", "status", right=None, auth=("anyone", watch))["state"] == "running"
+    with pytest.raises(requests.ConnectionError):
+        site.http("GET", "api/status", url=site.urls[0].replace("https", "http"))
+
+
+def test_without_credentials_only_loopback_is_served_and_no_web_page_gets_in(site):
+    site.up("--nodes", 2)
+    assert site.http("GET", "").ok
+    assert site.http("GET", "api/status", headers={"Host": "rebound.example"}).status_code == 403
+    for origin in ["http://elsewhere.example", "null"]:
+        assert site.http("POST", "api/stop", headers={"Origin": origin}).status_code == 403
+    words = ["controller", "--dir", "exposed", "--listen", "127.0.0.1:0", "--http", "0.0.0.0:0"]
+    complaint = site.start(*words, stderr=subprocess.PIPE).communicate(timeout=PATIENCE)[1]
+    assert "without credentials" in json.loads(complaint)["message"]
+
+
+def waterfall(site, query):
+    with site.http("GET", f"api/outputs/beams/waterfall?{query}", right="watch", stream=True) as response:
+        assert response.ok, response.text
+        return [json.loads(line[5:]) for line in response.iter_lines() if line.startswith(b"data:")]
+
+
+def test_a_flood_and_a_crash_spoil_neither_the_output_nor_the_waterfall(site):
+    site.up_with_credentials("--nodes", 4).flow(samples=1_000_000)
+    done, address = threading.Event(), urlsplit(site.urls[0])
+
+    def ask(path):
+        while not done.wait(0.02):
+            assert site.http("GET", path, right="watch").ok
+
+    with ThreadPoolExecutor(8) as pool:
+        try:
+            seen = pool.submit(waterfall, site, "beam=3&average=4")
+            askers = [pool.submit(ask, path) for path in ["metrics", "api/status", "api/program", "api/why"]]
+            site.await_output()
+            os.kill(site.pid("node1"), signal.SIGKILL)
+            assert [reader.wait(PATIENCE) for reader in site.readers] == [0, 0]
+        finally:
+            done.set()
+        for asker in askers:
+            asker.result()
+        strangers = [socket.create_connection((address.hostname, address.port)) for _ in range(600)]
+        assert site.api("GET", "status")["state"] == "ended"
+        for stranger in strangers:
+            stranger.close()
+        lines = seen.result(PATIENCE)
+
+    beams = np.load(site.folder / "beams.npy")
+    assert len(beams) == (1_000_000 // 64 - 3) // 16 and lines
+    for line in lines:
+        assert np.allclose(line["values"], beams[line["first"] :][:4, 3].mean(axis=0))
+
+
+def test_every_controller_serves_and_says_so_when_there_is_no_leader(site):
+    site.up("--nodes", 2, "--etcd")
+    leaders = {site.api("GET", "status", url=url)["controller_pid"] for url in site.urls}
+    assert len(site.urls) == 3 and len(leaders) == 1
+    os.kill(leaders.pop(), signal.SIGKILL)
+
+    def code(url):
+        try:
+            return site.http("GET", "api/status", url=url).status_code
+        except requests.ConnectionError:
+            return 0
+
+    wait_for("a new leader", lambda: sorted(map(code, site.urls)) == [0, 200, 200])
+    leader = site.status()["controller_pid"]
+    members = subprocess.check_output(["pgrep", "-f", f"^etcd .*{site.folder}/"]).split()
+    for pid in [*members, leader]:
+        os.kill(int(pid), signal.SIGKILL)
+    wait_for("the last to admit it", lambda: sorted(map(code, site.urls)) == [0, 0, 503])
+    last = next(filter(code, site.urls))
+    assert "retune_leader_reachable 0" in site.http("GET", "metrics", url=last).text
