@@ -11,7 +11,7 @@ LEAST_CAPACITY = (NODES - 4 * 0.7) / NODES
 ONE_SLOW = (NODES - 0.7) / NODES
 LOAD = 0.8
 PLANS = 54
-SECONDS_A_PLAN = 7
+SECONDS_A_PLAN = 8
 
 
 def together(function, items):
@@ -94,7 +94,9 @@ def slow(lab, resource):
     usual = undisturbed(lab) / NODES
     faults = scenario_file(f"tuner/slow-{resource}.toml")["fault"]
     faults = [fault | {"rate": speed(rate)} for fault, rate in zip(faults, (usual, usual / 5))]
-    load = {"rate": speed(LOAD * usual * (NODES - 0.8) / 2)}
+    probe = {"rate": "flat-out", "warm_up": 5, "hold": 15}
+    limit = lab.run(f"all-{resource}s", f"tuner/slow-{resource}.toml", fault=faults[:1], load=probe)
+    load = {"rate": speed(LOAD * limit.report["delivered_rate"] * (NODES - 0.8) / NODES)}
     runs = seeded(lab, f"slow-{resource}", f"tuner/slow-{resource}.toml", fault=faults, load=load)
     recovery, blamed = [], []
     for run in runs:

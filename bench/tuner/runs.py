@@ -50,9 +50,9 @@ class Lab:
             settings["sources"] = [{"count": 2}]
         cluster = {"in_memory": True, **changes.pop("cluster", {})}
         if self.scale > 1:
-            megabytes = 2000 // self.scale
+            megabytes = 1500 // self.scale
             cluster |= {"core_share": 1 / self.scale}
-            cluster |= {"memory": f"{megabytes}MB", "disk": f"{2 * megabytes}MB"}
+            cluster |= {"memory": f"{megabytes}MB", "disk": f"{1500 // self.scale + 200}MB"}
         settings |= {"cluster": cluster, **changes}
         path.write_text("".join(f"{key} = {toml(value)}\n" for key, value in settings.items()))
 

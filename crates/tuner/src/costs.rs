@@ -9,13 +9,15 @@ use retune_graph::StageId;
 const STAGE_RANGE: f64 = 1e6;
 const PRICE_RANGE: f64 = 5.0;
 /// How much of the prices' error one second of measurements mends.
-const GAIN: f64 = 0.4;
+const GAIN: f64 = 0.3;
 
 /// Each is the measured time over the guess.
 #[derive(Clone, Debug)]
 pub(crate) struct Costs {
     stages: BTreeMap<StageId, f64>,
-    ingest: f64,
+    /// Of all prices, since a machine that is slow at one kind of traffic is slow at the others.
+    traffic: f64,
+    /// On top of that, of all but ingest.
     exchange: f64,
 }
 
@@ -29,20 +31,20 @@ pub(crate) struct Overhead {
 
 impl Default for Costs {
     fn default() -> Costs {
-        Costs { stages: BTreeMap::new(), ingest: 1.0, exchange: 1.0 }
+        Costs { stages: BTreeMap::new(), traffic: 1.0, exchange: 1.0 }
     }
 }
 
 impl Costs {
     pub fn prices(&self) -> Prices {
-        let guess = Prices::default();
+        let (guess, exchange) = (Prices::default(), self.traffic * self.exchange);
         Prices {
-            ingest: guess.ingest * self.ingest,
-            receive: guess.receive * self.exchange,
-            send: guess.send * self.exchange,
-            task: guess.task * self.exchange,
-            message: guess.message * self.exchange,
-            block: guess.block * self.exchange,
+            ingest: guess.ingest * self.traffic,
+            receive: guess.receive * exchange,
+            send: guess.send * exchange,
+            task: guess.task * exchange,
+            message: guess.message * exchange,
+            block: guess.block * exchange,
             ..guess
         }
     }
@@ -76,7 +78,7 @@ impl Costs {
         let guess = ingest + exchange;
         if guess > 0.0 && measured.seconds > 0.0 {
             let error = (measured.seconds / guess - 1.0).min(1.0);
-            for (scale, part) in [(&mut self.ingest, ingest), (&mut self.exchange, exchange)] {
+            for (scale, part) in [(&mut self.traffic, ingest), (&mut self.exchange, exchange)] {
                 *scale =
                     (*scale * (1.0 + GAIN * error * part / guess)).clamp(PRICE_RANGE.recip(), PRICE_RANGE);
             }

@@ -91,11 +91,15 @@ impl Model {
         self.norms.blocked = median(traffic().map(|it| it.blocked)).unwrap_or(0.0);
         self.norms.wait = quantile(traffic().filter_map(|it| it.wait), 1.0 - GOOD).unwrap_or(0.0);
         self.norms.disk = quantile(traffic().filter_map(|it| it.disk_rate()), GOOD).unwrap_or(AMPLE);
-        for (resource, level) in &mut self.common {
+        let carried = median(traffic().map(|it| it.carried)).unwrap_or(0.0);
+        for (resource, level) in self.common.iter_mut().filter(|_| is_steady) {
             let bounds = traffic().filter(|it| it.wait.is_some()).map(|it| it.bound(self.norms.frame_bytes));
             let rates = bounds.map(|bound| bound.filter(|it| it.0 == *resource).map_or(AMPLE, |it| it.1));
             // Of nearly all: a few good nodes are reason enough to treat the others as the odd ones.
             quantile(rates, GOOD).into_iter().for_each(|rate| level.record(at.now, rate.max(1.0)));
+            if *resource == Resource::Link && carried > SAME_SPEED * level.dependable() {
+                *level = Level::new(AMPLE);
+            }
         }
         self.norms.speed = median(watches().filter(|it| it.speed.is_known()).map(|it| it.speed.expected()));
         self.norms.pieces =

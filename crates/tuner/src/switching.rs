@@ -180,8 +180,10 @@ impl Switching {
             false => self.lessons.trust(at.now, proposal, machines),
         };
         let is_faster = |proposal: &Proposal| proposal.prediction.rate * trust(proposal) > present.rate;
+        // To insist on a faster plan would make the search try every combination whenever there is none.
+        let is_sound = |proposal: &Proposal| trust(proposal) == 1.0 || is_faster(proposal);
         let proposals = [
-            best_where(graph, machines, &Layout::ALL, is_faster).map(|(_, proposal)| proposal),
+            best_where(graph, machines, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
             Proposal::new(graph, &choices, machines),
         ];
         let expected = model.machines(&at.machines, Outlook::Expected);
@@ -212,7 +214,7 @@ impl Switching {
         let Some(proposal) = way_back.flatten() else {
             return Decision { action: Action::Confirm, reason: outcome };
         };
-        self.lessons.learn(at.now, at.plan, &model.costs, (after.limit() / after.modelled).min(1.0));
+        self.lessons.learn(at.now, at.plan, &model.costs, (after.limit() / trial.expected).min(1.0));
         let reason = format!("{outcome}. That is worse than before, so the earlier plan returns");
         self.switch(at, model, proposal, after, true, reason)
     }

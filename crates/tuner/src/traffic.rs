@@ -11,23 +11,23 @@ const LATE_SECONDS: f64 = 0.25;
 const DISK_BOUND: f64 = 0.5;
 const PROCESSOR_BOUND: f64 = 0.5;
 const SEND_BOUND: f64 = 0.8;
-/// Workers that are busy for less than this part of the time are waiting for their input.
-const IDLE: f64 = 0.7;
-/// A disk or a wait stands out from a good node's by this factor.
-const UNUSUAL: f64 = 3.0;
+/// A node that uses less than this part of its processor is waiting for its input.
+const IDLE: f64 = 0.6;
+/// A disk or a wait stands out from a good node's by the first factor, and then until it is within the second.
+const UNUSUAL: f64 = 2.5;
+const STILL_UNUSUAL: f64 = 1.7;
 
 /// One node over about a second. Rates are bytes a second.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Traffic {
-    seconds: f64,
     /// In the busier direction.
-    carried: f64,
+    pub carried: f64,
     written: f64,
-    /// Parts of the time: sends could not go on; writes waited for the disk itself; workers had a task; and the
-    /// node needed the processor for anything else.
+    /// Parts of the time: sends could not go on; writes waited for the disk itself; the node needed
+    /// the processor at all, and for anything but its tasks.
     pub blocked: f64,
     writing: f64,
-    working: f64,
+    active: f64,
     serving: f64,
     /// The mean seconds from a source's send to its receipt, if there were any.
     pub wait: Option<f64>,
@@ -39,15 +39,15 @@ impl Traffic {
         let seconds = since(new.clock, old.clock);
         let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(old)) as f64 / seconds;
         let part = |time: fn(&Usage) -> std::time::Duration| since(time(new), time(old)) / seconds;
-        let serving = (part(|it| it.meters.processor) - part(|it| it.meters.workers.processor)) / granted;
+        let active = part(|it| it.meters.processor) / granted;
+        let serving = active - part(|it| it.meters.workers.processor) / granted;
         Traffic {
-            seconds,
             carried: rate(|it| it.meters.received_bytes).max(rate(|it| it.meters.sent_bytes)),
             written: rate(|it| it.disk_bytes),
             blocked: part(|it| it.meters.send_blocked),
             // Time in a write includes any wait for the processor, which is no fault of the disk's.
             writing: (part(|it| it.meters.disk_busy) - serving).max(0.0),
-            working: part(|it| it.meters.workers.elapsed),
+            active,
             serving,
             wait: (receipts.0 > 0).then(|| receipts.1 / receipts.0 as f64),
         }
@@ -61,31 +61,43 @@ impl Traffic {
     /// The link or the disk that sources waited for, with its rate, whatever other nodes do.
     pub fn bound(&self, frame_bytes: f64) -> Option<(Resource, f64)> {
         let wait = self.wait.filter(|&wait| wait > LATE_SECONDS)?;
-        match self.is_writing_for(wait) {
+        match self.is_disk_to_blame(frame_bytes, wait) {
             true => Some((Resource::Disk, self.disk_rate()?)),
-            false => (self.working < IDLE && !self.is_starved())
-                .then(|| (Resource::Link, self.link_rate(frame_bytes, wait))),
+            false => (self.active < IDLE).then(|| (Resource::Link, self.link_rate(frame_bytes, wait))),
         }
     }
 
     /// Samples of the link and the disk, unless nothing tried them. Each is ample unless it stands out from
-    /// those of good nodes. Once it is known to be scarce it gets less input, so it need no longer be late.
-    pub fn rates(&self, norms: &Norms, link: Option<f64>, disk: Option<f64>) -> Option<(f64, f64)> {
+    /// those of good nodes by more than the processor's `slowness` explains. Once it is known to be scarce it
+    /// gets less input, so it need no longer be late.
+    pub fn rates(
+        &self,
+        norms: &Norms,
+        slowness: f64,
+        link: Option<f64>,
+        disk: Option<f64>,
+    ) -> Option<(f64, f64)> {
         // A slow receiver would block everybody alike.
         if self.blocked > SEND_BOUND + UNUSUAL * norms.blocked && !self.is_starved() {
             return Some((self.carried, AMPLE));
         }
         let wait = self.wait?;
-        let is_late = wait > LATE_SECONDS;
-        if self.is_writing_for(wait) {
-            let is_slow = |rate: &f64| rate * UNUSUAL < norms.disk && (is_late || disk.is_some());
-            return Some((AMPLE, self.disk_rate().filter(is_slow).unwrap_or(AMPLE)));
+        let is_late = wait > LATE_SECONDS * slowness;
+        let stands_out = |factor: f64, known: Option<f64>| match known {
+            Some(_) => factor > STILL_UNUSUAL * slowness,
+            None => factor > UNUSUAL * slowness && is_late,
+        };
+        if self.is_disk_to_blame(norms.frame_bytes, wait) {
+            return Some((
+                AMPLE,
+                self.disk_rate().filter(|rate| stands_out(norms.disk / rate, disk)).unwrap_or(AMPLE),
+            ));
         }
         let rate = self.link_rate(norms.frame_bytes, wait);
         Some(match link {
-            _ if self.is_starved() || wait < UNUSUAL * norms.wait => (AMPLE, AMPLE),
-            _ if is_late => (rate, AMPLE),
-            known => (rate.max(known.unwrap_or(AMPLE)), AMPLE),
+            _ if self.is_starved() || !stands_out(wait / norms.wait, link) => (AMPLE, AMPLE),
+            Some(known) if !is_late => (rate.max(known), AMPLE),
+            _ => (rate, AMPLE),
         })
     }
 
@@ -93,8 +105,10 @@ impl Traffic {
         self.serving > PROCESSOR_BOUND
     }
 
-    fn is_writing_for(&self, wait: f64) -> bool {
-        self.written > 0.0 && self.writing * self.seconds > DISK_BOUND * self.seconds.min(wait)
+    /// Whether the disk's own rate explains most of the wait.
+    fn is_disk_to_blame(&self, frame_bytes: f64, wait: f64) -> bool {
+        let apparent = self.written.max(frame_bytes / (2.0 * wait));
+        self.disk_rate().is_some_and(|rate| rate * DISK_BOUND < apparent)
     }
 
     /// A frame arrives all at once, so even a link that is idle in between shows its rate.

@@ -10,6 +10,8 @@ use crate::costs::Costs;
 const WORSE_BY_MODEL: f64 = 0.97;
 /// A rate of delivery is noisier than that.
 const WORSE_BY_DELIVERY: f64 = 0.9;
+/// A plan that was never driven to its limit is taken to be good for this part of what the model gave it.
+const SURELY_DELIVERED: f64 = 0.8;
 const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 
 /// How a plan is doing. Rates are positions a second.
@@ -39,7 +41,7 @@ pub(crate) struct Lessons(Vec<Lesson>);
 struct Lesson {
     structure: Choices,
     costs: Costs,
-    /// The part of the modelled rate that it delivered, if it failed.
+    /// The part of the expected rate that it delivered, if it failed.
     delivered: f64,
     until: Duration,
 }
@@ -55,7 +57,10 @@ impl Trial {
     pub fn has_failed(&self, after: &Standing) -> bool {
         let scale = (after.capacity / self.before.capacity).min(1.0);
         match after.is_flat_out {
-            true => after.delivery < self.before.delivery * scale * WORSE_BY_DELIVERY,
+            true => {
+                let before = self.before.delivery.max(self.before.limit() * SURELY_DELIVERED);
+                after.delivery < before * scale * WORSE_BY_DELIVERY
+            }
             false => after.modelled < self.before.modelled * scale * WORSE_BY_MODEL,
         }
     }
@@ -75,7 +80,7 @@ impl Lessons {
         let lesson = self.0.iter().find(|lesson| lesson.structure == structure && now < lesson.until);
         lesson.map_or(1.0, |lesson| {
             let then = predict(&proposal.compiled, &proposal.shares, &lesson.costs.apply(machines.clone()));
-            (then.rate / proposal.prediction.rate).min(1.0) * lesson.delivered
+            (then.rate / proposal.prediction.rate).min(lesson.delivered)
         })
     }
 }

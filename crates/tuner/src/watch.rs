@@ -152,7 +152,10 @@ impl Watch {
         let old = std::mem::replace(&mut self.window_from, usage.clone());
         self.traffic = Traffic::between(&old, usage, self.granted, std::mem::take(&mut self.receipts));
         let scarce = |level: &Level| Some(level.dependable()).filter(|&rate| rate < AMPLE / 2.0);
-        if let Some((link, disk)) = self.traffic.rates(norms, scarce(&self.link), scarce(&self.disk)) {
+        let slowness = norms.speed.map_or(1.0, |usual| (usual / self.speed.present()).max(1.0));
+        if let Some((link, disk)) =
+            self.traffic.rates(norms, slowness, scarce(&self.link), scarce(&self.disk))
+        {
             self.link.record(now, link.max(1.0));
             self.disk.record(now, disk.max(1.0));
         }

@@ -1,0 +1,159 @@
+//! The rows of the table in docs/tuner.md, as far as they are a matter of judgement and not of speed.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use retune_compiler::{Layout, best};
+use retune_tuner::Tuner;
+
+use crate::plant::{Condition, Plant, SOUND, program, truth};
+
+const NODES: usize = 12;
+const SLOW: Condition = Condition { granted: 0.3, ..SOUND };
+
+fn start(name: &str, layout: Layout, load: f64) -> (Plant, Tuner) {
+    let graph = program(name);
+    (Plant::new(&graph, NODES, layout, load), Tuner::new(&graph))
+}
+
+/// Every report is up to a fifth off, and every node pauses now and then.
+fn noisy(mut weather: impl FnMut(usize, f64) -> Condition) -> impl FnMut(usize, f64) -> Condition {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    move |node, now| {
+        let it = weather(node, now);
+        let pause = if rng.random_ratio(1, 40) { 0.02 / rng.random::<f64>().powf(1.0 / 1.2) } else { 0.0 };
+        let granted = it.granted / (1.0 + 4.0 * pause.min(3.0));
+        Condition { granted, efficiency: it.efficiency * rng.random_range(0.8..1.2), ..it }
+    }
+}
+
+fn one(victim: usize, condition: Condition) -> impl FnMut(usize, f64) -> Condition {
+    noisy(move |node, _| if node == victim { condition } else { SOUND })
+}
+
+#[test]
+fn noise_alone_changes_nothing() {
+    for name in ["kestrel", "search"] {
+        let (mut plant, mut tuner) = start(name, Layout::Dealt, 0.8);
+        plant.run(&mut tuner, 600.0, noisy(|_, _| SOUND));
+        assert_eq!(plant.switches, []);
+        assert!(plant.sharings.len() <= 2, "{:#?}", plant.sharings);
+        assert!(plant.last_stay.contains("the plan can carry"), "{}", plant.last_stay);
+    }
+}
+
+#[test]
+fn a_slow_node_is_named_relieved_and_used_again() {
+    for name in ["kestrel", "search"] {
+        let (mut plant, mut tuner) = start(name, Layout::Dealt, 0.75);
+        plant.run(&mut tuner, 20.0, one(0, SOUND));
+        plant.run(&mut tuner, 10.0, one(0, SLOW));
+        assert!(plant.share(0) < 0.45 && plant.limit > plant.demand, "{:#?}", plant.sharings);
+        assert!(plant.sharings[0].1.contains("the processor of node0"), "{:#?}", plant.sharings);
+        plant.run(&mut tuner, 30.0, one(0, SLOW));
+        assert!(plant.switches.len() <= 2, "{:#?}", plant.switches);
+        plant.run(&mut tuner, 30.0, one(0, SOUND));
+        assert!(plant.share(0) > 0.8, "{:#?}", plant.sharings);
+    }
+}
+
+#[test]
+fn a_slow_link_or_disk_is_told_apart_and_stays_relieved() {
+    let troubles = [
+        (Condition { link: 80e6, ..SOUND }, "the link of node3"),
+        (Condition { disk: 80e6, ..SOUND }, "the disk of node3"),
+    ];
+    for (trouble, words) in troubles {
+        let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 0.7);
+        plant.run(&mut tuner, 20.0, one(3, SOUND));
+        plant.run(&mut tuner, 10.0, one(3, trouble));
+        assert!(plant.sharings[0].1.contains(words), "{:#?}", plant.sharings);
+        for _ in 0..120 {
+            plant.run(&mut tuner, 1.0, |node, _| if node == 3 { trouble } else { SOUND });
+            assert!(plant.limit > plant.demand, "at {}: {:#?}", plant.now, plant.sharings);
+        }
+        plant.run(&mut tuner, 30.0, one(3, SOUND));
+        assert!(plant.share(3) > 0.8, "{:#?}", plant.sharings);
+    }
+}
+
+#[test]
+fn a_node_that_flaps_is_not_chased() {
+    for period in [4.0, 6.0, 10.0] {
+        let (mut plant, mut tuner) = start("search", Layout::Dealt, 0.75);
+        let flaps = move |node, now: f64| if node == 0 && now % period < period / 2.0 { SLOW } else { SOUND };
+        plant.run(&mut tuner, 300.0, noisy(flaps));
+        assert!(plant.switches.len() <= 3, "{:#?}", plant.switches);
+        assert!(plant.sharings.len() <= 10, "{:#?}", plant.sharings);
+    }
+}
+
+#[test]
+fn a_bad_plan_is_left_for_the_best_and_the_gain_is_checked() {
+    for name in ["kestrel", "search", "receiver"] {
+        let (mut plant, mut tuner) = start(name, Layout::Unfused, 10.0);
+        plant.run(&mut tuner, 59.0, noisy(|_, _| SOUND));
+        plant.run(&mut tuner, 1.0, |_, _| SOUND);
+        let graph = &plant.present.compiled.graph;
+        let (_, best) = best(graph, &truth(graph, &[SOUND; NODES])).unwrap();
+        assert!(
+            plant.limit > 0.9 * best.prediction.rate && plant.switches.len() <= 4,
+            "{:#?}",
+            plant.switches
+        );
+        let (reason, outcome) = (&plant.switches[0].1, &plant.notes[0].1);
+        assert!(
+            ["should gain", "between", "a switch costs"].iter().all(|it| reason.contains(it)),
+            "{reason}"
+        );
+        assert!(outcome.contains("a gain of +"), "{outcome}");
+    }
+}
+
+fn scarce_disks(node: usize, _: f64) -> Condition {
+    Condition { disk: if node < 4 { 4e9 } else { 20e6 }, link: 4e9, ..SOUND }
+}
+
+#[test]
+fn scarce_disks_change_the_structure() {
+    let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 1.0);
+    let (graph, before) = (plant.present.compiled.graph.clone(), plant.present.compiled.summary());
+    let conditions: Vec<_> = (0..NODES).map(|node| scarce_disks(node, 0.0)).collect();
+    let dealt = Plant::new(&graph, NODES, Layout::Dealt, 1.0).present.compiled;
+    let dealt = retune_compiler::Proposal::of(dealt, &truth(&graph, &conditions)).unwrap();
+    plant.run(&mut tuner, 60.0, scarce_disks);
+    assert_ne!(plant.present.compiled.summary(), before);
+    assert!(plant.limit > 1.5 * dealt.prediction.rate && plant.switches.len() <= 3, "{:#?}", plant.switches);
+}
+
+#[test]
+fn a_switch_that_disappoints_is_undone_and_not_repeated() {
+    let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 1.0);
+    let before = plant.present.compiled.summary();
+    plant.hidden_loss = 4.0;
+    plant.run(&mut tuner, 300.0, scarce_disks);
+    let is_undone = plant.switches.get(1).is_some_and(|it| it.1.contains("the earlier plan returns"));
+    assert!(is_undone, "{:#?} {:#?}", plant.switches, plant.notes);
+    assert_eq!(plant.present.compiled.summary(), before);
+    assert!(plant.switches.last().unwrap().0 < 150.0, "{:#?}", plant.switches);
+}
+
+#[test]
+fn a_paused_tuner_only_measures() {
+    let (mut plant, mut tuner) = start("kestrel", Layout::Unfused, 1.0);
+    plant.paused = true;
+    plant.run(&mut tuner, 60.0, one(0, SLOW));
+    assert_eq!((plant.switches.len(), plant.sharings.len()), (0, 0));
+    plant.paused = false;
+    plant.run(&mut tuner, 10.0, one(0, SLOW));
+    assert_eq!(plant.switches.len(), 1);
+}
+
+/// `--nocapture` shows the time, which is not judged here.
+#[test]
+fn a_thousand_nodes() {
+    let graph = program("search");
+    let (mut plant, mut tuner) = (Plant::new(&graph, 1000, Layout::Unfused, 2.0), Tuner::new(&graph));
+    plant.run(&mut tuner, 40.0, noisy(|node, _| if node % 3 == 0 { SLOW } else { SOUND }));
+    assert!(!plant.switches.is_empty() && plant.share(3) < 0.5, "{}", plant.last_stay);
+    println!("the longest decision for 1,000 nodes took {:.0?}", plant.longest_decision);
+}

@@ -1,0 +1,4 @@
+//! The tuner in a closed loop with a made-up cluster, under made-up troubles and under recorded noise.
+
+mod cases;
+mod plant;
