@@ -5,10 +5,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
-const SEEDS: u32 = 120;
-
 struct Bug {
     name: &'static str,
+    /// The promise that the observer must find broken.
+    breaks: &'static str,
     /// Within the protocol's source.
     file: &'static str,
     sound: &'static str,
@@ -18,30 +18,35 @@ struct Bug {
 const BUGS: &[Bug] = &[
     Bug {
         name: "acknowledge on one copy",
+        breaks: "TwoCopies",
         file: "source/copies.rs",
         sound: "if let [first, second, ..] = holders[..] {",
         broken: "if let [first, ..] = holders[..] && let second = first {",
     },
     Bug {
         name: "acknowledge before the sync",
+        breaks: "TwoCopies",
         file: "node/ingress.rs",
         sound: "Ok(Some(label)), Some(receipt)) => {",
         broken: "Ok(label), Some(receipt)) => { let label = label.unwrap_or(item.label);",
     },
     Bug {
         name: "trim too early",
+        breaks: "TwoCopies",
         file: "controller/marks.rs",
         sound: "needed.unwrap_or(0)",
         broken: "needed.map_or(0, |frame| frame + u64::from(frame > 0))",
     },
     Bug {
         name: "history off by one at a cut",
+        breaks: "ExactOutput",
         file: "outlook.rs",
         sound: "|entry| entry.cut)",
         broken: "|entry| Position(entry.cut.0 + 1))",
     },
     Bug {
         name: "stale state after a cut",
+        breaks: "ExactOutput",
         file: "node/work/running.rs",
         sound: "Outcome::Made(parts) => {",
         broken: "Outcome::Made(mut parts) => {
@@ -54,18 +59,21 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "no removal of repeats",
+        breaks: "ExactOutput",
         file: "pull/mod.rs",
         sound: "let old = self.remove(id);",
         broken: "let old = Ask::new(id, ask.tag, ask.origin, ask.route.clone(), up.now);",
     },
     Bug {
         name: "update a table before the horizon",
-        file: "controller/requests.rs",
-        sound: "let horizon = view.marks.horizon;",
-        broken: "let horizon = view.marks.floor;",
+        breaks: "ExactOutput",
+        file: "controller/tables.rs",
+        sound: "(self.view(), self.view().marks.horizon);",
+        broken: "(self.view(), self.view().marks.floor);",
     },
     Bug {
         name: "accept other bytes for a position",
+        breaks: "OneContent",
         file: "source/writer.rs",
         sound: "if !agrees {",
         broken: "if !agrees && frame == u64::MAX {",
@@ -89,29 +97,44 @@ impl Bug {
 
 /// Works in `scratch`, so that no broken file or binary is ever mistaken for a sound one.
 pub fn run(sh: &Shell, scratch: &Path) -> Result<()> {
+    sh.remove_path(scratch.join("source"))?;
     let copy = sh.create_dir(scratch.join("source"))?;
-    cmd!(sh, "cp -a Cargo.toml Cargo.lock README.md crates docs programs scenarios xtask {copy}")
-        .quiet()
-        .run()?;
+    cmd!(sh, "cp -r Cargo.toml Cargo.lock crates programs python xtask {copy}").quiet().run()?;
     let (_inside, _target) = (sh.push_dir(&copy), sh.push_env("CARGO_TARGET_DIR", scratch));
-    let (retune, seeds) = (scratch.join("debug/retune"), format!("0..{SEEDS}"));
+    let failures = failing_seeds(sh)?;
+    ensure!(failures.is_empty(), "seeds fail with no bug planted: {failures:#?}");
+    println!("no bug: every seed passes");
+
     let mut missed = Vec::new();
     for bug in BUGS {
         let sound = sh.read_file(bug.path(&copy))?;
         sh.write_file(bug.path(&copy), bug.plant(&sound)?)?;
-        let built = cmd!(sh, "cargo build --quiet --package retune").quiet().run();
+        let failures = failing_seeds(sh).with_context(|| format!("with `{}` planted", bug.name))?;
         sh.write_file(bug.path(&copy), sound)?;
-        built.with_context(|| format!("`{}` does not compile", bug.name))?;
 
-        let report =
-            cmd!(sh, "{retune} sim --seeds {seeds}").quiet().ignore_status().ignore_stderr().read()?;
-        let failures: Vec<&str> = report.lines().filter(|line| line.starts_with("seed ")).collect();
-        println!("{}: caught by {} of {SEEDS} seeds", bug.name, failures.len());
-        failures.first().inspect(|first| println!("    {first:.140}"));
-        missed.extend(failures.is_empty().then_some(bug.name));
+        // A panic or a hang would be noticed anywhere, and says nothing of the checks.
+        let caught: Vec<_> =
+            failures.iter().filter(|line| line.contains(&format!(": {} at", bug.breaks))).collect();
+        let others = failures.len() - caught.len();
+        println!(
+            "{}: {} seeds break {}, and {others} more fail otherwise",
+            bug.name,
+            caught.len(),
+            bug.breaks
+        );
+        caught.first().inspect(|first| println!("    {first:.140}"));
+        missed.extend(caught.is_empty().then_some(bug.name));
     }
     ensure!(missed.is_empty(), "the simulator missed {missed:?}");
     Ok(())
+}
+
+fn failing_seeds(sh: &Shell) -> Result<Vec<String>> {
+    let test = cmd!(sh, "cargo test --quiet --package retune-sim --test main the_first_seeds -- --nocapture");
+    let output = test.quiet().ignore_status().output()?;
+    let report = String::from_utf8_lossy(&output.stdout);
+    ensure!(report.contains("outputs checked"), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(report.lines().filter(|line| line.starts_with("seed ")).map(String::from).collect())
 }
 
 #[test]

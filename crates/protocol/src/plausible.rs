@@ -56,3 +56,29 @@ impl Request {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases * 100))]
+
+        /// Small bytes are valid tags and lengths, and so lead deep into a message. What the machines make of
+        /// those that decode is tried in the simulator.
+        #[test]
+        fn any_bytes_are_refused_or_make_a_message_that_can_be_judged_and_sent_on(
+            tag in 0..32u8,
+            rest in prop::collection::vec(prop_oneof![8 => 0..3u8, 2 => 0..20u8, 1 => any::<u8>(), 1 => Just(0xff)], 0..200),
+        ) {
+            if let Ok(message) = postcard::from_bytes::<Message>(&[&[tag], &rest[..]].concat()) {
+                let _ = (message.right(), message.is_plausible());
+                let bytes = postcard::to_stdvec(&message).unwrap();
+                let again: Message = postcard::from_bytes(&bytes).unwrap();
+                prop_assert_eq!(postcard::to_stdvec(&again).unwrap(), bytes);
+            }
+        }
+    }
+}

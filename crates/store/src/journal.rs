@@ -84,6 +84,12 @@ impl Head {
         pages(&self.extents) / PAGES_PER_LEAF
     }
 
+    /// A leaf that the disk put in a head's place has a good checksum, and may decode as a head.
+    fn is_well_formed(&self) -> bool {
+        self.extents.first().is_some_and(|first| first.start == 0 && first.end >= FIRST_EXTENT.end)
+            && self.extents.iter().all(|extent| !extent.is_empty())
+    }
+
     fn pages_of(&self, index: u64) -> Vec<Extent> {
         let first = index * PAGES_PER_LEAF + self.generation % 2 * 2;
         window(&self.extents, first..first + 2)
@@ -114,7 +120,7 @@ impl Head {
         let mut heads = Vec::<Head>::new();
         for turn in [0, 0, 1, 1] {
             let is_new = |head: &Head| {
-                head.generation % 2 == turn && heads.iter().all(|seen| seen.nonce != head.nonce)
+                head.is_well_formed() && head.generation % 2 == turn && heads.iter().all(|seen| seen.nonce != head.nonce)
             };
             let head = either_copy(disk, &[2 * turn..2 * turn + 2], is_new)?;
             heads.extend(head);
@@ -144,8 +150,8 @@ fn either_copy<T: DeserializeOwned>(
     let (mut buffer, mut failed_before) = (Buffer::new(PAGE), false);
     for page in copies.iter().cloned().flatten() {
         match disk.read(page, &mut buffer).map(|()| unseal(&buffer)) {
-            Ok(Ok(body)) => match postcard::from_bytes(body) {
-                Ok(value) if fits(&value) => return Ok(Some(value)),
+            Ok(Ok(body)) => match postcard::take_from_bytes(body) {
+                Ok((value, [])) if fits(&value) => return Ok(Some(value)),
                 _ => {}
             },
             Ok(Err(Error::Corrupt)) => {}

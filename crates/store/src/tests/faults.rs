@@ -120,6 +120,16 @@ impl History {
         assert!(self.synced.values().all(|record| self.store.read(&record.label).unwrap() == *record));
     }
 
+    fn spoil_a_page(&mut self, below: usize) {
+        let cache = &mut self.disk.state().cache;
+        let [from, to] = [(); 2].map(|()| self.random.random_range(0..below.min(cache.len()) / 4096) * 4096);
+        match self.random.random_range(0..3) {
+            0 => cache.copy_within(from..from + 4096, to),
+            1 => cache[to..to + 4096].fill(0),
+            _ => self.random.fill(&mut cache[to..to + 4096]),
+        }
+    }
+
     fn flip_a_bit(&mut self, below: usize) {
         let cache = &mut self.disk.state().cache;
         // Journal pages are mostly padding, so aim at the start of a page.
@@ -167,6 +177,15 @@ proptest! {
     fn many_flipped_bits_never_give_wrong_bytes(seed: u64, flips in 1..100, in_journal: bool) {
         let mut history = History::before_harm(seed);
         (0..flips).for_each(|_| history.flip_a_bit(if in_journal { 1 << 18 } else { usize::MAX }));
+        let found = history.reopen();
+        history.check_after_harm(found);
+    }
+
+    /// A disk can put a write in the wrong place, and then every checksum within it is right.
+    #[test]
+    fn pages_of_noise_of_zeros_or_from_elsewhere_never_give_wrong_bytes(seed: u64, pages in 1..20, in_journal: bool) {
+        let mut history = History::before_harm(seed);
+        (0..pages).for_each(|_| history.spoil_a_page(if in_journal { 1 << 18 } else { usize::MAX }));
         let found = history.reopen();
         history.check_after_harm(found);
     }
