@@ -40,9 +40,21 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "history off by one at a cut",
         breaks: "ExactOutput",
-        file: "outlook.rs",
-        sound: "|entry| entry.cut)",
-        broken: "|entry| Position(entry.cut.0 + 1))",
+        file: "node/work/running.rs",
+        sound: "let given = entry.needs.iter().chain(&entry.carry).cloned().collect();",
+        broken: "let mut given: Vec<Part> = entry.needs.iter().chain(&entry.carry).cloned().collect();
+            let cuts = up.view().plans.log.iter().map(|entry| entry.cut);
+            for cut in cuts.filter(|cut| cut.0 > 0 && task.positions.contains(cut)) {
+                let front = plan.graph.front(cut, &vec![u64::MAX; plan.graph.inputs.len()]);
+                for part in given.iter_mut().take(entry.needs.len()) {
+                    let is_input = matches!(plan.graph[part.name.stream].writer, retune_graph::Writer::Input(_));
+                    if !is_input && part.name.tokens.start < plan.graph.written(&front, part.name.stream) {
+                        let mut bytes = part.bytes.to_vec();
+                        bytes.rotate_right(part.bytes.len() / part.name.token_count() as usize);
+                        part.bytes = bytes.into();
+                    }
+                }
+            }",
     },
     Bug {
         name: "stale state after a cut",

@@ -120,7 +120,9 @@ impl Head {
         let mut heads = Vec::<Head>::new();
         for turn in [0, 0, 1, 1] {
             let is_new = |head: &Head| {
-                head.is_well_formed() && head.generation % 2 == turn && heads.iter().all(|seen| seen.nonce != head.nonce)
+                head.is_well_formed()
+                    && head.generation % 2 == turn
+                    && heads.iter().all(|seen| seen.nonce != head.nonce)
             };
             let head = either_copy(disk, &[2 * turn..2 * turn + 2], is_new)?;
             heads.extend(head);

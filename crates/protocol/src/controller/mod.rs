@@ -11,6 +11,7 @@ mod marks;
 mod membership;
 mod planning;
 mod requests;
+mod stalls;
 mod status;
 mod switch;
 mod tables;

@@ -26,7 +26,7 @@ impl Controller {
     }
 
     /// As measured, unless the tuner is paused: then no plan depends on timing.
-    fn machines(&self, nodes: &[NodeId]) -> Machines {
+    pub(super) fn machines(&self, nodes: &[NodeId]) -> Machines {
         let known = self.known_machines(nodes);
         match &self.tuner {
             Some(tuner) if self.view().plans.tune => tuner.machines(&known),
@@ -57,6 +57,7 @@ impl Controller {
         let proposal = match target {
             Target::Best => best_where(graph, &machines, &Layout::ALL, |new| {
                 present.is_none_or(|old| *old.plan != *new.plan())
+                    && self.lagging_state(&new.compiled).is_none()
             })
             .or_else(|_| best(graph, &machines))
             .map(|(_, proposal)| proposal),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_compiler::NodeId;
+use retune_compiler::{NodeId, Proposal};
 use retune_graph::Position;
 
 use super::log::edit;
@@ -10,12 +10,14 @@ use super::switch::MOST_PLANS;
 use super::{Controller, Pending};
 use crate::machine::ms;
 use crate::outlook::Running;
-use crate::request::{Reply, Request, Submission, Switch};
+use crate::request::{Reply, Request, Submission, Switch, Target};
 use crate::view::{RunId, State, Subscription, TableEntry};
 
 /// A switch has taken over when output passes its cut, or after this long if none does.
 const TAKEOVER_PATIENCE: Duration = ms(1000);
 const FLOWING_TAKEOVER_PATIENCE: Duration = ms(10_000);
+/// A switch that would stall output waits this long for a better moment, and is then refused.
+const STALL_PATIENCE: Duration = ms(15_000);
 
 /// `Ok(None)` means not yet.
 pub(super) type Outcome = Result<Option<Reply>, String>;
@@ -131,7 +133,7 @@ impl Controller {
         self.log.draft.refresh();
         self.start_tuner();
         let begun =
-            self.begin_switch(Switch { stop_the_world: false, ..first_plan }, "the first plan".into());
+            self.begin_switch(Switch { stop_the_world: false, ..first_plan }, "the first plan".into(), false);
         let begun = begun.and_then(|_| self.check_disks());
         if begun.is_err() {
             self.stop()?;
@@ -156,7 +158,13 @@ impl Controller {
         DONE
     }
 
-    fn begin_switch(&mut self, switch: Switch, reason: String) -> Result<u64, String> {
+    /// `None` if it would stall output just now, and `can_wait`.
+    fn begin_switch(
+        &mut self,
+        switch: Switch,
+        mut reason: String,
+        can_wait: bool,
+    ) -> Result<Option<u64>, String> {
         let without =
             switch.without.iter().map(|name| self.node_named(name)).collect::<Result<Vec<_>, _>>()?;
         let nodes: Vec<NodeId> =
@@ -164,13 +172,23 @@ impl Controller {
         if nodes.is_empty() {
             return Err("that leaves no node to do the work".into());
         }
-        let proposal = self.plan_for(&switch.to, &nodes)?;
+        let mut proposal = self.plan_for(&switch.to, &nodes)?;
+        if let (Target::Plan(_), false) = (&switch.to, switch.stop_the_world)
+            && let Some(choices) = self.with_shorter_units(&proposal.compiled)
+            && let Ok(shorter) = Proposal::new(&proposal.compiled.graph, &choices, &self.machines(&nodes))
+        {
+            proposal = shorter;
+            reason += "; its spans were cut to a frame, or at this rate filling them would stall output";
+        }
+        if let Some(why) = self.lagging_state(&proposal.compiled).filter(|_| !switch.stop_the_world) {
+            return if can_wait { Ok(None) } else { Err(why) };
+        }
         let plans = edit!(self, plans);
         (plans.without, plans.target) = (without, switch.to);
         if self.view().placements.0.is_empty() {
             self.place(proposal.shares.clone(), Vec::new());
         }
-        Ok(self.propose(proposal, nodes, switch.stop_the_world, reason))
+        Ok(Some(self.propose(proposal, nodes, switch.stop_the_world, reason)))
     }
 
     fn switch(&mut self, switch: Switch, pending: &mut Pending) -> Outcome {
@@ -180,12 +198,15 @@ impl Controller {
             let plans = self.view().plans.log.len();
             let has_room = plans < MOST_PLANS || self.now > self.switched + FLOWING_TAKEOVER_PATIENCE;
             if self.switching.is_none() && plans > 0 && has_room {
-                pending.epoch = Some(self.begin_switch(switch, "the operator asked for it".into())?);
+                let can_wait = self.now < *pending.since.get_or_insert(self.now) + STALL_PATIENCE;
+                pending.epoch = self.begin_switch(switch, "the operator asked for it".into(), can_wait)?;
                 self.hold_tuner();
             }
             return Ok(None);
         };
         let Some(entry) = self.view().plans.log.iter().find(|entry| entry.epoch >= epoch) else {
+            // If it was dropped, it is begun again.
+            pending.epoch.take_if(|_| self.switching.is_none());
             return Ok(None);
         };
         let is_flowing =

@@ -66,6 +66,16 @@ impl Controller {
             switching.nodes.iter().copied().partition(is_ready);
         // A node is ready only when it has the tables, which must be on two before anything is computed.
         let is_safe = !is_first || self.view().roster.serving().filter(is_ready).count() >= 2;
+        // A reader may have fallen behind while the nodes prepared. Only a lost node is worth that stall.
+        let is_whole = self.view().plans.basis.iter().all(|&node| self.view().roster.serves(node));
+        let plan = self.log.draft.run.as_ref().and_then(|run| run.plans.get(&proposed.epoch));
+        if let Some(why) =
+            plan.filter(|_| unready.is_empty() && is_whole).and_then(|plan| self.lagging_state(plan))
+        {
+            (self.switching, edit!(self, plans).proposed) = (None, None);
+            self.log.draft.refresh();
+            return self.decide(None, format!("a switch was dropped, because {why}"));
+        }
         if unready.is_empty() {
             return if is_safe {
                 self.commit_plan()

@@ -66,10 +66,13 @@ impl Controller {
                     self.place(shares, basis.clone());
                     self.note(DecisionKind::Shares, None, reason);
                 }
-                Action::Switch(proposal) => {
-                    edit!(self, plans).target = Target::Best;
-                    self.propose(*proposal, basis.clone(), false, reason);
-                }
+                Action::Switch(proposal) => match self.lagging_state(&proposal.compiled) {
+                    Some(why) => self.note(DecisionKind::Stay, None, format!("{reason}; but {why}")),
+                    None => {
+                        edit!(self, plans).target = Target::Best;
+                        self.propose(*proposal, basis.clone(), false, reason);
+                    }
+                },
             }
         }
     }

@@ -50,3 +50,12 @@ fn a_table_can_go_back_to_contents_that_have_just_expired() {
         scenario
     });
 }
+
+/// In each, the last switch once held output up for over 500 ms. The first three tie an output to state whose
+/// own reader lags under a backlog, the next two to state that nobody reads, and the last has very long units.
+#[test]
+fn no_switch_is_made_that_must_stall() {
+    let calm = |seed| Scenario::without_faults(seed, None, true);
+    let scenarios = [calm(531), calm(807), calm(3265), calm(671), calm(1833), calm(1686)];
+    holds(0..6, |index| scenarios[index as usize].clone());
+}

@@ -20,7 +20,7 @@ use super::serve::Asker;
 use crate::block::Key;
 use crate::plausible::LAST_TOKEN;
 use crate::pull::Puller;
-use crate::route::Origin;
+use crate::route::{Origin, awaited};
 use crate::uplink::Uplink;
 use crate::{Job, Time};
 
@@ -53,6 +53,8 @@ struct Entry {
     /// The needs that it neither has nor is asking for.
     unasked: Vec<Name>,
     carry: Vec<Part>,
+    /// No subscribed output depends on it, so it is wanted only for a snapshot or a cut.
+    is_unread: bool,
     /// Only for a task that goes to holders.
     home: Option<stealing::Home>,
 }
@@ -146,6 +148,7 @@ impl Work {
         let entry = Entry {
             bytes: names.map(|name| plan.graph.bytes(name)).sum(),
             home: plan.nodes(job.task).is_none().then(|| stealing::Home::new(plan.home_frame(job.task))),
+            is_unread: is_unread(up, &plan, job.task.piece),
             askers: BTreeSet::new(),
             phase: Phase::StandingBy,
             since: up.now,
@@ -274,6 +277,12 @@ impl Work {
         self.tally.pieces.clear();
         self.tally.fault = None;
     }
+}
+
+fn is_unread(up: &Uplink, plan: &Compiled, piece: usize) -> bool {
+    let mut streams = up.view().subscriptions.iter().map(|it| plan.graph.outputs[it.output].stream);
+    let stage = plan.plan.pieces[piece].stages[0];
+    plan.graph.is_sequential() && !streams.any(|stream| awaited(plan, stream).contains(&stage))
 }
 
 fn task_of(up: &Uplink, job: Job) -> Option<(Arc<Compiled>, Task)> {

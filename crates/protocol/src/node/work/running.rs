@@ -46,6 +46,15 @@ impl Work {
             work.entries[job].task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
         };
         while self.running.len() < self.cores {
+            // Unread state catches up in bursts and is always the oldest, so it must not have every turn.
+            let mut read = self.ready.iter().map(|&(_, job)| job).filter(|job| !self.entries[job].is_unread);
+            if self.ready.first().is_some_and(|(_, job)| self.entries[job].is_unread)
+                && self.next_ticket.is_multiple_of(2)
+                && let Some(job) = read.find(|job| can_run(self, job))
+            {
+                self.run(up, job, tables);
+                continue;
+            }
             let own = self.ready.iter().copied().find(|(_, job)| can_run(self, job));
             if self.running.len() + self.cores_reserved(up) >= self.cores
                 && !own.is_some_and(|(_, job)| self.is_taken(job))

@@ -1,0 +1,67 @@
+//! Some plans would hold output up at the cut however smoothly they took over. The controller does not make
+//! those switches, since it has promised that none stalls.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use retune_compiler::{Choices, Compiled};
+use retune_graph::Position;
+
+use super::Controller;
+use crate::machine::ms;
+use crate::route::awaited;
+
+/// What a new plan may add to the wait for an output. The rest of the promise's 500 ms is for the work itself.
+const BEARABLE: Duration = ms(350);
+
+impl Controller {
+    fn present_plan(&self) -> Option<&Compiled> {
+        self.log.draft.run.as_ref()?.plans.get(&self.view().plans.log.last()?.epoch).map(|plan| &**plan)
+    }
+
+    /// State advances only as far as somebody asks. If `new` ties an output to state that has been left behind,
+    /// that output must wait until the state has caught up.
+    pub(super) fn lagging_state(&self, new: &Compiled) -> Option<String> {
+        let (present, graph) = (self.present_plan()?, &new.graph);
+        let bearable = self.flow.delivery.over(BEARABLE);
+        if bearable == 0 || !graph.is_sequential() {
+            return None;
+        }
+        let confirmed = self.view().subscriptions.iter().map(|subscription| {
+            let stream = graph.outputs[subscription.output].stream;
+            (stream, graph.position_of(stream, subscription.confirmed))
+        });
+        let reading = || self.consumers().map(|(consumer, stream)| (stream, consumer.answered));
+        let readers: Vec<_> =
+            reading().chain(confirmed).map(|(stream, at)| (awaited(present, stream), at)).collect();
+        let reached = |stage| {
+            let drawing = readers.iter().filter(|(stages, _)| stages.contains(&stage));
+            drawing.map(|&(_, at)| at).fold(self.view().marks.floor, Position::max)
+        };
+        let unit = present.plan.pieces.iter().map(|piece| piece.span).max()?;
+        reading().find_map(|(stream, at)| {
+            let stage = awaited(new, stream).into_iter().find(|&stage| graph[stage].is_sequential() && reached(stage).0 + unit + bearable < at.0)?;
+            Some(format!(
+                "`{}` would stall until the state of `{}` had caught up; first read the outputs that follow from it",
+                graph[stream].name, graph[stage].name
+            ))
+        })
+    }
+
+    /// A unit starts only when all its input has come. The compiler allows for that, but a person may not have.
+    /// Returns the same choices with units of a frame at most, if the plan's own take too long to fill.
+    pub(super) fn with_shorter_units(&self, new: &Compiled) -> Option<Choices> {
+        let (ingress, frame) = (&self.flow.ingress, new.graph.frame);
+        let is_too_long = filling(new) > filling(self.present_plan()?).max(frame + ingress.over(BEARABLE));
+        let mut choices = Choices::of(new);
+        for piece in &mut choices.pieces {
+            (piece.span, piece.tile) = (piece.span.min(frame), piece.tile.min(frame));
+        }
+        (ingress.rate() > 0.0 && is_too_long && choices != Choices::of(new)).then_some(choices)
+    }
+}
+
+/// The positions for which an output may wait. Pieces with equal spans fill together.
+fn filling(plan: &Compiled) -> u64 {
+    plan.plan.pieces.iter().map(|piece| piece.span).collect::<BTreeSet<_>>().into_iter().sum()
+}
