@@ -72,9 +72,14 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "no removal of repeats",
         breaks: "ExactOutput",
-        file: "pull/mod.rs",
-        sound: "let old = self.remove(id);",
-        broken: "let old = Ask::new(id, ask.tag, ask.origin, ask.route.clone(), up.now);",
+        file: "consumer.rs",
+        sound: "self.puller.answer(&mut self.up, node, id, crc, body)",
+        broken: "self.puller.answer(&mut self.up, node, id, crc, body.clone()).or_else(|| {
+                let reading = self.reading.as_mut()?;
+                let first = reading.delivered.checked_sub(1)?;
+                reading.ready.push_back(Delivery { first, count: 1, bytes: body, epoch: 0 });
+                None
+            })",
     },
     Bug {
         name: "update a table before the horizon",
