@@ -74,10 +74,11 @@ impl Controller {
     }
 
     pub(super) fn move_marks(&mut self) {
-        let (Some(run), keep) = (&self.log.draft.run, self.keep()) else { return };
+        let (Some(run), Some(settings)) = (&self.log.draft.run, self.view().run.as_ref()) else { return };
+        let (lead, keep) = (settings.lead.unwrap_or_default(), settings.keep);
         let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
         marks.ingested = marks.ingested.max(self.ingested(run));
-        self.flow.trail.record(self.now, marks.ingested, keep);
+        self.flow.trail.record(self.now, &marks, lead, keep);
         let confirmed = self.confirmed(run).min(marks.ingested);
         if graph.is_sequential() {
             self.move_snapshot(&mut marks, confirmed, snapshot_interval(&graph));
@@ -193,10 +194,6 @@ impl Controller {
         !self.is_quiet(node) && self.report(node).is_some_and(|report| report.disk_trouble.is_none())
     }
 
-    fn keep(&self) -> Duration {
-        self.view().run.as_ref().map_or(Duration::ZERO, |run| run.keep)
-    }
-
     /// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
     fn move_limit(&self, run: &Running, marks: &mut Marks) {
         let (graph, view) = (&run.graph, self.view());
@@ -216,7 +213,7 @@ impl Controller {
             .enumerate()
             .map(|(input, endpoint)| frame_of(graph, input, first[endpoint.stream.0]))
             .min();
-        let wanted_from = self.flow.trail.back(self.keep()).map_or(0, |position| position.0);
+        let wanted_from = self.flow.trail.kept_from(view.run.as_ref().map_or(Duration::ZERO, |run| run.keep));
         let kept_from = wanted_from.max(marks.ingested.0.saturating_sub(fits / 2)) / graph.frame;
         marks.first_frame = marks.first_frame.max(needed.unwrap_or(0).min(kept_from));
 
@@ -224,10 +221,9 @@ impl Controller {
         marks.limit = marks.limit.max(Position(least.max(marks.first_frame * graph.frame + fits)));
     }
 
-    /// The lead builds up as the stream keeps moving, so that a short burst does not push updates far off.
     fn move_horizon(&self, run: &Running, marks: &mut Marks) {
         let Some(lead) = self.view().run.as_ref().and_then(|run| run.lead) else { return };
-        let ahead = self.flow.ingress.over(lead.min(self.flow.ingress.moving_for() * 2));
+        let ahead = self.flow.trail.ahead(lead);
         let front = run.graph.front(Position(marks.ingested.0 + ahead), &run.bounds.ends);
         marks.horizon = marks.horizon.max(run.graph.tables_needed(&front));
     }

@@ -15,6 +15,7 @@ mod stalls;
 mod status;
 mod switch;
 mod tables;
+mod trail;
 mod tuning;
 mod waiting;
 

@@ -1,0 +1,117 @@
+//! When ingress reached each position, which turns the seconds of `lead` and `keep` into positions.
+//!
+//! A recent rate will not do for that. The marks only rise, so one burst would push the horizon too far off,
+//! and one pause would release all that was kept.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+use crate::machine::ms;
+use crate::view::Marks;
+
+/// A stream that has not moved for this long is at rest.
+const AT_REST: Duration = ms(3000);
+/// The pace is taken over two leads, so that a stall and the burst after it cancel, and over this at least.
+const LEAST_PACE_OVER: Duration = ms(2000);
+
+#[derive(Default)]
+pub(super) struct Trail {
+    steps: VecDeque<(Time, u64)>,
+    /// The first step of the present spell of movement. How long that one took is not known.
+    spell_began: Option<Time>,
+    /// How far ahead the last leader had the horizon, until the stream next rests.
+    inherited: u64,
+}
+
+impl Trail {
+    pub fn record(&mut self, now: Time, marks: &Marks, lead: Duration, keep: Duration) {
+        match self.steps.back() {
+            None => self.inherited = marks.horizon.0.saturating_sub(marks.ingested.0),
+            Some(&(_, last)) if marks.ingested.0 <= last => return,
+            Some(&(then, _)) if now >= then + AT_REST => (self.spell_began, self.inherited) = (Some(now), 0),
+            Some(_) => _ = self.spell_began.get_or_insert(now),
+        }
+        self.steps.push_back((now, marks.ingested.0));
+        let span = keep.max(pace_over(lead));
+        while self.steps.get(1).is_some_and(|&(then, _)| now - then >= span) {
+            self.steps.pop_front();
+        }
+    }
+
+    /// The last step that is so much older than the newest, unless that was before this leader's time.
+    fn before(&self, time: Duration) -> Option<(Time, u64)> {
+        let moment = self.steps.back()?.0.checked_sub(time)?;
+        Some(self.steps[self.steps.partition_point(|&(then, _)| then <= moment).checked_sub(1)?])
+    }
+
+    /// The position from which input is still to be kept.
+    pub fn kept_from(&self, keep: Duration) -> u64 {
+        self.before(keep).map_or(0, |(_, position)| position)
+    }
+
+    /// The lead in positions. It builds up as the stream keeps moving, so that a short burst does not push
+    /// updates far off.
+    pub fn ahead(&self, lead: Duration) -> u64 {
+        let (Some(&(now, position)), Some(began)) = (self.steps.back(), self.spell_began) else { return 0 };
+        let (then, earlier) = self.before(pace_over(lead).min(now - began)).unwrap_or((now, position));
+        let (moved, time) = (position - earlier, now - then);
+        if time * 2 <= lead {
+            return self.inherited.max(2 * moved);
+        }
+        (moved as f64 * lead.div_duration_f64(time)) as u64
+    }
+}
+
+fn pace_over(lead: Duration) -> Duration {
+    lead.saturating_mul(2).max(LEAST_PACE_OVER)
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_graph::Position;
+
+    use super::*;
+
+    const LEAD: Duration = ms(5000);
+    const KEEP: Duration = ms(3000);
+
+    /// Positions are milliseconds of the stream. Returns the lead after each step.
+    fn follow(trail: &mut Trail, horizon: u64, steps: impl IntoIterator<Item = (u64, u64)>) -> Vec<u64> {
+        let leads = steps.into_iter().map(|(time, position)| {
+            let marks =
+                Marks { ingested: Position(position), horizon: Position(horizon), ..Marks::default() };
+            trail.record(ms(time), &marks, LEAD, KEEP);
+            trail.ahead(LEAD)
+        });
+        leads.collect()
+    }
+
+    fn steady(times: std::ops::Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        times.step_by(50).map(|time| (time, time))
+    }
+
+    #[test]
+    fn a_new_leader_keeps_the_lead_though_its_first_reading_is_stale() {
+        let leads = follow(
+            &mut Trail::default(),
+            15_000,
+            [(12_500, 10_000)].into_iter().chain(steady(12_550..30_000)),
+        );
+        assert!(leads[1..].iter().all(|lead| lead.abs_diff(5000) <= 1), "{leads:?}");
+    }
+
+    #[test]
+    fn a_stall_and_the_burst_after_it_cancel() {
+        let trail = &mut Trail::default();
+        follow(trail, 0, steady(0..20_000));
+        assert!(follow(trail, 0, steady(22_000..40_000)).iter().all(|lead| lead.abs_diff(5000) <= 1));
+    }
+
+    #[test]
+    fn a_pause_releases_nothing() {
+        let trail = &mut Trail::default();
+        follow(trail, 0, steady(0..10_001).chain([(60_000, 10_000)]));
+        assert_eq!(trail.kept_from(KEEP), 7000);
+    }
+}
