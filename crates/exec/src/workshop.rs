@@ -1,13 +1,14 @@
 //! The kernels of one run, built once and shared by all workers and all plans.
 
+use std::any::Any;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::{Compiled, Link, Task, links};
-use retune_graph::{Fault, Graph, Kernel, Name, Part, Shape, Slice, StageId, StreamId};
+use retune_graph::{Fault, Graph, Kernel, Name, Part, Region, Shape, Slice, StageId, StreamId};
 
 use crate::plain::Plain;
 use crate::schedule::{self, Scratch};
@@ -40,10 +41,15 @@ struct Key {
 /// Locked while its tool is built, so that a second worker waits for that instead of building another.
 type Slot = Arc<Mutex<Option<Arc<Tool>>>>;
 
+/// One stage's part of one version of a table.
+type TableSlice = (StageId, Region, Hash);
+
 /// The kernels that one process has built for one run, shared by its workers and by all plans.
 #[derive(Default)]
 pub struct Workshop {
     tools: Mutex<HashMap<Key, Slot>>,
+    /// So that new gains, or a chain that an update breaks, need no second copy of the weights.
+    arrangements: Mutex<HashMap<TableSlice, Weak<dyn Any + Send + Sync>>>,
 }
 
 impl Workshop {
@@ -57,7 +63,7 @@ impl Workshop {
     ) -> Result<(), Stopped> {
         for (link, keys) in lasting_keys(plan, piece, slice, tables) {
             for key in keys {
-                tool(&self.slot(&key), &plan.graph, &link, &key, tables)?;
+                self.tool(&self.slot(&key), &plan.graph, &link, &key, tables)?;
             }
         }
         Ok(())
@@ -110,11 +116,59 @@ impl Workshop {
                 let key = Key::new(graph, &link, &task.slice, versions.hashes(&link, stretch.start));
                 // The shorter chains serve only this task, and are not worth their memory afterwards.
                 let slot = if usual.contains(&link.stages) { self.slot(&key) } else { Slot::default() };
-                tools.push((stretch.end, tool(&slot, graph, &link, &key, tables)?));
+                tools.push((stretch.end, self.tool(&slot, graph, &link, &key, tables)?));
             }
             steps.push(Step::new(graph, link, firings, tools, task, given));
         }
         schedule::run(graph, piece.tile, task, given, &mut steps, scratch, abandoned)
+    }
+
+    fn tool(
+        &self,
+        slot: &Slot,
+        graph: &Graph,
+        link: &Link,
+        key: &Key,
+        tables: &dyn Tables,
+    ) -> Result<Arc<Tool>, Stopped> {
+        let mut slot = lock(slot);
+        match &*slot {
+            Some(tool) => Ok(tool.clone()),
+            None => Ok(slot.insert(Arc::new(self.build(graph, link, key, tables)?)).clone()),
+        }
+    }
+
+    fn build(&self, graph: &Graph, link: &Link, key: &Key, tables: &dyn Tables) -> Result<Tool, Stopped> {
+        let used = link
+            .stages
+            .iter()
+            .flat_map(|&stage| graph[stage].tables.iter().map(move |&table| (stage, table)));
+        let used: Vec<_> =
+            used.zip(&key.tables).map(|((stage, table), &hash)| (stage, &graph[table].shape, hash)).collect();
+        let read = |used: &[(StageId, &Shape, Hash)]| {
+            let contents = used.iter().map(|&(_, shape, hash)| {
+                sliced(tables, &hash, shape, &key.slice).ok_or(Stopped::NoTable(hash))
+            });
+            contents.collect::<Result<Vec<_>, _>>()
+        };
+        let Some(recipe) = &link.recipe else {
+            return Ok(Tool::Plain(Plain::new(graph, link.first(), &key.slice, read(&used)?)));
+        };
+        let Some((&(stage, shape, hash), others)) = used.split_last() else {
+            return Ok(Tool::Kernel(recipe.build(&[])));
+        };
+        let last = (stage, shape.region(&key.slice), hash);
+        let shared = lock(&self.arrangements).get(&last).and_then(Weak::upgrade);
+        if let Some(shared) = shared
+            && let Some(kernel) = recipe.build_around(&read(others)?, shared)
+        {
+            return Ok(Tool::Kernel(kernel));
+        }
+        let kernel = recipe.build(&read(&used)?);
+        let mut arrangements = lock(&self.arrangements);
+        arrangements.retain(|_, arrangement| arrangement.strong_count() > 0);
+        arrangements.extend(kernel.arrangement().map(|arrangement| (last, Arc::downgrade(&arrangement))));
+        Ok(Tool::Kernel(kernel))
     }
 
     fn slot(&self, key: &Key) -> Slot {
@@ -141,28 +195,6 @@ fn lasting_keys(plan: &Compiled, piece: usize, slice: &Slice, tables: &dyn Table
         (link, keys)
     });
     keyed.collect()
-}
-
-fn tool(
-    slot: &Slot,
-    graph: &Graph,
-    link: &Link,
-    key: &Key,
-    tables: &dyn Tables,
-) -> Result<Arc<Tool>, Stopped> {
-    let mut slot = lock(slot);
-    if let Some(tool) = &*slot {
-        return Ok(tool.clone());
-    }
-    let mut contents = Vec::new();
-    for (&table, hash) in link.stages.iter().flat_map(|&stage| &graph[stage].tables).zip(&key.tables) {
-        contents.push(sliced(tables, hash, &graph[table].shape, &key.slice).ok_or(Stopped::NoTable(*hash))?);
-    }
-    let tool = match &link.recipe {
-        Some(recipe) => Tool::Kernel(recipe.build(&contents)),
-        None => Tool::Plain(Plain::new(graph, link.first(), &key.slice, contents)),
-    };
-    Ok(slot.insert(Arc::new(tool)).clone())
 }
 
 /// A table's slice, aligned for its elements. Only the rows that it touches are read, so that preparing a plan

@@ -1,6 +1,8 @@
 //! Kernels: code that does many firings of one or several stages at once, to the plain definition's bits.
 
+use std::any::Any;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -32,10 +34,23 @@ pub trait Recipe: Send + Sync {
 
     /// `tables` are those of the covered stages, in order and already sliced.
     fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel>;
+
+    /// The same with `last` in place of the last table, if that is an arrangement which it can use.
+    fn build_around(&self, _others: &[Bytes], _last: Arrangement) -> Option<Box<dyn Kernel>> {
+        None
+    }
 }
+
+/// A kernel's own form of a table.
+pub type Arrangement = Arc<dyn Any + Send + Sync>;
 
 pub trait Kernel: Send + Sync {
     fn run(&self, batch: Batch<'_>) -> Result<(), Fault>;
+
+    /// Its last table, if that is so large that kernels which differ only in other ways should share it.
+    fn arrangement(&self) -> Option<Arrangement> {
+        None
+    }
 }
 
 /// All that a batch reads on one port, possibly scattered, so that input is used where it arrived.

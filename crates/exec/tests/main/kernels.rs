@@ -69,3 +69,20 @@ fn a_task_stops_when_abandoned_or_short_of_a_table() {
     assert!(matches!(run(&workshop, &chain, &plan, 1, &chain.tables, true), Err(Stopped::Abandoned)));
     assert!(run(&workshop, &chain, &plan, 1, &chain.tables, false).is_ok());
 }
+
+#[test]
+fn new_gains_need_no_second_copy_of_the_weights_even_in_the_middle_of_an_output() {
+    let mut chain = Telescope::new("kestrel", 10);
+    let (plan, workshop) = (chain.plan(Layout::Dealt, &Machines::alike(2)), Workshop::default());
+    workshop.prepare(&plan, 0, &Slice::default(), &chain.tables).unwrap();
+    chain.change_tables(5 * chain.graph.frame + 1);
+    let weights = chain.graph.table("weights").unwrap().0;
+    chain.tables[weights].pop();
+    let mut without_weights = chain.tables.clone();
+    without_weights[weights][0].bytes.clear();
+    for unit in 1..10 {
+        let [shared, afresh] = [(&workshop, &without_weights), (&Workshop::default(), &chain.tables)]
+            .map(|(workshop, tables)| run(workshop, &chain, &plan, unit, tables, false).unwrap());
+        assert!(shared[0].bytes == afresh[0].bytes);
+    }
+}

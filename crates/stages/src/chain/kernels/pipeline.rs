@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytemuck::cast_slice_mut;
 use bytes::Bytes;
-use retune_graph::{Batch, Fault, Kernel, Op, Recipe};
+use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe};
 
 use super::beamformer::{Beamformer, Multiplier};
 use super::beams::{BeamWriter, Detector, HELD_CHANNELS, Powers};
@@ -48,6 +48,14 @@ impl<S: Simd> Pipeline<S> {
 
     fn spectra_per_firing(&self) -> u64 {
         self.integrate.unwrap_or(1) as u64
+    }
+
+    fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S>>>) -> Box<dyn Kernel> {
+        let Pipeline { antennas, channels, .. } = *self;
+        let filter = self.channelize().map(|op| Filter::new(op.coefficients()));
+        let corrected = filter.as_ref().filter(|_| self.corrects);
+        let gains = corrected.map(|filter| Gains::new::<S>(&tables[0], antennas, channels, filter.greatest));
+        Box::new(Built { pipeline: self.clone(), filter, gains, weights })
     }
 }
 
@@ -96,15 +104,13 @@ impl<S: Simd> Recipe for Pipeline<S> {
     }
 
     fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel> {
-        let Pipeline { simd, antennas, channels, .. } = *self;
-        let filter = self.channelize().map(|op| Filter::new(op.coefficients()));
-        let corrected = filter.as_ref().filter(|_| self.corrects);
-        Box::new(Built {
-            pipeline: self.clone(),
-            gains: corrected.map(|filter| Gains::new::<S>(&tables[0], antennas, channels, filter.greatest)),
-            filter,
-            weights: self.beams.map(|beams| Weights::new(simd, &tables[tables.len() - 1], antennas, beams)),
-        })
+        let weights = |beams| Weights::new(self.simd, &tables[tables.len() - 1], self.antennas, beams);
+        self.assemble(tables, self.beams.map(weights).map(Arc::new))
+    }
+
+    fn build_around(&self, others: &[Bytes], last: Arrangement) -> Option<Box<dyn Kernel>> {
+        let weights = self.beams.and(last.downcast().ok())?;
+        Some(self.assemble(others, Some(weights)))
     }
 }
 
@@ -112,7 +118,7 @@ struct Built<S> {
     pipeline: Pipeline<S>,
     filter: Option<Filter>,
     gains: Option<Gains>,
-    weights: Option<Weights<S>>,
+    weights: Option<Arc<Weights<S>>>,
 }
 
 /// A batch's scratch. What a pipeline does not need is absent or empty.
@@ -152,6 +158,10 @@ impl<S: Simd> Kernel for Built<S> {
             false => self.run_with::<ByHalves<S>>(batch),
         };
         Ok(())
+    }
+
+    fn arrangement(&self) -> Option<Arrangement> {
+        Some(self.weights.clone()?)
     }
 }
 
