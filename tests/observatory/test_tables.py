@@ -117,3 +117,11 @@ def test_a_replay_refuses_a_history_that_is_stale_or_lacks_contents(site):
     site.await_rest()
     assert "are gone" in site.refusal("tables --save late")
     assert "from position 5000" in site.refusal(f"{replay} late")
+
+
+def test_no_more_versions_are_taken_than_the_nodes_have_room_for(site):
+    site.submit("kestrel", nodes=2, antennas=512, beams=1024)
+    site.save("weights.npy", np.ones((CHANNELS, 1024, 512, 2), np.int8))
+    for at in [10**9, 2 * 10**9]:
+        site.retune(f"set weights=weights.npy --at {at}")
+    assert "room" in site.refusal(f"set weights=weights.npy --at {3 * 10**9}")

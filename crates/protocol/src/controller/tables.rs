@@ -31,10 +31,10 @@ impl Controller {
         if self.view().tables.iter().any(|old| old.update == entry.update) {
             return DONE;
         }
-        if recorded_bytes(self.view().tables.iter().filter(|old| !old.expired).chain([&entry]))
-            > HISTORY_BYTES
-        {
-            return Err("too many versions are still needed; try again when output has passed some".into());
+        if !self.has_room_for(&entry) {
+            let problem =
+                "the nodes hold as many versions as they have room for; try again once output has passed one";
+            return Err(problem.into());
         }
         // One staged version for each table, so that abandoned ones do not pile up.
         let tables = edit!(self, tables);
@@ -42,6 +42,19 @@ impl Controller {
         tables.push(TableEntry { from: None, expired: false, ..entry });
         forget_oldest(tables);
         DONE
+    }
+
+    /// Every version that is still needed lies on every node's disk, and may lie in its memory.
+    fn has_room_for(&self, entry: &TableEntry) -> bool {
+        let view = self.view();
+        let stays = |old: &&TableEntry| !old.expired && (old.from.is_some() || old.table != entry.table);
+        let needed = || view.tables.iter().filter(stays).chain([entry]);
+        let profiles = view.roster.serving().filter_map(|node| Some(&view.roster.get(node)?.profile));
+        let room = profiles.map(|it| it.memory_bytes.min(it.disk_bytes) / 2).min().unwrap_or(0);
+        // With no room for a second version, a table could never change.
+        needed().filter(|it| it.table == entry.table).count() <= 2
+            || (needed().map(|it| it.bytes as u64).sum::<u64>() <= room
+                && recorded_bytes(needed()) <= HISTORY_BYTES)
     }
 
     pub(super) fn set_table(

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use retune_compiler::Compiled;
+use retune_graph::{Slice, TableId};
+
 use super::tables::Tables;
 use super::{Effect, TableIndex};
 use crate::block::Hash;
@@ -64,7 +67,8 @@ impl Kernels {
             let kernel = (&plan.plan.pieces[*piece].stages, slice);
             if !distinct.contains(&kernel) {
                 distinct.push(kernel);
-                self.resident_bytes += plan.resident_bytes(*piece, slice);
+                self.resident_bytes += plan.resident_bytes(*piece, slice)
+                    + later_versions_bytes(plan, *piece, slice, &order.tables);
             }
         }
         if self.resident_bytes > resident_before || order.tables != self.built.tables {
@@ -76,4 +80,12 @@ impl Kernels {
         self.building = Some(order);
         Some(effect)
     }
+}
+
+/// A shard holds its slice of every version that is still needed, and a plan reckons with only one.
+fn later_versions_bytes(plan: &Compiled, piece: usize, slice: &Slice, tables: &TableIndex) -> usize {
+    let used = plan.plan.pieces[piece].stages.iter().flat_map(|&stage| &plan.graph[stage].tables);
+    let later =
+        |table: TableId| tables.versions.get(table.0).map_or(0, |versions| versions.len().saturating_sub(1));
+    used.map(|&table| later(table) * plan.graph[table].shape.sliced(slice).bytes()).sum()
 }
