@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 ROOT = Path(__file__).parents[2]
-RETUNE = os.environ.get("RETUNE", str(ROOT / "target/debug/retune"))
+RETUNE = Path(os.environ.get("RETUNE", ROOT / "target/debug/retune")).absolute()
 ANTENNAS, CHANNELS, TAPS, BEAMS, INTEGRATE = 8, 64, 4, 8, 16
 SMALL = dict(antennas=ANTENNAS, channels=CHANNELS, taps=TAPS, beams=BEAMS, integrate=INTEGRATE)
 PATIENCE = 120
@@ -37,8 +37,8 @@ class Site:
     def up(self, options=""):
         self.retune(f"up --dir cluster {options}")
 
-    def submit(self, program, options="", nodes=4, **defines):
-        self.up(f"--nodes {nodes} --cores 1 --memory 512MiB --disk 512MiB")
+    def submit(self, program, options="", nodes=4, disk="512MiB", **defines):
+        self.up(f"--nodes {nodes} --cores 1 --memory 512MiB --disk {disk}")
         settings = "".join(f" -D {name}={value}" for name, value in (SMALL | defines).items())
         (self.folder / "program.toml").write_text((ROOT / f"programs/{program}.toml").read_text())
         self.program = f"program.toml{settings}"

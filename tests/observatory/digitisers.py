@@ -55,7 +55,9 @@ class Gateway:
 
         def is_empty():
             rows = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()[1:]]
-            return all(int(row[4].split(":")[1], 16) == 0 for row in rows if row[1].endswith(f":{self.port:04X}"))
+            return all(
+                int(row[4].split(":")[1], 16) == 0 for row in rows if row[1].endswith(f":{self.port:04X}")
+            )
 
         if not is_empty():
             wait_for("the gateway to read its socket", is_empty)

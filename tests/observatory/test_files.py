@@ -22,7 +22,9 @@ def as_complex(samples):
 
 def write_dada(path, samples, frame):
     shape = dict(npol=samples.shape[1], nchan=1, bps=8, complex_data=True, samples_per_frame=frame)
-    header = dada.DADAHeader.fromvalues(time=Time(START), sample_rate=RATE * u.Hz, FREQ=FREQUENCY / 1e6, **shape)
+    header = dada.DADAHeader.fromvalues(
+        time=Time(START), sample_rate=RATE * u.Hz, FREQ=FREQUENCY / 1e6, **shape
+    )
     with dada.open(str(path), "ws", header0=header) as file:
         file.write(as_complex(samples))
 
@@ -77,7 +79,9 @@ def test_a_filterbank_has_true_frequencies_and_times(site):
 
 def test_the_pulse_is_found_at_its_dispersion_measure_though_the_reader_is_killed(site):
     rate = 400e6
-    site.submit("kestrel", "--subscription default --subscription plain", antennas=32, integrate=64, sample_rate=rate)
+    site.submit(
+        "kestrel", "--subscription default --subscription plain", antennas=32, integrate=64, sample_rate=rate
+    )
     read = f"read beams --start {START}Z --to beam{{beam}}.fil"
     reader = site.start(read)
     site.retune("feed antennas --sky 1 --until 1000000")

@@ -78,7 +78,9 @@ def test_a_position_is_settled_once(site):
     def send(gateway, heaps, samples, antennas=range(ANTENNAS)):
         for heap in heaps:
             for antenna in antennas:
-                digitiser = digitisers.setdefault(antenna, Digitiser(gateway.address, range(antenna, antenna + 1), 640))
+                digitiser = digitisers.setdefault(
+                    antenna, Digitiser(gateway.address, range(antenna, antenna + 1), 640)
+                )
                 digitiser.send(heap * HEAP, samples[heap * HEAP % len(samples) :])
                 gateway.catch_up()
 
@@ -163,6 +165,23 @@ def test_a_full_buffer_costs_samples_and_flags_them(site):
     _, flags = stored(site, end)
     assert counts["missing_samples"] == np.count_nonzero(flags == 0) * CHANNELS > 0
     check(site, readers, sent[:end], flags)
+
+
+def test_output_goes_on_when_all_the_digitisers_of_one_gateway_are_silent(site):
+    site.submit("live", "--keep 600")
+    heard, deaf = [Gateway(site, f"--close --slice antenna={part}") for part in ["0..6", "6..8"]]
+    readers, array = read_outputs(site), Array(heard.address)
+    site.await_progress()
+    site.await_progress()
+    sent, counts = array.stop(), heard.counts()
+    for reader in readers:
+        site.finish(reader)
+    deaf.process.terminate()
+
+    end = (counts["real_samples"] + counts["missing_samples"]) // 6
+    _, flags = stored(site, end)
+    assert deaf.counts()["missing_samples"] == 2 * end and flags[:, :6].any() and not flags[:, 6:].any()
+    check(site, [], sent[:end], flags)
 
 
 def test_a_program_without_flags_is_turned_down(site):

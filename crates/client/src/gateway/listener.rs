@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,8 @@ struct Shared {
     counts: Mutex<Counts>,
     failure: Mutex<Option<io::Error>>,
     stop: AtomicBool,
+    /// How far the other gateways have got.
+    others: AtomicU64,
 }
 
 impl Monitor {
@@ -38,6 +40,10 @@ impl Monitor {
     /// The gateway settles what it has and returns. The stream stays open for the next.
     pub fn stop(&self) {
         self.0.stop.store(true, Relaxed);
+    }
+
+    pub(super) fn follow(&self, position: u64) {
+        self.0.others.store(position, Relaxed);
     }
 
     pub(super) fn was_stopped(&self) -> bool {
@@ -119,6 +125,7 @@ fn listen(
         {}
         if now >= looked + LOOK_EVERY {
             looked = now;
+            receiver.follow(now, shared.others.load(Relaxed));
             shared.publish(receiver);
             if sender.is_closed() || shared.stop.load(Relaxed) || (obeys_stop && receiver.has_stopped(now)) {
                 return Ok(());

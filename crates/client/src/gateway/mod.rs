@@ -7,6 +7,7 @@
 mod listener;
 mod mend;
 
+use std::convert::Infallible;
 use std::net::UdpSocket;
 use std::ops::Range;
 use std::time::Duration;
@@ -15,10 +16,16 @@ use bytes::Bytes;
 use retune_formats::spead::{Counts, Settings, Settled};
 use retune_graph::{Elem, Graph};
 use retune_protocol::frames::input_width;
+use retune_protocol::status::Status;
+use retune_protocol::view::SourceEntry;
 use tokio::sync::mpsc;
 
 pub use self::listener::{Monitor, bind};
 use crate::{Client, Error, Receipts, Result, Source, SourceOptions, find_input};
+
+/// Begins the note of every gateway's source.
+const ORIGIN_NOTE: &str = "spead from timestamp ";
+const FOLLOW_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
@@ -133,10 +140,16 @@ impl Gateway {
         // The samples' source bounds what is unacknowledged, and so what waits here.
         let (sender, receiver) = mpsc::unbounded_channel();
         let (receipts, frame) = (samples.receipts(), self.settings.frame);
-        tokio::try_join!(
-            send_samples(&mut self.settled, samples, sender, frame),
-            send_flags(receiver, receipts, flags, frame),
-        )?;
+        let send = async {
+            tokio::try_join!(
+                send_samples(&mut self.settled, samples, sender, frame),
+                send_flags(receiver, receipts, flags, frame),
+            )
+        };
+        tokio::select! {
+            outcome = send => outcome?,
+            never = follow_others(&self.client, self.samples.input, &self.settings, &self.monitor) => match never {},
+        };
         let counts = self.monitor.outcome()?;
         if self.close && !self.monitor.was_stopped() {
             // The flags first: a stream ends with its shortest input, so this alone is already the end.
@@ -147,12 +160,36 @@ impl Gateway {
     }
 }
 
-const ORIGIN_NOTE: &str = "spead from timestamp ";
-
 impl Lane {
     /// The end of the last token that the cluster has, be it beyond a gap.
     fn reach(&self) -> u64 {
         self.source.strays().last().map_or(self.source.position(), |stray| stray.end)
+    }
+}
+
+/// Output waits for every antenna. So while all our digitisers are silent, we go by the other gateways.
+async fn follow_others(client: &Client, input: usize, settings: &Settings, monitor: &Monitor) -> Infallible {
+    loop {
+        let heaps = monitor.counts().heaps;
+        tokio::time::sleep(FOLLOW_EVERY).await;
+        let sources = client.view().sources;
+        let is_other = |source: &SourceEntry| {
+            source.input == input && source.range != settings.antennas && source.note.starts_with(ORIGIN_NOTE)
+        };
+        if monitor.counts().heaps == heaps
+            && sources.iter().any(is_other)
+            && let Ok(Status { run: Some(run), .. }) = client.status().await
+        {
+            let others = sources
+                .iter()
+                .zip(run.sources)
+                .filter(|(source, it)| is_other(source) && (it.connected || it.end.is_some()));
+            let mut positions: Vec<u64> = others.map(|(_, status)| status.acknowledged).collect();
+            positions.sort_unstable();
+            // The furthest but one, if there are enough: a single gateway may have been misled.
+            let trusted = positions.len().saturating_sub(if positions.len() > 2 { 2 } else { 1 });
+            monitor.follow(positions.get(trusted).copied().unwrap_or(0));
+        }
     }
 }
 

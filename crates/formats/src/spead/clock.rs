@@ -59,10 +59,13 @@ impl Clock {
         let live = self.senders.iter().flatten().filter(|sender| now - sender.heard_at <= self.wait);
         let mut ends: Vec<u64> = live.map(|sender| sender.ends[0].min(sender.ends[1])).collect();
         let middle = (ends.len() - 1) / 2;
-        let median = *ends.select_nth_unstable(middle).1;
-        if median > self.position {
-            self.position = median;
-            self.readings.push_back((now, median));
+        self.raise(now, *ends.select_nth_unstable(middle).1);
+    }
+
+    pub fn raise(&mut self, now: Duration, position: u64) {
+        if position > self.position {
+            self.position = position;
+            self.readings.push_back((now, position));
         }
     }
 }

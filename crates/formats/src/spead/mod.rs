@@ -92,6 +92,11 @@ impl Receiver {
         }
     }
 
+    /// Tells it how far other digitisers of the array have got, which matters when all of ours are silent.
+    pub fn follow(&mut self, now: Duration, position: u64) {
+        self.window.follow(now, position);
+    }
+
     /// The next stretch whose content is decided. Until it is asked for, latecomers can still get in.
     pub fn settle(&mut self, now: Duration) -> Option<Settled> {
         self.heaps.expire(now, &mut self.counts);

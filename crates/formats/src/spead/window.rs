@@ -188,6 +188,10 @@ impl Window {
         true
     }
 
+    pub fn follow(&mut self, now: Duration, position: u64) {
+        self.clock.raise(now, position - position % self.settings.stretch);
+    }
+
     pub fn is_silent(&self, now: Duration) -> bool {
         self.clock.heard_at.is_none_or(|then| now.saturating_sub(then) >= self.settings.wait)
     }

@@ -1,3 +1,5 @@
+mod history;
 mod noise;
 mod npy;
 mod sky;
+mod spead;

@@ -1,0 +1,86 @@
+"""How fast one gateway takes SPEAD from spead2, and whether a dump disturbs the stream.
+
+RETUNE=target/release/retune python3 bench/gateway.py MB_PER_SECOND [ANTENNAS [ANTENNAS_IN_A_HEAP]]
+"""
+
+import os
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+import spead2.send
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests/observatory"))
+from array_site import Site  # noqa: E402
+from digitisers import Gateway  # noqa: E402
+
+SECONDS, DUMP_AT, HEAP_BYTES = 14, 8, 1 << 17
+
+
+def send(address, rate, antennas, width):
+    config = spead2.send.StreamConfig(max_packet_size=8872, rate=rate, max_heaps=antennas)
+    stream = spead2.send.UdpStream(spead2.ThreadPool(), [address], config)
+    samples, number = HEAP_BYTES // 2 // width, dict(shape=(), format=[("u", 48)])
+    items = spead2.send.ItemGroup(flavour=spead2.Flavour(4, 64, 48, 0))
+    timestamp = items.add_item(0x1600, "timestamp", "", **number)
+    antenna = items.add_item(0x3101, "antenna", "", **number)
+    voltages = np.random.default_rng(0).integers(-20, 20, HEAP_BYTES, np.int8)
+    items.add_item(0x3300, "samples", "", shape=voltages.shape, dtype=np.int8, value=voltages)
+    first, began = 0, time.monotonic()
+    while time.monotonic() < began + SECONDS:
+        heaps = []
+        for antenna.value in range(0, antennas, width):
+            timestamp.value = first
+            heaps.append(spead2.send.HeapReference(items.get_heap(descriptors="none", data="all")))
+        stream.send_heaps(heaps, spead2.send.GroupMode.SERIAL)
+        first += samples
+    stream.send_heap(items.get_end())
+    return first * antennas * 2 / SECONDS
+
+
+def note_arrivals(pipe, times):
+    while os.read(pipe.fileno(), 1 << 20):
+        times.append(time.monotonic())
+
+
+def main(megabytes, antennas=32, width=1):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        site, times, dump = Site(Path(folder)), [], []
+        try:
+            shape = dict(antennas=antennas, channels=1024, taps=8, beams=8, integrate=64)
+            site.submit("live", "--keep 3", disk="2GiB", **shape)
+            gateway = Gateway(site, f"--close --report 100 --heap-antennas {width}")
+            site.start("read real --to real.npy")
+            reader = threading.Thread(
+                target=note_arrivals, args=(site.start("read beams --to -").stdout, times)
+            )
+            reader.start()
+
+            def take_dump():
+                line = (
+                    f"dump --from {site.mark('ingested') - megabytes * 10**6 // antennas // 2} -o dump.dada"
+                )
+                dump.extend([time.monotonic(), site.retune(line), time.monotonic()])
+
+            threading.Timer(DUMP_AT, take_dump).start()
+            sent = send(gateway.address, megabytes * 1e6, antennas, width)
+            ticks = Path(f"/proc/{gateway.process.pid}/stat").read_text().split()[13:15]
+            counts = gateway.counts()
+            reader.join()
+            dumped = (site.folder / "dump.dada").stat().st_size
+        finally:
+            site.close()
+    lost = counts["missing_samples"] / (counts["missing_samples"] + counts["real_samples"])
+    cores = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK") / SECONDS
+    gaps, ends = np.diff(times), np.array(times[1:])
+    during, steady = (ends > dump[0]) & (ends < dump[2] + 0.5), (ends > times[0] + 2) & (ends < times[-1] - 1)
+    print(f"sent {sent / 1e6:.0f} MB/s; missing {lost:.3%}; the gateway took {cores:.2f} cores")
+    print(f"dumped {dumped / 1e6:.0f} MB in {dump[2] - dump[0]:.2f} s; longest gap in output", end=" ")
+    print(f"{gaps[during].max():.3f} s then, {gaps[steady & ~during].max():.3f} s otherwise")
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))

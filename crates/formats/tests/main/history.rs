@@ -1,0 +1,27 @@
+use retune_formats::history::{History, Version};
+use retune_graph::Position;
+
+fn history(horizon: u64, froms: &[u64]) -> History {
+    let version = |&from| Version {
+        table: "gains".into(),
+        from: Position(from),
+        blake3: from.to_string(),
+        origin: "".into(),
+    };
+    let (run, program, defines) = Default::default();
+    History {
+        run,
+        program,
+        defines,
+        horizon: Some(Position(horizon)),
+        versions: froms.iter().map(version).collect(),
+    }
+}
+
+#[test]
+fn a_saved_history_supplies_what_the_controller_forgot_if_nothing_can_lie_between() {
+    let mut now = history(90, &[20, 30, 80]);
+    assert!(!now.extend_back(&history(15, &[0, 10])));
+    assert!(now.extend_back(&history(25, &[0, 10, 20, 30])));
+    assert_eq!(now.versions, history(90, &[0, 10, 20, 30, 80]).versions);
+}
