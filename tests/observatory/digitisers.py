@@ -1,5 +1,6 @@
 """Digitisers, played by spead2, and a network that does its worst with their packets."""
 
+import ipaddress
 import itertools
 import json
 import socket
@@ -19,7 +20,9 @@ HEAP = 2048
 class Digitiser:
     def __init__(self, address, antennas, origin=0, packet=1472, flavour=(64, 48)):
         config = spead2.send.StreamConfig(max_packet_size=packet)
-        self.stream = spead2.send.UdpStream(spead2.ThreadPool(), [address], config)
+        is_group = ipaddress.ip_address(address[0]).is_multicast
+        route = dict(ttl=0, interface_address="127.0.0.1") if is_group else {}
+        self.stream = spead2.send.UdpStream(spead2.ThreadPool(), [address], config, **route)
         self.antennas, self.origin = antennas, origin
         self.items = spead2.send.ItemGroup(flavour=spead2.Flavour(4, *flavour, 0))
         number = dict(shape=(), format=[("u", flavour[1])])

@@ -184,6 +184,21 @@ def test_output_goes_on_when_all_the_digitisers_of_one_gateway_are_silent(site):
     check(site, [], sent[:end], flags)
 
 
+def test_two_gateways_share_a_multicast_group(site):
+    site.submit("live", "--keep 600")
+    options, group = "--interface 127.0.0.1 --wait 2 --close --slice antenna=", "239.255.71.48"
+    left = Gateway(site, f"{options}0..3", host=group)
+    right, readers = Gateway(site, f"{options}3..8", left.port, group), read_outputs(site)
+    sent, digitisers = noise(4 * HEAP), [Digitiser(left.address, range(a, a + 1)) for a in range(ANTENNAS)]
+    for first in range(0, len(sent), HEAP):
+        for digitiser in digitisers:
+            digitiser.send(first, sent[first:])
+            left.catch_up()
+    digitisers[0].stop()
+    assert (left.counts()["heaps"], right.counts()["heaps"]) == (12, 20)
+    check(site, readers, sent, np.ones((len(sent) // CHANNELS, ANTENNAS), np.uint8))
+
+
 def test_a_program_without_flags_is_turned_down(site):
     site.submit("kestrel", nodes=2)
     assert "programs/live.toml" in site.refusal("gateway antennas --listen 127.0.0.1:0")
