@@ -26,9 +26,9 @@ controller=$!
 
 # Each task is this function. It starts its node again after a crash, and clears up when the job ends.
 node() {
-    local dir=$2/$SLURM_PROCID
+    local dir=$2-$SLURM_PROCID
     local memory=${SLURM_MEM_PER_CPU:+$((SLURM_MEM_PER_CPU * SLURM_CPUS_PER_TASK * 3 / 4))MiB}
-    trap 'rm -rf "$dir"; rmdir --ignore-fail-on-non-empty "$(dirname "$dir")"; exit' TERM
+    trap 'rm -rf "$dir"; exit 0' TERM
     while true; do
         "$1" node --dir "$dir" --name "$SLURMD_NODENAME-$SLURM_PROCID" --listen 0.0.0.0:0 \
             --cores "$SLURM_CPUS_PER_TASK" ${memory:+--memory "$memory"}

@@ -31,11 +31,16 @@ def wait_for(what, look):
 class Observatory:
     def __init__(self, folder):
         self.folder, self.children = folder, []
-        self.environment = os.environ | {"RETUNE_CLUSTER": "cluster/cluster.toml", "RETUNE_LOG_FORMAT": "json"}
+        self.environment = os.environ | {
+            "RETUNE_CLUSTER": "cluster/cluster.toml",
+            "RETUNE_LOG_FORMAT": "json",
+        }
         self.has_credentials = False
 
     def up(self, *flags):
-        printed = self.run("up", "--dir", "cluster", "--cores", 1, "--memory", "512MiB", "--disk", "512MiB", *flags)
+        printed = self.run(
+            "up", "--dir", "cluster", "--cores", 1, "--memory", "512MiB", "--disk", "512MiB", *flags
+        )
         self.urls = re.findall(r"https?://\S+/", printed)
         return self
 
@@ -79,13 +84,13 @@ class Observatory:
     def token(self, right, keys="keys"):
         return (self.folder / keys / f"{right}.token").read_text().strip()
 
-    def http(self, method, path, right="control", url=None, headers={}, **options):
+    def http(self, method, path, right="control", url=None, **options):
         with requests.Session() as session:
             session.trust_env = False
             if self.has_credentials:
                 session.verify = str(self.folder / "keys/authority.pem")
                 session.headers["Authorization"] = right and f"Bearer {self.token(right)}"
-            return session.request(method, (url or self.urls[0]) + path, headers=headers, timeout=PATIENCE, **options)
+            return session.request(method, (url or self.urls[0]) + path, timeout=PATIENCE, **options)
 
     def api(self, method, path, **options):
         response = self.http(method, f"api/{path}", **options)

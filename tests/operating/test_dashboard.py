@@ -19,7 +19,9 @@ LIT_PIXELS = """() => {
 def visit(site):
     """Opens the dashboard with a token. No page may break, or ask anything of another site."""
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=["--no-proxy-server"])
+        browser = playwright.chromium.launch(
+            executable_path=shutil.which("chromium"), args=["--no-proxy-server"]
+        )
         faults = []
 
         def visit(right):
@@ -27,8 +29,12 @@ def visit(site):
             size = {"width": 1440, "height": 1000}
             page = browser.new_page(http_credentials=login, ignore_https_errors=True, viewport=size)
             page.on("pageerror", lambda error: faults.append(error))
-            page.on("request", lambda request: request.url.startswith(site.urls[0]) or faults.append(request.url))
-            page.on("console", lambda message: "Content Security" in message.text and faults.append(message.text))
+            page.on(
+                "request", lambda request: request.url.startswith(site.urls[0]) or faults.append(request.url)
+            )
+            page.on(
+                "console", lambda message: "Content Security" in message.text and faults.append(message.text)
+            )
             page.on("dialog", lambda dialog: dialog.accept())
             page.goto(site.urls[0])
             return page
@@ -79,12 +85,18 @@ def test_privileged_a_thousand_nodes_fit_on_the_screen_and_the_slow_are_named(si
     site.await_output()
     status = site.status()
     well = status["nodes"][0] | {"speed": 1.0, "blame": None, "share": 0.001, "state": "up"}
-    nodes = status["nodes"] = [well | {"name": f"n{index}", "host": f"rack{index // 40}"} for index in range(1000)]
+    nodes = status["nodes"] = [
+        well | {"name": f"n{index}", "host": f"rack{index // 40}"} for index in range(1000)
+    ]
     for node in nodes[400:440]:
         node["blame"] = "link"
     for index in range(13, 1000, 93):
         nodes[index] |= {"blame": "processor", "speed": 0.3 + index / 4000}
-    nodes[77]["blame"], nodes[700]["state"], nodes[999]["name"] = "disk", "down", "<img src=//elsewhere.example>"
+    nodes[77]["blame"], nodes[700]["state"], nodes[999]["name"] = (
+        "disk",
+        "down",
+        "<img src=//elsewhere.example>",
+    )
 
     page = visit(None)
     page.route("**/api/status", lambda route: route.fulfill(json=status))

@@ -38,11 +38,15 @@ def test_a_whole_run_can_be_operated_over_http(site):
     gains = np.full((16, 64), 0.5j, np.complex64)
     np.save(site.folder / "gains.npy", gains)
     tables = {"gains": base64.b64encode(npy(gains)).decode()}
-    run = site.api("POST", "submit", json=KESTREL | {"tables": tables, "subscriptions": ["default", "spare"]})["run"]
+    run = site.api(
+        "POST", "submit", json=KESTREL | {"tables": tables, "subscriptions": ["default", "spare"]}
+    )["run"]
     assert site.api("GET", "status")["run"]["id"] == run
-    assert [stage["name"] for stage in site.api("GET", "program")["stages"]][0] == "channelize"
-    assert site.api("PUT", f"tables/gains?at={10**12}&origin=tonight", data=npy(gains * 2)) == {"from": 10**12}
-    assert {"table": "gains", "from": 10**12, "origin": "tonight"}.items() <= site.api("GET", "tables")["versions"][-1].items()
+    assert site.api("GET", "program")["stages"][0]["name"] == "channelize"
+    far = 10**12
+    assert site.api("PUT", f"tables/gains?at={far}&origin=tonight", data=npy(gains * 2)) == {"from": far}
+    newest = site.api("GET", "tables")["version"][-1]
+    assert (newest["table"], newest["from"], newest["origin"]) == ("gains", far, "tonight")
 
     site.run("feed", "antennas", "--from", "in.npy", "--close")
     epoch = site.api("POST", "switch", json={"layout": "unfused", "without": ["node0"]})["epoch"]
@@ -68,12 +72,16 @@ def test_a_whole_run_can_be_operated_over_http(site):
     site.api("DELETE", "subscriptions/spare")
     assert [it["name"] for it in site.api("GET", "status")["run"]["subscriptions"]] == ["default"]
     site.run("read", "beams", "--to", "beams.npy")
-    assert np.array_equal(np.load(site.folder / "beams.npy"), site.reference("kestrel.toml", "-Dgains=gains.npy"))
+    assert np.array_equal(
+        np.load(site.folder / "beams.npy"), site.reference("kestrel.toml", "-Dgains=gains.npy")
+    )
     site.api("POST", "stop")
     assert site.api("GET", "status")["state"] == "idle"
 
     for name in ["controller0", "node0"]:
-        events = [json.loads(line) for line in (site.folder / f"cluster/logs/{name}.log").read_text().splitlines()]
+        events = [
+            json.loads(line) for line in (site.folder / f"cluster/logs/{name}.log").read_text().splitlines()
+        ]
         assert all({"timestamp", "level", "message"} <= event.keys() for event in events)
         if name == "controller0":
             assert any(event.get("path") == "/api/stop" for event in events)
@@ -94,7 +102,9 @@ def test_mistakes_are_explained_and_no_file_of_the_controller_is_read(site):
     refused(400, "unknown field", "POST", "submit", json=KESTREL | {"tuned": False})
     refused(400, "seconds", "POST", "submit", json=KESTREL | {"lead": -1})
     refused(400, "1 GiB", "POST", "submit", json=KESTREL | {"defines": {"channels": 8192}})
-    refused(400, "comes from a file", "POST", "submit", json=KESTREL | {"defines": SMALL | {"gains": str(secret)}})
+    refused(
+        400, "comes from a file", "POST", "submit", json=KESTREL | {"defines": SMALL | {"gains": str(secret)}}
+    )
     site.api("POST", "submit", json=KESTREL)
     refused(409, "is running", "POST", "submit", json=KESTREL)
     refused(409, "no node", "POST", "nodes/nobody/drain")

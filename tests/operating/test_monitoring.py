@@ -24,18 +24,25 @@ def test_prometheus_scrapes_the_metrics_and_notices_a_dead_node(site):
     subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
     alerts = (DEPLOY / "prometheus/alerts.yml").read_text()
     # That one is there only while a node is slow.
-    assert set(re.findall(r"retune_\w+", alerts)) <= {"retune_node_slow", *re.findall(r"retune_\w+", metrics.decode())}
+    assert set(re.findall(r"retune_\w+", alerts)) <= {
+        "retune_node_slow",
+        *re.findall(r"retune_\w+", metrics.decode()),
+    }
 
     shutil.copytree(DEPLOY / "prometheus", site.folder / "keys", dirs_exist_ok=True)
     config, address = site.folder / "keys/prometheus.yml", urlsplit(site.urls[0])
-    config.write_text(re.sub(r"targets: .*", f'targets: ["{address.netloc}"]', config.read_text()).replace("10s", "1s"))
+    config.write_text(
+        re.sub(r"targets: .*", f'targets: ["{address.netloc}"]', config.read_text()).replace("10s", "1s")
+    )
     with socket.create_server((address.hostname, 0)) as spare:
         listen = "%s:%d" % spare.getsockname()
-    site.spawn("prometheus", f"--config.file={config}", f"--web.listen-address={listen}", "--storage.tsdb.path=tsdb")
+    site.spawn(
+        "prometheus", f"--config.file={config}", f"--web.listen-address={listen}", "--storage.tsdb.path=tsdb"
+    )
 
     def query(expression):
         words = ["promtool", "query", "instant", f"http://{listen}", expression]
-        return subprocess.run(words, capture_output=True, text=True, env={"PATH": os.environ["PATH"]}).stdout.strip()
+        return subprocess.run(words, capture_output=True, text=True).stdout.strip()
 
     wait_for("a rate", lambda: query("retune_ingest_bytes_per_second > 0"))
     os.kill(site.pid("node2"), signal.SIGKILL)
@@ -52,7 +59,9 @@ def test_each_alert_fires_when_it_should_and_is_explained():
 def test_privileged_systemd_accepts_the_units(tmp_path):
     for unit in DEPLOY.glob("systemd/*.service"):
         (tmp_path / unit.name).write_text(unit.read_text().replace("/usr/local/bin/retune", RETUNE))
-        verdict = subprocess.run(["systemd-analyze", "verify", tmp_path / unit.name], capture_output=True, text=True)
+        verdict = subprocess.run(
+            ["systemd-analyze", "verify", tmp_path / unit.name], capture_output=True, text=True
+        )
         assert verdict.returncode == 0 and "retune" not in verdict.stderr, verdict.stderr
 
 

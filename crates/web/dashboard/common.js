@@ -50,6 +50,6 @@ export const delay = seconds => (seconds < 0.1 ? "< 0.1 s" : duration(seconds));
 export const percent = fraction => `${+(100 * fraction).toFixed(fraction < 0.01 ? 2 : 0)}%`;
 export const counted = (count, thing) => `${count.toLocaleString("en")} ${thing}${count === 1 ? "" : "s"}`;
 
-export function positionsPerSecond(program, run) {
-  return run.ingest_rate / program.inputs.reduce((sum, input) => sum + program.streams[input.stream].bytes_per_position, 0);
+export function positionsPerSecond(program, rate) {
+  return rate / program.inputs.reduce((sum, input) => sum + program.streams[input.stream].bytes_per_position, 0);
 }

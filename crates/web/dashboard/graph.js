@@ -88,7 +88,7 @@ let drawn = null;
 export function showGraph(program, run) {
   if (program !== drawn) $("#graph").replaceChildren(program ? draw(program) : "There is no plan yet.");
   drawn = program;
-  const pace = program ? positionsPerSecond(program, run) : 0;
+  const pace = program ? positionsPerSecond(program, run.ingest_rate) : 0;
   $("#graph").className = pace ? "flowing" : "";
   for (const label of document.querySelectorAll("#graph [data-stream]")) {
     label.textContent = pace ? `${bytes(pace * program.streams[label.dataset.stream].bytes_per_position)}/s` : "";

@@ -59,7 +59,7 @@ async function refresh() {
   showFigures(status, history);
   showGraph(program, status.run);
   showNodes(status.nodes, session.right === "control");
-  showWaterfall(program, status.run);
+  showWaterfall(program, status.run, history);
   showTimeline(why);
   showClients(status.run);
 }

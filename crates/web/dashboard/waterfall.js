@@ -61,7 +61,7 @@ function offerIndices() {
   form.replaceChildren(form.firstChild, ...fields);
 }
 
-export function showWaterfall(program, run) {
+export function showWaterfall(program, run, history) {
   if (watched?.run !== (program && run.id)) {
     const stream = () => program.streams[program.outputs[form.firstChild.selectedIndex].stream];
     watched = program && { run: run.id, stream, average: 0 };
@@ -73,9 +73,11 @@ export function showWaterfall(program, run) {
   if (!watched) return;
   // A viewer costs the nodes a little, so a page that nobody can see has none.
   if (document.hidden) return events?.close();
-  const pace = positionsPerSecond(program, run) * watched.stream().tokens_per_position;
+  // A new scale clears the picture, so neither a stall nor the burst after it may cause one.
+  const rates = history.map(moment => moment.ingest_rate).filter(Boolean).slice(-60).sort((a, b) => a - b);
+  const pace = positionsPerSecond(program, rates[rates.length >> 1] ?? 0) * watched.stream().tokens_per_position;
   const average = Math.max(1, Math.round(pace / LINES_A_SECOND));
-  if (average > 3 * watched.average || events.readyState === EventSource.CLOSED) {
+  if (average > 3 * watched.average || 3 * average < watched.average || events.readyState === EventSource.CLOSED) {
     watched.average = average;
     if (form.checkValidity()) watch();
   }
@@ -83,9 +85,6 @@ export function showWaterfall(program, run) {
 
 form.onsubmit = event => event.preventDefault();
 form.onchange = ({ target }) => {
-  if (target === form.firstChild) {
-    watched.average = 1;
-    offerIndices();
-  }
+  if (target === form.firstChild) offerIndices();
   if (form.reportValidity()) watch();
 };

@@ -41,7 +41,7 @@ pub struct Certificate {
 }
 
 /// Where a browser finds what is served at `address`.
-pub fn url(cluster: &ClusterFile, address: SocketAddr) -> String {
+pub fn url(cluster: &ClusterFile, address: impl std::fmt::Display) -> String {
     format!("{}://{address}/", if cluster.credentials.is_some() { "https" } else { "http" })
 }
 

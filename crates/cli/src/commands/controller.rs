@@ -1,10 +1,12 @@
 //! `retune controller`
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, WrapErr, bail};
 use retune_controller::store::{EtcdAccess, EtcdTls, Store};
 use retune_net::{Listener, Security};
+use retune_node::host_name;
 use retune_web::Certificate;
 
 use crate::cluster::{ClusterArgs, runtime, start_logging};
@@ -63,7 +65,7 @@ impl Controller {
             let listener = Listener::bind(&address, &security).await.into_diagnostic()?;
             if let Some(http) = &self.http {
                 let http = retune_web::serve(http, file.clone(), certificate).into_diagnostic()?;
-                tracing::info!(url = retune_web::url(&file, http), "serving the dashboard");
+                tracing::info!(url = retune_web::url(&file, known_as(http)), "serving the dashboard");
             }
             let store = match self.dir.filter(|_| self.etcd.is_empty()) {
                 Some(dir) => Store::embedded(dir),
@@ -73,6 +75,7 @@ impl Controller {
                     Store::etcd(EtcdAccess { members: self.etcd, tls }, cluster, &name)
                 }
             };
+            let address = known_as(listener.address());
             let Err(error) = retune_controller::serve(listener, security, address, store).await;
             Err(error).into_diagnostic()
         })
@@ -83,6 +86,11 @@ fn read(path: &PathBuf) -> Result<Vec<u8>> {
     std::fs::read(path).into_diagnostic().wrap_err_with(|| format!("cannot read {}", path.display()))
 }
 
-fn host_name() -> String {
-    nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into()
+/// An address at which we listen, as others would know it.
+fn known_as(address: SocketAddr) -> String {
+    if address.ip().is_unspecified() {
+        format!("{}:{}", host_name(), address.port())
+    } else {
+        address.to_string()
+    }
 }

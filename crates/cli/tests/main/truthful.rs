@@ -71,6 +71,21 @@ fn status_names_frozen_nodes_and_falls_silent_when_all_flows() {
 }
 
 #[test]
+fn status_blames_a_frozen_control_store_and_not_the_consumer() {
+    let local = Local::up("--nodes 3 --etcd");
+    local.retune(&format!("submit {} --lead 0.2", Chain::STANDARD.words()));
+    let (source, readers) = (Trickle::start(&local), local.read(Chain::STANDARD));
+    await_progress(&local);
+    let members = ["etcd0", "etcd1"].map(|it| local.layout().process(it).unwrap().running().unwrap());
+    members.iter().for_each(|member| member.signal(Signal::STOP));
+    await_words(&local, &["the control store", "a commit that moves the table horizon"]);
+    members.iter().for_each(|member| member.signal(Signal::CONT));
+    await_silence(&local);
+    source.close();
+    local.check(Chain::STANDARD, readers, "reference");
+}
+
+#[test]
 fn a_viewer_sees_true_output_and_neither_confirms_nor_holds_any() {
     let (local, runtime, chain) = (Local::up("--nodes 3"), runtime(), Chain::SEARCH);
     local.retune(&format!("submit {}", chain.words()));

@@ -37,7 +37,8 @@ impl Controller {
         if let Some(fault) = &status.fault {
             return vec![format!("nothing: the program has halted, as {fault}")];
         }
-        let mut lines = self.waiting_for_nodes();
+        let mut lines = Vec::from_iter(self.waiting_for_commit());
+        lines.extend(self.waiting_for_nodes());
         lines.extend(
             (0..run.graph.inputs.len()).flat_map(|input| self.waiting_for_sources(run, status, input)),
         );
@@ -64,6 +65,12 @@ impl Controller {
     fn away(&self) -> String {
         let away = self.view().roster.iter().filter(|(_, it)| it.is_awaited());
         self.names(away.map(|(node, _)| node))
+    }
+
+    fn waiting_for_commit(&self) -> Option<String> {
+        let stuck = self.flow.arrivals.age(self.now, self.log.committed.marks.ingested);
+        (stuck > LATE)
+            .then(|| format!("the control store, which has taken no commit for {} s", stuck.as_secs()))
     }
 
     fn waiting_for_nodes(&self) -> Vec<String> {
@@ -166,6 +173,11 @@ impl Controller {
         let (name, output) = (&subscription.name, &run.graph.outputs[subscription.output]);
         let whom = match self.consumer_of(subscription) {
             None => "a consumer to connect".into(),
+            Some(ConsumerReport { waiting: None, delivered, .. })
+                if run.graph.position_of(output.stream, *delivered) >= self.log.committed.marks.ingested =>
+            {
+                "a commit that moves the table horizon".into()
+            }
             Some(ConsumerReport { waiting: None, .. }) => "the consumer to take what it has been sent".into(),
             Some(ConsumerReport { waiting: Some(Waiting { position, .. }), .. }) => {
                 let positions = self.view().marks.ingested.0.saturating_sub(position.0);

@@ -108,7 +108,7 @@ impl Screen {
         let [rate, delay, backlog, single] = self.history[0];
         let figures = [
             ("rate", format!("{}/s", bytes(rate)), Color::Green),
-            ("delay", format!("{:.2} s", delay as f64 / 1e3), Color::Blue),
+            ("delay", format!("{:.1} s", delay as f64 / 1e3), Color::Blue),
             ("backlog", bytes(backlog), Color::Magenta),
             ("single copies", single.to_string(), Color::Yellow),
         ];
