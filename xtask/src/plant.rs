@@ -90,7 +90,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "accept other bytes for a position",
-        breaks: "OneContent",
+        breaks: "TwoCopies",
         file: "source/writer.rs",
         sound: "if !agrees {",
         broken: "if !agrees && frame == u64::MAX {",

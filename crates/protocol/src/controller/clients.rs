@@ -66,6 +66,10 @@ impl Controller {
         if range.is_empty() || range.end > width {
             return Err(format!("cannot feed {range:?} of `{name}`, whose first axis is 0..{width}"));
         }
+        // A first incarnation surveys nobody. Only a node's joining shows that our store has not forgotten others.
+        if self.nodes.values().all(|presence| presence.report.is_none()) {
+            return Ok(None);
+        }
         let sources = &self.view().sources;
         let old = sources
             .iter()

@@ -59,6 +59,10 @@ impl Holdings {
     /// Starts to store a block. Returns a label if that, or something later, is synced already.
     pub fn put(&mut self, item: Item, bytes: Bytes, from: Option<Link>) -> Result<Option<Label>, Refusal> {
         let Item { label, settled } = item;
+        // A write from the last run may still be under way, and says nothing of this one.
+        if self.latest(label.key).is_some_and(|old| old.label.run != label.run) {
+            return Err(Refusal::NotNow);
+        }
         if let Some(old) = self.latest(label.key).or(self.damaged.get(&label.key).copied()) {
             let is_fixed = old.settled == old.label.len || old.label.incarnation == label.incarnation;
             let begins_alike = || bytes.get(..old.label.len).is_some_and(|start| old.label.describes(start));

@@ -71,6 +71,8 @@ pub enum Fault {
     BreakConnections(Target),
     FullDisk(usize, Duration),
     FailingSyncs(usize, Duration),
+    /// No sync begins.
+    StuckDisk(usize, Duration),
     FlipBits(usize),
     /// Not a fault itself: copies every disk and the control store, for later ones to go back to.
     Backup,
@@ -274,6 +276,7 @@ impl World {
             }
             Fault::FullDisk(node, duration) => self.disk(node).full_until = self.lasts(duration),
             Fault::FailingSyncs(node, duration) => self.disk(node).failing_until = self.lasts(duration),
+            Fault::StuckDisk(node, duration) => self.disk(node).stuck_until = self.lasts(duration),
             Fault::FlipBits(node) => self.flip_bits(node % self.disks.len())?,
             Fault::Backup => {
                 self.disks.iter_mut().for_each(|disk| disk.backup = disk.image.clone());

@@ -33,6 +33,7 @@ pub struct Disk {
     pub backup: Image,
     pub full_until: Time,
     pub failing_until: Time,
+    pub stuck_until: Time,
     used: u64,
     /// The group that is being synced, and those that wait for the next.
     syncing: Vec<Change>,
@@ -74,7 +75,8 @@ impl World {
         if disk.syncing.is_empty() && !disk.waiting.is_empty() {
             disk.syncing = std::mem::take(&mut disk.waiting);
             let delay = self.chance.heavy(ms(2), self.weather.worst);
-            self.agenda.after(delay, Event::Synced { node, life: disk.life });
+            self.agenda
+                .at(self.agenda.now.max(disk.stuck_until) + delay, Event::Synced { node, life: disk.life });
         }
     }
 

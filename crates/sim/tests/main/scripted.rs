@@ -59,3 +59,22 @@ fn no_switch_is_made_that_must_stall() {
     let scenarios = [calm(531), calm(807), calm(3265), calm(671), calm(1833), calm(1686)];
     holds(0..6, |index| scenarios[index as usize].clone());
 }
+
+#[test]
+fn a_write_left_over_from_the_last_run_is_no_contradiction() {
+    holds(0..16, |seed| {
+        let mut scenario = script(seed, 3, &[(0, Fault::StuckDisk(0, ms(2500)))]);
+        let mut first = script(seed + 100, 3, &[]).programs.remove(0);
+        (first.period, first.cost, first.switches) = (ms(3), ms(1), Vec::new());
+        (first.lead, first.table_updates) = (None, Vec::new());
+        scenario.programs.insert(0, first);
+        scenario
+    });
+}
+
+#[test]
+fn a_controller_that_has_forgotten_tells_no_source_that_the_stream_is_empty() {
+    // The new incarnation is refused its bytes, and its successor finds the store rolled back.
+    let restart = Fault::RestartSource { feed: 0, contradicts: true, zombie: None };
+    holds(0..16, |seed| script(seed, 3, &[(0, Fault::Backup), (1000, restart), (1150, Fault::RollBack)]));
+}
