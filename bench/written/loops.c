@@ -85,6 +85,14 @@ STAGE(waves, float, void, float) {
     return CHANNELS * sizeof *y;
 }
 
+STAGE(waves64, double, void, float) {
+    EACH_FIRING EACH_CHANNEL {
+        double v = x[k * CHANNELS + c];
+        y[k * CHANNELS + c] = sin(v) * exp(v / 64) + log(1 + fabs(v));
+    }
+    return CHANNELS * sizeof *y;
+}
+
 STAGE(median, float, void, float) {
     EACH_FIRING EACH_CHANNEL {
         float sorted[5] = {0};
@@ -128,7 +136,7 @@ typedef size_t (*Stage)(long, const void *, const void *, void *, float *);
 #define ROW(name) {#name, (Stage)name}
 static const struct { const char *name; Stage run; } STAGES[] = {
     ROW(detect), ROW(rotate), ROW(fir), ROW(baseline), ROW(biquad), ROW(demodulate),
-    ROW(waves), ROW(median), ROW(histogram), ROW(hash), ROW(peak),
+    ROW(waves), ROW(waves64), ROW(median), ROW(histogram), ROW(hash), ROW(peak),
 };
 
 static void *load(const char *path) {

@@ -49,6 +49,11 @@ def waves(x: Read(f32[...]), y: Write(f32[...])):
 
 
 @stage
+def waves64(x: Read(f64[...]), y: Write(f32[...])):
+    y[0] = sin(x[0]) * exp(x[0] / 64) + log(1 + abs(x[0]))
+
+
+@stage
 def median(x: Read(f32[...], peek=5), y: Write(f32[...])):
     sorted = zeros(5, f32)
     for i in range(5):

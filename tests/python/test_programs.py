@@ -152,7 +152,7 @@ def test_through_switches_and_a_kill(cluster, name):
 
     def kill_a_busy_node():
         nodes = cluster.status()["nodes"]
-        cluster.kill(max(nodes, key=lambda node: node["share"])["name"])
+        cluster.kill(max(nodes, key=lambda node: tuple(node["usage"]["busy"].values()))["name"])
 
     def switch():
         epochs.append(cluster.switch())

@@ -24,7 +24,7 @@ const REPEATS: usize = 200;
 const INPUT_BYTES: usize = 512 << 10;
 
 /// Each stage, what it reads, and whether C must give the same bits. Its elementary functions differ a little.
-const LOOPS: [(&str, &str, bool); 11] = [
+const LOOPS: [(&str, &str, bool); 12] = [
     ("detect", "ci8[channel=1024]", true),
     ("rotate", "cf32[channel=1024]", true),
     ("fir", "f32", true),
@@ -32,6 +32,7 @@ const LOOPS: [(&str, &str, bool); 11] = [
     ("biquad", "f32", true),
     ("demodulate", "cf32", false),
     ("waves", "f32[channel=1024]", false),
+    ("waves64", "f64[channel=1024]", false),
     ("median", "f32[channel=1024]", true),
     ("histogram", "u8", true),
     ("hash", "u64[channel=1024]", true),

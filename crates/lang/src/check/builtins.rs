@@ -130,14 +130,17 @@ impl Checker<'_> {
     fn on_floats<const N: usize>(&mut self, operator: Operator, numbers: [Number; N]) -> Checked<Number> {
         let arguments =
             self.floats(numbers).into_iter().map(|x| self.real(x)).collect::<Checked<Vec<_>>>()?;
-        Ok(Number::real(self.b.apply(operator, &arguments)))
+        Ok(Number::real(match operator {
+            Maths(function) => self.b.maths(function, &arguments),
+            _ => self.b.apply(operator, &arguments),
+        }))
     }
 
     fn complex_exp(&mut self, x: Number) -> Number {
         let [x] = self.floats([x]);
         let im = x.im.expect("a complex number");
         let calls = [(Function::Exp, x.re), (Function::Cos, im), (Function::Sin, im)];
-        let [length, cos, sin] = calls.map(|(function, part)| self.b.apply(Maths(function), &[part]));
+        let [length, cos, sin] = calls.map(|(function, part)| self.b.maths(function, &[part]));
         self.product(Number::complex(cos, sin), Number::real(length))
     }
 

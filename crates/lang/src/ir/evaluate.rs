@@ -8,6 +8,7 @@ pub fn evaluate(operator: Operator, from: Scalar, to: Scalar, [a, b, c]: [u64; 3
     match operator {
         Select | Guard => [c, b][a as usize],
         Convert => convert(from, to, a),
+        Reinterpret => to.wrap(a),
         _ if from.is_float() => on_floats(operator, from, from.float(a), from.float(b)),
         _ => to.wrap(on_integers(operator, from.integer(a), from.integer(b)) as u64),
     }

@@ -1,5 +1,5 @@
-//! Elementary functions. The interpreter and compiled code call the very same ones, from the `libm` crate,
-//! which is plain arithmetic and so gives the same bits on every processor.
+//! Elementary functions that are called. The interpreter and compiled code call the very same ones, from the
+//! `libm` crate, which is plain arithmetic and so gives the same bits on every processor.
 
 use super::Scalar;
 

@@ -1,6 +1,7 @@
 //! What a stage does in one firing of one lane, with complex numbers taken apart and calls inlined.
 
 mod builder;
+mod elementary;
 mod evaluate;
 mod maths;
 mod scalar;
@@ -140,6 +141,8 @@ pub enum Operator {
     Guard,
     /// Between numbers. Floats become integers by truncating and saturating, and NaN gives zero.
     Convert,
+    /// The same bits, between i32 and f32. No program can ask for it, as it would show a NaN's payload.
+    Reinterpret,
 }
 
 impl Array {

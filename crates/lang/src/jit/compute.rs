@@ -4,7 +4,7 @@ use cranelift_codegen::ir::condcodes::{FloatCC, IntCC};
 use cranelift_codegen::ir::types::{I32X4, I64};
 use cranelift_codegen::ir::{AbiParam, InstBuilder, Signature, Value};
 
-use super::emitter::{Emitter, scalar_type};
+use super::emitter::{Emitter, scalar_type, vector_type};
 use crate::ir::Operator::{self, *};
 use crate::ir::{Maths as Function, Reg, Scalar};
 
@@ -23,6 +23,10 @@ impl Emitter<'_, '_> {
                 then.into_iter().zip(otherwise).map(|(x, y)| self.f.ins().select(test, x, y)).collect()
             }
             Convert => self.convert(a, self.body[to].scalar),
+            Reinterpret => {
+                let (x, to) = (self.values(a, varies)[0], self.body[to].scalar);
+                vec![self.bitcast(if varies { vector_type(to) } else { scalar_type(to) }, x)]
+            }
             ShiftLeft | ShiftRight if !self.varies(b) => {
                 let count = self.shared(b);
                 self.values(a, varies)

@@ -8,7 +8,7 @@ use cranelift_frontend::FunctionBuilder;
 use super::emitter::{Emitter, Place, UNALIGNED};
 use super::variance::Variance;
 use super::{Rates, WIDTH};
-use crate::ir::{Body, Home};
+use crate::ir::{Body, Home, Step, any_step};
 use crate::layout::{Layout, Shapes};
 
 #[derive(Clone)]
@@ -54,7 +54,7 @@ impl<'a> Nest<'a> {
         }
         // Without state the firings are independent too, which serves streams of single numbers.
         let is_wide = |level: &Level| level.len.map_or(shapes.state.is_none(), |len| len >= WIDTH);
-        let along = levels.iter().rposition(is_wide);
+        let along = levels.iter().rposition(is_wide).filter(|&along| !levels[along].scatters(body));
         if let Some(along) = along {
             levels[along..].rotate_left(1);
         }
@@ -105,21 +105,32 @@ impl<'a> Nest<'a> {
 
     /// The body, for a vector of lanes along a level, or else for one lane.
     fn lanes(&self, f: &mut FunctionBuilder<'_>, cursor: &Cursor, along: Option<&Level>) {
-        let place = |(id, layout): (usize, &Layout)| {
-            let array = &self.body.arrays[id];
-            let in_level = |level: &Level| match array.home {
-                Home::Local => array.ty.scalar.bytes(),
-                _ => level.strides[id],
-            };
-            Place { pointer: cursor.pointers[id], layout: layout.clone(), lane: along.map_or(0, in_level) }
-        };
-        let places: Vec<Place> = self.layouts.iter().enumerate().map(place).collect();
-        let variance = Variance::of(self.body, &places, along.is_some_and(|level| level.len.is_none()));
+        let strides = along.map_or(vec![0; self.layouts.len()], |level| level.lane_strides(self.body));
+        let variance = Variance::of(self.body, &strides, along.is_some_and(|level| level.len.is_none()));
+        let places = cursor.pointers.iter().zip(self.layouts.clone()).zip(strides);
+        let places = places.map(|((&pointer, layout), lane)| Place { pointer, layout, lane }).collect();
         Emitter::new(f, self.body, variance, places, cursor.firing, cursor.fault).steps(&self.body.steps);
     }
 }
 
 impl Level {
+    /// For a vector along this level.
+    fn lane_strides(&self, body: &Body) -> Vec<usize> {
+        let arrays = body.arrays.iter().zip(&self.strides);
+        arrays
+            .map(|(array, &stride)| if array.home == Home::Local { array.ty.scalar.bytes() } else { stride })
+            .collect()
+    }
+
+    /// Whether lanes would store to elements of their own choosing, which is slower than not using vectors.
+    fn scatters(&self, body: &Body) -> bool {
+        let variance = Variance::of(body, &self.lane_strides(body), self.len.is_none());
+        any_step(
+            &body.steps,
+            &|step| matches!(step, Step::Store(to) if to.index.iter().any(|reg| variance.regs[reg.0])),
+        )
+    }
+
     fn advance(&self, f: &mut FunctionBuilder<'_>, cursor: &Cursor, by: Value) -> Cursor {
         let pointers = cursor.pointers.iter().zip(&self.strides).map(|(&pointer, &stride)| {
             let bytes = f.ins().imul_imm_s(by, stride as i64);

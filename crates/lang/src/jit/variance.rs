@@ -1,6 +1,5 @@
 //! Finds what can differ between the lanes of a vector. All else is computed once, in scalar registers.
 
-use super::emitter::Place;
 use crate::ir::{Body, Label, Reg, Step};
 
 #[derive(Clone, PartialEq, Eq)]
@@ -13,17 +12,18 @@ pub struct Variance {
 
 struct Search<'a> {
     found: Variance,
-    places: &'a [Place],
+    lane_strides: &'a [usize],
     firing_varies: bool,
     open: Vec<Label>,
 }
 
 impl Variance {
-    pub fn of(body: &Body, places: &[Place], firing_varies: bool) -> Variance {
+    /// `lane_strides` has the bytes from one lane to the next in each array.
+    pub fn of(body: &Body, lane_strides: &[usize], firing_varies: bool) -> Variance {
         let [regs, vars, labels] =
             [body.regs.len(), body.vars.len(), body.labels].map(|len| vec![false; len]);
         let mut search =
-            Search { found: Variance { regs, vars, labels }, places, firing_varies, open: vec![] };
+            Search { found: Variance { regs, vars, labels }, lane_strides, firing_varies, open: vec![] };
         loop {
             let before = search.found.clone();
             search.visit(&body.steps, None);
@@ -50,7 +50,7 @@ impl Search<'_> {
                 Step::Get(to, var) => self.found.regs[to.0] = self.found.vars[var.0],
                 Step::Set(var, from) => self.found.vars[var.0] |= parted.is_some() || self.any(&[*from]),
                 Step::Load(access) => {
-                    let varies = self.places[access.array.0].lane != 0 || self.any(&access.index);
+                    let varies = self.lane_strides[access.array.0] != 0 || self.any(&access.index);
                     access.parts.iter().for_each(|to| self.found.regs[to.0] = varies);
                 }
                 Step::Store(_) | Step::Clear(_) | Step::Check { .. } => {}

@@ -40,6 +40,8 @@ pub struct Generator {
     loops: usize,
     /// The chance that something which could fault is left unguarded.
     daring: f64,
+    /// Whether a store's index may depend on the data. Most stages have none, since it rules vectors out.
+    scatters: bool,
 }
 
 /// What a stage reads or writes.
@@ -74,6 +76,7 @@ impl Generator {
             arrays: vec![],
             loops: 0,
             daring,
+            scatters: seed.is_multiple_of(5),
         }
     }
 
@@ -138,7 +141,7 @@ impl Generator {
             self.variables.push((format!("v{number}"), ty));
         }
         self.block(1, 4);
-        let (target, all) = (self.element(1), self.variables.clone());
+        let (target, all) = (self.element(1, self.scatters), self.variables.clone());
         let sum: Vec<String> = all.iter().map(|(name, ty)| self.cast(name.clone(), ty, y.ty)).collect();
         self.line(1, &format!("{target} += {}", sum.join(" + ")));
     }
@@ -166,7 +169,8 @@ impl Generator {
                 let writable: Vec<usize> =
                     (0..self.arrays.len()).filter(|&at| self.arrays[at].is_writable).collect();
                 let array = self.pick(&writable);
-                let (target, value) = (self.element(array), self.expression(self.arrays[array].ty, 2));
+                let (target, value) =
+                    (self.element(array, self.scatters), self.expression(self.arrays[array].ty, 2));
                 let symbol = self.pick(&["=", "+="]);
                 self.line(indent, &format!("{target} {symbol} {value}"));
             }
@@ -212,10 +216,10 @@ impl Generator {
         self.counters.pop();
     }
 
-    fn element(&mut self, array: usize) -> String {
+    fn element(&mut self, array: usize, by_data: bool) -> String {
         let indices =
             self.arrays[array].dims.clone().into_iter().map(|len| match self.rng.random_range(0..6) {
-                0 => {
+                0 if by_data => {
                     let ty = self.pick(INTEGERS);
                     format!("{} % {}", self.leaf(ty, false), len + usize::from(self.dares()))
                 }
@@ -241,7 +245,7 @@ impl Generator {
         let (text, from) = match self.rng.random_range(0..10) {
             0..=4 if may_index => {
                 let array = self.rng.random_range(0..self.arrays.len() + 2).saturating_sub(2);
-                (self.element(array), self.arrays[array].ty)
+                (self.element(array, true), self.arrays[array].ty)
             }
             0..=6 if !self.variables.is_empty() => self.variables.choose(&mut self.rng).unwrap().clone(),
             7 => (self.counters.choose(&mut self.rng).map_or("firing()", String::as_str).into(), "i64"),

@@ -101,7 +101,25 @@ fn elementary_functions_are_pinned() {
             .into_iter()
             .fold(digest, |digest, value| digest.rotate_left(7).wrapping_add(value.to_bits()));
     }
-    assert_eq!(digest, 0x29eb7a76ca794049);
+    assert_eq!(digest, 0xea0021bdf5a6e5dc);
+}
+
+#[test]
+fn the_quick_functions_are_within_two_units_in_the_last_place() {
+    let everywhere = (0..u32::MAX).step_by(40_009).map(f32::from_bits);
+    let usual = (0..100_000).map(|n| (n - 50_000) as f32 * 0.002_1);
+    let near_zeros = (1..600_000).step_by(37).map(|n| (f64::from(n) * std::f64::consts::FRAC_PI_2) as f32);
+    let special = [0.0, -0.0, 1.0, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 1e-45, 88.722_83, 88.722_84];
+    let input: Vec<f64> = everywhere.chain(usual).chain(near_zeros).chain(special).map(f64::from).collect();
+    let exact: [fn(f64) -> f64; 4] = [f64::exp, f64::ln, f64::sin, f64::cos];
+    for (name, exact) in ["exp", "log", "sin", "cos"].into_iter().zip(exact) {
+        let got = run(&stage(&format!("y[0] = {name}(f32(x[0]))")), "", &input).unwrap();
+        for (&x, got) in input.iter().zip(got) {
+            let (got, exact) = (got as f32, exact(x) as f32);
+            let is_near = got.to_bits().abs_diff(exact.to_bits()) <= if exact.is_finite() { 2 } else { 0 };
+            assert!(is_near || (got.is_nan() && exact.is_nan()), "{name}({x}) is {exact}, not {got}");
+        }
+    }
 }
 
 #[test]
