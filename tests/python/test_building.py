@@ -148,6 +148,13 @@ def test_a_fault_says_where(how):
     assert (caught.value.stage, caught.value.firing, caught.value.position) == ("look_up", 40, 400)
 
 
+def test_threads_report_the_earliest_of_many_faults():
+    x = np.full(1 << 21, 9, np.int32)
+    x[:65_000] = 0
+    with pytest.raises(retune.StageFault, match="position 65000 "):
+        alone(look_up, "i32", table=np.ones(4)).run(x=x, threads=8)
+
+
 def test_arrays_that_do_not_fit():
     program = alone("copy", "i8[channel=3]")
     with pytest.raises(ValueError, match=r"shape \(time, 3\), not \(3,\)"):

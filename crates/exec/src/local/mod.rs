@@ -139,8 +139,13 @@ impl Local {
                 } else if running == 0 {
                     return Ok(agenda.carry());
                 } else {
-                    let result = results.recv().expect("threads end only when jobs do");
-                    let (task, made) = result.unwrap_or_else(|cause| panic::resume_unwind(cause))?;
+                    let mut results = results
+                        .iter()
+                        .map(|result| result.unwrap_or_else(|cause| panic::resume_unwind(cause)));
+                    let (task, made) = match results.next().expect("threads end only when jobs do") {
+                        Err(error) => return Err(earliest(error, results.take(running - 1))),
+                        Ok(done) => done,
+                    };
                     agenda.finish(&task, made);
                     running -= 1;
                 }
@@ -150,4 +155,21 @@ impl Local {
             carry
         })
     }
+}
+
+/// After a fault, waits for the jobs still running. One of them may be slower to meet an earlier fault.
+fn earliest<T, E>(
+    first: LocalError<E>,
+    others: impl Iterator<Item = Result<T, LocalError<E>>>,
+) -> LocalError<E> {
+    let LocalError::Stopped(Stopped::Fault(mut fault)) = first else { return first };
+    for other in others {
+        match other {
+            Err(LocalError::Stopped(Stopped::Fault(other))) if other.position < fault.position => {
+                fault = other
+            }
+            _ => {}
+        }
+    }
+    Stopped::Fault(fault).into()
 }

@@ -1,0 +1,30 @@
+# The Python package
+
+## What crosses the boundary
+
+The native module takes and gives flat bytes, and Python gives them their types and shapes. So it needs no
+binding to NumPy, and one wheel serves every Python from 3.11.
+
+A program built in Python is the TOML document, held as a dictionary, and it is checked by the same code as a
+file. There is no second builder whose rules could drift. A decorated function travels as its source, with the
+functions and constants that it names, kept at their own line numbers so that errors point into the user's script.
+
+The `retune` command is the Rust one, linked into the same module. A node that it starts is `python -m retune`,
+which costs an import of NumPy; for a real cluster the binary is leaner.
+
+## Feeding copies once
+
+The client keeps a frame until two nodes have synced it, long after `send` returns. Lending it the caller's array
+would save a copy, but anyone who refills a buffer in a loop would then send wrong data with no error. So `send`
+copies, a frame at a time, outside the interpreter's lock.
+
+`python bench/feed_rate.py` alternates 1 GiB feeds with a Rust client that copies nothing, into four one-core
+nodes with their data in memory, and checks the output. Shares are of the medians of seven rounds.
+
+FEED
+
+## Ctrl-C
+
+Waits poll for signals every 50 ms. At first `Program.run` stopped only between tasks, and its test took 28 s to
+notice an interrupt, because one task was 65,536 slow firings. `Local::abandoned_by` now passes the flag down to
+the kernels. The reference is fed in crumbs sized by the stages' own guesses of their cost.
