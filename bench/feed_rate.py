@@ -38,11 +38,15 @@ def feed(pieces, cluster_file, file):
     source.close()
 
 
-def rate(cluster, feeder):
-    program = retune.Program(frame=8192)
-    program.output("y", program.stage("decimate", program.input("x", "ci8[antenna=512]"), by=EVERY))
+def one_round(cluster):
     samples = np.random.default_rng().integers(1 << 63, size=SAMPLES * 128).view(np.int8).reshape(-1, 512, 2)
     samples.tofile(file := cluster.directory / "samples")
+    return {name: rate(cluster, feeder, samples, file) for name, feeder in FEEDERS.items()}
+
+
+def rate(cluster, feeder, samples, file):
+    program = retune.Program(frame=8192)
+    program.output("y", program.stage("decimate", program.input("x", "ci8[antenna=512]"), by=EVERY))
     cluster.submit(program, tune=False)
     seconds = float(subprocess.check_output([*feeder, cluster.file, file]))
     assert np.array_equal(cluster.read("y").all(), samples[: SAMPLES - EVERY + 1 : EVERY])
@@ -55,8 +59,8 @@ def compare():
         tempfile.TemporaryDirectory(dir="/dev/shm") as folder,
         retune.LocalCluster(4, folder, cores=1, memory="2GiB", disk="3GiB") as cluster,
     ):
-        rate(cluster, FEEDERS["Rust"])  # The nodes' files come into being.
-        rounds = [{name: rate(cluster, feeder) for name, feeder in FEEDERS.items()} for _ in range(ROUNDS)]
+        # In the first, the nodes' files come into being.
+        _, *rounds = [one_round(cluster) for _ in range(1 + ROUNDS)]
     for name in FEEDERS:
         rates = [each[name] for each in rounds]
         share = statistics.median(rates) / statistics.median(each["Rust"] for each in rounds)

@@ -16,12 +16,14 @@ which costs an import of NumPy; for a real cluster the binary is leaner.
 
 The client keeps a frame until two nodes have synced it, long after `send` returns. Lending it the caller's array
 would save a copy, but anyone who refills a buffer in a loop would then send wrong data with no error. So `send`
-copies, a frame at a time, outside the interpreter's lock.
+copies, straight into the frame that will be sent, outside the interpreter's lock.
 
 `python bench/feed_rate.py` alternates 1 GiB feeds with a Rust client that copies nothing, into four one-core
 nodes with their data in memory, and checks the output. Shares are of the medians of seven rounds.
 
-FEED
+At first each array was copied by itself, and the client joined those of one frame, which was a second copy, under its
+lock. On a shared Xeon, where Rust fed 2.9 GB/s, arrays of 1 MiB reached only 46% of that, and one large array 76%.
+Gathered into the frame, they reached 3.5 and 2.4 GB/s in a noisy run in which Rust ranged from 1.3 to 3.5.
 
 ## Ctrl-C
 

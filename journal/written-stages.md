@@ -78,7 +78,7 @@ nothing is cached. That is with one beam in `kurtosis.toml`: laying out full wei
 
 `crates/lang/tests/main/fuzz.rs` writes chains of one to three random stages, over every type, with state, tables,
 mismatched rates, guarded and unguarded faults, and input full of NaNs. It compares output, state and faults,
-whole and on a random slice. FUZZED
+whole and on a random slice. Seeds 1,000 to 41,000 gave no difference; 4,828 of those programs faulted.
 
 It found nothing, which was suspicious, so we planted five bugs: f64 NaNs left alone, lanes lost after a loop,
 u32 converted as signed, a masked variable taken for shared, and state not saved for the replay. The 400 seeds of

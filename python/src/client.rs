@@ -51,7 +51,7 @@ impl Client {
     fn source(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<Source> {
         let options =
             SourceOptions { range: range.map(|(start, end)| start..end), ..SourceOptions::default() };
-        wait(py, self.0.source(input, options)).map(Source)
+        wait(py, self.0.source(input, options)).map(Source::new)
     }
 
     fn consumer(

@@ -1,36 +1,72 @@
 //! Feeding an input and reading an output.
 
+use bytes::Bytes;
 use pyo3::prelude::*;
 use retune_buffer::Buffer;
 
 use crate::arrays::{Lent, Owned, Token, token};
 use crate::waiting::wait;
 
+/// Gathers arrays straight into the frame that will be sent, so that small ones too are copied only once.
 #[pyclass]
-pub struct Source(pub retune_client::Source);
+pub struct Source {
+    source: retune_client::Source,
+    /// Room for the rest of the current frame, and how many bytes of it are filled.
+    open: Option<(Buffer, usize)>,
+    /// What the client has had no room for yet. Ctrl-C leaves it here.
+    ready: Bytes,
+}
+
+impl Source {
+    pub fn new(source: retune_client::Source) -> Source {
+        Source { source, open: None, ready: Bytes::new() }
+    }
+
+    async fn hand_over(&mut self) -> retune_client::Result<()> {
+        if let Some((mut buffer, filled)) = self.open.take() {
+            buffer.truncate(filled);
+            self.ready = buffer.freeze();
+        }
+        self.offer_ready().await
+    }
+
+    /// It lies within one frame, so the client takes all of it or none.
+    async fn offer_ready(&mut self) -> retune_client::Result<()> {
+        self.source.send(self.ready.clone()).await?;
+        self.ready = Bytes::new();
+        Ok(())
+    }
+}
 
 #[pymethods]
 impl Source {
     fn token(&self) -> Token {
-        token(self.0.shape())
+        token(self.source.shape())
     }
 
     fn position(&self) -> u64 {
-        self.0.position()
+        let held = self.ready.len() + self.open.as_ref().map_or(0, |(_, filled)| *filled);
+        self.source.position() + (held / self.source.shape().bytes()) as u64
     }
 
     fn acknowledged(&self) -> u64 {
-        self.0.receipts().acknowledged()
+        self.source.receipts().acknowledged()
     }
 
-    /// Copies up to the end of one frame at a time, so that the client need not copy again.
     fn send(&mut self, py: Python<'_>, tokens: Lent) -> PyResult<()> {
-        let (source, mut rest) = (&mut self.0, tokens.as_ref());
+        let mut rest = tokens.as_ref();
         wait(py, async {
+            self.offer_ready().await?;
             while !rest.is_empty() {
-                let bytes = rest.len().min(source.frame_rest() as usize * source.shape().bytes());
-                let piece = rest.split_off(..bytes).expect("no more than there is");
-                source.send(Buffer::copy_of(piece).freeze()).await?;
+                let (buffer, filled) = self.open.get_or_insert_with(|| {
+                    (Buffer::new(self.source.frame_rest() as usize * self.source.shape().bytes()), 0)
+                });
+                let piece = rest.split_off(..rest.len().min(buffer.len() - *filled)).expect("within it");
+                buffer[*filled..][..piece.len()].copy_from_slice(piece);
+                *filled += piece.len();
+                if *filled == buffer.len() {
+                    self.hand_over().await?;
+                }
                 tokio::task::coop::consume_budget().await;
             }
             Ok(())
@@ -38,11 +74,17 @@ impl Source {
     }
 
     fn flush(&mut self, py: Python<'_>) -> PyResult<()> {
-        wait(py, self.0.flush())
+        wait(py, async {
+            self.hand_over().await?;
+            self.source.flush().await
+        })
     }
 
     fn close(&mut self, py: Python<'_>) -> PyResult<()> {
-        wait(py, self.0.close())
+        wait(py, async {
+            self.hand_over().await?;
+            self.source.close().await
+        })
     }
 }
 

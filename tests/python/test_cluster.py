@@ -3,6 +3,7 @@
 import _thread
 import os
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -43,7 +44,7 @@ def test_a_fault_halts_the_program_keeps_its_input_and_takes_no_node_down(cluste
     cluster.submit(alone(share, "i32[channel=8]"))
     cluster.feed("x", x)
     stored = cluster.status()["run"]["ingested"]
-    with pytest.raises(retune.StageFault, match="line 21: division by zero") as caught:
+    with pytest.raises(retune.StageFault, match="line 22: division by zero") as caught:
         cluster.source("x").close()
         for block in cluster.read("y"):
             assert (block == 1000).all()
@@ -103,6 +104,27 @@ def test_a_wait_obeys_ctrl_c_and_loses_nothing(cluster):
         next(consumer)
     cluster.feed("x", [1, 2, 3], close=True)
     assert consumer.all().tolist() == [1, 3, 6]
+
+
+def test_a_send_that_ctrl_c_cuts_short_goes_on_from_its_position(tmp_path):
+    x = np.random.default_rng(0).integers(1, 99, (1_500_001, 64), np.int32)
+    program = retune.Program(frame=4096)
+    program.output("y", program.stage("decimate", program.input("x", "i32[channel=64]"), by=7))
+    # With nobody reading, this fills the nodes and then the client.
+    with retune.LocalCluster(2, tmp_path, disk="128MiB") as cluster, ThreadPoolExecutor() as pool:
+        cluster.submit(program)
+        source = cluster.source("x")
+        source.send(x[:10])
+        assert (source.position, source.acknowledged) == (10, 0)
+        source.flush()
+        assert source.acknowledged == 10
+        threading.Timer(2, _thread.interrupt_main).start()
+        with pytest.raises(KeyboardInterrupt):
+            source.send(x[10:])
+        reading = pool.submit(cluster.read("y").all)
+        source.send(x[source.position :])
+        source.close()
+        np.testing.assert_array_equal(reading.result(), x[:-6:7])
 
 
 def test_errors_and_the_end_of_a_block(tmp_path):
