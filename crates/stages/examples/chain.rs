@@ -1,10 +1,10 @@
 //! Times the fused chain on one core, taking turns with a yardstick if one is named. `bench/chain.sh` runs it.
 //!
-//! The input is new in every run, and every output is compared with the reference's.
+//! The input is new in every run, and every output is compared with the reference's. Times are the thread's
+//! own processor time.
 
 use std::error::Error;
 use std::process::Command;
-use std::time::Instant;
 
 use bytes::Bytes;
 use rand::RngCore;
@@ -13,6 +13,7 @@ use retune_buffer::Buffer;
 use retune_formats::Noise;
 use retune_graph::*;
 use retune_stages::chain::Variant;
+use rustix::time::{ClockId, clock_gettime};
 
 const ROUNDS: usize = 5;
 
@@ -20,6 +21,24 @@ const ROUNDS: usize = 5;
 const ROUND_BYTES: usize = 256 << 20;
 
 const SIXTEEN_SOURCES: [usize; 16] = [4, 128, 9, 13, 64, 21, 37, 5, 96, 16, 30, 7, 48, 11, 17, 6];
+
+/// The rms of either part of a voltage when gains are 1.
+const USUAL_RMS: f32 = 18.5;
+
+/// Speed depends on the size of voltages. At the last, one part in nine is clipped.
+const LEVELS: [f32; 5] = [10.0, USUAL_RMS, 28.0, 40.0, 80.0];
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+#[derive(Clone, Copy)]
+struct Data {
+    rms: f32,
+    full_scale_weights: bool,
+    /// Of input. It is at least a frame.
+    bytes: usize,
+}
+
+const USUAL: Data = Data { rms: USUAL_RMS, full_scale_weights: false, bytes: ROUND_BYTES };
 
 /// A program with its tables, one input, and the outputs that the reference gives.
 struct Job {
@@ -30,11 +49,12 @@ struct Job {
 }
 
 impl Job {
-    fn new(defines: &[(&str, &str)], full_scale_weights: bool) -> Result<Job, Box<dyn Error>> {
+    fn new(defines: &[(&str, &str)], data: Data) -> Result<Job, Failure> {
         let defines = defines.iter().map(|&(name, value)| (name.into(), value.into()));
         let loaded = retune_stages::load("programs/kestrel.toml", defines)?;
         let (mut tables, graph) = (loaded.tables()?, loaded.graph);
-        if full_scale_weights {
+        tables[0] = bytemuck::bytes_of(&[data.rms / USUAL_RMS, 0.0]).repeat(tables[0].len() / 8).into();
+        if data.full_scale_weights {
             let mut weights = vec![0; tables[1].len()];
             rand::rng().fill_bytes(&mut weights);
             tables[1] = weights.into();
@@ -42,7 +62,7 @@ impl Job {
 
         let stream = graph.inputs[0].stream;
         let (shape, noise) = (&graph[stream].shape, Noise::new(rand::random(), 0));
-        let frames = (ROUND_BYTES / shape.bytes()) as u64 / graph.frame;
+        let frames = ((data.bytes / shape.bytes()) as u64 / graph.frame).max(1);
         let name = Name { stream, tokens: 0..(frames + 1) * graph.frame, region: shape.whole() };
         let input = Part { bytes: noise.make(shape, name.tokens.clone(), &name.region).into(), name };
 
@@ -78,6 +98,7 @@ impl Job {
         }
 
         let (sources, Read { pop, peek, .. }) = (sources.len(), &graph.stages[0].reads[0]);
+        let frame_bytes = graph.frame as usize * graph[input.name.stream].shape.bytes();
         Box::new(move || {
             let mut seconds = 0.0;
             for (frame, expected) in (0..).zip(&self.expected) {
@@ -91,34 +112,46 @@ impl Job {
                     scratch: &mut scratch,
                     abandoned: &|| false,
                 };
-                let start = Instant::now();
+                let start = processor_seconds();
                 kernel.run(batch).unwrap();
-                seconds += start.elapsed().as_secs_f64();
+                seconds += processor_seconds() - start;
                 assert!(*output == **expected, "{variant:?} differs from the reference");
             }
-            ROUND_BYTES as f64 / seconds / 1e6
+            (self.expected.len() * frame_bytes) as f64 / seconds / 1e6
         })
     }
 }
 
 type Contestant<'a> = Box<dyn FnMut() -> f64 + 'a>;
 
-/// The best of the rates that it prints after the word "chain".
-fn yardstick(path: &str) -> f64 {
-    let output = Command::new(path).args(["256", "64"]).output().expect("the yardstick should run");
-    let text = String::from_utf8_lossy(&output.stdout);
-    let rates = text.split("chain ").skip(1).filter_map(|rest| rest.split(' ').next()?.parse().ok());
-    rates.reduce(f64::max).expect("the yardstick should print its rate")
+fn processor_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
 }
 
-fn main() -> Result<(), Box<dyn Error>> {
-    let (standard, full_scale) = (Job::new(&[], false)?, Job::new(&[], true)?);
-    let small = Job::new(&[("antennas", "64"), ("channels", "256"), ("beams", "32")], false)?;
+/// The best of the rates that it prints after the word "chain".
+fn yardstick(path: &str) -> Result<f64, String> {
+    let output = Command::new(path).args(["256", "64"]).output().map_err(|error| error.to_string())?;
+    let text = String::from_utf8_lossy(&output.stdout);
+    let rates = text.split("chain ").skip(1).filter_map(|rest| rest.split(' ').next()?.parse().ok());
+    rates.reduce(f64::max).ok_or_else(|| format!("it printed no rate ({})", output.status))
+}
+
+fn compare_variants() -> Result<(), Failure> {
+    let (standard, full_scale) =
+        (Job::new(&[], USUAL)?, Job::new(&[], Data { full_scale_weights: true, ..USUAL })?);
+    let small = Job::new(&[("antennas", "64"), ("channels", "256"), ("beams", "32")], USUAL)?;
     let two_hundred = Vec::from_iter((0..200).map(|source| (source + 1) * 512 / 200 - source * 512 / 200));
 
     let mut contestants: Vec<(String, Contestant)> = vec![];
     if let Some(path) = std::env::args().nth(1) {
-        contestants.push(("yardstick".into(), Box::new(move || yardstick(&path))));
+        match yardstick(&path) {
+            Ok(_) => {
+                let run = move || yardstick(&path).expect("the yardstick ran before");
+                contestants.push(("yardstick".into(), Box::new(run)));
+            }
+            Err(why) => println!("Going on without the yardstick, which may need AVX-512 VNNI: {why}"),
+        }
     }
     for variant in Variant::supported() {
         contestants
@@ -147,4 +180,24 @@ fn main() -> Result<(), Box<dyn Error>> {
         println!("{name:42}{worst:7.0}{median:7.0}{best:7.0}{:13.0}%", 100.0 * median / rates[0][ROUNDS / 2]);
     }
     Ok(())
+}
+
+fn compare_levels() -> Result<(), Failure> {
+    let variant = Variant::in_use();
+    println!("{:42}default  full-scale weights", format!("{variant:?}, 16 sources, best MB/s"));
+    for rms in LEVELS {
+        let job = |full_scale_weights| Job::new(&[], Data { rms, full_scale_weights, bytes: 0 });
+        let (default, full_scale) = rayon::join(|| job(false), || job(true));
+        let [default, full_scale] = [default?, full_scale?].map(|job| {
+            let mut run = job.contestant(variant, &SIXTEEN_SOURCES);
+            (0..ROUNDS).map(|_| run()).fold(0.0, f64::max)
+        });
+        println!("{:42}{default:7.0}{full_scale:12.0}", format!("voltages of rms {rms}"));
+    }
+    Ok(())
+}
+
+fn main() -> Result<(), Failure> {
+    compare_variants()?;
+    compare_levels()
 }
