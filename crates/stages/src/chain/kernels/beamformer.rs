@@ -1,15 +1,11 @@
-//! `beamform` for one channel and one panel of beams at a time, as products of real matrices.
-//!
-//! With `p = wr·vr`, `q = wi·vi` and `r = (wr + wi)·(vr + vi)`, the beam is `p - q + i(r - p - q)`: three
-//! products where the definition has four. The catch is that the sums need nine bits, and each
-//! [`Multiplier`] has its own answer to that.
+//! `beamform` for one channel and one panel of beams at a time, as three products of real matrices.
 
 use super::prefetch::Prefetch;
-use super::product::{UNROLL, Wide, height};
+use super::product::{Wide, height};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
 use super::voltages::Voltages;
-use super::weights::{Layout, Plane, Weights};
+use super::weights::{Layout, Plane, Survey, Weights};
 use super::{Abandoned, Poll};
 use crate::chain::Complex;
 
@@ -17,10 +13,12 @@ use crate::chain::Complex;
 pub type Sums<'a, S> = [&'a mut [Wide<S>]; 3];
 
 pub trait Multiplier<'a, S: Simd> {
-    fn new(simd: S, quads: usize, tiles: usize, scratch: &mut Scratch<'a>) -> Self;
+    type Survey: Survey<S>;
 
-    /// Turns to the first `tiles` of a channel's voltages.
-    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, weight_sums_fit: bool);
+    fn new(simd: S, layout: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self;
+
+    /// Turns to the first `tiles` of a channel's voltages, and says how many steps a prefetch takes for a panel.
+    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, survey: &Self::Survey) -> usize;
 
     fn multiply(&mut self, weights: &Complex<Plane<S>>, sums: Sums<S>, prefetch: &mut Prefetch);
 }
@@ -33,7 +31,6 @@ pub trait BeamSink<S: Simd> {
 pub struct Beamformer<'a, S: Simd, M> {
     simd: S,
     panels: usize,
-    quads: usize,
     multiplier: M,
     sums: Sums<'a, S>,
 }
@@ -41,20 +38,14 @@ pub struct Beamformer<'a, S: Simd, M> {
 impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
     pub fn new(simd: S, layout: Layout, spectra: usize, scratch: &mut Scratch<'a>) -> Self {
         let spectra = spectra.next_multiple_of(height::<S>());
-        let multiplier = M::new(simd, layout.quads, spectra / TILE, scratch);
-        Beamformer {
-            simd,
-            panels: layout.panels,
-            quads: layout.quads,
-            multiplier,
-            sums: [(); 3].map(|()| scratch.take(spectra)),
-        }
+        let multiplier = M::new(simd, layout, spectra / TILE, scratch);
+        Beamformer { simd, panels: layout.panels, multiplier, sums: [(); 3].map(|()| scratch.take(spectra)) }
     }
 
     /// Hands `sink` the beams of the first `spectra` of `voltages`.
     pub fn run(
         &mut self,
-        weights: &Weights<S>,
+        weights: &Weights<S, M::Survey>,
         voltages: &Voltages<S>,
         spectra: usize,
         sink: &mut impl BeamSink<S>,
@@ -62,20 +53,19 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
     ) -> Result<(), Abandoned> {
         // Spectra that only fill up the last block are rubbish, and so are their beams, which nobody sees.
         let (tiles, padded) = (spectra.div_ceil(TILE), spectra.next_multiple_of(height::<S>()));
-        let steps = 3 * self.panels * (padded / height::<S>()) * (self.quads / UNROLL);
         let mut prefetch = Prefetch::default();
         for channel in 0..weights.channels() {
             poll.check()?;
-            self.multiplier.load(voltages, channel, tiles, weights.sums_fit(channel));
+            let steps = self.panels * self.multiplier.load(voltages, channel, tiles, weights.survey(channel));
             prefetch.plan(steps, |prefetch| {
                 if channel + 1 < weights.channels() {
                     voltages.prefetch(tiles, channel + 1, prefetch);
-                    prefetch.all(weights.channel(channel + 1));
+                    prefetch.all(weights.channel(channel + 1).planes);
                 }
             });
             for panel in 0..self.panels {
                 let sums = self.sums.each_mut().map(|sums| &mut sums[..padded]);
-                self.multiplier.multiply(&weights.panel(channel, panel), sums, &mut prefetch);
+                self.multiplier.multiply(&weights.channel(channel).panel(panel), sums, &mut prefetch);
                 sink.take(self.simd, channel, panel, [&self.sums[0][..spectra], &self.sums[1][..spectra]]);
             }
         }
@@ -83,7 +73,7 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
     }
 }
 
-/// Turns the three products, in the order `p`, `r`, `q`, into real and imaginary parts.
+/// Turns the three products, in the order of their factors, into real and imaginary parts.
 #[inline(always)]
 pub fn combine<S: Simd>(simd: S, [p, r, q]: Sums<S>) {
     for ((p, r), q) in p.as_flattened_mut().iter_mut().zip(r.as_flattened_mut()).zip(q.as_flattened()) {

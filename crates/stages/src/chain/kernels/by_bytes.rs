@@ -10,11 +10,11 @@ use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::beamformer::{Multiplier, Sums, combine};
 use super::prefetch::Prefetch;
-use super::product::{Column, UNROLL, Wide, product};
+use super::product::{Column, UNROLL, Wide, prefetch_steps, product};
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
 use super::voltages::Voltages;
-use super::weights::Plane;
+use super::weights::{Layout, Plane, SumsFit};
 use crate::chain::Complex;
 
 const BIAS: u8 = 128;
@@ -34,7 +34,9 @@ pub struct ByBytes<'a, S: Simd> {
 }
 
 impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
-    fn new(simd: S, quads: usize, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
+    type Survey = SumsFit;
+
+    fn new(simd: S, Layout { quads, .. }: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByBytes {
             simd,
             quads,
@@ -45,16 +47,17 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
         }
     }
 
-    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, weight_sums_fit: bool) {
+    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, weights: &SumsFit) -> usize {
         self.simd.enter(
             #[inline(always)]
             || {
-                self.wrap_count = weight_sums_fit.then_some(0);
+                self.wrap_count = weights.0.then_some(0);
                 for tile in 0..tiles {
                     self.load_tile(voltages, channel, tile);
                 }
             },
-        )
+        );
+        3 * prefetch_steps::<S>(self.quads, tiles)
     }
 
     fn multiply(&mut self, [wr, wi]: &Complex<Plane<S>>, [re, im, spare]: Sums<S>, prefetch: &mut Prefetch) {

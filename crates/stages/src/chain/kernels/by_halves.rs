@@ -5,57 +5,78 @@
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 
 use super::beamformer::{Multiplier, Sums, combine};
+use super::factor::{FACTORS, Factor};
 use super::prefetch::Prefetch;
-use super::product::{Column, Wide, product};
+use super::product::{Column, Wide, prefetch_steps, product};
 use super::scratch::Scratch;
 use super::simd::Simd;
 use super::voltages::Voltages;
-use super::weights::Plane;
+use super::weights::{Layout, Plane};
 use crate::chain::Complex;
 
-pub struct ByHalves<'a, S: Simd> {
+/// One real product at a time.
+pub struct Halves<'a, S: Simd> {
     simd: S,
     quads: usize,
-    /// One tile's real and imaginary parts, still as bytes.
-    tile: Complex<&'a mut [Column]>,
-    /// Real parts, their sums with imaginary parts, and imaginary parts, each `[tile][parity][quad]`.
+    /// For each factor, `[tile][parity][quad]`.
     voltages: [&'a mut [Column]; 3],
-    /// The same for the weights of a panel.
-    weights: [&'a mut [Wide<S>]; 3],
+    /// One factor of the weights of a panel, `[parity][quad]`.
+    weights: &'a mut [Wide<S>],
+}
+
+impl<'a, S: Simd> Halves<'a, S> {
+    pub fn new(simd: S, quads: usize, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
+        let voltages = [(); 3].map(|()| scratch.take(tiles * 2 * quads));
+        Halves { simd, quads, voltages, weights: scratch.take(2 * quads) }
+    }
+
+    /// Takes `[tile][quad]` voltages, and says how many steps a prefetch takes in each product.
+    pub fn load(&mut self, factor: Factor, [re, im]: Complex<&[Column]>) -> usize {
+        let tiles = re.chunks(self.quads).zip(im.chunks(self.quads));
+        for ((re, im), wide) in tiles.zip(self.voltages[factor as usize].chunks_mut(2 * self.quads)) {
+            widen(self.simd, factor, [cast_slice(re), cast_slice(im)], cast_slice_mut(wide));
+        }
+        prefetch_steps::<S>(2 * self.quads, re.len() / self.quads)
+    }
+
+    pub fn multiply(
+        &mut self,
+        factor: Factor,
+        weights: &Complex<Plane<S>>,
+        sums: &mut [Wide<S>],
+        prefetch: &mut Prefetch,
+    ) {
+        widen(self.simd, factor, weights.map(|plane| cast_slice(plane.quads)), cast_slice_mut(self.weights));
+        product(self.simd, self.weights, self.voltages[factor as usize], &Zeroable::zeroed(), sums, prefetch);
+    }
+}
+
+pub struct ByHalves<'a, S: Simd> {
+    /// `[tile][quad]`, still as bytes.
+    voltages: Complex<&'a mut [Column]>,
+    halves: Halves<'a, S>,
 }
 
 impl<'a, S: Simd> Multiplier<'a, S> for ByHalves<'a, S> {
-    fn new(simd: S, quads: usize, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
+    type Survey = ();
+
+    fn new(simd: S, Layout { quads, .. }: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByHalves {
-            simd,
-            quads,
-            tile: [(); 2].map(|()| scratch.take(quads)),
-            voltages: [(); 3].map(|()| scratch.take(tiles * 2 * quads)),
-            weights: [(); 3].map(|()| scratch.take(2 * quads)),
+            voltages: [(); 2].map(|()| scratch.take(tiles * quads)),
+            halves: Halves::new(simd, quads, tiles, scratch),
         }
     }
 
-    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, _: bool) {
-        let depth = 2 * self.quads;
-        for tile in 0..tiles {
-            for (group, record) in voltages.records(tile, channel).enumerate() {
-                for (columns, part) in self.tile.iter_mut().zip(record) {
-                    cast_slice_mut(columns)[group] = *part;
-                }
-            }
-            let widened =
-                self.voltages.each_mut().map(|all| cast_slice_mut(&mut all[tile * depth..][..depth]));
-            widen(self.simd, self.tile.each_ref().map(|columns| cast_slice(columns)), widened);
-        }
+    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, (): &()) -> usize {
+        let parts = voltages.gather(self.halves.simd, channel, tiles, self.halves.quads, &mut self.voltages);
+        FACTORS.into_iter().map(|factor| self.halves.load(factor, parts)).sum()
     }
 
     fn multiply(&mut self, weights: &Complex<Plane<S>>, mut sums: Sums<S>, prefetch: &mut Prefetch) {
-        let simd = self.simd;
-        let widened = self.weights.each_mut().map(|weights| cast_slice_mut(weights));
-        widen(simd, weights.map(|plane| cast_slice(plane.quads)), widened);
-        for ((weights, voltages), sums) in self.weights.iter().zip(&self.voltages).zip(&mut sums) {
-            product(simd, weights, voltages, &Zeroable::zeroed(), sums, prefetch);
+        for (factor, sums) in FACTORS.into_iter().zip(&mut sums) {
+            self.halves.multiply(factor, weights, sums, prefetch);
         }
+        let simd = self.halves.simd;
         simd.enter(
             #[inline(always)]
             || combine(simd, sums),
@@ -64,19 +85,13 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByHalves<'a, S> {
 }
 
 /// From pairs of bytes: all the low ones, then all the high ones.
-fn widen<S: Simd>(simd: S, [re, im]: Complex<&[i16]>, [wide_re, wide_sum, wide_im]: [&mut [i16]; 3]) {
+fn widen<S: Simd>(simd: S, factor: Factor, parts: Complex<&[i16]>, wide: &mut [i16]) {
+    let (low, high) = wide.split_at_mut(parts[0].len());
     simd.enter(
         #[inline(always)]
         || {
-            for (pairs, wide) in [(re, &mut *wide_re), (im, &mut *wide_im)] {
-                let (low, high) = wide.split_at_mut(pairs.len());
-                for ((low, high), pair) in low.iter_mut().zip(high).zip(pairs) {
-                    (*low, *high) = (pair << 8 >> 8, pair >> 8);
-                }
-            }
-            for ((sum, re), im) in wide_sum.iter_mut().zip(wide_re).zip(wide_im) {
-                *sum = re.wrapping_add(*im);
-            }
+            factor.fill(low, parts, |a, b| (a << 8 >> 8).wrapping_add(b << 8 >> 8));
+            factor.fill(high, parts, |a, b| (a >> 8).wrapping_add(b >> 8));
         },
     )
 }

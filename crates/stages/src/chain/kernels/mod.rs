@@ -8,10 +8,15 @@
 
 mod beamformer;
 mod beams;
+#[cfg(target_arch = "x86_64")]
 mod by_bytes;
 mod by_halves;
+#[cfg(target_arch = "x86_64")]
+mod by_pairs;
+mod factor;
 mod fft;
 mod filter_bank;
+mod multipliers;
 mod pipeline;
 mod prefetch;
 mod product;

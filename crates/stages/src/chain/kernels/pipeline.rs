@@ -7,14 +7,12 @@ use bytemuck::cast_slice_mut;
 use bytes::Bytes;
 use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe};
 
-use super::beamformer::{Beamformer, Multiplier};
+use super::beamformer::Beamformer;
 use super::beams::{BeamWriter, Detector, HELD_CHANNELS, Powers};
-use super::by_bytes::ByBytes;
-use super::by_halves::ByHalves;
 use super::filter_bank::{Filter, FilterBank, SpectraWriter};
+use super::multipliers::Multiplies;
 use super::product::{Wide, width};
 use super::scratch::Scratch;
-use super::simd::Simd;
 use super::voltages::{Corrector, Gains, Voltages};
 use super::weights::{Layout, Weights};
 use super::{Abandoned, Poll};
@@ -37,7 +35,7 @@ pub struct Pipeline<S> {
     pub integrate: Option<usize>,
 }
 
-impl<S: Simd> Pipeline<S> {
+impl<S: Multiplies> Pipeline<S> {
     fn channelize(&self) -> Option<&Channelize> {
         self.channelize.as_deref().and_then(super::recipe::downcast)
     }
@@ -50,7 +48,7 @@ impl<S: Simd> Pipeline<S> {
         self.integrate.unwrap_or(1) as u64
     }
 
-    fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S>>>) -> Box<dyn Kernel> {
+    fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S, S::Survey>>>) -> Box<dyn Kernel> {
         let Pipeline { antennas, channels, .. } = *self;
         let filter = self.channelize().map(|op| Filter::new(op.coefficients()));
         let corrected = filter.as_ref().filter(|_| self.corrects);
@@ -59,7 +57,7 @@ impl<S: Simd> Pipeline<S> {
     }
 }
 
-impl<S: Simd> Recipe for Pipeline<S> {
+impl<S: Multiplies> Recipe for Pipeline<S> {
     fn stages(&self) -> usize {
         let stages =
             [self.channelize.is_some(), self.corrects, self.beams.is_some(), self.integrate.is_some()];
@@ -91,10 +89,7 @@ impl<S: Simd> Recipe for Pipeline<S> {
     }
 
     fn scratch_bytes(&self, firings: u64) -> usize {
-        Scratch::measure(|scratch| match S::DOTS_BYTES {
-            true => drop(Workspace::<S, ByBytes<S>>::new(self, firings, scratch)),
-            false => drop(Workspace::<S, ByHalves<S>>::new(self, firings, scratch)),
-        })
+        Scratch::measure(|scratch| Workspace::new(self, firings, scratch))
     }
 
     fn resident_bytes(&self) -> usize {
@@ -114,23 +109,23 @@ impl<S: Simd> Recipe for Pipeline<S> {
     }
 }
 
-struct Built<S> {
+struct Built<S: Multiplies> {
     pipeline: Pipeline<S>,
     filter: Option<Filter>,
     gains: Option<Gains>,
-    weights: Option<Arc<Weights<S>>>,
+    weights: Option<Arc<Weights<S, S::Survey>>>,
 }
 
 /// A batch's scratch. What a pipeline does not need is absent or empty.
-struct Workspace<'a, S: Simd, M> {
+struct Workspace<'a, S: Multiplies> {
     filter_bank: Option<FilterBank<'a, S>>,
     voltages: Voltages<'a, S>,
-    beamformer: Option<Beamformer<'a, S, M>>,
+    beamformer: Option<Beamformer<'a, S, S::Multiplier<'a>>>,
     unfinished: &'a mut [Powers<S>],
     held: &'a mut [Complex<Wide<S>>],
 }
 
-impl<'a, S: Simd, M: Multiplier<'a, S>> Workspace<'a, S, M> {
+impl<'a, S: Multiplies> Workspace<'a, S> {
     fn new(pipeline: &Pipeline<S>, firings: u64, scratch: &mut Scratch<'a>) -> Self {
         let Pipeline { simd, antennas, channels, corrects, beams, integrate, .. } = *pipeline;
         let spectra = firings.saturating_mul(pipeline.spectra_per_firing()).min(SWEEP as u64) as usize;
@@ -150,13 +145,10 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Workspace<'a, S, M> {
     }
 }
 
-impl<S: Simd> Kernel for Built<S> {
+impl<S: Multiplies> Kernel for Built<S> {
     fn run(&self, batch: Batch<'_>) -> Result<(), Fault> {
         // Nothing here can fail, and an abandoned batch may leave anything behind.
-        let (Ok(()) | Err(Abandoned)) = match S::DOTS_BYTES {
-            true => self.run_with::<ByBytes<S>>(batch),
-            false => self.run_with::<ByHalves<S>>(batch),
-        };
+        let (Ok(()) | Err(Abandoned)) = self.sweep_through(batch);
         Ok(())
     }
 
@@ -165,11 +157,11 @@ impl<S: Simd> Kernel for Built<S> {
     }
 }
 
-impl<S: Simd> Built<S> {
-    fn run_with<'a, M: Multiplier<'a, S>>(&self, batch: Batch<'a>) -> Result<(), Abandoned> {
+impl<S: Multiplies> Built<S> {
+    fn sweep_through(&self, batch: Batch<'_>) -> Result<(), Abandoned> {
         let Pipeline { simd, antennas, channels, beams, integrate, .. } = self.pipeline;
         let Range { start, end } = batch.firings;
-        let mut space = Workspace::<S, M>::new(&self.pipeline, end - start, &mut Scratch::new(batch.scratch));
+        let mut space = Workspace::new(&self.pipeline, end - start, &mut Scratch::new(batch.scratch));
         let (window, output, poll) = (&batch.reads[0], &mut *batch.writes[0], Poll(batch.abandoned));
         let all = start * self.pipeline.spectra_per_firing()..end * self.pipeline.spectra_per_firing();
 

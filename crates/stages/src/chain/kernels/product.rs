@@ -22,6 +22,11 @@ pub const fn height<S: Simd>() -> usize {
     if S::MANY_REGISTERS { 2 * TILE } else { TILE }
 }
 
+/// How many steps a prefetch takes in a product of `tiles`.
+pub fn prefetch_steps<S: Simd>(depth: usize, tiles: usize) -> usize {
+    (tiles * TILE).div_ceil(height::<S>()) * (depth / UNROLL)
+}
+
 /// Sets each spectrum's `sums` to `start` plus the dot product of `weights` with its `voltages`, which are
 /// `[tile][depth]`. The weights stay in the nearest cache while the voltages pass by.
 pub fn product<S: Simd>(

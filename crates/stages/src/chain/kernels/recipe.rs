@@ -4,8 +4,8 @@ use std::any::Any;
 
 use retune_graph::{Chain, Op, Recipe, Shape, Stage};
 
+use super::multipliers::Multiplies;
 use super::pipeline::Pipeline;
-use super::simd::Simd;
 use super::tokenwise::{Light, Tokenwise};
 use crate::chain::baseline::Baseline;
 use crate::chain::beamform::Beamform;
@@ -14,7 +14,7 @@ use crate::chain::correct::Correct;
 use crate::chain::detect::Detect;
 use crate::chain::peak::Peak;
 
-pub fn recipe<S: Simd>(simd: S, chain: &Chain) -> Option<Box<dyn Recipe>> {
+pub fn recipe<S: Multiplies>(simd: S, chain: &Chain) -> Option<Box<dyn Recipe>> {
     let first = &chain.graph[*chain.stages.first()?];
     let read = chain.graph[first.reads[0].stream].shape.sliced(chain.slice);
     let op = &*first.op;
@@ -28,7 +28,7 @@ pub fn recipe<S: Simd>(simd: S, chain: &Chain) -> Option<Box<dyn Recipe>> {
     Some(Box::new(Tokenwise { simd, stage: light, elements: read.elements() }))
 }
 
-fn pipeline<S: Simd>(simd: S, chain: &Chain, read: &Shape) -> Option<Pipeline<S>> {
+fn pipeline<S: Multiplies>(simd: S, chain: &Chain, read: &Shape) -> Option<Pipeline<S>> {
     let written = |stage: &Stage| chain.graph[stage.writes[0].stream].shape.sliced(chain.slice);
     let first = &chain.graph[chain.stages[0]];
     let (antennas, channels) = (read.axes[0].len, written(first).axes[1].len);

@@ -3,13 +3,14 @@
 
 use std::ops::Range;
 
-use bytemuck::{bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
+use bytemuck::{Zeroable, bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
 use retune_buffer::Buffer;
 use retune_graph::{Name, Window, gather};
 
 use super::fft::Grid;
 use super::filter_bank::{Spectra, SpectraSink};
 use super::prefetch::Prefetch;
+use super::product::Column;
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
 use super::{Abandoned, Poll};
@@ -53,6 +54,30 @@ impl<'a, S: Simd> Voltages<'a, S> {
     pub fn records(&self, tile: usize, channel: usize) -> impl Iterator<Item = &Record<S>> {
         let first = self.span(tile, 0).start + channel;
         (0..self.groups()).map(move |group| &self.records[first + group * (self.channels + 1)])
+    }
+
+    /// Copies a channel's first `tiles` to the start of `parts`, as `[tile][quad]`, and returns that much of them.
+    pub fn gather<'p>(
+        &self,
+        simd: S,
+        channel: usize,
+        tiles: usize,
+        quads: usize,
+        parts: &'p mut Complex<&mut [Column]>,
+    ) -> Complex<&'p [Column]> {
+        let [re, im] = parts.each_mut().map(|part| &mut part[..tiles * quads]);
+        simd.enter(
+            #[inline(always)]
+            || {
+                for (tile, (re, im)) in re.chunks_mut(quads).zip(im.chunks_mut(quads)).enumerate() {
+                    let mut records = self.records(tile, channel);
+                    for (re, im) in cast_slice_mut(re).iter_mut().zip(cast_slice_mut(im)) {
+                        [*re, *im] = records.next().copied().unwrap_or(Zeroable::zeroed());
+                    }
+                }
+            },
+        );
+        [re, im]
     }
 
     pub fn prefetch(&self, tiles: usize, channel: usize, prefetch: &mut Prefetch) {

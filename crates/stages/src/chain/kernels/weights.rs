@@ -46,72 +46,118 @@ impl Layout {
     }
 }
 
-pub struct Weights<S> {
+/// The weights of one channel.
+#[derive(Clone, Copy)]
+pub struct Channel<'a, S: Simd> {
+    pub layout: Layout,
+    /// `[panel][part]`.
+    pub planes: &'a [Wide<S>],
+}
+
+impl<'a, S: Simd> Channel<'a, S> {
+    #[inline(always)]
+    pub fn panel(self, panel: usize) -> Complex<Plane<'a, S>> {
+        [0, 1].map(|part| {
+            let plane = &self.planes[(2 * panel + part) * self.layout.plane_len()..];
+            Plane { quads: &plane[..self.layout.quads], unbias: plane[self.layout.quads] }
+        })
+    }
+}
+
+/// What a multiplier works out in advance about a channel's weights.
+pub trait Survey<S: Simd>: Send + Sync {
+    fn new(simd: S, channel: Channel<S>) -> Self;
+}
+
+impl<S: Simd> Survey<S> for () {
+    fn new(_: S, _: Channel<S>) {}
+}
+
+/// Whether the two parts of every weight have a sum that fits a byte.
+#[cfg(target_arch = "x86_64")]
+pub struct SumsFit(pub bool);
+
+#[cfg(target_arch = "x86_64")]
+impl<S: Simd> Survey<S> for SumsFit {
+    fn new(simd: S, channel: Channel<S>) -> SumsFit {
+        simd.enter(
+            #[inline(always)]
+            || {
+                let mut overflows = 0;
+                for panel in 0..channel.layout.panels {
+                    let [re, im]: Complex<&[i8]> = channel.panel(panel).map(|plane| cast_slice(plane.quads));
+                    for (re, &im) in re.iter().zip(im) {
+                        overflows |= re.wrapping_add(im) ^ re.saturating_add(im);
+                    }
+                }
+                SumsFit(overflows == 0)
+            },
+        )
+    }
+}
+
+pub struct Weights<S, V> {
     layout: Layout,
     /// `[channel][panel][part]` planes.
     planes: Buffer,
-    /// For each channel, whether the two parts of every weight have a sum that fits a byte.
-    sums_fit: Vec<bool>,
+    /// One for each channel.
+    surveys: Vec<V>,
     simd: PhantomData<S>,
 }
 
-impl<S: Simd> Weights<S> {
+impl<S: Simd, V: Survey<S>> Weights<S, V> {
     pub fn new(simd: S, table: &[u8], antennas: usize, beams: usize) -> Self {
         let layout = Layout::new::<S>(antennas, beams);
         let table = cast_slice::<u8, Complex<i8>>(table).chunks(beams * antennas);
         let mut planes = Buffer::new(layout.bytes::<S>(table.len()));
         let mut rows = [vec![0; layout.quads * QUAD], vec![0; layout.quads * QUAD]];
         let channels = table.zip(cast_slice_mut::<u8, Wide<S>>(&mut planes).chunks_mut(layout.channel_len()));
-        let sums_fit = channels.map(|(table, planes)| {
+        let surveys = channels.map(|(table, planes)| {
             let panels = table.chunks(width::<S>() * antennas).zip(planes.chunks_mut(2 * layout.plane_len()));
-            panels.fold(true, |fit, (table, planes)| {
-                fit & simd.enter(
+            for (table, planes) in panels {
+                simd.enter(
                     #[inline(always)]
                     || pack_panel::<S>(table, antennas, &mut rows, planes),
-                )
-            })
+                );
+            }
+            V::new(simd, Channel { layout, planes })
         });
-        let sums_fit = sums_fit.collect();
-        Weights { layout, planes, sums_fit, simd: PhantomData }
+        let surveys = surveys.collect();
+        Weights { layout, planes, surveys, simd: PhantomData }
     }
 
     pub fn channels(&self) -> usize {
-        self.sums_fit.len()
+        self.surveys.len()
     }
 
-    pub fn sums_fit(&self, channel: usize) -> bool {
-        self.sums_fit[channel]
+    pub fn survey(&self, channel: usize) -> &V {
+        &self.surveys[channel]
     }
 
-    pub fn channel(&self, channel: usize) -> &[Wide<S>] {
-        &cast_slice(&self.planes)[channel * self.layout.channel_len()..][..self.layout.channel_len()]
-    }
-
-    pub fn panel(&self, channel: usize, panel: usize) -> Complex<Plane<'_, S>> {
-        [0, 1].map(|part| {
-            let plane = &self.channel(channel)[(2 * panel + part) * self.layout.plane_len()..];
-            Plane { quads: &plane[..self.layout.quads], unbias: plane[self.layout.quads] }
-        })
+    pub fn channel(&self, channel: usize) -> Channel<'_, S> {
+        let Weights { layout, ref planes, .. } = *self;
+        Channel {
+            layout,
+            planes: &cast_slice(planes)[channel * layout.channel_len()..][..layout.channel_len()],
+        }
     }
 }
 
-/// Turns `[beam][antenna]` into two planes, and says whether all sums fit.
+/// Turns `[beam][antenna]` into two planes.
 #[inline(always)]
 fn pack_panel<S: Simd>(
     table: &[Complex<i8>],
     antennas: usize,
     rows: &mut Complex<Vec<i8>>,
     planes: &mut [Wide<S>],
-) -> bool {
+) {
     if table.len() < width::<S>() * antennas {
         bytemuck::fill_zeroes(planes);
     }
-    let mut overflows = 0;
     for (beam, weights) in table.chunks(antennas).enumerate() {
         let [all_re, all_im] = rows;
         for ((re, im), weight) in all_re.iter_mut().zip(all_im).zip(weights) {
             [*re, *im] = *weight;
-            overflows |= re.wrapping_add(*im) ^ re.saturating_add(*im);
         }
         for (row, plane) in rows.iter().zip(planes.chunks_mut(planes.len() / 2)) {
             let (unbias, quads) = plane.split_last_mut().expect("a plane is never empty");
@@ -122,5 +168,4 @@ fn pack_panel<S: Simd>(
             cast_slice_mut(unbias)[beam] = sum.wrapping_mul(-128);
         }
     }
-    overflows == 0
 }

@@ -110,6 +110,25 @@ impl Case {
         Case { graph, stages, slice, firings, input: Part { name, bytes }, tables, state }
     }
 
+    /// `beamform` of one channel, with the given `weight(beam, antenna)` and `voltage(spectrum, antenna)`.
+    pub fn beamform(
+        sizes: Sizes,
+        spectra: u64,
+        weight: impl Fn(usize, usize) -> [i8; 2],
+        voltage: impl Fn(usize, usize) -> [i8; 2],
+        rng: &mut ChaCha8Rng,
+    ) -> Case {
+        assert_eq!(sizes.channels, 1);
+        let mut case = Case::new(sizes, 2..3, 0..spectra, [Level::Least; 2], true, rng);
+        let fill = |bytes: &mut Bytes, value: &dyn Fn(usize, usize) -> [i8; 2]| {
+            let values = (0..bytes.len() / 2).flat_map(|at| value(at / sizes.antennas, at % sizes.antennas));
+            *bytes = values.map(i8::cast_unsigned).collect();
+        };
+        fill(&mut case.tables[0], &weight);
+        fill(&mut case.input.bytes, &voltage);
+        case
+    }
+
     fn shape(&self, stream: StreamId) -> Shape {
         self.graph[stream].shape.sliced(&self.slice)
     }

@@ -13,7 +13,7 @@ use super::case::{Case, LEVELS, Level};
 /// The stretches of `search.toml` that have a kernel.
 const STRETCHES: [Range<usize>; 10] = [0..1, 1..2, 2..3, 3..4, 0..2, 2..4, 0..3, 0..4, 4..5, 5..6];
 
-fn check(case: &Case, rng: &mut ChaCha8Rng, what: &str) {
+pub fn check(case: &Case, rng: &mut ChaCha8Rng, what: &str) {
     let expected = case.plain();
     for variant in Variant::supported() {
         assert!(case.fast(variant, &|| false, rng) == expected, "{variant:?} is wrong on {what}");

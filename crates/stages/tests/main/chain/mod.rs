@@ -3,6 +3,7 @@
 mod case;
 mod definitions;
 mod kernels;
+mod limits;
 
 use retune_stages::Loaded;
 

@@ -13,6 +13,7 @@ impl<const VNNI: bool> Avx2<VNNI> {
     pub fn detect() -> Option<Self> {
         let present = is_x86_feature_detected!("avx2")
             && is_x86_feature_detected!("fma")
+            && is_x86_feature_detected!("popcnt")
             && (!VNNI || is_x86_feature_detected!("avxvnni"));
         present.then_some(Avx2(()))
     }
@@ -21,10 +22,8 @@ impl<const VNNI: bool> Avx2<VNNI> {
 impl<const VNNI: bool> Simd for Avx2<VNNI> {
     const LANES: usize = 8;
     const MANY_REGISTERS: bool = false;
-    // AVX2's own product of bytes saturates at 16 bits.
-    const DOTS_BYTES: bool = VNNI;
     const FLOAT_COST: f64 = 2.0;
-    const DOT_COST: f64 = if VNNI { 2.3 } else { 5.0 };
+    const DOT_COST: f64 = if VNNI { 2.3 } else { 3.7 };
 
     type Floats = __m256;
     type Words = __m256i;

@@ -23,7 +23,6 @@ impl Avx512 {
 impl Simd for Avx512 {
     const LANES: usize = 16;
     const MANY_REGISTERS: bool = true;
-    const DOTS_BYTES: bool = true;
     const FLOAT_COST: f64 = 1.0;
     const DOT_COST: f64 = 1.0;
 

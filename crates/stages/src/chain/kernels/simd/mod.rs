@@ -27,8 +27,6 @@ pub trait Simd: Copy + Send + Sync + 'static {
     const LANES: usize;
     /// Whether there are 32 vector registers, rather than 16.
     const MANY_REGISTERS: bool;
-    /// Whether [`Simd::dot`] sees a word as four bytes, rather than two signed halves.
-    const DOTS_BYTES: bool;
     /// How many times longer than with AVX-512 filtering and FFT take, roughly.
     const FLOAT_COST: f64;
     /// The same for beamforming.
@@ -66,7 +64,7 @@ pub trait Simd: Copy + Send + Sync + 'static {
     fn sub_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn xor(self, a: Self::Words, b: Self::Words) -> Self::Words;
     /// Adds to each word of `sums` the dot product of the pieces of a word of `v` and a word of `w`.
-    /// Bytes of `v` are unsigned, and those of `w` signed.
+    /// With VNNI the pieces are bytes, unsigned in `v` and signed in `w`. Otherwise they are signed halves.
     fn dot(self, sums: Self::Words, v: Self::Words, w: Self::Words) -> Self::Words;
     /// Adds the squares of the even words to the 64-bit lanes of `sums[0]`, and of the odd ones to `sums[1]`.
     fn add_squares(self, sums: [Self::Words; 2], words: Self::Words) -> [Self::Words; 2];

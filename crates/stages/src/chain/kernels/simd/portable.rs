@@ -30,7 +30,6 @@ macro_rules! lanewise {
 impl Simd for Portable {
     const LANES: usize = LANES;
     const MANY_REGISTERS: bool = cfg!(target_arch = "aarch64");
-    const DOTS_BYTES: bool = false;
     // The x86 baseline has no fused multiply-add, so each one is a call.
     const FLOAT_COST: f64 = if cfg!(target_arch = "x86_64") { 140.0 } else { 4.0 };
     const DOT_COST: f64 = 12.0;

@@ -1,0 +1,40 @@
+//! Which multiplier each instruction set uses.
+
+use super::beamformer::Multiplier;
+use super::by_halves::ByHalves;
+use super::simd::{Portable, Simd};
+use super::weights::Survey;
+
+pub trait Multiplies: Simd {
+    type Survey: Survey<Self>;
+    type Multiplier<'a>: Multiplier<'a, Self, Survey = Self::Survey>;
+}
+
+impl Multiplies for Portable {
+    type Survey = ();
+    type Multiplier<'a> = ByHalves<'a, Self>;
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use super::super::by_bytes::ByBytes;
+    use super::super::by_pairs::{self, ByPairs};
+    use super::super::simd::{Avx2, Avx512};
+    use super::super::weights::SumsFit;
+    use super::Multiplies;
+
+    impl Multiplies for Avx512 {
+        type Survey = SumsFit;
+        type Multiplier<'a> = ByBytes<'a, Self>;
+    }
+
+    impl Multiplies for Avx2<true> {
+        type Survey = SumsFit;
+        type Multiplier<'a> = ByBytes<'a, Self>;
+    }
+
+    impl Multiplies for Avx2<false> {
+        type Survey = by_pairs::Survey;
+        type Multiplier<'a> = ByPairs<'a>;
+    }
+}
