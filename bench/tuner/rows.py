@@ -120,7 +120,7 @@ def added(lab):
 
 
 def structure(lab):
-    fault = scenario_file("tuner/scarce-disks.toml")["fault"][0] | {"rate": speed(undisturbed(lab) / 150)}
+    fault = scenario_file("tuner/scarce-disks.toml")["fault"][0] | {"rate": speed(undisturbed(lab) / 30)}
     # The tuner leaves an operator's plan alone for a while, but goes on changing the shares.
     held = {"count": 4, "first": 5, "every": 20, "plans": ["dealt"]}
     runs, control = together(

@@ -8,15 +8,14 @@ use retune_graph::Graph;
 
 use crate::costs::{Costs, Overhead};
 use crate::level::Level;
-use crate::watch::{AMPLE, Norms, Watch, since};
+use crate::traffic::{AMPLE, GOOD, Yardstick};
+use crate::watch::{Norms, Watch, since};
 use crate::{PutUsage, Situation, Usage, apart, median, quantile};
 
 /// A plan treats nodes this close to the median as equal, so that noise can never show a gain.
 const SAME_SPEED: f64 = 1.2;
 /// Links and disks are timed more roughly than processors.
 const SAME_RATE: f64 = 1.5;
-/// A good node is better than this part of them.
-const GOOD: f64 = 0.8;
 /// One slow link or disk is not worth planning to its limit, where it would always be late.
 const USABLE: f64 = 0.8;
 
@@ -24,8 +23,8 @@ const USABLE: f64 = 0.8;
 pub(crate) enum Outlook {
     /// For the next few seconds.
     Expected,
-    /// The same, without what limits all links or all disks alike. That may be one disk or one switch that
-    /// they share, and no reason to give a slow processor as much as a fast one.
+    /// The same, as if good links and disks kept up with the processors. What limits them all may be one disk
+    /// or one switch that they share, and is no reason to give a slow processor as much as a fast one.
     Relative,
     /// For the life of a plan.
     Dependable,
@@ -39,6 +38,8 @@ pub(crate) struct Model {
     pub norms: Norms,
     /// What limits the link or the disk of most nodes, in bytes a second.
     pub common: [(Resource, Level); 2],
+    /// The bytes a second that a usual core can store, and do its part of the work on.
+    intake: f64,
     overhead: Overhead,
     delivered: u64,
 }
@@ -53,7 +54,12 @@ impl Model {
             nodes: BTreeMap::new(),
             costs: Costs::default(),
             position_bytes,
-            norms: Norms { frame_bytes: position_bytes * graph.frame as f64, ..Norms::default() },
+            norms: Norms {
+                pieces: BTreeMap::new(),
+                speed: None,
+                traffic: Yardstick::new(position_bytes * graph.frame as f64, [].into_iter()),
+            },
+            intake: 0.0,
             common: [Resource::Link, Resource::Disk].map(|resource| (resource, Level::new(AMPLE))),
             overhead: Overhead::default(),
             delivered: 0,
@@ -75,7 +81,7 @@ impl Model {
 
     pub fn receipts(&mut self, puts: &PutUsage) {
         if let Some(watch) = self.nodes.get_mut(&puts.node) {
-            watch.receipts(puts);
+            watch.traffic.receipts(puts);
         }
     }
 
@@ -87,14 +93,11 @@ impl Model {
             // Negated, so that of two nodes the faster is the norm.
             costs.entry(piece).or_default().push(-cost);
         }
-        let traffic = || watches().map(|watch| watch.traffic);
-        self.norms.blocked = median(traffic().map(|it| it.blocked)).unwrap_or(0.0);
-        self.norms.wait = quantile(traffic().filter_map(|it| it.wait), 1.0 - GOOD).unwrap_or(0.0);
-        self.norms.disk = quantile(traffic().filter_map(|it| it.disk_rate()), GOOD).unwrap_or(AMPLE);
+        let traffic = || watches().map(|watch| &watch.traffic);
+        self.norms.traffic = Yardstick::new(self.norms.traffic.frame_bytes, traffic());
         let carried = median(traffic().map(|it| it.carried)).unwrap_or(0.0);
         for (resource, level) in self.common.iter_mut().filter(|_| is_steady) {
-            let bounds = traffic().filter(|it| it.wait.is_some()).map(|it| it.bound(self.norms.frame_bytes));
-            let rates = bounds.map(|bound| bound.filter(|it| it.0 == *resource).map_or(AMPLE, |it| it.1));
+            let rates = traffic().map(|it| it.bound.filter(|it| it.0 == *resource).map_or(AMPLE, |it| it.1));
             // Of nearly all: a few good nodes are reason enough to treat the others as the odd ones.
             quantile(rates, GOOD).into_iter().for_each(|rate| level.record(at.now, rate.max(1.0)));
             if *resource == Resource::Link && carried > SAME_SPEED * level.dependable() {
@@ -109,6 +112,7 @@ impl Model {
         let overhead =
             Overhead { delivered_positions: delivered as f64, ..std::mem::take(&mut self.overhead) };
         let predicted = predict(at.plan, at.shares, &self.costs.apply(at.machines.clone()));
+        self.intake = 2.0 * self.norms.speed.unwrap_or(1.0) / predicted.seconds_per_byte;
         if is_steady && delivered > 0 {
             self.costs.learn_prices(&predicted, self.position_bytes, &overhead);
         }
@@ -130,10 +134,7 @@ impl Model {
 
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
         let usual = self.norms.speed.unwrap_or(1.0);
-        let [common_link, common_disk] = self
-            .common
-            .each_ref()
-            .map(|it| if outlook == Outlook::Relative { AMPLE } else { it.1.dependable() });
+        let (good, [(_, links), (_, disks)]) = (self.norms.traffic.good, &self.common);
         let nodes = known.nodes.iter().map(|node| {
             let (speed, link, disk) = self.nodes.get(&node.id).map_or((usual, AMPLE, AMPLE), |watch| {
                 let speed = match outlook {
@@ -142,9 +143,15 @@ impl Model {
                     Outlook::Dependable => watch.speed.dependable(),
                 };
                 // Relieving a link or a disk hides its limit, so their present level would swing for ever.
-                (speed, watch.link.dependable(), watch.disk.dependable())
+                (speed, watch.traffic.link.dependable(), watch.traffic.disk.dependable())
             });
-            let (link_rate, disk_rate) = (common_link.min(link * USABLE), common_disk.min(disk * USABLE));
+            let usable = |own: f64, good: f64, common: &Level| match outlook {
+                Outlook::Relative => {
+                    own * USABLE * (self.intake * node.cores as f64 / good.max(1.0)).max(1.0)
+                }
+                _ => common.dependable().min(own * USABLE),
+            };
+            let (link_rate, disk_rate) = (usable(link, good.link, links), usable(disk, good.disk, disks));
             Machine { speed, link_rate, disk_rate, ..node.clone() }
         });
         let mut nodes: Vec<Machine> = nodes.collect();

@@ -1,118 +1,163 @@
-//! Tells a slow link from a slow disk, and both from a node that is only short of processor time.
+//! Follows one node's link and disk, and tells them from each other and from a lack of processor time.
+//!
+//! Both look slow when they are merely idle, or share something with all the others. So each counts as ample
+//! until sources wait for it *and* its rate stands out from that of a good node. From then on it gets less input
+//! and is no longer late, so it stays scarce for as long as it stands out.
+
+use std::time::Duration;
 
 use retune_compiler::Resource;
 
-use crate::Usage;
-use crate::watch::{AMPLE, Norms, since};
+use crate::level::Level;
+use crate::watch::since;
+use crate::{PutUsage, Usage, quantile};
 
+/// Bytes a second that no plan will ask of a link or a disk.
+pub(crate) const AMPLE: f64 = 1e11;
+/// A good node is better than this part of them, since most may have gone bad together.
+pub(crate) const GOOD: f64 = 0.8;
+
+const WINDOW: Duration = Duration::from_secs(1);
 /// By now sources have begun to send third copies.
 const LATE_SECONDS: f64 = 0.25;
-/// A resource that is in use for this part of the time is what the others wait for.
+/// A resource that accounts for this part of the time is what the others wait for.
 const DISK_BOUND: f64 = 0.5;
 const PROCESSOR_BOUND: f64 = 0.5;
 const SEND_BOUND: f64 = 0.8;
 /// A node that uses less than this part of its processor is waiting for its input.
 const IDLE: f64 = 0.6;
-/// A disk or a wait stands out from a good node's by the first factor, and then until it is within the second.
+/// A rate stands out from a good node's by the first factor, and then until it is within the second.
 const UNUSUAL: f64 = 2.5;
 const STILL_UNUSUAL: f64 = 1.7;
 
-/// One node over about a second. Rates are bytes a second.
-#[derive(Clone, Copy, Default)]
+/// Rates are bytes a second.
 pub(crate) struct Traffic {
-    /// In the busier direction.
+    pub link: Level,
+    pub disk: Level,
+    /// What each did when it was last tried. It may be able to do more.
+    shown: Rates,
+    /// What sources then waited for and its rate, whatever other nodes do.
+    pub bound: Option<(Resource, f64)>,
+    /// Of the last window: the rate in the busier direction, and the part of it for which sends could not go on.
     pub carried: f64,
-    written: f64,
-    /// Parts of the time: sends could not go on; writes waited for the disk itself; the node needed
-    /// the processor at all, and for anything but its tasks.
-    pub blocked: f64,
-    writing: f64,
-    active: f64,
-    serving: f64,
-    /// The mean seconds from a source's send to its receipt, if there were any.
-    pub wait: Option<f64>,
+    blocked: f64,
+    from: Usage,
+    /// Since then: receipts, their seconds in all, and blocks that sources took elsewhere.
+    puts: (u64, f64, u64),
+    /// When the disk was last idle or finished a write, by the node's clock, and how much it had written.
+    moved: (Duration, u64),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Rates {
+    pub link: f64,
+    pub disk: f64,
+}
+
+/// What a node's traffic is measured against.
+pub(crate) struct Yardstick {
+    pub good: Rates,
+    blocked: f64,
+    pub frame_bytes: f64,
+}
+
+impl Yardstick {
+    pub fn new<'a>(frame_bytes: f64, all: impl Iterator<Item = &'a Traffic> + Clone) -> Yardstick {
+        let of = |part, value: fn(&Traffic) -> f64| quantile(all.clone().map(value), part).unwrap_or(0.0);
+        let good = Rates { link: of(GOOD, |it| it.shown.link), disk: of(GOOD, |it| it.shown.disk) };
+        Yardstick { good, blocked: of(0.5, |it| it.blocked), frame_bytes }
+    }
+}
+
+/// Its rate, if it is not ample.
+pub(crate) fn scarce(level: &Level) -> Option<f64> {
+    Some(level.dependable()).filter(|&rate| rate < AMPLE / 2.0)
 }
 
 impl Traffic {
-    /// `granted` is the part of a core that the node gets. `receipts` are their number and their seconds.
-    pub fn between(old: &Usage, new: &Usage, granted: f64, receipts: (u64, f64)) -> Traffic {
+    pub fn new(usage: &Usage) -> Traffic {
+        Traffic {
+            link: Level::new(AMPLE),
+            disk: Level::new(AMPLE),
+            shown: Rates { link: 0.0, disk: 0.0 },
+            bound: None,
+            carried: 0.0,
+            blocked: 0.0,
+            from: usage.clone(),
+            puts: Default::default(),
+            moved: (usage.clock, usage.disk_bytes),
+        }
+    }
+
+    pub fn receipts(&mut self, puts: &PutUsage) {
+        let (count, seconds, diverted) = self.puts;
+        self.puts = (count + puts.blocks, seconds + puts.elapsed.as_secs_f64(), diverted + puts.diverted);
+    }
+
+    /// `granted` is the part of a core that the node gets, and `slowness` how many times slower than usual its
+    /// processor is, which excuses as much waiting.
+    pub fn observe(&mut self, now: Duration, new: &Usage, usual: &Yardstick, granted: f64, slowness: f64) {
+        if new.disk_queue == 0 || new.disk_bytes != self.moved.1 {
+            self.moved = (new.clock, new.disk_bytes);
+        }
+        if new.clock < self.from.clock + WINDOW {
+            return;
+        }
+        let old = std::mem::replace(&mut self.from, new.clone());
         let seconds = since(new.clock, old.clock);
-        let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(old)) as f64 / seconds;
-        let part = |time: fn(&Usage) -> std::time::Duration| since(time(new), time(old)) / seconds;
+        let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(&old)) as f64 / seconds;
+        let part = |time: fn(&Usage) -> Duration| since(time(new), time(&old)) / seconds;
         let active = part(|it| it.meters.processor) / granted;
         let serving = active - part(|it| it.meters.workers.processor) / granted;
-        Traffic {
-            carried: rate(|it| it.meters.received_bytes).max(rate(|it| it.meters.sent_bytes)),
-            written: rate(|it| it.disk_bytes),
-            blocked: part(|it| it.meters.send_blocked),
+        let is_starved = serving > PROCESSOR_BOUND;
+        self.carried = rate(|it| it.meters.received_bytes).max(rate(|it| it.meters.sent_bytes));
+        self.blocked = part(|it| it.meters.send_blocked);
+
+        let (written, stuck) = (rate(|it| it.disk_bytes), since(new.clock, self.moved.0));
+        if written > 0.0 {
             // Time in a write includes any wait for the processor, which is no fault of the disk's.
-            writing: (part(|it| it.meters.disk_busy) - serving).max(0.0),
-            active,
-            serving,
-            wait: (receipts.0 > 0).then(|| receipts.1 / receipts.0 as f64),
+            self.shown.disk = (written / (part(|it| it.meters.disk_busy) - serving).max(0.0)).min(AMPLE);
+        } else if stuck > LATE_SECONDS {
+            self.shown.disk = self.shown.disk.min(new.disk_queue as f64 / stuck);
         }
-    }
-
-    /// What the disk did while it was in use. It may be able to do more.
-    pub fn disk_rate(&self) -> Option<f64> {
-        (self.written > 0.0).then(|| (self.written / self.writing).min(AMPLE))
-    }
-
-    /// The link or the disk that sources waited for, with its rate, whatever other nodes do.
-    pub fn bound(&self, frame_bytes: f64) -> Option<(Resource, f64)> {
-        let wait = self.wait.filter(|&wait| wait > LATE_SECONDS)?;
-        match self.is_disk_to_blame(frame_bytes, wait) {
-            true => Some((Resource::Disk, self.disk_rate()?)),
-            false => (self.active < IDLE).then(|| (Resource::Link, self.link_rate(frame_bytes, wait))),
-        }
-    }
-
-    /// Samples of the link and the disk, unless nothing tried them. Each is ample unless it stands out from
-    /// those of good nodes by more than the processor's `slowness` explains. Once it is known to be scarce it
-    /// gets less input, so it need no longer be late.
-    pub fn rates(
-        &self,
-        norms: &Norms,
-        slowness: f64,
-        link: Option<f64>,
-        disk: Option<f64>,
-    ) -> Option<(f64, f64)> {
-        // A slow receiver would block everybody alike.
-        if self.blocked > SEND_BOUND + UNUSUAL * norms.blocked && !self.is_starved() {
-            return Some((self.carried, AMPLE));
-        }
-        let wait = self.wait?;
-        let is_late = wait > LATE_SECONDS * slowness;
-        let stands_out = |factor: f64, known: Option<f64>| match known {
-            Some(_) => factor > STILL_UNUSUAL * slowness,
-            None => factor > UNUSUAL * slowness && is_late,
+        let wait = match std::mem::take(&mut self.puts) {
+            // A slow receiver would block everybody alike.
+            _ if self.blocked > SEND_BOUND + UNUSUAL * usual.blocked && !is_starved => {
+                return self.record(now, Rates { link: self.carried, disk: AMPLE });
+            }
+            (0, _, 0) if stuck <= LATE_SECONDS => return,
+            (0, ..) => seconds.max(stuck),
+            (count, total, _) => total / count as f64,
         };
-        if self.is_disk_to_blame(norms.frame_bytes, wait) {
-            return Some((
-                AMPLE,
-                self.disk_rate().filter(|rate| stands_out(norms.disk / rate, disk)).unwrap_or(AMPLE),
-            ));
+        // A frame arrives all at once, so even a link that is idle in between shows its rate.
+        let apparent = usual.frame_bytes / (2.0 * wait);
+        let is_late = wait > LATE_SECONDS * slowness;
+        let sample = |level: &Level, rate: f64, good: f64| match scarce(level) {
+            Some(known) if rate * STILL_UNUSUAL * slowness < good => {
+                if is_late {
+                    rate
+                } else {
+                    rate.max(known)
+                }
+            }
+            None if rate * UNUSUAL * slowness < good && is_late => rate,
+            _ => AMPLE,
+        };
+        let mut samples = Rates { link: AMPLE, disk: AMPLE };
+        if self.shown.disk > 0.0 && self.shown.disk * DISK_BOUND < apparent.max(written) {
+            self.bound = is_late.then_some((Resource::Disk, self.shown.disk));
+            samples.disk = sample(&self.disk, self.shown.disk, usual.good.disk);
+        } else {
+            self.shown.link = apparent.max(self.carried).min(AMPLE);
+            self.bound = (is_late && active < IDLE).then_some((Resource::Link, self.shown.link));
+            samples.link =
+                if is_starved { AMPLE } else { sample(&self.link, self.shown.link, usual.good.link) };
         }
-        let rate = self.link_rate(norms.frame_bytes, wait);
-        Some(match link {
-            _ if self.is_starved() || !stands_out(wait / norms.wait, link) => (AMPLE, AMPLE),
-            Some(known) if !is_late => (rate.max(known), AMPLE),
-            _ => (rate, AMPLE),
-        })
+        self.record(now, samples);
     }
 
-    fn is_starved(&self) -> bool {
-        self.serving > PROCESSOR_BOUND
-    }
-
-    /// Whether the disk's own rate explains most of the wait.
-    fn is_disk_to_blame(&self, frame_bytes: f64, wait: f64) -> bool {
-        let apparent = self.written.max(frame_bytes / (2.0 * wait));
-        self.disk_rate().is_some_and(|rate| rate * DISK_BOUND < apparent)
-    }
-
-    /// A frame arrives all at once, so even a link that is idle in between shows its rate.
-    fn link_rate(&self, frame_bytes: f64, wait: f64) -> f64 {
-        self.carried.max(frame_bytes / (2.0 * wait))
+    fn record(&mut self, now: Duration, samples: Rates) {
+        self.link.record(now, samples.link.max(1.0));
+        self.disk.record(now, samples.disk.max(1.0));
     }
 }

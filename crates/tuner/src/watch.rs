@@ -1,19 +1,14 @@
 //! Turns one node's counters into samples of its processor, its link and its disk.
-//!
-//! A processor is timed whenever it works. Links and disks look slow when they are merely idle, so they count
-//! as ample until sources wait for receipts, and then the counters say which of the three is to blame.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_compiler::Resource;
 
+use crate::Usage;
 use crate::level::Level;
-use crate::traffic::Traffic;
-use crate::{PutUsage, Usage};
+use crate::traffic::{AMPLE, Traffic, Yardstick, scarce};
 
-/// Bytes a second that no plan will ask of a link or a disk.
-pub(crate) const AMPLE: f64 = 1e11;
 /// A processor below this part of the usual speed is worth naming.
 const SLOW: f64 = 0.7;
 
@@ -32,10 +27,6 @@ pub(crate) type PieceId = (u64, usize);
 pub(crate) struct Watch {
     /// Of each core, where a median node with the core to itself has 1.
     pub speed: Level,
-    /// Bytes a second.
-    pub link: Level,
-    pub disk: Level,
-    /// Of the last whole window.
     pub traffic: Traffic,
     pub latest: Usage,
     /// Recent work, and the processor seconds that it took.
@@ -44,45 +35,28 @@ pub(crate) struct Watch {
     /// The part of a core that it last got while it wanted one.
     granted: f64,
     speed_from: Usage,
-    window_from: Usage,
-    /// Since the window began: how many, and their seconds in all.
-    receipts: (u64, f64),
 }
 
 /// What a node is measured against.
-#[derive(Default)]
 pub(crate) struct Norms {
     /// Processor seconds for one position, on the median node.
     pub pieces: BTreeMap<PieceId, f64>,
     /// Of the median node, once any has been timed.
     pub speed: Option<f64>,
-    pub blocked: f64,
-    /// Of a good node, since most of them may have gone bad together.
-    pub wait: f64,
-    pub disk: f64,
-    pub frame_bytes: f64,
+    pub traffic: Yardstick,
 }
 
 impl Watch {
     pub fn new(usage: &Usage) -> Watch {
         Watch {
             speed: Level::unknown(),
-            link: Level::new(AMPLE),
-            disk: Level::new(AMPLE),
-            traffic: Traffic::default(),
+            traffic: Traffic::new(usage),
             latest: usage.clone(),
             pieces: BTreeMap::new(),
             efficiency: 1.0,
             granted: 1.0,
             speed_from: usage.clone(),
-            window_from: usage.clone(),
-            receipts: (0, 0.0),
         }
-    }
-
-    pub fn receipts(&mut self, puts: &PutUsage) {
-        self.receipts =
-            (self.receipts.0.saturating_add(puts.blocks), self.receipts.1 + puts.elapsed.as_secs_f64());
     }
 
     pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
@@ -90,9 +64,8 @@ impl Watch {
         if worked >= ENOUGH_WORK || (worked >= LITTLE_WORK && usage.clock >= self.speed_from.clock + WINDOW) {
             self.time_work(now, usage, norms);
         }
-        if usage.clock >= self.window_from.clock + WINDOW {
-            self.time_traffic(now, usage, norms);
-        }
+        let slowness = norms.speed.map_or(1.0, |usual| (usual / self.speed.present()).max(1.0));
+        self.traffic.observe(now, usage, &norms.traffic, self.granted, slowness);
         self.latest.clone_from(usage);
     }
 
@@ -104,17 +77,21 @@ impl Watch {
 
     /// Which of its resources is short, if any.
     pub fn blame(&self, norms: &Norms) -> Option<Resource> {
-        let (link, disk) = (self.link.dependable(), self.disk.dependable());
-        if link.min(disk) < AMPLE / 2.0 {
-            return Some(if disk <= link { Resource::Disk } else { Resource::Link });
+        let (link, disk) = (scarce(&self.traffic.link), scarce(&self.traffic.disk));
+        if link.or(disk).is_some() {
+            return Some(if disk.unwrap_or(AMPLE) <= link.unwrap_or(AMPLE) {
+                Resource::Disk
+            } else {
+                Resource::Link
+            });
         }
         (self.speed.is_known() && self.speed.expected() < SLOW * norms.speed?).then_some(Resource::Processor)
     }
 
     /// Call only while input flows, when to go unmeasured is to be left out.
     pub fn probe(&mut self, now: Duration, norms: &Norms) {
-        let speed = norms.speed.unwrap_or(1.0);
-        for (level, usual) in [(&mut self.speed, speed), (&mut self.link, AMPLE), (&mut self.disk, AMPLE)] {
+        let (speed, Traffic { link, disk, .. }) = (norms.speed.unwrap_or(1.0), &mut self.traffic);
+        for (level, usual) in [(&mut self.speed, speed), (link, AMPLE), (disk, AMPLE)] {
             if level.last_sample().is_some_and(|last| now > last + STALE) {
                 level.record(now, level.present().max(usual));
             }
@@ -146,19 +123,6 @@ impl Watch {
         let (new, old) = (usage.meters.workers, old.meters.workers);
         self.granted = (since(new.granted, old.granted) / since(new.elapsed, old.elapsed)).clamp(0.01, 1.0);
         self.speed.record(now, (self.efficiency * self.granted).clamp(0.01, 100.0));
-    }
-
-    fn time_traffic(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
-        let old = std::mem::replace(&mut self.window_from, usage.clone());
-        self.traffic = Traffic::between(&old, usage, self.granted, std::mem::take(&mut self.receipts));
-        let scarce = |level: &Level| Some(level.dependable()).filter(|&rate| rate < AMPLE / 2.0);
-        let slowness = norms.speed.map_or(1.0, |usual| (usual / self.speed.present()).max(1.0));
-        if let Some((link, disk)) =
-            self.traffic.rates(norms, slowness, scarce(&self.link), scarce(&self.disk))
-        {
-            self.link.record(now, link.max(1.0));
-            self.disk.record(now, disk.max(1.0));
-        }
     }
 }
 

@@ -4,8 +4,8 @@ use retune_compiler::{Choices, Compiled, NodeId, Prediction, Resource, rate_text
 
 use crate::Situation;
 use crate::model::Model;
+use crate::traffic::scarce;
 use crate::trial::{Standing, Trial, structure};
-use crate::watch::AMPLE;
 
 pub(crate) const MOST_NAMED: usize = 3;
 
@@ -30,10 +30,10 @@ pub(crate) fn condition(at: &Situation, model: &Model, node: NodeId) -> String {
     let speed = watch.speed.expected() / model.norms.speed.unwrap_or(1.0);
     match model.blame(node) {
         Some(Resource::Disk) => {
-            format!("the disk of {name} writes only {}", rate_text(watch.disk.dependable()))
+            format!("the disk of {name} writes only {}", rate_text(watch.traffic.disk.dependable()))
         }
         Some(Resource::Link) => {
-            format!("the link of {name} carries only {}", rate_text(watch.link.dependable()))
+            format!("the link of {name} carries only {}", rate_text(watch.traffic.link.dependable()))
         }
         _ if !watch.speed.is_known() => format!("{name} has not been measured yet"),
         _ if watch.speed.is_restless() => {
@@ -64,9 +64,11 @@ pub(crate) fn state(
     } else if demand > standing.modelled * (1.0 - 1.0 / at.machines.nodes.len() as f64) {
         text += "; that is too little slack to lose a node";
     }
-    for (resource, level) in model.common.iter().filter(|(_, level)| level.dependable() < AMPLE / 2.0) {
+    for (resource, rate) in
+        model.common.iter().filter_map(|(resource, level)| Some((resource, scarce(level)?)))
+    {
         let what = if *resource == Resource::Link { "links" } else { "disks" };
-        text += &format!("; sources wait for all {what} alike, at {} each", rate_text(level.dependable()));
+        text += &format!("; sources wait for all {what} alike, at {} each", rate_text(rate));
     }
     if !impaired.is_empty() {
         text +=
