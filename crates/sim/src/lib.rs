@@ -10,6 +10,7 @@
 
 mod chance;
 mod faults;
+mod noise;
 mod observer;
 mod process;
 pub mod scenario;

@@ -21,6 +21,8 @@ pub struct Scenario {
     pub disk_bytes: u64,
     /// Nothing but switches disturbs it, so output must not stall.
     pub is_calm: bool,
+    /// All nodes have one core of the same speed, but each task takes up to a fifth more or less than usual.
+    pub is_even: bool,
     /// One after the other. All but the last are stopped part of the way.
     pub programs: Vec<Workload>,
     pub faults: Vec<(When, Fault)>,
@@ -144,6 +146,7 @@ impl Scenario {
                 AMPLE
             },
             is_calm,
+            is_even: false,
             programs: cases.iter().map(|case| Workload::draw(case, nodes, is_calm, chance)).collect(),
             faults: Vec::new(),
             is_garbled: false,

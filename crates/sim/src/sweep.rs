@@ -16,6 +16,8 @@ pub struct Tally {
     pub faults: u64,
     pub disks_destroyed: u64,
     pub switches: u64,
+    /// How far into a simulation the latest came.
+    pub last_switch: Duration,
     /// The times that input was shared out anew under the same plan and nodes, which only the tuner does.
     pub sharings: u64,
     pub table_updates: u64,
@@ -57,6 +59,7 @@ impl Tally {
         self.disks_destroyed += other.disks_destroyed;
         self.switches += other.switches;
         self.sharings += other.sharings;
+        self.last_switch = self.last_switch.max(other.last_switch);
         self.table_updates += other.table_updates;
         self.outputs += other.outputs;
         self.longest_stall = self.longest_stall.max(other.longest_stall);

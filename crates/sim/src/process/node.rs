@@ -59,8 +59,8 @@ impl Tables for StoredTables<'_> {
 
 impl NodeShell {
     pub fn new(world: &mut World, index: usize, pid: Pid) -> NodeShell {
-        let (scenario, image, cores) =
-            (&world.scenario, &world.disks[index].image, world.chance.pick(&[1, 1, 2, 4]));
+        let (scenario, image) = (&world.scenario, &world.disks[index].image);
+        let cores = if scenario.is_even { 1 } else { world.chance.pick(&[1, 1, 2, 4]) };
         let profile = Profile {
             name: format!("n{index}"),
             address: index.to_string(),
@@ -106,6 +106,9 @@ impl NodeShell {
         let share = stages.len() as f64 / graph.stages.len() as f64
             * shape.region(&task.slice).elements() as f64
             / shape.elements() as f64;
+        if world.scenario.is_even {
+            self.slowness = world.chance.within(80..=120);
+        }
         let usual = world.observer.run(work.run).workload.cost.mul_f64(frames * share) * self.slowness / 100;
         let slowdown = world.slowdown(self.index);
         let duration = usual * slowdown + world.chance.heavy(Duration::from_micros(200), world.weather.worst);

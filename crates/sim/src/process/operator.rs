@@ -76,7 +76,11 @@ impl OperatorShell {
     }
 
     fn submission(&self, world: &mut World, run: usize) -> Submission {
-        let first_plan = if world.chance.odds(0.5) { Switch::default() } else { self.switch(world, run) };
+        let first_plan = if world.scenario.is_even || world.chance.odds(0.5) {
+            Switch::default()
+        } else {
+            self.switch(world, run)
+        };
         let record = &world.observer.runs[run];
         let (id, program, workload) = (record.id, record.case.program.clone(), &record.workload);
         Submission {

@@ -126,7 +126,9 @@ impl World {
                 (Step::Committed, last > was_last),
                 (Step::Retired, plans.log.len() < old.log.len()),
             ];
-            self.tally.switches += u64::from(last > was_last);
+            if last > was_last {
+                (self.tally.switches, self.tally.last_switch) = (self.tally.switches + 1, self.agenda.now);
+            }
             steps.into_iter().filter(|&(_, reached)| reached).for_each(|(step, _)| self.reach(step));
         }
     }

@@ -129,7 +129,8 @@ impl World {
                     return;
                 }
             }
-            let is_thrashing = self.tally.events > EVENTS_PER_NODE * (self.disks.len() as u64 + 20);
+            let is_thrashing = self.tally.events
+                > EVENTS_PER_NODE * (self.disks.len() as u64 + 20) * (1 + natural.as_secs() / 60);
             if is_thrashing || self.agenda.now > self.mischief.healed_at + natural * 8 + PATIENCE {
                 let unfinished = self.observer.unfinished();
                 self.observer.check_outputs(&mut self.tally);
