@@ -18,6 +18,8 @@ const SAME_SPEED: f64 = 1.2;
 const SAME_RATE: f64 = 1.5;
 /// One slow link or disk is not worth planning to its limit, where it would always be late.
 const USABLE: f64 = 0.8;
+/// A node that takes longer than this to store a frame, where others do not, holds none.
+const PROMPT_SECONDS: f64 = 0.5;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Outlook {
@@ -40,6 +42,8 @@ pub(crate) struct Model {
     pub common: [(Resource, Level); 2],
     /// The bytes a second that a usual core can store, and do its part of the work on.
     intake: f64,
+    /// Seconds for a unit to pass through every piece of the plan, with no waiting.
+    pub transit: f64,
     overhead: Overhead,
     delivered: u64,
 }
@@ -60,6 +64,7 @@ impl Model {
                 traffic: Yardstick::new(position_bytes * graph.frame as f64, [].into_iter()),
             },
             intake: 0.0,
+            transit: 0.0,
             common: [Resource::Link, Resource::Disk].map(|resource| (resource, Level::new(AMPLE))),
             overhead: Overhead::default(),
             delivered: 0,
@@ -112,7 +117,13 @@ impl Model {
         let overhead =
             Overhead { delivered_positions: delivered as f64, ..std::mem::take(&mut self.overhead) };
         let predicted = predict(at.plan, at.shares, &self.costs.apply(at.machines.clone()));
-        self.intake = 2.0 * self.norms.speed.unwrap_or(1.0) / predicted.seconds_per_byte;
+        let speed = self.norms.speed.unwrap_or(1.0);
+        self.intake = 2.0 * speed / predicted.seconds_per_byte;
+        let units = at.plan.plan.pieces.iter().zip(&predicted.piece_seconds).map(|(piece, seconds)| {
+            seconds * piece.span as f64
+                / piece.crew.teams().first().map_or(1, |team| team.shards.len()) as f64
+        });
+        self.transit = units.sum::<f64>() / speed;
         if is_steady && delivered > 0 {
             self.costs.learn_prices(&predicted, self.position_bytes, &overhead);
         }
@@ -134,7 +145,9 @@ impl Model {
 
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
         let usual = self.norms.speed.unwrap_or(1.0);
-        let (good, [(_, links), (_, disks)]) = (self.norms.traffic.good, &self.common);
+        let (Yardstick { good, frame_bytes, .. }, [(_, links), (_, disks)]) =
+            (self.norms.traffic, &self.common);
+        let intake = self.intake * median(known.nodes.iter().map(|node| node.cores as f64)).unwrap_or(1.0);
         let nodes = known.nodes.iter().map(|node| {
             let (speed, link, disk) = self.nodes.get(&node.id).map_or((usual, AMPLE, AMPLE), |watch| {
                 let speed = match outlook {
@@ -146,12 +159,15 @@ impl Model {
                 (speed, watch.traffic.link.dependable(), watch.traffic.disk.dependable())
             });
             let usable = |own: f64, good: f64, common: &Level| match outlook {
-                Outlook::Relative => {
-                    own * USABLE * (self.intake * node.cores as f64 / good.max(1.0)).max(1.0)
-                }
+                Outlook::Relative if own * SAME_RATE > good => own.max(intake),
+                Outlook::Relative => own * USABLE * (intake / good.max(1.0)).max(1.0),
                 _ => common.dependable().min(own * USABLE),
             };
             let (link_rate, disk_rate) = (usable(link, good.link, links), usable(disk, good.disk, disks));
+            // However seldom a frame went there it would be late, and so would the next, which goes there too.
+            let is_late = |own: f64, good: f64| own * SAME_RATE < good && own * PROMPT_SECONDS < frame_bytes;
+            let disk_rate =
+                if is_late(link, good.link) || is_late(disk, good.disk) { 0.0 } else { disk_rate };
             Machine { speed, link_rate, disk_rate, ..node.clone() }
         });
         let mut nodes: Vec<Machine> = nodes.collect();

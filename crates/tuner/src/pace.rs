@@ -7,8 +7,8 @@ use crate::Situation;
 use crate::watch::since;
 
 const WINDOW: Duration = Duration::from_secs(4);
-/// Output that trails input by this many seconds, for a whole window, shows the cluster's limit.
-const BEHIND_SECONDS: f64 = 1.0;
+/// Output that trails input by this many seconds beyond what its work takes, for a whole window, shows the cluster's limit.
+const BEHIND_SECONDS: f64 = 0.8;
 
 /// Rates are positions a second.
 #[derive(Default)]
@@ -49,8 +49,8 @@ impl Pace {
     }
 
     /// Whether [`Pace::delivery`] is the most that the present plan can do.
-    pub fn is_flat_out(&self) -> bool {
-        let least = self.demand() * BEHIND_SECONDS;
+    pub fn is_flat_out(&self, transit: f64) -> bool {
+        let least = self.demand() * (BEHIND_SECONDS + transit);
         let is_behind =
             |mark: &Mark| mark.wanted && mark.ingested.saturating_sub(mark.delivered) as f64 > least;
         self.delivery() > 0.0 && self.marks.iter().all(is_behind)

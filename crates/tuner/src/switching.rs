@@ -29,6 +29,8 @@ const SETTLING: Duration = Duration::from_secs(2);
 const TRIAL: Duration = Duration::from_secs(7);
 const UNTIMED_PATIENCE: Duration = Duration::from_secs(15);
 const OPERATOR_HOLD: Duration = Duration::from_secs(30);
+/// Output that is behind at less than this load was held up by something that has passed.
+const NEAR_THE_LIMIT: f64 = 0.9;
 /// Plans are searched again when a node has changed by this factor, and now and then anyway.
 const CHANGED: f64 = 1.05;
 const SEARCH_EVERY: Duration = Duration::from_secs(10);
@@ -113,7 +115,7 @@ impl Switching {
         let standing = Standing {
             modelled: present.positions_per_second,
             delivery: pace.delivery(),
-            is_flat_out: pace.is_flat_out(),
+            is_flat_out: pace.is_flat_out(model.transit),
             capacity: capacity(&machines),
         };
         if let Some(trial) = self.trial.take().filter(|trial| trial.from_epoch != at.epoch) {
@@ -127,6 +129,9 @@ impl Switching {
             return stay("The operator has just chosen it".into());
         } else if load * PAYBACK_SECONDS < self.cost {
             return stay("At so light a load no switch could repay its cost".into());
+        }
+        if standing.is_flat_out && load > NEAR_THE_LIMIT {
+            self.lessons.forget_old(at.now);
         }
         let Some(candidate) = self.search(at, model, &machines, &present) else {
             return stay("No other plan is predicted to be faster".into());
@@ -177,7 +182,7 @@ impl Switching {
         let is_alike = |proposal: &Proposal| structure(Choices::of(&proposal.compiled)) == own;
         let trust = |proposal: &Proposal| match is_alike(proposal) {
             true => 1.0,
-            false => self.lessons.trust(at.now, proposal, machines),
+            false => self.lessons.trust(proposal, machines),
         };
         let is_faster = |proposal: &Proposal| proposal.prediction.rate * trust(proposal) > present.rate;
         // To insist on a faster plan would make the search try every combination whenever there is none.

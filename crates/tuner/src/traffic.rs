@@ -1,8 +1,8 @@
 //! Follows one node's link and disk, and tells them from each other and from a lack of processor time.
 //!
 //! Both look slow when they are merely idle, or share something with all the others. So each counts as ample
-//! until sources wait for it *and* its rate stands out from that of a good node. From then on it gets less input
-//! and is no longer late, so it stays scarce for as long as it stands out.
+//! until sources wait for it *and* its rate stands out from that of a good node, or a link is plainly full.
+//! From then on it gets less input and is no longer late, so it stays scarce for as long as it stands out.
 
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ const LATE_SECONDS: f64 = 0.25;
 /// A resource that accounts for this part of the time is what the others wait for.
 const DISK_BOUND: f64 = 0.5;
 const PROCESSOR_BOUND: f64 = 0.5;
+const LINK_BOUND: f64 = 0.7;
 const SEND_BOUND: f64 = 0.8;
 /// A node that uses less than this part of its processor is waiting for its input.
 const IDLE: f64 = 0.6;
@@ -55,6 +56,7 @@ pub(crate) struct Rates {
 }
 
 /// What a node's traffic is measured against.
+#[derive(Clone, Copy)]
 pub(crate) struct Yardstick {
     pub good: Rates,
     blocked: f64,
@@ -149,9 +151,13 @@ impl Traffic {
             samples.disk = sample(&self.disk, self.shown.disk, usual.good.disk);
         } else {
             self.shown.link = apparent.max(self.carried).min(AMPLE);
-            self.bound = (is_late && active < IDLE).then_some((Resource::Link, self.shown.link));
-            samples.link =
-                if is_starved { AMPLE } else { sample(&self.link, self.shown.link, usual.good.link) };
+            let is_full = is_late && active < IDLE && self.carried > LINK_BOUND * apparent;
+            self.bound = is_full.then_some((Resource::Link, self.shown.link));
+            samples.link = match is_full {
+                true => self.shown.link,
+                false if is_starved => AMPLE,
+                false => sample(&self.link, self.shown.link, usual.good.link),
+            };
         }
         self.record(now, samples);
     }

@@ -12,6 +12,7 @@ const WORSE_BY_MODEL: f64 = 0.97;
 const WORSE_BY_DELIVERY: f64 = 0.9;
 /// A plan that was never driven to its limit is taken to be good for this part of what the model gave it.
 const SURELY_DELIVERED: f64 = 0.8;
+/// After this a structure gets another chance, but only from a plan that cannot keep up.
 const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 
 /// How a plan is doing. Rates are positions a second.
@@ -61,7 +62,7 @@ impl Trial {
                 let before = self.before.delivery.max(self.before.limit() * SURELY_DELIVERED);
                 after.delivery < before * scale * WORSE_BY_DELIVERY
             }
-            false => after.modelled < self.before.modelled * scale * WORSE_BY_MODEL,
+            false => after.modelled < self.before.limit() * scale * WORSE_BY_MODEL,
         }
     }
 }
@@ -69,15 +70,19 @@ impl Trial {
 impl Lessons {
     pub fn learn(&mut self, now: Duration, plan: &Compiled, costs: &Costs, delivered: f64) {
         let structure = structure(Choices::of(plan));
-        self.0.retain(|lesson| lesson.structure != structure && now < lesson.until);
+        self.0.retain(|lesson| lesson.structure != structure);
         self.0.push(Lesson { structure, costs: costs.clone(), delivered, until: now + REMEMBERED_FOR });
+    }
+
+    pub fn forget_old(&mut self, now: Duration) {
+        self.0.retain(|lesson| now < lesson.until);
     }
 
     /// The part of its predicted rate that a proposal can be trusted for. Costs that were measured under one
     /// plan can flatter another, and without this each of two plans could look better from the other.
-    pub fn trust(&self, now: Duration, proposal: &Proposal, machines: &Machines) -> f64 {
+    pub fn trust(&self, proposal: &Proposal, machines: &Machines) -> f64 {
         let structure = structure(Choices::of(&proposal.compiled));
-        let lesson = self.0.iter().find(|lesson| lesson.structure == structure && now < lesson.until);
+        let lesson = self.0.iter().find(|lesson| lesson.structure == structure);
         lesson.map_or(1.0, |lesson| {
             let then = predict(&proposal.compiled, &proposal.shares, &lesson.costs.apply(machines.clone()));
             (then.rate / proposal.prediction.rate).min(lesson.delivered)

@@ -18,7 +18,7 @@ const LITTLE_WORK: Duration = Duration::from_millis(2);
 const WINDOW: Duration = Duration::from_secs(1);
 /// Each sample leaves this much of what was known of a piece's cost.
 const COST_MEMORY: f64 = 0.9;
-/// What has not been measured for this long is assumed to have mended, so that it is tried again.
+/// A processor that has not been timed for this long is assumed to have mended, so that it is tried again.
 const STALE: Duration = Duration::from_secs(8);
 
 /// An epoch, and a piece of its plan.
@@ -90,11 +90,8 @@ impl Watch {
 
     /// Call only while input flows, when to go unmeasured is to be left out.
     pub fn probe(&mut self, now: Duration, norms: &Norms) {
-        let (speed, Traffic { link, disk, .. }) = (norms.speed.unwrap_or(1.0), &mut self.traffic);
-        for (level, usual) in [(&mut self.speed, speed), (link, AMPLE), (disk, AMPLE)] {
-            if level.last_sample().is_some_and(|last| now > last + STALE) {
-                level.record(now, level.present().max(usual));
-            }
+        if self.speed.last_sample().is_some_and(|last| now > last + STALE) {
+            self.speed.record(now, self.speed.present().max(norms.speed.unwrap_or(1.0)));
         }
     }
 

@@ -13,6 +13,12 @@ pub type Shares = Vec<(NodeId, u32)>;
 /// The share of the node that holds most.
 const LARGEST_SHARE: f64 = 1000.0;
 
+/// Whether a share is so small that it only tries the node out. Nothing relies on such a node: whatever it is
+/// sent goes to two others as well.
+pub fn is_trickle(share: u32, largest: u32) -> bool {
+    f64::from(share) * LARGEST_SHARE <= f64::from(largest)
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prediction {
     /// Bytes of input a second, with the bottleneck fully used.
@@ -165,7 +171,9 @@ impl Ledger {
 
 /// The shares of nodes that are gone fall on the rest. If no node has a share, all are equal.
 fn held_fractions(shares: &[(NodeId, u32)], machines: &Machines) -> Vec<f64> {
-    let shares: BTreeMap<NodeId, u32> = shares.iter().copied().collect();
+    let largest = shares.iter().map(|&(_, share)| share).max().unwrap_or(0);
+    let shares: BTreeMap<NodeId, u32> =
+        shares.iter().copied().filter(|it| !is_trickle(it.1, largest)).collect();
     let held =
         || machines.nodes.iter().map(|node| shares.get(&node.id).map_or(0.0, |&share| f64::from(share)));
     let total: f64 = held().sum();

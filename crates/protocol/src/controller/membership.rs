@@ -18,6 +18,8 @@ use crate::{Link, Time};
 
 /// Longer than nearly any pause, which hedging rides out more cheaply.
 const DOWN_AFTER: Duration = ms(3000);
+/// Stand-ins do a silent node's shards for this long before a switch takes them away, and another gives them back.
+const LONGEST_PAUSE: Duration = ms(4500);
 /// A process that has only lost its connection is back within this time.
 const RECONNECT: Duration = ms(500);
 /// A new leader gives the nodes this long to notice that the old one is gone.
@@ -118,6 +120,12 @@ impl Controller {
         self.nodes
             .get(&node)
             .is_none_or(|presence| presence.link.is_none() || self.now > presence.heard + patience)
+    }
+
+    /// Whether it is down only for its silence, and not for so long that a pause can be ruled out.
+    pub(super) fn may_be_paused(&self, node: NodeId) -> bool {
+        let is_recent = |it: &Presence| (it.deadline..it.heard + LONGEST_PAUSE).contains(&self.now);
+        self.nodes.get(&node).is_some_and(|presence| presence.link.is_some() && is_recent(presence))
     }
 
     /// The last report of a node that is alive, if it speaks of the present run.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Choices, Compiled, Layout, Machine, Machines, NodeId, Proposal, best, best_where};
+use retune_compiler::{
+    Choices, Compiled, Layout, Machine, Machines, NodeId, Plan, Proposal, best, best_where,
+};
 
 use super::Controller;
 use crate::machine::ms;
@@ -11,6 +13,8 @@ use crate::request::Target;
 
 /// Nodes tend to come back together, and one switch can take them all in.
 const JOIN_PATIENCE: Duration = ms(1000);
+/// A smaller gain than this is not worth a switch.
+const NEEDLESS: f64 = 1.02;
 
 impl Controller {
     fn running(&self) -> &Running {
@@ -94,6 +98,16 @@ impl Controller {
         )
     }
 
+    /// The present plan with new shares, if that makes as good use of new nodes as a switch would.
+    fn unless_needless(&self, new: Proposal, present: &Plan, nodes: &[NodeId]) -> Proposal {
+        let kept = Compiled::new(self.running().graph.clone(), present.clone())
+            .and_then(|plan| Proposal::of(plan, &self.machines(nodes)));
+        // A plan that was made for one or two nodes leaves little to fall back on.
+        let is_enough =
+            |kept: &Proposal| nodes.len() > 3 && kept.prediction.rate * NEEDLESS >= new.prediction.rate;
+        kept.ok().filter(is_enough).unwrap_or(new)
+    }
+
     /// Acts on nodes that have gone or come.
     pub(super) fn replan(&mut self) {
         let view = self.view();
@@ -137,12 +151,19 @@ impl Controller {
             pinned @ Target::Plan(_) if !view.plans.tune => self.plan_for(pinned, &nodes),
             _ => self.place_again(present.epoch, &nodes),
         };
+        let mut absent = basis.iter().filter(|node| nodes.binary_search(node).is_err());
+        let may_return = come.is_empty() && absent.all(|&node| self.may_be_paused(node));
+        let proposal = match view.plans.tune && gone.is_empty() {
+            true => proposal.map(|new| self.unless_needless(new, &present.plan, &nodes)),
+            false => proposal,
+        };
         self.next_replan = self.now + JOIN_PATIENCE / 2;
         match proposal {
             Ok(proposal) if *proposal.plan() == *present.plan => {
                 self.place(proposal.shares, nodes);
                 self.decide(None, format!("{reason}: the plan stays, and new input is shared out again"));
             }
+            Ok(_) if may_return => {}
             Ok(proposal) => drop(self.propose(proposal, nodes, false, reason)),
             Err(error) => self.decide(None, format!("{reason}, but no plan fits what is left: {error}")),
         }

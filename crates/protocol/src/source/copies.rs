@@ -175,7 +175,8 @@ impl Copies {
                 || up.peers.is_lost(node)
                 || up.peers.silent_for(now, node) > GONE
         };
-        let is_timely = |node| !is_gone(node) && !load(node).is_late(now, patience);
+        let is_on_trial = |node| up.view().placements.is_on_trial(node, frame);
+        let is_timely = |node| !is_gone(node) && !load(node).is_late(now, patience) && !is_on_trial(node);
         let in_hand =
             block.sent.iter().filter(|&&node| has(node) || (is_pending(node) && is_timely(node))).count();
         if in_hand >= 2 {
@@ -192,7 +193,9 @@ impl Copies {
             usable.push(node);
         }
         drop(others);
-        let passed_over: Nodes = usable.iter().take(2).copied().filter(|&node| !is_timely(node)).collect();
+        let (tried, passed_over): (Nodes, Nodes) =
+            (usable.iter().take(2).copied().filter(|&node| !is_timely(node)))
+                .partition(|&node| is_on_trial(node));
         let under_way =
             block.sent.iter().filter(|&&node| has(node) || (is_pending(node) && !is_gone(node))).count();
         usable.retain(|node| !has(*node) && !is_pending(*node));
@@ -203,7 +206,10 @@ impl Copies {
             .take(2 - in_hand)
             .enumerate()
             .filter(|&(i, &node)| is_timely(node) || under_way + i < 2);
-        let chosen: Nodes = chosen.map(|(_, &node)| node).collect();
+        let mut chosen: Nodes = chosen.map(|(_, &node)| node).collect();
+        let is_free =
+            |node: &NodeId| block.sent.is_empty() && load(*node).pending.is_empty() && !chosen.contains(node);
+        chosen.extend(tried.into_iter().find(is_free));
         let sending: Nodes = chosen.iter().copied().filter(|&node| !load(node).is_full()).collect();
 
         let block = self.blocks.get_mut(&frame).expect("it was just seen");

@@ -6,9 +6,10 @@
 //! A placement is only advice. Safety rests on any two nodes having a block, wherever they are in the ring,
 //! and a block in the wrong place is handed over by ordinary repair.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use retune_compiler::NodeId;
+use retune_compiler::{NodeId, is_trickle};
 use serde::{Deserialize, Serialize};
 
 use crate::Nodes;
@@ -26,6 +27,8 @@ pub struct Placement {
     pub shares: Vec<(NodeId, u32)>,
     #[serde(skip)]
     ring: Arc<OnceLock<Vec<NodeId>>>,
+    #[serde(skip)]
+    on_trial: Arc<OnceLock<BTreeSet<NodeId>>>,
 }
 
 /// By rising frame. The first also covers all before it.
@@ -34,7 +37,7 @@ pub struct Placements(pub Vec<Placement>);
 
 impl Placement {
     pub fn new(from_frame: u64, shares: Vec<(NodeId, u32)>) -> Placement {
-        Placement { from_frame, shares, ring: Arc::default() }
+        Placement { from_frame, shares, ring: Arc::default(), on_trial: Arc::default() }
     }
 
     fn ring(&self) -> &[NodeId] {
@@ -61,9 +64,23 @@ impl Placement {
 }
 
 impl Placements {
+    fn of(&self, frame: u64) -> Option<&Placement> {
+        self.0.get(self.0.partition_point(|placement| placement.from_frame <= frame).saturating_sub(1))
+    }
+
     fn ring(&self, frame: u64) -> &[NodeId] {
-        let later = self.0.partition_point(|placement| placement.from_frame <= frame);
-        self.0.get(later.saturating_sub(1)).map_or(&[], Placement::ring)
+        self.of(frame).map_or(&[], Placement::ring)
+    }
+
+    /// Whether the node is a candidate only so that it shows when it has recovered.
+    pub fn is_on_trial(&self, node: NodeId, frame: u64) -> bool {
+        self.of(frame).is_some_and(|Placement { shares, on_trial, .. }| {
+            let find = || {
+                let largest = shares.iter().map(|&(_, share)| share).max().unwrap_or(0);
+                shares.iter().filter(|it| is_trickle(it.1, largest)).map(|it| it.0).collect()
+            };
+            on_trial.get_or_init(find).contains(&node)
+        })
     }
 
     fn dealt_to(&self, frame: u64) -> Option<NodeId> {
