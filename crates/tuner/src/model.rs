@@ -40,8 +40,6 @@ pub(crate) struct Model {
     pub norms: Norms,
     /// What limits the link or the disk of most nodes, in bytes a second.
     pub common: [(Resource, Level); 2],
-    /// The bytes a second that a usual core can store, and do its part of the work on.
-    intake: f64,
     /// Seconds for a unit to pass through every piece of the plan, with no waiting.
     pub transit: f64,
     overhead: Overhead,
@@ -61,9 +59,8 @@ impl Model {
             norms: Norms {
                 pieces: BTreeMap::new(),
                 speed: None,
-                traffic: Yardstick::new(position_bytes * graph.frame as f64, [].into_iter()),
+                traffic: Yardstick::new(position_bytes * graph.frame as f64, 0.0, [].into_iter()),
             },
-            intake: 0.0,
             transit: 0.0,
             common: [Resource::Link, Resource::Disk].map(|resource| (resource, Level::new(AMPLE))),
             overhead: Overhead::default(),
@@ -99,7 +96,8 @@ impl Model {
             costs.entry(piece).or_default().push(-cost);
         }
         let traffic = || watches().map(|watch| &watch.traffic);
-        self.norms.traffic = Yardstick::new(self.norms.traffic.frame_bytes, traffic());
+        self.norms.traffic =
+            Yardstick::new(self.norms.traffic.frame_bytes, self.norms.traffic.intake, traffic());
         let carried = median(traffic().map(|it| it.carried)).unwrap_or(0.0);
         for (resource, level) in self.common.iter_mut().filter(|_| is_steady) {
             let rates = traffic().map(|it| it.bound.filter(|it| it.0 == *resource).map_or(AMPLE, |it| it.1));
@@ -118,7 +116,8 @@ impl Model {
             Overhead { delivered_positions: delivered as f64, ..std::mem::take(&mut self.overhead) };
         let predicted = predict(at.plan, at.shares, &self.costs.apply(at.machines.clone()));
         let speed = self.norms.speed.unwrap_or(1.0);
-        self.intake = 2.0 * speed / predicted.seconds_per_byte;
+        let cores = median(at.machines.nodes.iter().map(|node| node.cores as f64)).unwrap_or(1.0);
+        self.norms.traffic.intake = 2.0 * speed * cores / predicted.seconds_per_byte;
         let units = at.plan.plan.pieces.iter().zip(&predicted.piece_seconds).map(|(piece, seconds)| {
             seconds * piece.span as f64
                 / piece.crew.teams().first().map_or(1, |team| team.shards.len()) as f64
@@ -145,9 +144,8 @@ impl Model {
 
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
         let usual = self.norms.speed.unwrap_or(1.0);
-        let (Yardstick { good, frame_bytes, .. }, [(_, links), (_, disks)]) =
+        let (Yardstick { good, frame_bytes, intake, .. }, [(_, links), (_, disks)]) =
             (self.norms.traffic, &self.common);
-        let intake = self.intake * median(known.nodes.iter().map(|node| node.cores as f64)).unwrap_or(1.0);
         let nodes = known.nodes.iter().map(|node| {
             let (speed, link, disk) = self.nodes.get(&node.id).map_or((usual, AMPLE, AMPLE), |watch| {
                 let speed = match outlook {

@@ -21,9 +21,9 @@ const PAYBACK_SECONDS: f64 = 60.0;
 /// Seconds: the cost of a switch until one has been timed, and what the overlap adds to the preparation.
 const FIRST_COST: f64 = 1.5;
 const OVERLAP_COST: f64 = 0.5;
-/// How long a gain must last if the cluster could not lose a node, and if it could.
-const SHORT_OF_SLACK: Duration = Duration::from_secs(1);
-const WITH_SLACK: Duration = Duration::from_secs(5);
+/// How long a gain must last if a backlog is growing, and if not.
+const WHEN_BEHIND: Duration = Duration::from_secs(1);
+const WHEN_KEEPING_UP: Duration = Duration::from_secs(5);
 /// A new plan runs this long before anything is concluded from it, or longer if a piece is still untimed.
 const SETTLING: Duration = Duration::from_secs(2);
 const TRIAL: Duration = Duration::from_secs(7);
@@ -148,9 +148,8 @@ impl Switching {
         if least < WORTHWHILE || load * (1.0 - least.recip()) * PAYBACK_SECONDS < self.cost {
             return stay(format!("{offer}, which is too little to be sure of repaying it"));
         }
-        let has_slack = !standing.is_flat_out && load < 1.0 - 1.0 / machines.nodes.len() as f64;
         let since = *self.gaining_since.insert(gaining_since.unwrap_or(at.now));
-        if at.now < since + if has_slack { WITH_SLACK } else { SHORT_OF_SLACK } {
+        if at.now < since + if standing.is_flat_out { WHEN_BEHIND } else { WHEN_KEEPING_UP } {
             return stay(format!("{offer}; waiting to see whether that lasts"));
         }
         self.lessons.learn(at.now, at.plan, &model.costs, 1.0);

@@ -30,6 +30,8 @@ const IDLE: f64 = 0.6;
 /// A rate stands out from a good node's by the first factor, and then until it is within the second.
 const UNUSUAL: f64 = 2.5;
 const STILL_UNUSUAL: f64 = 1.7;
+/// Whatever others do, it is enough to be this many times what the processors can take in.
+const PLENTY: f64 = 2.0;
 
 /// Rates are bytes a second.
 pub(crate) struct Traffic {
@@ -61,13 +63,19 @@ pub(crate) struct Yardstick {
     pub good: Rates,
     blocked: f64,
     pub frame_bytes: f64,
+    /// What a usual node can store, and do its part of the work on.
+    pub intake: f64,
 }
 
 impl Yardstick {
-    pub fn new<'a>(frame_bytes: f64, all: impl Iterator<Item = &'a Traffic> + Clone) -> Yardstick {
+    pub fn new<'a>(
+        frame_bytes: f64,
+        intake: f64,
+        all: impl Iterator<Item = &'a Traffic> + Clone,
+    ) -> Yardstick {
         let of = |part, value: fn(&Traffic) -> f64| quantile(all.clone().map(value), part).unwrap_or(0.0);
         let good = Rates { link: of(GOOD, |it| it.shown.link), disk: of(GOOD, |it| it.shown.disk) };
-        Yardstick { good, blocked: of(0.5, |it| it.blocked), frame_bytes }
+        Yardstick { good, blocked: of(0.5, |it| it.blocked), frame_bytes, intake }
     }
 }
 
@@ -135,6 +143,7 @@ impl Traffic {
         let apparent = usual.frame_bytes / (2.0 * wait);
         let is_late = wait > LATE_SECONDS * slowness;
         let sample = |level: &Level, rate: f64, good: f64| match scarce(level) {
+            _ if rate > PLENTY * usual.intake && !is_late => AMPLE,
             Some(known) if rate * STILL_UNUSUAL * slowness < good => {
                 if is_late {
                     rate

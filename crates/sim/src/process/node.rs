@@ -41,6 +41,8 @@ struct Running {
     workshop: Arc<Workshop>,
     started: Time,
     slowdown: u32,
+    /// If its node is not paused meanwhile.
+    duration: Duration,
     is_abandoned: bool,
 }
 
@@ -121,12 +123,13 @@ impl NodeShell {
         let workshop = self.workshop(Some(work.run));
         self.running.insert(
             work.ticket,
-            Running { work, workshop, started: turn.now, slowdown, is_abandoned: false },
+            Running { work, workshop, started: turn.now, slowdown, duration, is_abandoned: false },
         );
     }
 
     fn compute(&mut self, now: Time, ticket: u64, image: &Image) -> Option<Event> {
-        let Running { work, workshop, started, slowdown, is_abandoned } = self.running.remove(&ticket)?;
+        let Running { work, workshop, started, slowdown, duration, is_abandoned } =
+            self.running.remove(&ticket)?;
         let tables = StoredTables(&work.tables, image);
         let outcome =
             match workshop
@@ -143,7 +146,7 @@ impl NodeShell {
                 Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
             };
         let elapsed = now.saturating_sub(started);
-        let (processor, workers) = (elapsed / slowdown, &mut self.meters.workers);
+        let (processor, workers) = (elapsed.min(duration) / slowdown, &mut self.meters.workers);
         workers.elapsed += elapsed;
         workers.processor += processor;
         workers.granted += processor;

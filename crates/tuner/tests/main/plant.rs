@@ -155,8 +155,10 @@ impl Plant {
             }
             let (load, time) = (&predicted.nodes[node], bytes / predicted.rate);
             usage.clock = seconds(self.now);
-            usage.disk_bytes += (load.disk * time * it.disk) as u64;
-            usage.meters.disk_busy += seconds(load.disk * time);
+            // The model leaves out the trickle that a node on trial is sent.
+            let writing = (load.disk * time).max(1e6 / it.disk);
+            usage.disk_bytes += (writing * it.disk) as u64;
+            usage.meters.disk_busy += seconds(writing);
             usage.meters.received_bytes += (load.link * time * it.link) as u64;
             usage.meters.processor += seconds(load.processor * time * it.granted);
             let frame_seconds = position_bytes * plan.graph.frame as f64 / it.link.min(it.disk);
