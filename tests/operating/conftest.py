@@ -1,9 +1,9 @@
 import pytest
-from observatory import Observatory
+from deployment import Deployment
 
 
 @pytest.fixture
 def site(tmp_path):
-    site = Observatory(tmp_path)
+    site = Deployment(tmp_path)
     yield site
     site.close()

@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from observatory import PATIENCE, wait_for
+from deployment import PATIENCE, wait_for
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=PATIENCE * 1000)

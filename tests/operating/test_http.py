@@ -9,13 +9,14 @@ import signal
 import socket
 import subprocess
 import threading
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
 import requests
-from observatory import DEFINES, PATIENCE, ROOT, SMALL, wait_for
+from deployment import DEFINES, PATIENCE, ROOT, SMALL, wait_for
 
 KESTREL = {"program": (ROOT / "programs/kestrel.toml").read_text(), "defines": SMALL}
 
@@ -199,3 +200,17 @@ def test_every_controller_serves_and_says_so_when_there_is_no_leader(site):
     wait_for("the last to admit it", lambda: sorted(map(code, site.urls)) == [0, 0, 503])
     last = next(filter(code, site.urls))
     assert "retune_leader_reachable 0" in site.http("GET", "metrics", url=last).text
+
+
+def test_beyond_loopback_it_demands_a_token_under_a_certificate_of_the_site(site):
+    for keys in ["keys", "foreign"]:
+        site.run("init", "--dir", keys, "--controllers", "localhost:1")
+    own = tomllib.loads((site.folder / "foreign/cluster.toml").read_text())["credentials"]
+    for part in ["certificate", "key"]:
+        (site.folder / part).write_text(own[part])
+    words = "-c keys/cluster.toml controller --dir store --listen 127.0.0.1:0 --http 0.0.0.0:0"
+    controller = site.start(*words.split(), "--http-tls", "certificate", "key", stderr=subprocess.PIPE)
+    url = f"https://localhost:{urlsplit(json.loads(controller.stderr.readline())['url']).port}/"
+    site.has_credentials, trust = True, str(site.folder / "foreign/authority.pem")
+    assert site.http("GET", "", right=None, url=url, verify=trust).status_code == 401
+    assert site.http("GET", "", right="watch", url=url, verify=trust).ok

@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import numpy as np
-from observatory import DEFINES, PATIENCE, ROOT, wait_for
+from deployment import DEFINES, PATIENCE, ROOT, wait_for
 
 
 def test_every_process_can_be_restarted_and_nodes_added_replaced_and_retired(site):

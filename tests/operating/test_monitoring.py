@@ -12,7 +12,7 @@ import termios
 from urllib.parse import urlsplit
 
 import pyte
-from observatory import PATIENCE, RETUNE, ROOT, wait_for
+from deployment import PATIENCE, RETUNE, ROOT, wait_for
 
 DEPLOY = ROOT / "deploy"
 

@@ -36,7 +36,7 @@ function lay(program) {
   };
   const pieces = program.pieces.map((piece, index) => {
     const boxes = piece.stages.map(stage => program.stages[stage]).map(({ name, tables, sequential, reads, writes }) =>
-      box("stage", name, [...tables, ...(sequential ? ["has state"] : [])].join(", "), reads, writes));
+      box("stage", name, [...tables, ...(sequential ? ["sequential"] : [])].join(", "), reads, writes));
     const inner = arrange(boxes, feeds);
     // A long label goes on below the stages.
     const [, ...label] = piece.splitting.length * 6.2 > inner.width
@@ -58,14 +58,17 @@ function drawStream(from, to, stream, boxes) {
   const [x1, y1, x2, y2] = [from.x + from.width, from.y + HEIGHT / 2, to.x, to.y + HEIGHT / 2];
   // One that skips a column, or goes back, bows out below the boxes between.
   const isDetour = x2 < x1 || boxes.some(it => x1 < it.x && it.x + it.width < x2 && Math.abs(it.y - from.y) < HEIGHT / 2);
-  const below = Math.max(y1, y2) + HEIGHT / 2 + 9;
+  const below = x2 < x1 ? Math.max(y1, y2) + HEIGHT / 2 + 5 : Math.max(y1 + HEIGHT / 2 + 14, y2);
   const d = isDetour
     ? `M${x1},${y1} C${x1 + 26},${y1} ${x1 + 26},${below} ${x1 + (x2 < x1 ? 0 : 52)},${below} H${x2 - (x2 < x1 ? 0 : 52)} C${x2 - 26},${below} ${x2 - 26},${y2} ${x2},${y2}`
     : `M${x1},${y1} C${x2 - GAP / 2},${y1} ${x2 - GAP / 2},${y2} ${x2},${y2}`;
   const crosses = from.group !== to.group;
   const x = crosses && !isDetour ? to.group.x - GAP / 2 : (x1 + x2) / 2;
   const y = isDetour ? below + 13 : y2 > y1 + 1 ? y2 + 16 : y2 - 8;
-  return [svg("path", { d, class: crosses ? "crossing" : "" }), svg("text", { class: "note", x, y, "data-stream": stream })];
+  const path = svg("path", { d, class: crosses ? "crossing" : "" });
+  // Within a piece, the labels of a fan would lie on each other.
+  if (!crosses && (isDetour || y1 !== y2)) return [path];
+  return [path, svg("text", { class: "note", x, y, "data-stream": stream })];
 }
 
 function draw(program) {

@@ -44,7 +44,7 @@ function watch() {
   seen = undefined;
   context.clearRect(0, 0, canvas.width, canvas.height);
   $("#caption").textContent = watched ? "waiting for output" : "";
-  if (!watched) return;
+  if (!watched?.average) return;
   const { output, ...indices } = Object.fromEntries(new FormData(form));
   const last = watched.stream().axes.at(-1) ?? { len: 1 }, isSpectrum = last.name === "channel";
   const marks = isSpectrum ? ["+½", "0", "−½"] : [last.len - 1, 0];
@@ -66,7 +66,8 @@ export function showWaterfall(program, run, history) {
     const stream = () => program.streams[program.outputs[form.firstChild.selectedIndex].stream];
     watched = program && { run: run.id, stream, average: 0 };
     form.replaceChildren();
-    if (!watched) return watch();
+    watch();
+    if (!watched) return;
     form.append(html("select", { name: "output", "aria-label": "output" }, ...program.outputs.map(it => html("option", {}, it.name))));
     offerIndices();
   }
@@ -74,8 +75,9 @@ export function showWaterfall(program, run, history) {
   // A viewer costs the nodes a little, so a page that nobody can see has none.
   if (document.hidden) return events?.close();
   // A new scale clears the picture, so neither a stall nor the burst after it may cause one.
-  const rates = history.map(moment => moment.ingest_rate).filter(Boolean).slice(-60).sort((a, b) => a - b);
-  const pace = positionsPerSecond(program, rates[rates.length >> 1] ?? 0) * watched.stream().tokens_per_position;
+  const rates = history.map(it => it.output_rate || it.ingest_rate).filter(Boolean).slice(-60).sort((a, b) => a - b);
+  if (!rates.length) return;
+  const pace = positionsPerSecond(program, rates[rates.length >> 1]) * watched.stream().tokens_per_position;
   const average = Math.max(1, Math.round(pace / LINES_A_SECOND));
   if (average > 3 * watched.average || 3 * average < watched.average || events.readyState === EventSource.CLOSED) {
     watched.average = average;

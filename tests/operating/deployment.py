@@ -28,7 +28,7 @@ def wait_for(what, look):
     return seen
 
 
-class Observatory:
+class Deployment:
     def __init__(self, folder):
         self.folder, self.children = folder, []
         self.environment = os.environ | {
@@ -58,6 +58,9 @@ class Observatory:
             child.kill()
             child.wait()
         subprocess.run([RETUNE, "down", "--dir", self.folder / "cluster"], capture_output=True)
+        # pytest keeps its folders, and nodes reserve much of their disk.
+        for blocks in self.folder.glob("cluster/node*/blocks"):
+            blocks.unlink()
         for log in self.folder.glob("cluster/logs/*.log"):
             assert "panicked" not in log.read_text(), log.read_text()
 
