@@ -40,6 +40,28 @@ pub struct Want {
     pub ahead: Nodes,
 }
 
+/// What one of a frame's candidates tells the others of its task.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Word {
+    pub run: RunId,
+    pub job: Job,
+    pub by: NodeId,
+    /// How long such a task takes it.
+    pub pace_ms: u32,
+    pub stand: Stand,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Stand {
+    /// "This is ready, but I am busy; take it if you are free first."
+    Spare,
+    /// "I am running this." It lapses unless it is repeated.
+    Claimed {
+        left_ms: u32,
+    },
+    Done,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     // Liveness, and the spread of views.
@@ -65,18 +87,7 @@ pub enum Message {
         crc: u32,
         epoch: Option<u64>,
     },
-    /// "I am running this; leave it for a moment." It lapses unless it is repeated.
-    Claim {
-        run: RunId,
-        job: Job,
-        by: NodeId,
-        done: bool,
-    },
-    /// "This is ready, but I am busy; take it if you are free first."
-    Spare {
-        run: RunId,
-        job: Job,
-    },
+    Word(Word),
 
     // Ingress and repair.
     /// The body is the block.

@@ -84,6 +84,13 @@ impl Level {
         self.swings.restless.unwrap_or(self.present)
     }
 
+    /// For the next moment. It follows a change as soon as two samples agree on it.
+    pub fn latest(&self) -> f64 {
+        let newest = self.samples.iter().rev().take(FEWEST_SAMPLES).map(|&(_, sample)| sample);
+        let middle = median(newest).filter(|_| self.samples.len() >= FEWEST_SAMPLES);
+        middle.unwrap_or(self.present)
+    }
+
     pub fn dependable(&self) -> f64 {
         self.dependable
     }

@@ -150,7 +150,8 @@ impl Model {
             let (speed, link, disk) = self.nodes.get(&node.id).map_or((usual, AMPLE, AMPLE), |watch| {
                 let speed = match outlook {
                     _ if !watch.speed.is_known() => usual,
-                    Outlook::Expected | Outlook::Relative => watch.speed.expected(),
+                    Outlook::Expected => watch.speed.expected(),
+                    Outlook::Relative => watch.speed.latest(),
                     Outlook::Dependable => watch.speed.dependable(),
                 };
                 // Relieving a link or a disk hides its limit, so their present level would swing for ever.

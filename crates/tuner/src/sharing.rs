@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_compiler::{NodeId, Shares, input_shares, predict};
+use retune_compiler::{Machines, NodeId, Shares, input_shares, predict};
 
 use crate::model::{Model, Outlook};
 use crate::words::{self, MOST_NAMED};
@@ -15,15 +15,17 @@ use crate::{Action, Decision, Situation, apart};
 /// How wrong a share must be to be mended at once, and how wrong to be mended if it stays so.
 const FAR: f64 = 1.5;
 const NEAR: f64 = 1.2;
-const SOON: Duration = Duration::from_millis(500);
+
 const LATER: Duration = Duration::from_secs(10);
 /// Below this load no share is urgent, and below the second none matters.
 const BUSY: f64 = 0.5;
 const IDLE: f64 = 0.05;
 /// Added to shares before they are compared, as a part of the mean share, since small ones are coarse.
 const GRAIN: f64 = 0.1;
-/// With more shares than this in the view, each change is no longer cheap, so changes are spaced out.
-const CHEAP_ENTRIES: f64 = 500.0;
+/// A task that takes longer than this, on top of its wait, is too late.
+const PROMPT_SECONDS: f64 = 0.6;
+/// Everyone is sent all the shares in the view with each change, so each of them puts the next change off by this.
+const SPACING: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Sharing {
@@ -34,11 +36,10 @@ pub(crate) struct Sharing {
 
 impl Sharing {
     pub fn decide(&mut self, at: &Situation, model: &Model, demand: f64) -> Option<Decision> {
-        let entries = (at.shares.len() * at.placements) as f64;
-        if at.now < self.changed + SOON.mul_f64((entries / CHEAP_ENTRIES).max(1.0)) {
+        if at.now < self.changed + SPACING * (at.shares.len() * at.placements) as u32 {
             return None;
         }
-        let machines = model.machines(&at.machines, Outlook::Relative);
+        let machines = prompt(at, model);
         let shares = with_probes(input_shares(at.plan, &machines));
         let (old, new) = (fractions(at.shares), fractions(&shares));
         let grain = GRAIN / new.len() as f64;
@@ -79,6 +80,19 @@ impl Sharing {
         );
         Some(Decision { action: Action::Share(shares), reason })
     }
+}
+
+/// The nodes, by what they can do in time. One that takes too long over a task is overtaken, so its work is in vain.
+fn prompt(at: &Situation, model: &Model) -> Machines {
+    let mut machines = model.machines(&at.machines, Outlook::Relative);
+    let pieces = at.plan.plan.pieces.iter().enumerate();
+    let seconds = pieces
+        .filter_map(|(index, piece)| Some(model.norms.pieces.get(&(at.epoch, index))? * piece.span as f64));
+    let least = (seconds.fold(0.0, f64::max) / PROMPT_SECONDS).min(model.norms.speed.unwrap_or(1.0));
+    for node in machines.nodes.iter_mut().filter(|node| node.speed < least) {
+        node.speed *= node.speed / least;
+    }
+    machines
 }
 
 /// Every node keeps a trickle of input, or nothing would show that it has recovered.

@@ -19,7 +19,8 @@ const PREPARE_PATIENCE: Duration = ms(3000);
 const FIRST_PATIENCE: Duration = ms(20_000);
 /// Covers the age of the reports, the commit, and the news of it. Work begun beyond the cut is wasted.
 const CUT_LEAD: Duration = ms(500);
-const PLACEMENT_LEAD: Duration = ms(500);
+/// A source that hears of a placement too late only leaves a few blocks for repair to move.
+const PLACEMENT_LEAD: Duration = ms(250);
 /// A consumer that trails the foremost by more than this is served by the new plan instead.
 const RETIRE_PATIENCE: Duration = ms(2000);
 pub(super) const MOST_PLANS: usize = 3;

@@ -102,6 +102,7 @@ impl Node {
     }
 
     pub fn meter(&mut self, meters: Meters) {
+        self.work.meter(meters.workers);
         self.meters = meters;
     }
 
@@ -171,10 +172,7 @@ impl Node {
                     None => {}
                 }
             }
-            (Message::Claim { run, job, by, done }, _) if is_current(run) => {
-                self.work.heard_claim(&mut self.up, job, by, done)
-            }
-            (Message::Spare { run, job }, _) if is_current(run) => self.work.heard_spare(self.up.now, job),
+            (Message::Word(word), _) if is_current(word.run) => self.work.heard(&mut self.up, word),
             (Message::Put(item), _) => self.put(Some(link), item, body),
             (Message::Fetched(item), Link::Node(_)) => self.put(None, item, body),
             (Message::Settled { label, holders }, _) => self.settled(label, holders),

@@ -20,6 +20,8 @@ pub const CANDIDATES: usize = 3;
 
 /// Places in the ring for a node of average share, and so the finest step of a share.
 const TURNS: usize = 24;
+/// A node with fewer has been given less because it is slow.
+const LIGHT_TURNS: u64 = 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Placement {
@@ -44,22 +46,32 @@ impl Placement {
         self.ring.get_or_init(|| {
             let total: u64 = self.shares.iter().map(|&(_, share)| u64::from(share)).sum();
             let places = (TURNS * self.shares.len()) as u64;
-            // Each turn of a node falls at random within its own stretch of the ring: even, yet shuffled.
-            let mut turns = Vec::new();
+            let (mut turns, mut light) = (Vec::new(), BTreeSet::new());
             for &(node, share) in self.shares.iter().filter(|&&(_, share)| share > 0) {
                 let count = ((u64::from(share) * places + total / 2) / total).max(1);
-                let jitter = |turn| mix(u64::from(node.0) << 32 | turn) >> 32;
-                turns.extend((0..count).map(|turn| ((turn << 32 | jitter(turn)) / count, node)));
+                // A node's turns come evenly, as frames in a burst would queue, but wander enough to vary its partners.
+                let phase = mix(u64::from(node.0)) >> 32;
+                let offset = |turn| (7 * phase + 3 * (mix(u64::from(node.0) << 32 | turn) >> 32)) / 10;
+                turns.extend((0..count).map(|turn| ((turn << 32 | offset(turn)) / count, node)));
+                light.extend((count < LIGHT_TURNS).then_some(node));
             }
             turns.sort_unstable();
             let mut ring: Vec<NodeId> = turns.into_iter().map(|(_, node)| node).collect();
-            for place in 1..ring.len() {
-                if let Some(other) = (place..ring.len()).find(|&other| ring[other] != ring[place - 1]) {
-                    ring.swap(place, other);
-                }
-            }
+            separate(&mut ring, &light);
             ring
         })
+    }
+}
+
+/// Neighbours share a frame. So they must differ, and one of them should be quick enough to compute it.
+fn separate(ring: &mut [NodeId], light: &BTreeSet<NodeId>) {
+    for place in 1..ring.len() {
+        let before = ring[place - 1];
+        let mut nearby = (place..ring.len()).filter(|&other| ring[other] != before).take(TURNS);
+        let suits = |&other: &usize| !(light.contains(&before) && light.contains(&ring[other]));
+        if let Some(other) = nearby.clone().find(suits).or(nearby.next()) {
+            ring[place..=other].rotate_right(1);
+        }
     }
 }
 

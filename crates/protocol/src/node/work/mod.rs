@@ -4,6 +4,8 @@
 //! *ready*, and *running*. It may be sent back at any point, which loses nothing but time.
 
 mod admission;
+mod choice;
+mod pace;
 mod running;
 mod stealing;
 
@@ -87,7 +89,9 @@ pub(super) struct Work {
     hints: BTreeMap<Job, Hint>,
     /// Home frames of tasks that some holder has just finished.
     finished: Vec<u64>,
-    pace: stealing::Pace,
+    pace: pace::Pace,
+    /// How many frames that we do not hold we may still fetch, in order to overtake their holders.
+    fetches: f64,
 }
 
 impl Work {
@@ -109,7 +113,8 @@ impl Work {
             spare: BTreeSet::new(),
             hints: BTreeMap::new(),
             finished: Vec::new(),
-            pace: stealing::Pace::default(),
+            pace: pace::Pace::new(),
+            fetches: 1.0,
         }
     }
 

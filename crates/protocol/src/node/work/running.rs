@@ -7,17 +7,24 @@ use std::time::Duration;
 use retune_compiler::Task;
 use retune_graph::{Fault, Part, Position};
 
+use super::choice::Choice;
 use super::{Phase, Work};
 use crate::Job;
 use crate::node::serve::Asker;
 use crate::node::tables::Tables;
 use crate::node::{self, Effect, Outcome};
-use crate::report::PieceUsage;
+use crate::report::{PieceUsage, WorkerTime};
 use crate::uplink::Uplink;
+
+/// Frames that each finished task lets us fetch, and the most that can be saved up. Overload must not breed traffic.
+const FETCH_RATE: f64 = 0.08;
+const FETCH_BURST: f64 = 3.0;
 
 pub(super) struct Started {
     job: Job,
     work: f64,
+    /// What the pace had served when it began.
+    served: Duration,
 }
 
 #[derive(Default)]
@@ -42,38 +49,35 @@ impl Work {
         let horizon =
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
-        let can_run = |work: &Work, job: &Job| {
-            work.entries[job].task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
-        };
-        while self.running.len() < self.cores {
-            // Unread state catches up in bursts and is always the oldest, so it must not have every turn.
-            let mut read = self.ready.iter().map(|&(_, job)| job).filter(|job| !self.entries[job].is_unread);
-            if self.ready.first().is_some_and(|(_, job)| self.entries[job].is_unread)
-                && self.next_ticket.is_multiple_of(2)
-                && let Some(job) = read.find(|job| can_run(self, job))
-            {
-                self.run(up, job, tables);
-                continue;
-            }
-            let own = self.ready.iter().copied().find(|(_, job)| can_run(self, job));
-            if self.running.len() + self.cores_reserved(up) >= self.cores
-                && !own.is_some_and(|(_, job)| self.is_taken(job))
-            {
-                return;
-            }
-            let spare = self.spare.iter().copied().find(|(_, job)| can_run(self, job));
+        loop {
+            let task = |job| &self.entries[&job].task;
+            let can_run = |job| task(job).table_positions.as_ref().is_none_or(|uses| uses.end <= known_until);
             let fits = |job| self.lanes.is_empty() || self.bytes() + self.entries[&job].bytes <= most_bytes;
-            let spare = spare.filter(|&(_, job)| !self.pace.is_crawling(up.now) && fits(job));
-            match (own, spare) {
-                (own, Some((_, job)))
-                    if own.is_none_or(|(start, _)| self.is_worth_taking(up, job, start)) =>
-                {
-                    self.take(up, job)
-                }
-                (Some((_, job)), _) => self.run(up, job, tables),
+            let may_take = self.taken() < self.cores;
+            let is_free = self.running.len() < self.cores;
+
+            match self.choose(up, can_run, |job| may_take && fits(job)) {
+                Some(Choice::Run(job)) if is_free => self.run(up, job, tables),
+                Some(Choice::Take(job)) => self.take(up, job),
                 _ => return,
             }
         }
+    }
+
+    /// Until a core is free.
+    pub(super) fn wait(&self) -> Duration {
+        let left = self.running.values().map(|started| self.pace.left(started.served));
+        left.min().filter(|_| self.running.len() >= self.cores).unwrap_or_default()
+    }
+
+    /// Until a task that we have claimed will be done.
+    pub(super) fn left(&self, job: Job) -> Duration {
+        let started = self.running.values().rfind(|started| started.job == job);
+        started.map_or_else(|| self.wait() + self.pace.ours(), |started| self.pace.left(started.served))
+    }
+
+    pub fn meter(&mut self, workers: WorkerTime) {
+        self.pace.meter(workers, self.running.len());
     }
 
     fn run(&mut self, up: &mut Uplink, job: Job, tables: &Tables) {
@@ -88,7 +92,11 @@ impl Work {
         let fraction = shape.region(&task.slice).elements() as f64 / shape.elements() as f64;
         self.running.insert(
             ticket,
-            Started { job, work: (task.positions.end.0 - task.positions.start.0) as f64 * fraction },
+            Started {
+                job,
+                work: (task.positions.end.0 - task.positions.start.0) as f64 * fraction,
+                served: self.pace.served,
+            },
         );
         let given = entry.needs.iter().chain(&entry.carry).cloned().collect();
         let run = up.view().run_id().expect("tasks belong to a run");
@@ -110,12 +118,12 @@ impl Work {
         elapsed: Duration,
         processor: Duration,
     ) -> Option<Made> {
-        let Started { job, work } =
+        let Started { job, work, .. } =
             self.running.remove(&ticket).expect("only tasks that were started finish");
         self.tally.busy += elapsed;
         if self.entries.get(&job).is_none_or(|entry| entry.phase != Phase::Running { ticket }) {
             self.tally.wasted += elapsed;
-            self.pace.record_waste(up.now, elapsed);
+
             return None;
         }
         match outcome {
@@ -132,7 +140,8 @@ impl Work {
                 let entry = self.remove(up, job);
                 if let Some(home) = &entry.home {
                     self.finished.push(home.frame);
-                    self.pace.record(up.now, elapsed, processor);
+                    self.pace.finished(processor);
+                    self.fetches = FETCH_BURST.min(self.fetches + FETCH_RATE);
                 }
                 return Some(Made {
                     job,

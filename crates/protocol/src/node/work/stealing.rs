@@ -1,14 +1,14 @@
 //! How the holders of a frame agree on which of them computes it, without ever waiting for each other.
 //!
 //! A request stands at all of them. The first that has the input runs it, or else says that it is spare, and
-//! then whichever is free first claims it. A claim is a short lease, so a holder that stops is simply overtaken.
+//! then whichever is free first claims it. A claim is a short lease, and says when the task will be done, so a
+//! holder that stops or crawls is simply overtaken.
 //! Work thus flows from slow nodes to fast ones at no cost in traffic, and is seldom done twice.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
-use retune_graph::Position;
 
 use super::{Phase, Work};
 use crate::frames::frame_tokens;
@@ -16,7 +16,7 @@ use crate::machine::ms;
 use crate::node::holdings::Holdings;
 use crate::node::serve::Demand;
 use crate::uplink::Uplink;
-use crate::{Job, Link, Message, Nodes, Time};
+use crate::{Job, Link, Message, Nodes, Stand, Time, Word};
 
 const LEASE: Duration = ms(280);
 const RENEW: Duration = ms(80);
@@ -24,22 +24,25 @@ const RENEW: Duration = ms(80);
 const DONE_LEASE: Duration = ms(800);
 /// Two claims this close together have crossed, and the lower node keeps the task.
 const CROSSED: Duration = ms(40);
-/// A core is kept free this long for a task that was taken, while its look-ahead arrives.
-const RESERVED: Duration = ms(25);
 /// A task that was taken but could not start is then given back.
 const TAKEN_PATIENCE: Duration = ms(700);
 /// How long the rest of a frame is waited for before it is fetched from the other holders.
 const PARTIAL_PATIENCE: Duration = ms(150);
 const ABSENT_PATIENCE: Duration = ms(400);
-/// A node that needs this many times its processor time is crawling, and is remembered as such for a while.
-const CRAWL: u32 = 5;
-const CRAWL_MEMORY: Duration = ms(1000);
+/// Of two nodes that run the same task, one stops only if the other expects to be done this much sooner.
+const CLEAR_LEAD: Duration = ms(60);
 const HINT_LIFE: Duration = ms(3000);
 
+#[derive(Default)]
 pub(super) struct Home {
     pub frame: u64,
     /// Since when the frame has been here in part, or overdue.
     short_since: Option<Time>,
+    /// Since when the task could have run, here or on another holder.
+    pub runnable: Option<Time>,
+    /// Whether most of the frame is here, and which other nodes have it.
+    pub is_here: bool,
+    pub rivals: Nodes,
     is_offered: bool,
     taken: Option<Time>,
     claimed: Option<Time>,
@@ -47,48 +50,23 @@ pub(super) struct Home {
 
 impl Home {
     pub fn new(frame: u64) -> Home {
-        Home { frame, short_since: None, is_offered: false, taken: None, claimed: None }
+        Home { frame, ..Home::default() }
     }
 }
 
 /// The other holders' last word on a task, which may come before the request does.
 pub(super) struct Hint {
     heard: Time,
-    claimed_until: Time,
+    pub claimed_until: Time,
+    /// When its claimant expects to be done.
+    pub due: Time,
     is_spare: bool,
     pub is_done: bool,
 }
 
-/// How long a holder's task takes here.
-#[derive(Default)]
-pub(super) struct Pace {
-    /// On a core of its own.
-    processor: Duration,
-    crawling_until: Time,
-}
-
-impl Pace {
-    /// A task that has taken longer is no longer claimed. Its node lives, but another will be done sooner.
-    fn patience(&self) -> Option<Duration> {
-        (!self.processor.is_zero()).then(|| LEASE.max(self.processor * CRAWL))
-    }
-
-    pub fn record(&mut self, now: Time, elapsed: Duration, processor: Duration) {
-        self.processor =
-            if self.processor.is_zero() { processor } else { (self.processor * 7 + processor) / 8 };
-        self.crawling_until = now;
-        self.record_waste(now, elapsed);
-    }
-
-    pub fn record_waste(&mut self, now: Time, elapsed: Duration) {
-        if self.patience().is_some_and(|patience| elapsed > patience) {
-            self.crawling_until = now + CRAWL_MEMORY;
-        }
-    }
-
-    /// Then it leaves others' tasks alone.
-    pub fn is_crawling(&self, now: Time) -> bool {
-        now < self.crawling_until
+impl Hint {
+    fn open(now: Time) -> Hint {
+        Hint { heard: now, claimed_until: now, due: now, is_spare: true, is_done: false }
     }
 }
 
@@ -125,23 +103,35 @@ impl Work {
         admitted.filter_map(|entry| Some(entry.home.as_ref()?.frame))
     }
 
-    pub fn heard_spare(&mut self, now: Time, job: Job) {
-        self.hints.insert(job, Hint { heard: now, claimed_until: now, is_spare: true, is_done: false });
+    pub fn heard(&mut self, up: &mut Uplink, word: Word) {
+        let (Word { job, by, pace_ms, stand, .. }, now) = (word, up.now);
+        self.pace.hear(by, ms(pace_ms.into()));
+        let open = Hint::open(now);
+        let hint = match stand {
+            // Whoever else has claimed it has more to say than a holder that has not.
+            Stand::Spare if self.hints.get(&job).is_some_and(|hint| now < hint.claimed_until) => return,
+            Stand::Spare => open,
+            Stand::Claimed { left_ms } if self.outruns(up, job, by, ms(left_ms.into())) => return,
+            // A claim that lapses unfinished is as good as an offer.
+            Stand::Claimed { left_ms } => {
+                Hint { claimed_until: now + LEASE, due: now + ms(left_ms.into()), ..open }
+            }
+            Stand::Done => Hint { claimed_until: now + DONE_LEASE, is_spare: false, is_done: true, ..open },
+        };
+        self.hints.insert(job, hint);
         self.stirred.insert(job);
     }
 
-    pub fn heard_claim(&mut self, up: &mut Uplink, job: Job, by: NodeId, done: bool) {
-        let entry = self.entries.get(&job);
-        let claimed = entry.and_then(|entry| entry.home.as_ref()?.claimed);
-        let is_under_way = entry.is_some_and(|entry| {
-            matches!(entry.phase, Phase::Running { .. }) && up.now > entry.since + CROSSED
-        });
-        if done || !(is_under_way || (claimed.is_some() && up.me < Some(by))) {
-            // A claim that lapses unfinished is as good as an offer.
-            let claimed_until = up.now + if done { DONE_LEASE } else { LEASE };
-            self.hints.insert(job, Hint { heard: up.now, claimed_until, is_spare: !done, is_done: done });
-            self.stirred.insert(job);
-        }
+    /// Whether we have claimed the task too, and should be the one to keep it.
+    fn outruns(&self, up: &Uplink, job: Job, rival: NodeId, theirs: Duration) -> bool {
+        let Some(entry) = self.entries.get(&job) else { return false };
+        let is_under_way = matches!(entry.phase, Phase::Running { .. }) && up.now > entry.since + CROSSED;
+        let ours = self.left(job);
+        entry.home.as_ref().is_some_and(|home| home.claimed.is_some())
+            && match ours.abs_diff(theirs) > CLEAR_LEAD {
+                true => ours < theirs,
+                false => is_under_way || up.me < Some(rival),
+            }
     }
 
     pub fn tick(&mut self, up: &mut Uplink, holdings: &Holdings) {
@@ -154,6 +144,7 @@ impl Work {
 
     /// Decides again whose turn it is, for each task that something has happened to.
     pub fn share_out(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand) {
+        let hedging = up.outlook.run.as_ref().is_some_and(|run| run.hedging);
         while let Some(job) = self.stirred.pop_first() {
             let Some(entry) = self.entries.get_mut(&job).filter(|entry| entry.phase != Phase::Failed) else {
                 continue;
@@ -162,21 +153,27 @@ impl Work {
             else {
                 continue;
             };
-            let is_claimed = self.hints.get(&job).is_some_and(|hint| up.now < hint.claimed_until);
+            let hint = self.hints.get(&job);
+            let is_claimed = hint.is_some_and(|hint| up.now < hint.claimed_until);
+            let may_overtake = hedging && hint.is_some_and(|hint| !hint.is_done);
+            home.runnable = home.runnable.or(hint.map(|hint| hint.heard));
             let is_running = matches!(phase, Phase::Running { .. });
-            let is_dragging =
-                is_running && self.pace.patience().is_some_and(|patience| up.now > entry.since + patience);
+
             let is_stale = !is_running && home.taken.is_some_and(|taken| up.now > taken + TAKEN_PATIENCE);
             self.spare.remove(&(start, job));
             self.watched.insert(job);
             if is_claimed {
-                *home = Home::new(home.frame);
+                *home = Home { runnable: home.runnable, ..Home::new(home.frame) };
                 self.enter(up, job, Phase::StandingBy);
+                if may_overtake {
+                    self.survey(up, holdings, job);
+                    self.spare.insert((start, job));
+                }
             } else if is_stale {
                 // It goes on gathering, but the others may have it if they can start first.
                 (home.taken, home.claimed) = (None, None);
             } else if let Some(claimed) = home.claimed {
-                if up.now >= claimed + RENEW && !is_dragging {
+                if up.now >= claimed + RENEW {
                     self.claim(up, job);
                 }
             } else if phase == Phase::StandingBy {
@@ -192,7 +189,9 @@ impl Work {
 
     /// Tells the other holders of the tasks that are ours but cannot start now.
     pub fn offer(&mut self, up: &mut Uplink) {
-        let Some(run) = up.outlook.run.as_ref().filter(|run| run.hedging).map(|run| run.id) else { return };
+        if !up.outlook.run.as_ref().is_some_and(|run| run.hedging) {
+            return;
+        }
         for &job in &self.watched {
             let entry = self.entries.get_mut(&job).expect("watched tasks exist");
             let Some(home) = entry.home.as_mut().filter(|home| !home.is_offered && home.claimed.is_none())
@@ -201,53 +200,64 @@ impl Work {
             };
             if matches!(entry.phase, Phase::Waiting | Phase::Ready) {
                 home.is_offered = true;
-                tell_others(up, home.frame, Message::Spare { run, job });
+                tell_others(up, home.frame, job, self.pace.ours(), Stand::Spare);
             }
         }
     }
 
+    /// Notes who has the task's frame. Returns how many bytes of it are here, and how many it has.
+    fn survey(&mut self, up: &Uplink, holdings: &Holdings, job: Job) -> (usize, usize) {
+        let home = self.entries.get_mut(&job).and_then(|entry| entry.home.as_mut()).expect("a holder's task");
+        let (whole, here) = (frame_bytes(up, home.frame), settled_bytes(holdings, home.frame, None));
+        let has_it_too = |&node: &NodeId| {
+            let shared = settled_bytes(holdings, home.frame, Some(node));
+            Some(node) != up.me && up.view().roster.is_alive(node) && (shared * 2 >= here || here * 2 < whole)
+        };
+        home.is_here = here * 2 >= whole;
+        if up.outlook.run.as_ref().is_some_and(|run| run.hedging) {
+            home.rivals = up.outlook.candidates(home.frame).into_iter().filter(has_it_too).collect();
+        }
+        (here, whole)
+    }
+
     fn duty(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand, job: Job) -> Duty {
+        let (here, whole) = self.survey(up, holdings, job);
         let entry = self.entries.get_mut(&job).expect("only tasks that exist have a duty");
         let wants = entry.askers.iter().map(|asker| &demand.wants[asker].ahead);
         let ahead: Nodes = wants.min_by_key(|ahead| ahead.len()).cloned().unwrap_or_default();
         let home = entry.home.as_mut().expect("only holders have a duty");
-        let (expected, here) = (frame_bytes(up, home.frame), settled_bytes(holdings, home.frame, None));
-        if here < expected {
-            let is_mostly_here = here * 2 >= expected;
-            if !(is_mostly_here || (ahead.is_empty() && is_overdue(up, holdings, home.frame))) {
-                return Duty::NotYet;
+        let hedging = up.outlook.run.as_ref().is_some_and(|run| run.hedging);
+        let is_offered = hedging && self.hints.get(&job).is_some_and(|hint| hint.is_spare);
+        if here < whole {
+            if !(home.is_here || (ahead.is_empty() && is_overdue(up, holdings, home.frame))) {
+                return if is_offered { Duty::Spare } else { Duty::NotYet };
             }
-            let patience = if is_mostly_here { PARTIAL_PATIENCE } else { ABSENT_PATIENCE };
+            let patience = if home.is_here { PARTIAL_PATIENCE } else { ABSENT_PATIENCE };
             if up.now < *home.short_since.get_or_insert(up.now) + patience {
                 return Duty::Soon;
             }
         }
+        home.runnable.get_or_insert(up.now);
         let has_it_too = |&node: &NodeId| {
             up.view().roster.is_alive(node) && settled_bytes(holdings, home.frame, Some(node)) * 2 >= here
         };
-        let rivals: Nodes = ahead.into_iter().filter(has_it_too).collect();
-        let hedging = up.outlook.run.as_ref().is_some_and(|run| run.hedging);
-        if rivals.is_empty() {
+        let ahead: Nodes = ahead.into_iter().filter(has_it_too).collect();
+        if ahead.is_empty() {
             return Duty::Ours;
         }
-        rivals.iter().for_each(|&node| up.watch(node));
-        let is_left = self.hints.get(&job).is_some_and(|hint| hint.is_spare)
-            || rivals.iter().all(|&node| up.peers.is_silent(node));
-        // Taking over for the sake of speed must not cost a whole frame's traffic.
-        if hedging && is_left && here * 2 >= expected { Duty::Spare } else { Duty::Soon }
-    }
-
-    /// A spare task costs its look-ahead in traffic, so it must be clearly older than our own next.
-    pub(super) fn is_worth_taking(&self, up: &Uplink, spare: Job, own: Position) -> bool {
-        let positions = &self.entries[&spare].task.positions;
-        let lead = (positions.end.0 - positions.start.0) * (up.view().roster.0.len() * self.cores) as u64 / 3;
-        positions.start.0 + lead < own.0
+        ahead.iter().for_each(|&node| up.watch(node));
+        let are_silent = hedging && ahead.iter().all(|&node| up.peers.is_silent(node));
+        if is_offered || are_silent { Duty::Spare } else { Duty::Soon }
     }
 
     pub(super) fn take(&mut self, up: &mut Uplink, job: Job) {
         let entry = self.entries.get_mut(&job).expect("spare tasks exist");
         self.spare.remove(&(entry.task.positions.start, job));
-        entry.home.as_mut().expect("only holders take").taken = Some(up.now);
+        let home = entry.home.as_mut().expect("only holders take");
+        home.taken = Some(up.now);
+        self.fetches -= f64::from(!home.is_here);
+        // Its claimant will hear ours, and stop if we are the quicker.
+        self.hints.insert(job, Hint::open(up.now));
         self.enter(up, job, Phase::Gathering);
         self.claim(up, job);
     }
@@ -256,40 +266,41 @@ impl Work {
         self.entries[&job].home.as_ref().is_some_and(|home| home.taken.is_some())
     }
 
-    pub(super) fn cores_reserved(&self, up: &Uplink) -> usize {
-        let gathering =
-            self.watched.iter().map(|job| &self.entries[job]).filter(|entry| entry.phase == Phase::Gathering);
-        gathering
-            .filter_map(|entry| entry.home.as_ref()?.taken)
-            .filter(|&taken| up.now < taken + RESERVED)
-            .count()
+    /// How many were taken and have yet to start.
+    pub(super) fn taken(&self) -> usize {
+        let is_queued = |job: &Job| matches!(self.entries[job].phase, Phase::Gathering | Phase::Ready);
+        self.watched.iter().filter(|job| is_queued(job) && self.is_taken(**job)).count()
     }
 
     pub(super) fn claim(&mut self, up: &mut Uplink, job: Job) {
-        let home = self.entries.get_mut(&job).and_then(|entry| entry.home.as_mut());
-        if let (Some(home), Some(run), Some(by)) = (home, up.view().run_id(), up.me) {
+        let left_ms = milliseconds(self.left(job));
+        if let Some(home) = self.entries.get_mut(&job).and_then(|entry| entry.home.as_mut()) {
             home.claimed = Some(up.now);
-            tell_others(up, home.frame, Message::Claim { run, job, by, done: false });
+            tell_others(up, home.frame, job, self.pace.ours(), Stand::Claimed { left_ms });
         }
     }
 
     /// We have the result, and are about to answer whoever asks.
     pub fn hold_off_others(&mut self, up: &mut Uplink, job: Job) {
-        let Some((run, by)) = up.outlook.run.as_ref().zip(up.me) else { return };
-        if let Some(plan) = run.plans.get(&job.epoch).filter(|plan| plan.nodes(job.task).is_none()) {
-            let (frame, run) = (plan.home_frame(job.task), run.id);
-            tell_others(up, frame, Message::Claim { run, job, by, done: true });
+        let plan = up.outlook.run.as_ref().and_then(|run| run.plans.get(&job.epoch));
+        if let Some(frame) =
+            plan.filter(|plan| plan.nodes(job.task).is_none()).map(|plan| plan.home_frame(job.task))
+        {
+            tell_others(up, frame, job, self.pace.ours(), Stand::Done);
             // They now wait for us, so should the result be evicted we must not wait for them.
-            self.hints
-                .insert(job, Hint { heard: up.now, claimed_until: up.now, is_spare: true, is_done: false });
+            self.hints.insert(job, Hint::open(up.now));
         }
     }
 }
 
-fn tell_others(up: &mut Uplink, frame: u64, message: Message) {
-    let me = up.me;
-    for node in up.outlook.candidates(frame).into_iter().filter(|&node| Some(node) != me) {
-        up.send(Link::Node(node), message.clone());
+fn milliseconds(time: Duration) -> u32 {
+    time.as_millis().try_into().unwrap_or(u32::MAX)
+}
+
+fn tell_others(up: &mut Uplink, frame: u64, job: Job, pace: Duration, stand: Stand) {
+    let Some((run, by)) = up.view().run_id().zip(up.me) else { return };
+    for node in up.outlook.candidates(frame).into_iter().filter(|&node| node != by) {
+        up.send(Link::Node(node), Message::Word(Word { run, job, by, pace_ms: milliseconds(pace), stand }));
     }
 }
 
