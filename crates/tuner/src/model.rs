@@ -42,6 +42,9 @@ pub(crate) struct Model {
     pub common: [(Resource, Level); 2],
     /// Seconds for a unit to pass through every piece of the plan, with no waiting.
     pub transit: f64,
+    /// Whether the nodes would barely keep up at what they can be depended on for. Only then is it worth
+    /// following every swing of a restless one.
+    pub is_tight: bool,
     overhead: Overhead,
     delivered: u64,
 }
@@ -63,6 +66,7 @@ impl Model {
             },
             transit: 0.0,
             common: [Resource::Link, Resource::Disk].map(|resource| (resource, Level::new(AMPLE))),
+            is_tight: false,
             overhead: Overhead::default(),
             delivered: 0,
         }
@@ -143,14 +147,19 @@ impl Model {
     }
 
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
-        let usual = self.norms.speed.unwrap_or(1.0);
         let (Yardstick { good, frame_bytes, intake, .. }, [(_, links), (_, disks)]) =
             (self.norms.traffic, &self.common);
+        let timed = self.nodes.values().filter(|watch| watch.speed.is_known());
+        let usual = median(timed.map(|watch| watch.speed.expected())).unwrap_or(1.0);
+
         let nodes = known.nodes.iter().map(|node| {
             let (speed, link, disk) = self.nodes.get(&node.id).map_or((usual, AMPLE, AMPLE), |watch| {
                 let speed = match outlook {
                     _ if !watch.speed.is_known() => usual,
                     Outlook::Expected => watch.speed.expected(),
+                    Outlook::Relative if watch.speed.is_restless() && !self.is_tight => {
+                        watch.speed.expected()
+                    }
                     Outlook::Relative => watch.speed.latest(),
                     Outlook::Dependable => watch.speed.dependable(),
                 };

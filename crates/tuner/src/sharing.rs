@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use retune_compiler::{Machines, NodeId, Shares, input_shares, predict};
 
-use crate::model::{Model, Outlook};
+use crate::model::{Model, Outlook, capacity};
 use crate::words::{self, MOST_NAMED};
 use crate::{Action, Decision, Situation, apart};
 
@@ -40,7 +40,7 @@ impl Sharing {
             return None;
         }
         let machines = prompt(at, model);
-        let shares = with_probes(input_shares(at.plan, &machines));
+        let shares = with_probes(input_shares(at.plan, &levelled(at, &machines, demand)));
         let (old, new) = (fractions(at.shares), fractions(&shares));
         let grain = GRAIN / new.len() as f64;
         let held = |node| old.get(&node).copied().unwrap_or(0.0);
@@ -93,6 +93,27 @@ fn prompt(at: &Situation, model: &Model) -> Machines {
         node.speed *= node.speed / least;
     }
     machines
+}
+
+/// The nodes, less what the quickest have beyond need. Input that is piled on a quick processor may choke its link,
+/// which shows no limit until it is reached. So shares are as even as the processors allow.
+fn levelled(at: &Situation, machines: &Machines, demand: f64) -> Machines {
+    let most = predict(at.plan, &input_shares(at.plan, machines), machines).positions_per_second;
+    let whole = capacity(machines);
+    let mut needed = whole * (demand / (most * BUSY)).clamp(IDLE, 1.0);
+    let (mut levelled, mut cores) =
+        (machines.clone(), machines.nodes.iter().map(|node| node.cores as f64).sum::<f64>());
+    let mut slowest_first: Vec<_> = levelled.nodes.iter_mut().collect();
+    slowest_first.sort_by(|a, b| a.speed.total_cmp(&b.speed));
+    let mut kept = 0.0;
+    for node in slowest_first {
+        let (level, own) = (needed / cores, node.cores as f64);
+        node.speed = node.speed.min(level);
+        (needed, cores, kept) = (needed - node.speed * own, cores - own, kept + node.speed * own);
+    }
+    // Only the ratios were to change. Slower processors all round would hide a slow link or disk.
+    levelled.nodes.iter_mut().for_each(|node| node.speed *= whole / kept);
+    levelled
 }
 
 /// Every node keeps a trickle of input, or nothing would show that it has recovered.

@@ -17,6 +17,8 @@ const STEPS_TO_WEIGH: u64 = 4;
 /// A step takes time in proportion to the nodes, so beyond this many the steps grow longer.
 const QUICK_NODES: f64 = 250.0;
 
+const TIGHT: f64 = 0.88;
+
 /// One is made for each run. Give it every report, and call [`Tuner::decide`] when [`Tuner::is_due`], except
 /// while a switch is being prepared.
 pub struct Tuner {
@@ -93,6 +95,8 @@ impl Tuner {
         }
         if is_weighing {
             self.model.learn(at, self.switching.is_settled(at.now));
+            let dependable = at_its_best(at.plan, &self.machines(&at.machines)).rate;
+            self.model.is_tight = self.pace.demand() * self.model.position_bytes > TIGHT * dependable;
         }
         if at.paused || at.machines.nodes.is_empty() {
             return Vec::new();

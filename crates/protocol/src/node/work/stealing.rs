@@ -31,6 +31,8 @@ const PARTIAL_PATIENCE: Duration = ms(150);
 const ABSENT_PATIENCE: Duration = ms(400);
 /// Of two nodes that run the same task, one stops only if the other expects to be done this much sooner.
 const CLEAR_LEAD: Duration = ms(60);
+/// A slow node with nothing else to do goes on for this long when overtaken, or its recovery would never show.
+const PROBE: Duration = ms(500);
 const HINT_LIFE: Duration = ms(3000);
 
 #[derive(Default)]
@@ -162,7 +164,10 @@ impl Work {
             let is_stale = !is_running && home.taken.is_some_and(|taken| up.now > taken + TAKEN_PATIENCE);
             self.spare.remove(&(start, job));
             self.watched.insert(job);
-            if is_claimed {
+            let is_probing = is_running && self.ready.is_empty() && up.now < entry.since + PROBE;
+            if is_claimed && may_overtake && is_probing && self.pace.is_slow() {
+                home.claimed = None;
+            } else if is_claimed {
                 *home = Home { runnable: home.runnable, ..Home::new(home.frame) };
                 self.enter(up, job, Phase::StandingBy);
                 if may_overtake {
