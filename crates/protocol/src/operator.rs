@@ -22,6 +22,13 @@ const RETRY: Duration = ms(100);
 /// A version that the controller is still waiting for after this long is sent again.
 const AGAIN: Duration = ms(15_000);
 
+/// How long a table takes to reach a cluster that is at work. Sent all at once, it would take the whole of
+/// every node's core for a moment, and stall output.
+pub(crate) fn upload_time(bytes: usize) -> Duration {
+    const BYTES_A_SECOND: f64 = 128e6;
+    Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND)
+}
+
 pub struct Operator {
     up: Uplink,
     uploads: BTreeMap<Label, Upload>,
@@ -31,6 +38,7 @@ pub struct Operator {
 
 struct Upload {
     bytes: Bytes,
+    due: Time,
     sent: BTreeMap<NodeId, Time>,
     stored: BTreeSet<NodeId>,
     /// Since when two nodes have had it.
@@ -56,11 +64,15 @@ impl Operator {
 
     /// For a table version that the controller has been told of. The other nodes fetch it from each other.
     pub fn upload(&mut self, run: RunId, hash: Hash, table: Bytes) {
+        let is_live = self.up.view().marks.ingested.0 > 0;
         for (chunk, start) in (0..table.len()).step_by(TABLE_CHUNK).enumerate() {
             let bytes = table.slice(start..table.len().min(start + TABLE_CHUNK));
+            let due = self.up.now + upload_time(if is_live { start } else { 0 });
             let label = Label::new(run, Key::Table { hash, chunk }, 0, &bytes);
-            self.uploads
-                .insert(label, Upload { bytes, sent: BTreeMap::new(), stored: BTreeSet::new(), done: None });
+            self.uploads.insert(
+                label,
+                Upload { bytes, due, sent: BTreeMap::new(), stored: BTreeSet::new(), done: None },
+            );
         }
     }
 
@@ -81,8 +93,11 @@ impl Operator {
         self.shunned.retain(|_, until| now < *until);
         let usable = |node: &NodeId| !self.up.peers.is_lost(*node) && !self.shunned.contains_key(node);
         let nodes: Vec<NodeId> = view.roster.serving().filter(usable).take(4).collect();
-        for (&label, upload) in
-            self.uploads.iter_mut().filter(|(_, upload)| upload.done.is_none()).take(CHUNKS_IN_FLIGHT)
+        for (&label, upload) in self
+            .uploads
+            .iter_mut()
+            .filter(|(_, upload)| upload.done.is_none() && now >= upload.due)
+            .take(CHUNKS_IN_FLIGHT)
         {
             for (node, _) in upload.sent.extract_if(.., |_, sent| now >= *sent + PATIENCE) {
                 self.shunned.insert(node, now + PATIENCE);

@@ -9,6 +9,7 @@ use super::log::edit;
 use super::requests::{DONE, Outcome};
 use crate::Time;
 use crate::machine::ms;
+use crate::operator::upload_time;
 use crate::request::Reply;
 use crate::view::{RunId, TableEntry};
 
@@ -104,7 +105,8 @@ impl Controller {
 
     /// The position to name for an update that is about to be asked for. `None` if the tables are fixed.
     pub(super) fn earliest_update(&self) -> Option<Position> {
-        self.view().run.as_ref()?.lead.map(|_| self.horizon_after(TIME_TO_ASK_AGAIN))
+        let largest = self.view().tables.iter().map(|entry| entry.bytes).max()?;
+        self.view().run.as_ref()?.lead.map(|_| self.horizon_after(TIME_TO_ASK_AGAIN + upload_time(largest)))
     }
 
     fn horizon_after(&self, time: Duration) -> Position {
@@ -117,7 +119,7 @@ impl Controller {
     }
 
     fn too_late(&self) -> String {
-        let earliest = self.horizon_after(TIME_TO_ASK_AGAIN).0;
+        let earliest = self.earliest_update().unwrap_or_default().0;
         format!("too late: tables are final up to there; the earliest position that will do is {earliest}")
     }
 
