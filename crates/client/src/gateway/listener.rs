@@ -1,23 +1,18 @@
-//! The thread that reads the socket. It never waits for the cluster.
+//! The thread that turns packets into settled stretches. It never waits for the cluster.
 
-use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::io;
+use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use retune_formats::spead::{Counts, Receiver, Settings, Settled};
-use socket2::{Domain, Socket, Type};
 use tokio::sync::mpsc;
 
+use super::socket;
 use crate::{Error, Result};
 
-/// The system gives no more than its `net.core.rmem_max`.
-const SOCKET_BYTES: usize = 256 << 20;
 const FRAMES_HANDED_ON: usize = 2;
-const LOOK_EVERY: Duration = Duration::from_millis(2);
-/// Time for which this thread did not run is not held against heaps, which may have lain in the socket all along.
-const LONGEST_STEP: Duration = Duration::from_millis(10);
 
 /// Watches a gateway from another task, or stops it.
 #[derive(Clone, Default)]
@@ -56,26 +51,6 @@ impl Monitor {
     }
 }
 
-/// A multicast group is joined on the interface with the given address, or on the one that the system routes it to.
-pub fn bind(address: SocketAddr, interface: Option<Ipv4Addr>) -> Result<UdpSocket> {
-    let bind = || {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        socket.set_recv_buffer_size(SOCKET_BYTES)?;
-        socket.set_read_timeout(Some(LOOK_EVERY))?;
-        socket.set_reuse_address(address.ip().is_multicast())?;
-        socket.bind(&address.into())?;
-        match address.ip() {
-            IpAddr::V4(group) if group.is_multicast() => {
-                socket.join_multicast_v4(&group, &interface.unwrap_or(Ipv4Addr::UNSPECIFIED))?
-            }
-            IpAddr::V6(group) if group.is_multicast() => socket.join_multicast_v6(&group, 0)?,
-            _ => {}
-        }
-        Ok(socket.into())
-    };
-    bind().map_err(Error::Listen)
-}
-
 /// The channel closes after the last stretch. The thread ends too if the channel is dropped.
 pub(super) fn start(
     socket: UdpSocket,
@@ -91,7 +66,7 @@ pub(super) fn start(
         let fail = |failure| *shared.failure.lock().expect("nothing panics with it") = failure;
         fail(Some(io::Error::other("the listening thread has panicked")));
         let mut receiver = Receiver::new(settings, first);
-        let outcome = listen(&socket, &mut receiver, &sender, &shared, obeys_stop);
+        let outcome = listen(socket, &mut receiver, &sender, &shared, obeys_stop);
         while let Some(last) = receiver.settle(Duration::MAX)
             && sender.blocking_send(last).is_ok()
         {}
@@ -102,36 +77,27 @@ pub(super) fn start(
 }
 
 fn listen(
-    socket: &UdpSocket,
+    socket: UdpSocket,
     receiver: &mut Receiver,
     sender: &mpsc::Sender<Settled>,
-    shared: &Shared,
+    shared: &Arc<Shared>,
     obeys_stop: bool,
 ) -> io::Result<()> {
-    let mut packet = vec![0; 1 << 16];
-    let (mut last_step, mut now, mut looked) = (Instant::now(), Duration::ZERO, Duration::ZERO);
-    loop {
-        let received = socket.recv_from(&mut packet);
-        let step = last_step.elapsed();
-        (last_step, now) = (last_step + step, now + step.min(LONGEST_STEP));
-        match received {
-            Ok((len, from)) => receiver.receive(now, from, &packet[..len]),
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
-            Err(error) => return Err(error),
-        }
+    let monitor = Monitor(shared.clone());
+    for batch in socket::read(socket, move || monitor.was_stopped()) {
+        let batch = batch?;
+        batch.packets().for_each(|(from, packet)| receiver.receive(batch.now, from, packet));
+        receiver.follow(batch.now, shared.others.load(Relaxed));
         while sender.capacity() > 0
-            && let Some(settled) = receiver.settle(now)
+            && let Some(settled) = receiver.settle(batch.now)
             && sender.try_send(settled).is_ok()
         {}
-        if now >= looked + LOOK_EVERY {
-            looked = now;
-            receiver.follow(now, shared.others.load(Relaxed));
-            shared.publish(receiver);
-            if sender.is_closed() || shared.stop.load(Relaxed) || (obeys_stop && receiver.has_stopped(now)) {
-                return Ok(());
-            }
+        shared.publish(receiver);
+        if sender.is_closed() || (obeys_stop && receiver.has_stopped(batch.now)) {
+            return Ok(());
         }
     }
+    shared.stop.load(Relaxed).then_some(()).ok_or(io::Error::other("the socket's thread has panicked"))
 }
 
 impl Shared {

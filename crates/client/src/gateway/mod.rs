@@ -6,6 +6,7 @@
 
 mod listener;
 mod mend;
+mod socket;
 
 use std::convert::Infallible;
 use std::net::UdpSocket;
@@ -20,7 +21,8 @@ use retune_protocol::status::Status;
 use retune_protocol::view::SourceEntry;
 use tokio::sync::mpsc;
 
-pub use self::listener::{Monitor, bind};
+pub use self::listener::Monitor;
+pub use self::socket::bind;
 use crate::{Client, Error, Receipts, Result, Source, SourceOptions, find_input};
 
 /// Begins the note of every gateway's source.

@@ -12,6 +12,8 @@ use super::clock::Clock;
 
 /// When all fall silent, heaps this far beyond the clock are still taken for the stream's last.
 const LAST_HEAPS: u64 = 16;
+/// So many samples of all antennas are put together while they stay in the cache.
+const TILE: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -53,6 +55,7 @@ pub(super) struct Window {
 }
 
 struct Frame {
+    /// As `[groups][samples][antennas of a heap]`, so that a heap is copied in one piece. Rubbish where not flagged.
     samples: Buffer,
     flags: Vec<u8>,
     lacking: usize,
@@ -67,16 +70,54 @@ impl Settings {
         self.frame as usize * self.token_bytes()
     }
 
-    /// Where the samples and the flags of these positions lie in their frame.
-    fn places(&self, positions: &Range<u64>) -> (Range<usize>, Range<usize>) {
-        let (start, len) =
-            ((positions.start % self.frame) as usize, (positions.end - positions.start) as usize);
-        let flags = |samples| samples / self.stretch as usize * self.antennas.len();
-        (start * self.token_bytes()..(start + len) * self.token_bytes(), flags(start)..flags(start + len))
+    /// Of one sample of one heap.
+    fn cell_bytes(&self) -> usize {
+        self.heap_antennas * self.sample_bytes
+    }
+
+    /// Where one group's stretch lies in a frame. `column` is the place of its first antenna among ours.
+    fn samples_at(&self, first: u64, column: usize) -> Range<usize> {
+        let start = (column / self.heap_antennas * self.frame as usize + (first % self.frame) as usize)
+            * self.cell_bytes();
+        start..start + self.stretch as usize * self.cell_bytes()
+    }
+
+    fn flags_at(&self, positions: &Range<u64>) -> Range<usize> {
+        let flags = |samples: u64| (samples / self.stretch) as usize * self.antennas.len();
+        let start = flags(positions.start % self.frame);
+        start..start + flags(positions.end - positions.start)
     }
 
     fn frame_end(&self, position: u64) -> u64 {
         (position / self.frame + 1) * self.frame
+    }
+}
+
+impl Frame {
+    fn interleave(&self, settings: &Settings, positions: &Range<u64>) -> Settled {
+        let (token_bytes, cell_bytes) = (settings.token_bytes(), settings.cell_bytes());
+        let flags = &self.flags[settings.flags_at(positions)];
+        let mut samples = Buffer::zeroed((positions.end - positions.start) as usize * token_bytes);
+        let stretches = samples.chunks_mut(settings.stretch as usize * token_bytes);
+        let firsts = positions.clone().step_by(settings.stretch as usize);
+        for ((stretch, flags), first) in stretches.zip(flags.chunks(settings.antennas.len())).zip(firsts) {
+            for (tile, tokens) in stretch.chunks_mut(TILE * token_bytes).enumerate() {
+                for column in (0..flags.len()).step_by(settings.heap_antennas).filter(|&it| flags[it] == 1) {
+                    let cells = &self.samples[settings.samples_at(first, column)][tile * TILE * cell_bytes..];
+                    let places = tokens[column * settings.sample_bytes..].chunks_mut(token_bytes);
+                    match cell_bytes {
+                        // One antenna in a heap is usual, and a call of `memcpy` for each two bytes would be slow.
+                        2 => places
+                            .zip(cells.as_chunks::<2>().0)
+                            .for_each(|(to, cell)| to[..2].copy_from_slice(cell)),
+                        len => places
+                            .zip(cells.chunks(len))
+                            .for_each(|(to, cell)| to[..len].copy_from_slice(cell)),
+                    }
+                }
+            }
+        }
+        Settled { samples: samples.freeze(), flags: Bytes::copy_from_slice(flags) }
     }
 }
 
@@ -129,7 +170,7 @@ impl Window {
         self.clock.hear(now, column, positions.end);
         self.longest_heap = self.longest_heap.max(positions.end - positions.start);
         let stretch = self.settings.stretch;
-        let stretch_bytes = stretch as usize * self.settings.heap_antennas * self.settings.sample_bytes;
+        let stretch_bytes = stretch as usize * self.settings.cell_bytes();
         let (mut is_used, mut has_room) = (false, true);
         for (first, samples) in positions.clone().step_by(stretch as usize).zip(samples.chunks(stretch_bytes))
         {
@@ -165,26 +206,16 @@ impl Window {
         let settings = &self.settings;
         let frame = self.frames.entry(first / settings.frame).or_insert_with(|| {
             let flags = vec![0; (settings.frame / settings.stretch) as usize * settings.antennas.len()];
-            Frame { samples: Buffer::zeroed(settings.frame_bytes()), lacking: flags.len(), flags }
+            Frame { samples: Buffer::new(settings.frame_bytes()), lacking: flags.len(), flags }
         });
-        let (tokens, flags) = settings.places(&(first..first + settings.stretch));
-        let flags = &mut frame.flags[flags][column..][..settings.heap_antennas];
+        let flags = &mut frame.flags[settings.flags_at(&(first..first + settings.stretch))];
+        let flags = &mut flags[column..][..settings.heap_antennas];
         if flags[0] == 1 {
             return false;
         }
         flags.fill(1);
         frame.lacking -= flags.len();
-        let tokens = frame.samples[tokens].chunks_exact_mut(settings.token_bytes());
-        let start = column * settings.sample_bytes;
-        match settings.heap_antennas * settings.sample_bytes {
-            // One antenna in a heap is usual, and a call of `memcpy` for each two bytes would be slow.
-            2 => tokens
-                .zip(samples.as_chunks::<2>().0)
-                .for_each(|(to, from)| to[start..][..2].copy_from_slice(from)),
-            len => tokens
-                .zip(samples.chunks_exact(len))
-                .for_each(|(to, from)| to[start..][..len].copy_from_slice(from)),
-        }
+        frame.samples[settings.samples_at(first, column)].copy_from_slice(samples);
         true
     }
 
@@ -220,23 +251,17 @@ impl Window {
             return None;
         };
         let positions = Some(self.settled..end).filter(|positions| !positions.is_empty())?;
-        let (samples, flags) = self.settings.places(&positions);
+        let flags = self.settings.flags_at(&positions);
         let settled = match self.frames.get(&number) {
-            None => {
-                Settled { samples: self.zeros.slice(..samples.len()), flags: self.zeros.slice(..flags.len()) }
-            }
-            Some(frame) if end < frame_end => Settled {
-                samples: Buffer::copy_of(&frame.samples[samples]).freeze(),
-                flags: Bytes::copy_from_slice(&frame.flags[flags]),
+            Some(frame) => frame.interleave(&self.settings, &positions),
+            None => Settled {
+                samples: self.zeros.slice(..(end - self.settled) as usize * self.settings.token_bytes()),
+                flags: self.zeros.slice(..flags.len()),
             },
-            Some(_) => {
-                let frame = self.frames.remove(&number)?;
-                Settled {
-                    samples: frame.samples.freeze().slice(samples),
-                    flags: Bytes::from(frame.flags).slice(flags),
-                }
-            }
         };
+        if end == frame_end {
+            self.frames.remove(&number);
+        }
         let real = settled.flags.iter().filter(|&&flag| flag == 1).count() as u64;
         counts.real_samples += real * self.settings.stretch;
         counts.missing_samples += (settled.flags.len() as u64 - real) * self.settings.stretch;

@@ -1,0 +1,85 @@
+//! The thread that reads the socket. It does nothing else, since the system buffers only milliseconds.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::{Duration, Instant};
+
+use retune_buffer::Buffer;
+use socket2::{Domain, Socket, Type};
+
+use crate::{Error, Result};
+
+/// The system gives no more than its `net.core.rmem_max`.
+const SOCKET_BYTES: usize = 256 << 20;
+const LARGEST_PACKET: usize = 1 << 16;
+const BATCH_BYTES: usize = 512 << 10;
+const MOST_BATCHES: usize = 128;
+const BATCH_EVERY: Duration = Duration::from_millis(2);
+/// Time for which this thread did not run is not held against heaps, which may have lain in the socket all along.
+const LONGEST_STEP: Duration = Duration::from_millis(10);
+
+/// The packets of a moment, which may be none.
+pub(super) struct Batch {
+    pub now: Duration,
+    bytes: Buffer,
+    packets: Vec<(SocketAddr, Range<usize>)>,
+}
+
+impl Batch {
+    pub fn packets(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        self.packets.iter().map(|(from, place)| (*from, &self.bytes[place.clone()]))
+    }
+}
+
+/// A multicast group is joined on the interface with the given address, or on the one that the system routes it to.
+pub fn bind(address: SocketAddr, interface: Option<Ipv4Addr>) -> Result<UdpSocket> {
+    let bind = || {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_recv_buffer_size(SOCKET_BYTES)?;
+        socket.set_read_timeout(Some(BATCH_EVERY))?;
+        socket.set_reuse_address(address.ip().is_multicast())?;
+        socket.bind(&address.into())?;
+        match address.ip() {
+            IpAddr::V4(group) if group.is_multicast() => {
+                socket.join_multicast_v4(&group, &interface.unwrap_or(Ipv4Addr::UNSPECIFIED))?
+            }
+            IpAddr::V6(group) if group.is_multicast() => socket.join_multicast_v6(&group, 0)?,
+            _ => {}
+        }
+        Ok(socket.into())
+    };
+    bind().map_err(Error::Listen)
+}
+
+/// Goes on until the channel is dropped, or for one more batch once it `is_stopped`.
+pub(super) fn read(
+    socket: UdpSocket,
+    is_stopped: impl Fn() -> bool + Send + 'static,
+) -> Receiver<io::Result<Batch>> {
+    let (sender, batches) = sync_channel(MOST_BATCHES);
+    std::thread::spawn(move || {
+        let (mut last_step, mut now) = (Instant::now(), Duration::ZERO);
+        let mut next = || {
+            let (mut bytes, mut packets, mut used) = (Buffer::new(BATCH_BYTES), Vec::new(), 0);
+            let end = now + BATCH_EVERY;
+            while now < end && used + LARGEST_PACKET <= BATCH_BYTES {
+                match socket.recv_from(&mut bytes[used..]) {
+                    Ok((len, from)) => {
+                        packets.push((from, used..used + len));
+                        used += len;
+                    }
+                    Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+                    Err(error) => return Err(error),
+                }
+                let step = last_step.elapsed();
+                (last_step, now) = (last_step + step, now + step.min(LONGEST_STEP));
+            }
+            Ok(Batch { now, bytes, packets })
+        };
+        while !is_stopped() && sender.send(next()).is_ok() {}
+        _ = sender.send(next());
+    });
+    batches
+}
