@@ -17,7 +17,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests/observatory"))
 from array_site import Site  # noqa: E402
 from digitisers import Gateway  # noqa: E402
 
-SECONDS, DUMP_AT, HEAP_BYTES = 14, 8, 1 << 17
+SECONDS, DUMP_AT, DUMP_BYTES, HEAP_BYTES = 14, 8, 500 * 10**6, 1 << 17
 
 
 def send(address, rate, antennas, width):
@@ -61,7 +61,7 @@ def main(megabytes, antennas=32, width=1):
 
             def take_dump():
                 line = (
-                    f"dump --from {site.mark('ingested') - megabytes * 10**6 // antennas // 2} -o dump.dada"
+                    f"dump --from {site.mark('ingested') - DUMP_BYTES // antennas // 2} -o dump.dada"
                 )
                 dump.extend([time.monotonic(), site.retune(line), time.monotonic()])
 
@@ -78,6 +78,7 @@ def main(megabytes, antennas=32, width=1):
     gaps, ends = np.diff(times), np.array(times[1:])
     during, steady = (ends > dump[0]) & (ends < dump[2] + 0.5), (ends > times[0] + 2) & (ends < times[-1] - 1)
     print(f"sent {sent / 1e6:.0f} MB/s; missing {lost:.3%}; the gateway took {cores:.2f} cores")
+    print(counts)
     print(f"dumped {dumped / 1e6:.0f} MB in {dump[2] - dump[0]:.2f} s; longest gap in output", end=" ")
     print(f"{gaps[during].max():.3f} s then, {gaps[steady & ~during].max():.3f} s otherwise")
 
