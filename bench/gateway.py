@@ -60,9 +60,7 @@ def main(megabytes, antennas=32, width=1):
             reader.start()
 
             def take_dump():
-                line = (
-                    f"dump --from {site.mark('ingested') - DUMP_BYTES // antennas // 2} -o dump.dada"
-                )
+                line = f"dump --from {site.mark('ingested') - DUMP_BYTES // antennas // 2} -o dump.dada"
                 dump.extend([time.monotonic(), site.retune(line), time.monotonic()])
 
             threading.Timer(DUMP_AT, take_dump).start()

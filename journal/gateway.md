@@ -1,0 +1,70 @@
+# How a gateway settles what arrived
+
+## The problem
+
+Promise 4 says that ingress slows or refuses, and never drops. Digitisers send UDP and cannot be slowed. Which packets
+arrived is also the one thing in the system that cannot be computed again, and yet a position must have one content for ever.
+So one process decides, once, and its decision is stored as input. The options below were weighed on paper, except
+where there are figures.
+
+## Where the flags go
+
+| | against it |
+|---|---|
+| a reserved sample value, such as -128 | every kernel must test for it, and real samples have it |
+| a mask beside each block, known to the store | a second kind of data for repair, snapshots and every stage to carry |
+| the gateway's own log | a consumer cannot join it to its outputs, and it dies with one disk |
+| **a second input**, at one token for each stretch | two sources, which a crash can leave out of step |
+
+With the last, the cluster knows nothing of loss. Flags are replicated, dumped and replayed like anything else, and "how much
+of this output was real" is two ordinary stages. It costs a byte for 2,048, and needed only a way to state an input's rate.
+
+## When to stop waiting
+
+- *By the wall clock.* It needs synchronised clocks and the true sample rate, and a paused gateway would write off heaps
+  that lie in its socket.
+- *By the latest timestamp.* One stray heap from the future turns everything up to there into zeros, for good.
+- **By most of the senders.** The clock is the median over senders of the lesser of their last two heaps, and a frame is
+  overdue `--wait` after that has passed it. Time for which the gateway itself did not run is not counted.
+
+That left a hole. A gateway all of whose digitisers are silent has no clock, and output waits for every antenna, so one
+dead switch port would have stopped the array. Such a gateway now follows what the other gateways have had acknowledged.
+
+## After a crash
+
+A write-ahead log at the gateway would save its last moments, at the price of a third synced copy of everything, and it would
+not help a gateway that restarts on another machine. Instead the cluster is the log. A new gateway adopts all that it finds,
+as any source does, and two rules make that enough:
+
+1. Flags are sent only once their samples are acknowledged. So there is never a flag without its samples.
+2. Gaps between the blocks that were found become zeros, and missing flags are read off the stored samples: a stretch of
+   nothing but zeros is missing. That can call a truly silent antenna missing, but never calls filler real.
+
+The first rule delays output by one more acknowledgement. Gaps do happen: the test that freezes four nodes of six and then
+kills them with the gateway left one in most runs.
+
+## Speed
+
+`bench/gateway.py`: spead2 on loopback, 32 antennas with one in each heap, packets of 8,872 bytes, four one-core nodes. The
+system allowed the socket 4 MiB, which is 8 ms at 500 MB/s. Single runs on a busy, shared machine:
+
+| sent | missing with one thread | missing with two | cores then |
+|--:|--:|--:|--:|
+| 260 MB/s | none | none | 0.7 |
+| 500 MB/s | 13% | 1.1% | 1.3 |
+| 760 to 900 MB/s | 46% | 37% | 1.6 |
+
+A dump of 600 MB at 500 MB/s took 0.6 s. The longest gap in output was 61 ms then, and 37 ms otherwise.
+
+At first one thread read the socket and scattered each heap into its frame, two bytes to a cache line. Now one thread only
+reads, and another copies heaps whole and interleaves them tile by tile when a frame is settled.
+
+## Wrong guesses
+
+`--buffer` at first bounded only the open frames, and the source behind them held 256 MiB more. A test with a buffer of
+2 MiB took twenty seconds to overflow it. The two now share the allowance.
+
+## Not done
+
+A gateway has no standby: while it is down its antennas are lost, and output waits. There is no batched or kernel-bypass
+reception, so the Kestrel Array's 40 GB/s would take a hundred gateways or more.
