@@ -10,7 +10,7 @@ first one had. Real processes meet a few dozen faults a minute, and a failure am
 `crates/sim` runs the five production state machines, the tuner inside the controller, and the real executor on real
 bytes. Only the clock, the network, the disks and the control store are made up. A seed draws one or two random
 programs, 2 to 24 nodes (`--nodes` goes to 1,000), clients with bad habits, switches to random plans, table updates,
-and up to 14 faults. Four faults in ten are aimed at a step of a switch. Each scenario keeps to a few kinds of
+and a few faults. Four faults in ten are aimed at a step of a switch. Each scenario keeps to a few kinds of
 fault, so that rare pairs meet often.
 
 ```
@@ -59,7 +59,10 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | A new plan fused an output with state whose own reader lagged, or that nobody read | a stall of a second or more at the cut | the controller picks another plan, or waits 15 s and refuses (`controller/stalls.rs`) |
 | A plan written by hand had units that took over 500 ms to fill | a stall at the cut | its spans are cut to a frame, and `why` says so |
 | State that nobody read caught up for a snapshot, and being oldest took every turn | a stall of 0.7 s | it gets every other turn |
-| A source reported more than the limit allowed | nodes took on endless work, and 14 GB | the controller does not believe it |
+| A new placement passed over a holder that was at work; its word that it had finished held off those now asked | a stall of 0.8 s | only candidates' claims count |
+| A write from the last run was still under way | a source was told that it contradicted itself | it is told to try later |
+| A controller with a rolled-back store opened a source as if it were the first | the source was told that the stream was empty | no source is opened before a node has joined |
+| A source reported far more than it had stored | nodes took on endless work, and 14 GB | it is believed only as far as the nodes' reports bear out |
 | A source reported absurd counts | the tuner's sum overflowed | it saturates |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
@@ -75,5 +78,23 @@ consumer wait while another caught up. Both looked like faults of the check. Put
 scenarios, and all but one were the three real stalls above. What is left of the easing: between two outputs of
 *one* plan that was written by hand, its own bursts count as natural spacing. At a cut nothing is allowed for.
 
-The controller sees which outputs are read, but not which slices. A consumer of a slice, with nobody reading the
-rest, can still be stalled by a plan that splits the state otherwise.
+## Planted bugs
+
+Of 120 seeds, these many broke the promise that the bug should break. With no bug, none did.
+
+| acknowledge on one copy | before the sync | trim too early | history off by one at a cut | stale state | no removal of repeats |
+|--:|--:|--:|--:|--:|--:|
+| 120 | 120 | 46 | 59 | 43 | 39 |
+
+## Still open
+
+We meant to run 100,000 seeds and reached about 40,000, over several builds. No seed gave wrong output.
+
+- **Stalls**, in about 1 calm scenario in 2,500 (seeds 16201 and 22645 when found). In the first, under a backlog, a
+  node does the oldest work first, so a consumer that is far ahead waits for a second while another catches up on that
+  node. The second (522 ms) has not been looked into.
+- **Slow recovery**, in about 1 seed in 20,000 (19015 and 25215). In the first, memory is tight and no snapshot has
+  been made, so after several crashes a chain of stateful pieces evicts and recomputes its results again and again.
+  Output crawls, and misses the deadline. The second looks alike.
+- The controller sees which outputs are read, but not which slices. So a consumer of a slice, with nobody reading the
+  rest, could still be stalled by a plan that splits the state otherwise. No seed has shown it.

@@ -26,6 +26,8 @@ pub struct NodeReport {
     /// Every block that it had before it learned of this roster version has a second copy under that roster.
     pub repaired: u64,
     pub blocks: u64,
+    /// The last frame of which it holds any input.
+    pub newest_frame: u64,
     pub single_copies: u64,
     pub stored_bytes: u64,
     /// The part of the memory budget in use.

@@ -15,6 +15,8 @@ use crate::request::Reply;
 use crate::view::{RunId, SourceEntry, Subscription};
 
 const CLIENT_SILENT: std::time::Duration = ms(2000);
+/// How far a source may be ahead of the nodes' last reports, and still be believed at once.
+const UNREPORTED_FRAMES: u64 = 512;
 
 impl Controller {
     /// The last reports of the clients that are still there.
@@ -44,8 +46,9 @@ impl Controller {
                     .vouched(source.run, source.source, source.incarnation, source.acknowledged)
                     .is_ok() =>
             {
+                let believed = source.acknowledged.min(self.credible(source.source));
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
-                *acknowledged = source.acknowledged.max(*acknowledged);
+                *acknowledged = believed.max(*acknowledged);
                 self.flow.next_frame = self.flow.next_frame.max(source.next_frame);
                 self.measure_source(source);
             }
@@ -119,6 +122,14 @@ impl Controller {
         is_possible.then_some(()).ok_or_else(|| format!("{acknowledged} tokens cannot have been stored yet"))
     }
 
+    /// The most tokens that a source can have stored, going by what the nodes last said they hold.
+    fn credible(&self, source: SourceId) -> u64 {
+        let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return 0 };
+        let held = self.nodes.values().filter_map(|presence| Some(presence.report.as_ref()?.newest_frame));
+        let newest = held.fold(view.marks.first_frame, u64::max).min(view.marks.limit.0 / run.graph.frame);
+        frame_tokens(&run.graph, view.sources[source].input, newest + UNREPORTED_FRAMES).end
+    }
+
     pub(super) fn adopt(&mut self, run: RunId, source: SourceId, incarnation: u32, from: u64) -> Outcome {
         self.source(run, source, incarnation)?;
         let adoptions = &mut edit!(self, sources)[source].adoptions;
@@ -141,6 +152,9 @@ impl Controller {
         end: bool,
     ) -> Outcome {
         self.vouched(run, source, incarnation, acknowledged)?;
+        if acknowledged > self.credible(source) {
+            return Ok(None);
+        }
         let entry = &mut edit!(self, sources)[source];
         (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
         entry.end = entry.end.or(end.then_some(entry.acknowledged));

@@ -203,6 +203,13 @@ impl Holdings {
         self.held.range(keys(frame..frame + 1)).map(|(_, held)| held)
     }
 
+    pub fn newest_frame(&self) -> u64 {
+        match self.held.range(keys(0..u64::MAX)).next_back() {
+            Some((&Key::Input { frame, .. }, _)) => frame,
+            _ => 0,
+        }
+    }
+
     pub fn has_frames_from(&self, frame: u64) -> bool {
         matches!(self.held.range(Key::Input { frame, source: 0 }..).next(), Some((Key::Input { .. }, _)))
     }

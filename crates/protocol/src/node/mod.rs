@@ -172,6 +172,8 @@ impl Node {
                     None => {}
                 }
             }
+            // A new placement has passed it over, so whoever wants the result no longer asks it.
+            (Message::Word(word), _) if !self.is_candidate(word.by, word.job) => {}
             (Message::Word(word), _) if is_current(word.run) => self.work.heard(&mut self.up, word),
             (Message::Put(item), _) => self.put(Some(link), item, body),
             (Message::Fetched(item), Link::Node(_)) => self.put(None, item, body),

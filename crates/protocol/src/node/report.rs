@@ -70,6 +70,7 @@ impl Node {
             snapshots: snapshots::whole(&self.up, &self.holdings),
             repaired,
             blocks: self.holdings.held.len() as u64,
+            newest_frame: self.holdings.newest_frame(),
             single_copies,
             stored_bytes: self.holdings.held_bytes,
             memory_bytes: (in_use + self.kernels.resident_bytes) as u64,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
+use retune_compiler::NodeId;
 use retune_graph::{Name, Part};
 
 use super::Node;
@@ -89,6 +90,11 @@ impl Node {
         positions.is_some_and(|positions| {
             positions.start.0.saturating_sub(known) > 2 * marks.window + FAR_FRAMES * run.graph.frame
         })
+    }
+
+    /// Whether `node` is among those that are asked for a holders' task, as far as we can tell.
+    pub(super) fn is_candidate(&self, node: NodeId, job: Job) -> bool {
+        self.work.home_of(job).is_none_or(|frame| self.up.outlook.candidates(frame).contains(&node))
     }
 
     /// Takes up the wants that were parked, or whose tasks the view has changed.

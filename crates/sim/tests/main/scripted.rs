@@ -78,3 +78,15 @@ fn a_controller_that_has_forgotten_tells_no_source_that_the_stream_is_empty() {
     let restart = Fault::RestartSource { feed: 0, contradicts: true, zombie: None };
     holds(0..16, |seed| script(seed, 3, &[(0, Fault::Backup), (1000, restart), (1150, Fault::RollBack)]));
 }
+
+#[test]
+fn nobody_waits_for_a_holder_that_a_new_placement_has_passed_over() {
+    // A switch at the very start, before the controller knows how far the sources have got.
+    holds(0..1, |_| Scenario::draw(19_081, None));
+    holds(0..40, |seed| {
+        let mut scenario = Scenario::without_faults(seed, Some(8), true);
+        scenario.programs.truncate(1);
+        scenario.programs[0].switches = vec![ms(0)];
+        scenario
+    });
+}

@@ -136,6 +136,10 @@ impl Work {
         self.by_start.first().map(|&(start, _)| start)
     }
 
+    pub fn home_of(&self, job: Job) -> Option<u64> {
+        Some(self.entries.get(&job)?.home.as_ref()?.frame)
+    }
+
     /// Returns false if there is no such task within our bounds.
     pub fn demand(&mut self, up: &mut Uplink, job: Job, asker: Asker) -> bool {
         if !self.entries.contains_key(&job) && !self.create(up, job) {
