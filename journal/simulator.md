@@ -63,7 +63,7 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | A write from the last run was still under way | a source was told that it contradicted itself | it is told to try later |
 | A controller with a rolled-back store opened a source as if it were the first | the source was told that the stream was empty | no source is opened before a node has joined |
 | A source reported far more than it had stored | nodes took on endless work, and 14 GB | it is believed only as far as the nodes' reports bear out |
-| A source reported absurd counts | the tuner's sum overflowed | it saturates |
+| A source reported absurd counts | the tuner's sum overflowed | such reports are turned away |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an
@@ -88,13 +88,15 @@ Of 120 seeds, these many broke the promise that the bug should break. With no bu
 
 ## Still open
 
-We meant to run 100,000 seeds and reached about 40,000, over several builds. No seed gave wrong output.
+We meant to run 100,000 seeds and reached 42,000, over four builds; 27,179 had a fault inside a switch. Eleven
+failed, none with wrong output, and four of those are cured above. The seeds below are as they were numbered then.
 
-- **Stalls**, in about 1 calm scenario in 2,500 (seeds 16201 and 22645 when found). In the first, under a backlog, a
+- **Stalls**, in about 1 calm scenario in 1,600 (16201, 22645 and 41617). In the first, under a backlog, a
   node does the oldest work first, so a consumer that is far ahead waits for a second while another catches up on that
-  node. The second (522 ms) has not been looked into.
-- **Slow recovery**, in about 1 seed in 20,000 (19015 and 25215). In the first, memory is tight and no snapshot has
+  node. The others (522 ms and 1 s) have not been looked into.
+- **Slow recovery**, in about 1 seed in 14,000 (19015, 25215 and 38283). In the first, memory is tight and no snapshot has
   been made, so after several crashes a chain of stateful pieces evicts and recomputes its results again and again.
-  Output crawls, and misses the deadline. The second looks alike.
+  Output crawls, and misses the deadline. The others look alike.
+- **A source that never went on** after all was healed (39608). It has not been looked into.
 - The controller sees which outputs are read, but not which slices. So a consumer of a slice, with nobody reading the
   rest, could still be stalled by a plan that splits the state otherwise. No seed has shown it.

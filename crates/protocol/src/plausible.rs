@@ -36,7 +36,9 @@ impl Message {
             Message::Fetch { key, .. } => key.is_plausible(),
             Message::Join { profile, .. } => profile.cores < MOST_CORES,
             Message::Watch { report: ClientReport::Source(source), .. } => {
-                are_near([source.acknowledged]) && source.next_frame < LAST_FRAME
+                are_near([source.acknowledged])
+                    && source.next_frame < LAST_FRAME
+                    && source.puts.iter().all(|puts| puts.blocks.max(puts.diverted) < 1 << 32)
             }
             Message::Watch { report: ClientReport::Consumer(consumer), .. } => {
                 are_near([consumer.confirmed, consumer.delivered, consumer.answered.0])
