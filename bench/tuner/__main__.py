@@ -14,6 +14,7 @@ def main():
     parser = argparse.ArgumentParser(prog="bench/tuner", description=__doc__)
     parser.add_argument("rows", nargs="*", metavar="ROW", help=f"of {', '.join(ROWS)} [default: all]")
     parser.add_argument("--scale", type=int, default=1, choices=(1, 2, 4), help="hold nodes to 1/SCALE of a core")
+    parser.add_argument("--channels", type=int, default=1024, help="at scale 1; 256 suits a processor without AVX-512")
     parser.add_argument("--lanes", type=int, default=1, help="runs side by side; each wants 16 cores, or 5 at scale 4")
     parser.add_argument("--seeds", type=int, default=3, help="runs of each case")
     parser.add_argument("--folder", type=Path, help="for the records; runs that are already there are not repeated")
@@ -25,7 +26,7 @@ def main():
         subprocess.run(["cargo", "build", "--release", "--bins", "--example", "many_plans"], cwd=ROOT, check=True)
     retune = (options.retune or ROOT / "target/release/retune").resolve()
     folder = (options.folder or Path(tempfile.mkdtemp(prefix="retune-tuner-"))).resolve()
-    lab = Lab(retune, folder, options.scale, options.lanes, options.seeds)
+    lab = Lab(retune, folder, options.scale, options.lanes, options.seeds, options.channels)
 
     def measure(row):
         try:

@@ -19,8 +19,9 @@ NODES = 12
 class Lab:
     """At scale k a node has 1/k of a core and a frame 1/k of its size, so every time stays as it was."""
 
-    def __init__(self, retune, folder, scale, lanes, seeds):
+    def __init__(self, retune, folder, scale, lanes, seeds, channels=1024):
         self.retune, self.folder, self.scale, self.seeds = retune, folder, scale, seeds
+        self.channels = channels // scale
         cores = sorted(os.sched_getaffinity(0))
         width = len(cores) // lanes
         self.lanes = queue.Queue()
@@ -29,7 +30,7 @@ class Lab:
         self.locks = defaultdict(threading.Lock)
 
     def defines(self, program):
-        return {"antennas": 256} if program == "receiver" else {"channels": 1024 // self.scale}
+        return {"antennas": 256} if program == "receiver" else {"channels": self.channels}
 
     def run(self, name, scenario, program="kestrel", flags=(), **changes):
         """A run that has been made before is read, and never made again."""

@@ -18,8 +18,6 @@ const SAME_SPEED: f64 = 1.2;
 const SAME_RATE: f64 = 1.5;
 /// One slow link or disk is not worth planning to its limit, where it would always be late.
 const USABLE: f64 = 0.8;
-/// A node that takes longer than this to store a frame, where others do not, holds none.
-const PROMPT_SECONDS: f64 = 0.5;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Outlook {
@@ -147,11 +145,10 @@ impl Model {
     }
 
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
-        let (Yardstick { good, frame_bytes, intake, .. }, [(_, links), (_, disks)]) =
+        let (Yardstick { good, intake, .. }, [(_, links), (_, disks)]) =
             (self.norms.traffic, &self.common);
         let timed = self.nodes.values().filter(|watch| watch.speed.is_known());
         let usual = median(timed.map(|watch| watch.speed.expected())).unwrap_or(1.0);
-
         let nodes = known.nodes.iter().map(|node| {
             let (speed, link, disk) = self.nodes.get(&node.id).map_or((usual, AMPLE, AMPLE), |watch| {
                 let speed = match outlook {
@@ -172,10 +169,8 @@ impl Model {
                 _ => common.dependable().min(own * USABLE),
             };
             let (link_rate, disk_rate) = (usable(link, good.link, links), usable(disk, good.disk, disks));
-            // However seldom a frame went there it would be late, and so would the next, which goes there too.
-            let is_late = |own: f64, good: f64| own * SAME_RATE < good && own * PROMPT_SECONDS < frame_bytes;
-            let disk_rate =
-                if is_late(link, good.link) || is_late(disk, good.disk) { 0.0 } else { disk_rate };
+            let is_too_slow = self.nodes.get(&node.id).is_some_and(|watch| watch.traffic.is_too_slow);
+            let disk_rate = if is_too_slow { 0.0 } else { disk_rate };
             Machine { speed, link_rate, disk_rate, ..node.clone() }
         });
         let mut nodes: Vec<Machine> = nodes.collect();

@@ -16,6 +16,8 @@ use crate::{Action, Decision, Situation, apart, words};
 /// The least gain that is worth a switch, and how far the model may err about a structure that is not running.
 const WORTHWHILE: f64 = 1.04;
 const MODEL_ERROR: f64 = 1.04;
+/// And about the one that is.
+const PLACEMENT_ERROR: f64 = 1.03;
 /// A switch must repay its cost within this many seconds.
 const PAYBACK_SECONDS: f64 = 60.0;
 /// Seconds: the cost of a switch until one has been timed, and what the overlap adds to the preparation.
@@ -197,7 +199,7 @@ impl Switching {
             let gain = trust(&proposal) * proposal.prediction.rate / present.rate;
             let gain_now = trust(&proposal) * at_its_best(&proposal.compiled, &expected).rate
                 / at_its_best(at.plan, &expected).rate;
-            let error = if is_alike(&proposal) { 1.0 } else { MODEL_ERROR };
+            let error = if is_alike(&proposal) { PLACEMENT_ERROR } else { MODEL_ERROR };
             Candidate { proposal, gain, least: gain.min(gain_now) / error, most: gain.max(gain_now) * error }
         });
         candidates.max_by(|a, b| a.least.total_cmp(&b.least))

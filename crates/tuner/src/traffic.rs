@@ -20,6 +20,8 @@ pub(crate) const GOOD: f64 = 0.8;
 const WINDOW: Duration = Duration::from_secs(1);
 /// By now sources have begun to send third copies.
 const LATE_SECONDS: f64 = 0.25;
+/// A node that takes longer than this to store a frame, where others do not, should hold none.
+const PROMPT_SECONDS: f64 = 0.5;
 /// A resource that accounts for this part of the time is what the others wait for.
 const DISK_BOUND: f64 = 0.5;
 const PROCESSOR_BOUND: f64 = 0.5;
@@ -37,6 +39,8 @@ const PLENTY: f64 = 2.0;
 pub(crate) struct Traffic {
     pub link: Level,
     pub disk: Level,
+    /// However seldom a frame went there it would be late, and so would the next, which goes there too.
+    pub is_too_slow: bool,
     /// What each did when it was last tried. It may be able to do more.
     shown: Rates,
     /// What sources then waited for and its rate, whatever other nodes do.
@@ -47,6 +51,8 @@ pub(crate) struct Traffic {
     from: Usage,
     /// Since then: receipts, their seconds in all, and blocks that sources took elsewhere.
     puts: (u64, f64, u64),
+    /// Since then, of bytes that wait to be written.
+    longest_queue: u64,
     /// When the disk was last idle or finished a write, by the node's clock, and how much it had written.
     moved: (Duration, u64),
 }
@@ -95,6 +101,8 @@ impl Traffic {
             blocked: 0.0,
             from: usage.clone(),
             puts: Default::default(),
+            longest_queue: 0,
+            is_too_slow: false,
             moved: (usage.clock, usage.disk_bytes),
         }
     }
@@ -110,10 +118,12 @@ impl Traffic {
         if new.disk_queue == 0 || new.disk_bytes != self.moved.1 {
             self.moved = (new.clock, new.disk_bytes);
         }
+        self.longest_queue = self.longest_queue.max(new.disk_queue);
         if new.clock < self.from.clock + WINDOW {
             return;
         }
         let old = std::mem::replace(&mut self.from, new.clone());
+        let longest_queue = std::mem::replace(&mut self.longest_queue, new.disk_queue);
         let seconds = since(new.clock, old.clock);
         let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(&old)) as f64 / seconds;
         let part = |time: fn(&Usage) -> Duration| since(time(new), time(&old)) / seconds;
@@ -125,8 +135,7 @@ impl Traffic {
 
         let (written, stuck) = (rate(|it| it.disk_bytes), since(new.clock, self.moved.0));
         if written > 0.0 {
-            // Time in a write includes any wait for the processor, which is no fault of the disk's.
-            self.shown.disk = (written / (part(|it| it.meters.disk_busy) - serving).max(0.0)).min(AMPLE);
+            self.shown.disk = (written / part(|it| it.meters.disk_busy)).min(AMPLE);
         } else if stuck > LATE_SECONDS {
             self.shown.disk = self.shown.disk.min(new.disk_queue as f64 / stuck);
         }
@@ -141,9 +150,10 @@ impl Traffic {
         };
         // A frame arrives all at once, so even a link that is idle in between shows its rate.
         let apparent = usual.frame_bytes / (2.0 * wait);
+        self.shown.link = apparent.max(self.carried).min(AMPLE);
         let is_late = wait > LATE_SECONDS * slowness;
         let sample = |level: &Level, rate: f64, good: f64| match scarce(level) {
-            _ if rate > PLENTY * usual.intake && !is_late => AMPLE,
+            _ if rate > PLENTY * usual.intake => AMPLE,
             Some(known) if rate * STILL_UNUSUAL * slowness < good => {
                 if is_late {
                     rate
@@ -155,11 +165,11 @@ impl Traffic {
             _ => AMPLE,
         };
         let mut samples = Rates { link: AMPLE, disk: AMPLE };
-        if self.shown.disk > 0.0 && self.shown.disk * DISK_BOUND < apparent.max(written) {
+        let asked = apparent.max(written).max(longest_queue as f64 / wait);
+        if self.shown.disk > 0.0 && self.shown.disk * DISK_BOUND < asked {
             self.bound = is_late.then_some((Resource::Disk, self.shown.disk));
             samples.disk = sample(&self.disk, self.shown.disk, usual.good.disk);
         } else {
-            self.shown.link = apparent.max(self.carried).min(AMPLE);
             let is_full = is_late && active < IDLE && self.carried > LINK_BOUND * apparent;
             self.bound = is_full.then_some((Resource::Link, self.shown.link));
             samples.link = match is_full {
@@ -169,6 +179,12 @@ impl Traffic {
             };
         }
         self.record(now, samples);
+        let longest = if self.is_too_slow { PROMPT_SECONDS / STILL_UNUSUAL } else { PROMPT_SECONDS };
+        let is_too_slow = |own: &Level, good: f64| {
+            own.dependable() < (good / STILL_UNUSUAL).min(usual.frame_bytes / longest)
+        };
+        self.is_too_slow =
+            is_too_slow(&self.link, usual.good.link) || is_too_slow(&self.disk, usual.good.disk);
     }
 
     fn record(&mut self, now: Duration, samples: Rates) {
