@@ -90,7 +90,7 @@ impl Switching {
             self.began.get_or_insert(at.now);
         }
         if at.paused {
-            (self.trial, self.gaining_since) = (None, None);
+            (self.trial, self.gaining_since, self.held_until) = (None, None, Duration::ZERO);
         }
     }
 

@@ -5,7 +5,7 @@ use retune_graph::{Position, StreamId, TableVersion};
 use retune_local::{Role, Signal};
 
 use crate::cluster::{await_progress, under_load};
-use crate::local::{Chain, Local};
+use crate::local::{Chain, Local, wait_for};
 
 #[test]
 fn a_table_changes_at_exactly_its_position() {
@@ -58,6 +58,26 @@ fn a_plan_from_a_file_takes_over() {
         local.retune("switch --plan plan.toml");
         await_progress(&local);
         local.retune("switch --stop-the-world");
+    });
+}
+
+#[test]
+fn a_pinned_plan_returns_with_its_nodes_and_can_be_released() {
+    let (local, chain) = (Local::up("--nodes 4"), Chain::STANDARD);
+    let is_on = |nodes: &str| {
+        let plans = local.status()["run"]["plans"].as_array().unwrap().clone();
+        plans.last().unwrap()["summary"].as_str().unwrap().contains(nodes)
+    };
+    under_load(&local, chain, || {
+        local.retune(&format!("plan {} --nodes 4 --layout fetched --save plan.toml", chain.words()));
+        assert!(local.retune("tune pin plan.toml").contains("is pinned"));
+        assert!(is_on("to 4 nodes") && local.status()["run"]["tuning"] == false);
+        local.layout().process("node2").unwrap().kill().unwrap();
+        wait_for("the plan to do without the node", || is_on("to 3 nodes"));
+        local.retune("up --dir cluster");
+        wait_for("the pinned plan to return", || is_on("to 4 nodes"));
+        local.retune("tune release");
+        assert!(local.status()["run"]["tuning"] == true);
     });
 }
 
