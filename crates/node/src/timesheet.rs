@@ -1,6 +1,8 @@
 //! How much of a core the workers get while they want one. A task is booked as it goes, since it is on a slow
-//! node that it takes longest to end.
+//! node that it takes longest to end. Its ways to the worker and back count too, since a short task is seldom
+//! interrupted, and the system holds the node up between tasks instead.
 
+use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -13,31 +15,37 @@ const BOOK_EVERY: Duration = Duration::from_millis(20);
 pub struct Timesheet {
     cores: u32,
     total: Mutex<WorkerTime>,
+    /// The ends of the tasks that are on their way back.
+    returning: Mutex<VecDeque<Reading>>,
 }
 
 #[derive(Clone, Copy)]
-struct Reading {
+pub struct Reading {
     clock: Instant,
     thread: Duration,
     process: Duration,
 }
 
 impl Reading {
-    fn now() -> Reading {
+    pub fn now() -> Reading {
         Reading { clock: Instant::now(), thread: thread_time(), process: process_time() }
     }
 }
 
 impl Timesheet {
     pub fn new(cores: usize) -> Timesheet {
-        Timesheet { cores: cores as u32, total: Mutex::default() }
+        Timesheet { cores: cores as u32, total: Mutex::default(), returning: Mutex::default() }
     }
 
     /// Returns how long `task` took by the clock, and in this thread's processor time. The task should call
     /// its argument now and then, from this thread.
-    pub fn time<T>(&self, task: impl FnOnce(&(dyn Fn() + Sync)) -> T) -> (T, Duration, Duration) {
+    pub fn time<T>(
+        &self,
+        ordered: Reading,
+        task: impl FnOnce(&(dyn Fn() + Sync)) -> T,
+    ) -> (T, Duration, Duration) {
         let start = Reading::now();
-        let booked = Mutex::new(start);
+        let booked = Mutex::new(Reading { thread: start.thread, ..ordered });
         let result = task(&|| {
             let mut booked = lock(&booked);
             if booked.clock.elapsed() >= BOOK_EVERY {
@@ -45,7 +53,14 @@ impl Timesheet {
             }
         });
         let end = self.book(*lock(&booked));
+        lock(&self.returning).push_back(end);
         (result, end.clock - start.clock, end.thread - start.thread)
+    }
+
+    /// Call once for each task, when its result is taken.
+    pub fn returned(&self) {
+        let end = lock(&self.returning).pop_front().expect("a result comes from a task");
+        self.book(Reading { thread: Duration::MAX, ..end });
     }
 
     pub fn total(&self) -> WorkerTime {

@@ -15,7 +15,7 @@ use retune_protocol::view::RunId;
 use retune_store::Reader;
 
 use crate::tables::StoredTables;
-use crate::timesheet::Timesheet;
+use crate::timesheet::{Reading, Timesheet};
 use crate::{Events, spawn};
 
 /// On a shared core this leaves the network and the disk three quarters of the time, if they want it.
@@ -26,7 +26,7 @@ const PREPARER_NICENESS: i32 = 12;
 const IDLE: Duration = Duration::from_secs(2);
 
 type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
-type Order = (Arc<Workshop>, Work, Arc<AtomicBool>);
+type Order = (Arc<Workshop>, Work, Arc<AtomicBool>, Reading);
 
 enum Preparation {
     Memory(usize),
@@ -94,7 +94,7 @@ impl Workers {
     pub fn run(&mut self, work: Work) {
         let (workshop, abandoned) = (self.workshop(Some(work.run)), Arc::<AtomicBool>::default());
         self.abandoned.insert(work.ticket, abandoned.clone());
-        self.orders.send((workshop, work, abandoned)).expect("the workers outlive the shell");
+        self.orders.send((workshop, work, abandoned, Reading::now())).expect("the workers outlive the shell");
     }
 
     pub fn abandon(&self, ticket: u64) {
@@ -103,6 +103,7 @@ impl Workers {
 
     pub fn finished(&mut self, ticket: u64) {
         self.abandoned.remove(&ticket);
+        self.timesheet.returned();
     }
 
     /// Kernels are known by their stages' numbers, which mean something else in another run.
@@ -134,13 +135,13 @@ fn work(queue: &Receiver<Order>, store: &Reader, events: &Events, timesheet: &Ti
 
 /// Takes the order by value, so that its inputs are let go before anyone hears that it is done.
 fn fulfil(
-    (workshop, work, abandoned): Order,
+    (workshop, work, abandoned, ordered): Order,
     store: &Reader,
     scratch: &mut Scratch,
     timesheet: &Timesheet,
 ) -> Event {
     let tables = StoredTables::new(&work.tables, store);
-    let (result, elapsed, processor) = timesheet.time(|book| {
+    let (result, elapsed, processor) = timesheet.time(ordered, |book| {
         let abandoned = || {
             book();
             abandoned.load(Relaxed)

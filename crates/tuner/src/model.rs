@@ -145,8 +145,7 @@ impl Model {
     }
 
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
-        let (Yardstick { good, intake, .. }, [(_, links), (_, disks)]) =
-            (self.norms.traffic, &self.common);
+        let (Yardstick { good, intake, .. }, [(_, links), (_, disks)]) = (self.norms.traffic, &self.common);
         let timed = self.nodes.values().filter(|watch| watch.speed.is_known());
         let usual = median(timed.map(|watch| watch.speed.expected())).unwrap_or(1.0);
         let nodes = known.nodes.iter().map(|node| {

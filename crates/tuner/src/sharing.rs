@@ -70,13 +70,16 @@ impl Sharing {
             let (from, to) = (100.0 * held(node), 100.0 * new[&node]);
             format!("{}, so its share goes from {from:.1}% to {to:.1}%", words::condition(at, model, node))
         });
+        let instead = match before > 0.0 {
+            true => format!("instead of {}", words::rate(model, before)),
+            false => "and no frame waits for a node that stores too slowly".into(),
+        };
         let reason = format!(
-            "{}. {} comes in, and without taking work from each other the nodes then keep up with {} instead \
-             of {}. It costs no switch",
+            "{}. {} comes in, and without taking work from each other the nodes then keep up with {} {instead}. \
+             It costs no switch",
             words::list(moves, errors.len()),
             words::rate(model, demand),
             words::rate(model, after),
-            words::rate(model, before),
         );
         Some(Decision { action: Action::Share(shares), reason })
     }

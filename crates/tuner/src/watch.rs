@@ -18,6 +18,8 @@ const LITTLE_WORK: Duration = Duration::from_millis(2);
 const WINDOW: Duration = Duration::from_secs(1);
 /// Each sample leaves this much of what was known of a piece's cost.
 const COST_MEMORY: f64 = 0.9;
+/// And counts for no more than this many times that.
+const DEAREST: f64 = 2.5;
 /// A processor that has not been timed for this long is assumed to have mended, so that it is tried again.
 const STALE: Duration = Duration::from_secs(8);
 
@@ -108,6 +110,9 @@ impl Watch {
             let (work, seconds) = (piece.work - before.work, since(piece.processor, before.processor));
             if work > 0.0 {
                 let sums = self.pieces.entry(id).or_default();
+                // A host that stops a virtual machine charges the pause to whatever task was running.
+                let seconds =
+                    if sums.1 > 0.0 { seconds.min(DEAREST * work * sums.1 / sums.0) } else { seconds };
                 *sums = (sums.0 * COST_MEMORY + work, sums.1 * COST_MEMORY + seconds);
             }
             if let Some(((work, seconds), cost)) = self.pieces.get(&id).zip(norms.pieces.get(&id)) {
