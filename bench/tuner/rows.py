@@ -10,8 +10,8 @@ from runs import NODES, ROOT, scenario_file
 LEAST_CAPACITY = (NODES - 4 * 0.7) / NODES
 ONE_SLOW = (NODES - 0.7) / NODES
 LOAD = 0.8
-PLANS = 54
-SECONDS_A_PLAN = 8
+PLANS = 53
+SECONDS_A_PLAN = 7
 
 
 def together(function, items):
@@ -141,12 +141,12 @@ def in_turn(lab, name, program, plans, seconds):
     switches = {"count": len(plans), "first": 10, "every": seconds, "plans": [str(plan) for plan in plans]}
     load = {"rate": "flat-out", "warm_up": 0, "hold": 12 + seconds * len(plans)}
     run = lab.run(name, "calm.toml", program, ["--no-tuner"], switches=switches, load=load)
-    steps = run.events("switch")
-    asked = {step["number"]: at for at, step in steps if step["step"] == "prepare"}
+    steps, commits = run.events("switch"), run.events("epoch")
     found = {}
     for began, step in (entry for entry in steps if entry[1]["step"] == "retire"):
-        ended = asked.get(step["number"] + 1, began + seconds - 1)
-        told = [status["run"] for at, status in run.statuses if began <= at < ended]
+        # A plan runs on until the next is committed, and building its kernels takes little from it.
+        ended = next((at for at, _ in commits if at > began), min(began + seconds, load["hold"] - 1))
+        told = [status["run"] for at, status in run.statuses if began <= at < ended - 0.3]
         if ended - began >= 3 and told:
             measured = run.rate(began + 0.5, ended)
             found[plans[step["number"] - 1]] = (measured, told[-1]["forecast"], told[-1]["capacity"])
@@ -160,7 +160,9 @@ def survey(lab, program):
             words = [lab.retune.parent / "examples/many_plans", ROOT / f"programs/{program}.toml"]
             defines = [f"{name}={value}" for name, value in lab.defines(program).items()]
             subprocess.run([*words, str(NODES), str(PLANS), folder, *defines], check=True)
-    return in_turn(lab, f"survey-{program}", program, sorted(folder.iterdir()), SECONDS_A_PLAN)
+    # The receiver has no large tables to prepare for each plan.
+    seconds = SECONDS_A_PLAN - 2 * (program == "receiver")
+    return in_turn(lab, f"survey-{program}", program, sorted(folder.iterdir()), seconds)
 
 
 def bad_plan(lab, program):

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// What one tile may touch, to stay within a core's own cache.
-const TILE_BYTES: f64 = (256 << 10) as f64;
+const TILE_BYTES: f64 = (384 << 10) as f64;
 
 /// A shard of a sequential piece gets no help when it falls behind, so it should fill only this much of a core.
 const SEQUENTIAL_LOAD: f64 = 0.25;
@@ -208,7 +208,9 @@ fn tile(graph: &Graph, stages: &[StageId], split: &Split, machines: &Machines) -
     let bytes: f64 =
         imports(graph, stages).chain(written).map(|stream| bytes_per_position(graph, stream)).sum();
     let for_kernels = links.iter().filter_map(|link| {
-        Some((link.recipe.as_ref()?.best_batch() as f64 / ratio(graph[link.last()].rate)).round() as u64)
+        // A kernel that is content with one firing can just as well fire in one tile of several.
+        let batch = Some(link.recipe.as_ref()?.best_batch()).filter(|&batch| batch > 1)?;
+        Some((batch as f64 / ratio(graph[link.last()].rate)).round() as u64)
     });
     let cached = ((TILE_BYTES * shards as f64 / bytes) as u64).max(1);
     let one_firing = links.iter().map(|link| graph[link.last()].rate).map(|rate| rate.per / rate.count).min();
