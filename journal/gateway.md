@@ -48,16 +48,16 @@ kills them with the gateway left one in most runs.
 `bench/gateway.py`: spead2 on loopback, 32 antennas with one in each heap, packets of 8,872 bytes, four one-core nodes. The
 system allowed the socket 4 MiB, which is 8 ms at 500 MB/s. Single runs on a busy, shared machine:
 
-| sent | missing with one thread | missing with two | cores then |
-|--:|--:|--:|--:|
-| 260 MB/s | none | none | 0.7 |
-| 500 MB/s | 13% | 1.1% | 1.3 |
-| 760 to 900 MB/s | 46% | 37% | 1.6 |
+| | MB/s sent, and the part that went missing |
+|---|---|
+| one thread, which scatters each heap into its frame | 265: none; 504: 13%; 764: 46% |
+| one thread reads, another copies heaps whole and interleaves them at settling | 336: none; 391: 1.0%; 477: none; 501: 1.1%; 720: 39%; 897: 37% |
+| the same, interleaving eight antennas at a time, on a busier machine | 361: 0.02%; 599: 5.6%; 749: 7.7%; 981: 27% |
 
-A dump of 600 MB at 500 MB/s took 0.6 s. The longest gap in output was 61 ms then, and 37 ms otherwise.
+So a gateway takes about 700 MB/s at most, on 1.6 cores, and should be given half of that. The interleaving is still what
+limits it. Where the counts were looked at, all loss was in the socket's buffer.
 
-At first one thread read the socket and scattered each heap into its frame, two bytes to a cache line. Now one thread only
-reads, and another copies heaps whole and interleaves them tile by tile when a frame is settled.
+In the same runs, a dump of 500 MB took 0.4 to 0.6 s. The longest gap in output was 35 to 179 ms then, and 43 to 527 ms otherwise.
 
 ## Wrong guesses
 

@@ -5,6 +5,7 @@
 mod clock;
 mod heaps;
 mod packet;
+mod transpose;
 mod window;
 
 use std::net::SocketAddr;

@@ -9,11 +9,10 @@ use retune_buffer::Buffer;
 
 use super::Counts;
 use super::clock::Clock;
+use super::transpose::transpose;
 
 /// When all fall silent, heaps this far beyond the clock are still taken for the stream's last.
 const LAST_HEAPS: u64 = 16;
-/// So many samples of all antennas are put together while they stay in the cache.
-const TILE: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -94,28 +93,17 @@ impl Settings {
 }
 
 impl Frame {
-    fn interleave(&self, settings: &Settings, positions: &Range<u64>) -> Settled {
-        let (token_bytes, cell_bytes) = (settings.token_bytes(), settings.cell_bytes());
-        let flags = &self.flags[settings.flags_at(positions)];
-        let mut samples = Buffer::zeroed((positions.end - positions.start) as usize * token_bytes);
+    fn interleave(&self, settings: &Settings, positions: &Range<u64>, zeros: &[u8]) -> Settled {
+        let (token_bytes, flags) = (settings.token_bytes(), &self.flags[settings.flags_at(positions)]);
+        let mut samples = Buffer::new((positions.end - positions.start) as usize * token_bytes);
         let stretches = samples.chunks_mut(settings.stretch as usize * token_bytes);
         let firsts = positions.clone().step_by(settings.stretch as usize);
-        for ((stretch, flags), first) in stretches.zip(flags.chunks(settings.antennas.len())).zip(firsts) {
-            for (tile, tokens) in stretch.chunks_mut(TILE * token_bytes).enumerate() {
-                for column in (0..flags.len()).step_by(settings.heap_antennas).filter(|&it| flags[it] == 1) {
-                    let cells = &self.samples[settings.samples_at(first, column)][tile * TILE * cell_bytes..];
-                    let places = tokens[column * settings.sample_bytes..].chunks_mut(token_bytes);
-                    match cell_bytes {
-                        // One antenna in a heap is usual, and a call of `memcpy` for each two bytes would be slow.
-                        2 => places
-                            .zip(cells.as_chunks::<2>().0)
-                            .for_each(|(to, cell)| to[..2].copy_from_slice(cell)),
-                        len => places
-                            .zip(cells.chunks(len))
-                            .for_each(|(to, cell)| to[..len].copy_from_slice(cell)),
-                    }
-                }
-            }
+        for ((tokens, flags), first) in stretches.zip(flags.chunks(settings.antennas.len())).zip(firsts) {
+            let rows = (0..flags.len()).step_by(settings.heap_antennas).map(|column| {
+                let place = settings.samples_at(first, column);
+                if flags[column] == 1 { &self.samples[place] } else { &zeros[place] }
+            });
+            transpose(&rows.collect::<Vec<_>>(), settings.cell_bytes(), tokens);
         }
         Settled { samples: samples.freeze(), flags: Bytes::copy_from_slice(flags) }
     }
@@ -253,7 +241,7 @@ impl Window {
         let positions = Some(self.settled..end).filter(|positions| !positions.is_empty())?;
         let flags = self.settings.flags_at(&positions);
         let settled = match self.frames.get(&number) {
-            Some(frame) => frame.interleave(&self.settings, &positions),
+            Some(frame) => frame.interleave(&self.settings, &positions, &self.zeros),
             None => Settled {
                 samples: self.zeros.slice(..(end - self.settled) as usize * self.settings.token_bytes()),
                 flags: self.zeros.slice(..flags.len()),
