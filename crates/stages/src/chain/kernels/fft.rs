@@ -63,6 +63,9 @@ impl Grid {
     }
 }
 
+/// In one pass. Their points overflow 16 registers, but that costs less than another pass.
+const MOST_ROUNDS: u32 = 3;
+
 /// Does all the rounds that lie within `line`.
 #[inline(always)]
 pub fn transform<S: Simd>(
@@ -72,12 +75,11 @@ pub fn transform<S: Simd>(
     twiddles: &[Complex<f32>],
     prefetch: &mut Prefetch,
 ) {
-    let most_rounds = if S::MANY_REGISTERS { 3 } else { 2 };
     let points = Cell::from_mut(points.as_flattened_mut()).as_slice_of_cells().as_chunks().0;
     let mut half = 1;
     while half < line.len {
         let rounds = (line.len / half).ilog2();
-        let rounds = rounds.div_ceil(rounds.div_ceil(most_rounds));
+        let rounds = rounds.div_ceil(rounds.div_ceil(MOST_ROUNDS));
         let pass = Pass { simd, points, line, half, twiddles };
         // The first two rounds, which need no twiddles, always fall in the first pass.
         match (rounds, half * line.spacing == 1) {

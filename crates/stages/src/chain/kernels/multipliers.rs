@@ -19,7 +19,7 @@ impl Multiplies for Portable {
 mod x86 {
     use super::super::by_bytes::ByBytes;
     use super::super::by_pairs::{self, ByPairs};
-    use super::super::simd::{Avx2, Avx512};
+    use super::super::simd::{Avx2, Avx512, AvxVnni};
     use super::super::weights::SumsFit;
     use super::Multiplies;
 
@@ -28,12 +28,12 @@ mod x86 {
         type Multiplier<'a> = ByBytes<'a, Self>;
     }
 
-    impl Multiplies for Avx2<true> {
+    impl Multiplies for AvxVnni {
         type Survey = SumsFit;
         type Multiplier<'a> = ByBytes<'a, Self>;
     }
 
-    impl Multiplies for Avx2<false> {
+    impl Multiplies for Avx2 {
         type Survey = by_pairs::Survey;
         type Multiplier<'a> = ByPairs<'a>;
     }

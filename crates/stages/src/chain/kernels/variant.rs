@@ -8,7 +8,7 @@ use retune_graph::{Chain, Recipe};
 use super::recipe::recipe;
 use super::simd::Portable;
 #[cfg(target_arch = "x86_64")]
-use super::simd::{Avx2, Avx512};
+use super::simd::{Avx2, Avx512, AvxVnni};
 
 /// The environment variable that overrides the choice.
 const OVERRIDE: &str = "RETUNE_KERNELS";
@@ -22,9 +22,9 @@ enum Set {
     #[cfg(target_arch = "x86_64")]
     Avx512(Avx512),
     #[cfg(target_arch = "x86_64")]
-    AvxVnni(Avx2<true>),
+    AvxVnni(AvxVnni),
     #[cfg(target_arch = "x86_64")]
-    Avx2(Avx2<false>),
+    Avx2(Avx2),
     Portable,
 }
 
@@ -35,7 +35,7 @@ impl Variant {
             #[cfg(target_arch = "x86_64")]
             Avx512::detect().map(Set::Avx512),
             #[cfg(target_arch = "x86_64")]
-            Avx2::detect().map(Set::AvxVnni),
+            AvxVnni::detect().map(Set::AvxVnni),
             #[cfg(target_arch = "x86_64")]
             Avx2::detect().map(Set::Avx2),
             Some(Set::Portable),

@@ -10,6 +10,7 @@
 
 #![allow(unsafe_code)] // Calls to functions that need AVX2.
 
+mod costs;
 mod limits;
 mod product;
 mod trim;
@@ -31,17 +32,14 @@ use crate::chain::Complex;
 pub use limits::Survey;
 use trim::Trimmed;
 
-type S = Avx2<false>;
+type S = Avx2;
 
 /// The voltages of two quads for a tile of spectra: `[quad][spectrum][antenna]`.
 type Octet = __m256i;
 
-/// With fewer panels, trimming takes longer than it saves.
-const FEWEST_PANELS: usize = 2;
-
 pub struct ByPairs<'a> {
     simd: S,
-    layout: Layout,
+    quads: usize,
     /// `[tile][quad]`.
     voltages: Complex<&'a mut [Column]>,
     trimmed: [Trimmed<'a>; 3],
@@ -57,7 +55,7 @@ impl<'a> Multiplier<'a, S> for ByPairs<'a> {
     fn new(simd: S, layout: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByPairs {
             simd,
-            layout,
+            quads: layout.quads,
             voltages: [(); 2].map(|()| scratch.take(tiles * layout.quads)),
             trimmed: [(); 3].map(|()| Trimmed::new(layout, tiles, scratch)),
             in_use: [false; 3],
@@ -67,11 +65,11 @@ impl<'a> Multiplier<'a, S> for ByPairs<'a> {
     }
 
     fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, survey: &Survey) -> usize {
-        let Layout { quads, panels } = self.layout;
+        let quads = self.quads;
         let (parts, mut steps) = (voltages.gather(self.simd, channel, tiles, quads, &mut self.voltages), 0);
         for factor in FACTORS {
             let trimmed = &mut self.trimmed[factor as usize];
-            let limits = survey.of(factor).filter(|_| panels >= FEWEST_PANELS);
+            let limits = survey.of(factor);
             // SAFETY: `self.simd` proves that the processor has AVX2.
             let fits =
                 limits.is_some_and(|limits| unsafe { trimmed.load(factor, parts.map(cast_slice), limits) });

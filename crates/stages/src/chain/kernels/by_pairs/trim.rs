@@ -5,6 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
 
 use super::Octet;
+use super::costs::Costs;
 use super::limits::{CHUNKS, Limits};
 use crate::chain::Complex;
 use crate::chain::kernels::factor::Factor;
@@ -43,8 +44,7 @@ struct Suspect {
 pub struct Trimmed<'a> {
     /// Octets in a tile.
     depth: usize,
-    /// What an outlier costs, counted in widenings of one spectrum's sums.
-    outlier_cost: usize,
+    costs: Costs,
     pub bias: u8,
     /// Octets in a chunk. A tile's last chunk may have fewer.
     pub chunk: usize,
@@ -62,17 +62,16 @@ pub struct Trimmed<'a> {
 
 impl<'a> Trimmed<'a> {
     pub fn new(layout: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
-        // An outlier is found once, and then multiplied for every panel.
-        let (depth, outlier_cost) = (layout.quads / 2, 3 + 32 / layout.panels.max(1));
+        let (depth, costs) = (layout.quads / 2, Costs { layout, tiles });
         Trimmed {
             depth,
-            outlier_cost,
+            costs,
             bias: 0,
             chunk: 1,
             kept: scratch.take(tiles * depth),
             starts: scratch.take(tiles * depth),
             offsets: scratch.take(tiles * TILE),
-            outliers: scratch.take(tiles * TILE * layout.quads / outlier_cost),
+            outliers: scratch.take(costs.affordable(CHUNKS[0]).unwrap_or(0)),
             count: 0,
             suspects: scratch.take(tiles * depth),
         }
@@ -85,7 +84,7 @@ impl<'a> Trimmed<'a> {
     /// Takes `[tile][octet]` voltages, unless halves would be faster.
     #[target_feature(enable = "avx2,popcnt")]
     pub fn load(&mut self, factor: Factor, parts: Complex<&[Octet]>, limits: &Limits) -> bool {
-        let tiles = parts[0].len() / self.depth;
+        self.costs.tiles = parts[0].len() / self.depth;
         (self.bias, self.count) = (limits.bias, 0);
         self.offsets.fill(0);
         let Some(loud) = self.drop_loud(factor, parts, limits.pair) else { return false };
@@ -98,25 +97,19 @@ impl<'a> Trimmed<'a> {
 
         for (chunk, limit) in CHUNKS.into_iter().zip(limits.energy) {
             self.chunk = chunk;
-            let Some(suspects) = self.find_excess(tiles, limit) else { continue };
-            let most = self.affordable(tiles, chunk);
+            let Some(most) = self.costs.affordable(chunk) else { break };
+            let Some(suspects) = self.find_excess(limit, most) else { continue };
             return self.drain(suspects, most, |this, suspect| this.take_largest(suspect, limit));
         }
         false
-    }
-
-    /// The outliers at which chunks of this length are as slow as halves, which cost a widening more for each quad.
-    fn affordable(&self, tiles: usize, chunk: usize) -> usize {
-        tiles * TILE * (2 * self.depth - self.depth.div_ceil(chunk)) / self.outlier_cost
     }
 
     /// Fills `kept` with all but the voltages that are clipped or would saturate. Counts the octets that had any, if
     /// those voltages are few.
     #[target_feature(enable = "avx2,popcnt")]
     fn drop_loud(&mut self, factor: Factor, [re, im]: Complex<&[Octet]>, pair_limit: i16) -> Option<usize> {
-        // Voltages that are this loud will need the shortest chunks.
-        let (mut suspects, mut count, allowance) = (0, 0, self.affordable(1, 1));
-        let tiles = re.len() / self.depth;
+        // Voltages that are this loud will need short chunks, which save half as much as the longest.
+        let (mut suspects, mut count, most) = (0, 0, self.costs.affordable(CHUNKS[0])? / 2);
         let parts = re.chunks(self.depth).zip(im.chunks(self.depth));
         for (tile, (kept, (re, im))) in self.kept.chunks_mut(self.depth).zip(parts).enumerate() {
             for (place, (kept, (&re, &im))) in kept.iter_mut().zip(re.iter().zip(im)).enumerate() {
@@ -133,7 +126,7 @@ impl<'a> Trimmed<'a> {
                 suspects += usize::from(bits != 0);
                 count += bits.count_ones() as usize;
             }
-            if count > so_far(allowance * tiles, tile, tiles) {
+            if count > self.costs.so_far(most, tile) {
                 return None;
             }
         }
@@ -143,15 +136,13 @@ impl<'a> Trimmed<'a> {
     /// Sets `starts` and counts the chunks in which a lane has too much energy, unless they are so many that shorter
     /// chunks or halves would be faster.
     #[target_feature(enable = "avx2,popcnt")]
-    fn find_excess(&mut self, tiles: usize, limit: u16) -> Option<usize> {
+    fn find_excess(&mut self, limit: u16, affordable: usize) -> Option<usize> {
         let chunks = self.depth.div_ceil(self.chunk);
         // Some lanes will lose more than one voltage.
-        let spare = self.affordable(tiles, self.chunk).checked_sub(self.count)? * 2 / 3;
-        // The next length has about half as many widenings again, and hardly any outliers.
-        let saved = tiles * TILE * chunks / 2 / self.outlier_cost;
-        let most = if self.chunk == 1 { spare } else { spare.min(saved) };
+        let spare = affordable.checked_sub(self.count)? * 2 / 3;
+        let most = spare.min(self.costs.tolerable(self.chunk));
         let (mut suspects, mut count, unbias) = (0, 0, _mm_set1_epi16(-i16::from(self.bias)));
-        let all = self.kept.chunks(self.depth).zip(self.starts.chunks_mut(chunks)).take(tiles);
+        let all = self.kept.chunks(self.depth).zip(self.starts.chunks_mut(chunks)).take(self.costs.tiles);
         for (tile, (kept, starts)) in all.enumerate() {
             for (place, (chunk, start)) in kept.chunks(self.chunk).zip(starts).enumerate() {
                 let (sums, bits) = measure(chunk, limit);
@@ -160,7 +151,7 @@ impl<'a> Trimmed<'a> {
                 suspects += usize::from(bits != 0);
                 count += bits.count_ones() as usize;
             }
-            if count > so_far(most, tile, tiles) {
+            if count > self.costs.so_far(most, tile) {
                 return None;
             }
         }
@@ -210,11 +201,6 @@ impl<'a> Trimmed<'a> {
         *offset = offset.wrapping_sub(i32::from(self.bias) * i32::from(value));
         self.count += 1;
     }
-}
-
-/// How much of `whole` may be spent by the end of `tile`. A hopeless attempt should end early.
-fn so_far(whole: usize, tile: usize, tiles: usize) -> usize {
-    whole.min(whole * (tile + 3) / tiles)
 }
 
 #[inline]

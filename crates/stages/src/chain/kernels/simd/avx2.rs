@@ -6,20 +6,23 @@ use std::arch::x86_64::*;
 
 use super::{Simd, TILE, intrinsics};
 
-#[derive(Clone, Copy)]
-pub struct Avx2<const VNNI: bool>(());
+pub type Avx2 = Bits256<false>;
+pub type AvxVnni = Bits256<true>;
 
-impl<const VNNI: bool> Avx2<VNNI> {
+#[derive(Clone, Copy)]
+pub struct Bits256<const VNNI: bool>(());
+
+impl<const VNNI: bool> Bits256<VNNI> {
     pub fn detect() -> Option<Self> {
         let present = is_x86_feature_detected!("avx2")
             && is_x86_feature_detected!("fma")
             && is_x86_feature_detected!("popcnt")
             && (!VNNI || is_x86_feature_detected!("avxvnni"));
-        present.then_some(Avx2(()))
+        present.then_some(Bits256(()))
     }
 }
 
-impl<const VNNI: bool> Simd for Avx2<VNNI> {
+impl<const VNNI: bool> Simd for Bits256<VNNI> {
     const LANES: usize = 8;
     const MANY_REGISTERS: bool = false;
     const FLOAT_COST: f64 = 2.0;

@@ -10,7 +10,10 @@ mod avx512;
 mod portable;
 
 #[cfg(target_arch = "x86_64")]
-pub use {avx2::Avx2, avx512::Avx512};
+pub use {
+    avx2::{Avx2, AvxVnni},
+    avx512::Avx512,
+};
 
 pub use portable::{Portable, voltage};
 
