@@ -46,8 +46,8 @@ afresh; the profile then shows the time in the operating system, clearing them. 
 **Weights are stored once,** real and imaginary parts as separate matrices, and one routine multiplies real matrices. The
 yardstick stores each weight twice so that one product gives both parts of a beam, and so reads 512 MiB a frame.
 
-**Three products for four.** Gauss's trick needs the sums re + im, which have nine bits. With AVX2 we multiply 16-bit
-values anyway, so it always applies. With VNNI it applies when the data leave room:
+**Three products for four.** Gauss's trick needs the sums re + im, which have nine bits. With AVX2 we can fall back on 16-bit
+values, so it always applies. With VNNI it applies when the data leave room:
 
 | | back |
 |---|--:|
@@ -85,7 +85,7 @@ The product runs at about 90% of the processor's peak.
 
 **The FFT is defined as radix 2** with butterflies of six fused operations: 28 operations a point, against about 26 for
 radix 4. It takes four lines to write down, and any number of its rounds can share registers with no change in the bits. So
-AVX-512 does three rounds in a pass and AVX2 two. A 1,024-point FFT for 16 antennas and 4 spectra is 512 KiB, so it goes as
+a pass does three rounds. With AVX2 that spills registers, and is still about 4 ms faster than two. A 1,024-point FFT for 16 antennas and 4 spectra is 512 KiB, so it goes as
 32 rows and then 32 columns of 16 KiB each.
 
 | change | front without | front with | kept |
@@ -113,8 +113,9 @@ Sources that cut their blocks into strips of 16 antennas would get 9 of them.
 
 ## The other variants
 
-All are one generic kernel over about twenty vector operations. AVX2 is held to 16-bit products, because its instruction for
-bytes saturates, and its product runs at about 90% of what three vector ports allow. The portable product first relied on the
+All are one generic kernel over about twenty vector operations. AVX2 was at first held to 16-bit products, because its
+instruction for bytes saturates, and the figures above are from then. [It now multiplies bytes](kernels-avx2.md) where it can.
+The portable product first relied on the
 compiler to vectorise arrays; a frame took 13 s, and 5.4 s with the `wide` crate. On x86 most of what remains is calls to
 `fmaf`, which an ARM processor has as an instruction. We have had no ARM machine or toolchain to try it on: the code for other
 processors has only been compiled and run on x86.

@@ -4,11 +4,11 @@ use crate::chain::kernels::simd::TILE;
 use crate::chain::kernels::weights::Layout;
 
 // Roughly, in processor cycles for one spectrum. The first three are paid for every panel, and the others once.
-const WIDENING: f64 = 1.5;
+const WIDENING: f64 = 1.9;
 /// What halves take for an octet, beyond what pairs do.
-const HALVES: f64 = 2.7;
-const ADDING_AN_OUTLIER: f64 = 4.5;
-const FINDING_AN_OUTLIER: f64 = 60.0;
+const HALVES: f64 = 3.3;
+const ADDING_AN_OUTLIER: f64 = 3.5;
+const FINDING_AN_OUTLIER: f64 = 45.0;
 const MEASURING_AN_OCTET: f64 = 2.5;
 
 /// Those of one real product.

@@ -26,7 +26,7 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     const LANES: usize = 8;
     const MANY_REGISTERS: bool = false;
     const FLOAT_COST: f64 = 2.0;
-    const DOT_COST: f64 = if VNNI { 2.3 } else { 3.7 };
+    const DOT_COST: f64 = if VNNI { 2.3 } else { 3.9 };
 
     type Floats = __m256;
     type Words = __m256i;
