@@ -81,7 +81,7 @@ impl Part<'_> {
 
     /// Measures these processes and this machine's network, until the measured part is over. The machine's
     /// cores count as the cluster's unless all the processes are clients.
-    pub fn meter(&self, processes: &[(Who, u32)]) -> Result<()> {
+    pub fn meter(&self, processes: &[(Who, u32)], interface: Option<&str>) -> Result<()> {
         ensure!(!processes.is_empty(), "name the processes to measure, as in --watch node3=PID");
         let machine = processes[0].0.to_string();
         let log = self.log(format_args!("meter-{machine}"))?;
@@ -94,7 +94,8 @@ impl Part<'_> {
             for &(who, pid) in processes {
                 usage::of_process(pid).into_iter().for_each(|usage| log.note(Event::usage(who, usage)));
             }
-            log.note(Event::Network { machine: machine.clone(), bytes: usage::of_network(|_| true) });
+            let bytes = usage::of_network(|name| interface.is_none_or(|only| only == name));
+            log.note(Event::Network { machine: machine.clone(), bytes });
             std::thread::sleep(std::time::Duration::from_millis(250));
         }
         Ok(())

@@ -102,6 +102,9 @@ struct Apart {
     /// For a meter: a process on this machine, as in node3=4711
     #[arg(long, requires = "role", value_name = "NAME=PID", value_parser = watched)]
     watch: Vec<(Who, u32)>,
+    /// For a meter: count only this interface, as a tunnel or a bond shows each byte twice [default: all]
+    #[arg(long, requires = "role", value_name = "NAME")]
+    interface: Option<String>,
     #[arg(long, requires = "role", hide = true)]
     other_bytes: bool,
 }
@@ -158,7 +161,7 @@ impl Bench {
             Role::Client(who) => {
                 part()?.client(who, &cluster.file()?, self.apart.other_bytes).map_err(explain)
             }
-            Role::Meter => part()?.meter(&self.apart.watch).map_err(explain),
+            Role::Meter => part()?.meter(&self.apart.watch, self.apart.interface.as_deref()).map_err(explain),
             Role::Checker => watching(|observer| {
                 std::fs::create_dir_all(records)?;
                 let checker = Checker { trial, frames: trial.frames(), record: &record::merge(records)? };

@@ -1,0 +1,126 @@
+#!/bin/bash
+# One machine's share of a benchmark on many. Run the same command on all of them at once, with whatever starts
+# commands there (srun, pdsh, ansible). README.md beside this file has the settings and a whole run.
+#
+#   machine.sh up | down
+#   machine.sh trial NAME START SCENARIO [FLAG...]    START is a Unix time; the flags are those of `retune bench`
+#   machine.sh check NAME [CONDUCTOR_RECORD]
+#   machine.sh pack NAME FOLDER
+set -eu
+
+read -ra hosts <<<"${HOSTS:?list the machines, in the same order everywhere}"
+: "${ME:?give the place of this machine in HOSTS, from 0}" "${KEYS:?name the folder that retune init wrote}"
+: "${STORE:?name a folder for data}" "${WORK:=/dev/shm/retune-bench}" "${RETUNE:=retune}"
+: "${SERVING:=0-$((${#hosts[@]} - 1))}" "${FEEDING:=$SERVING}" "${READING:=$FEEDING}"
+: "${CONDUCTING:=${READING#*-}}" "${NODES_EACH:=1}" "${SOURCES:=16}" "${CONSUMERS:=2}" "${NODE_FLAGS:=}"
+
+retune=("$RETUNE" -c "$KEYS/cluster.toml")
+mkdir -p "$WORK/logs" "$WORK/pids"
+
+# The numbers below COUNT that fall to this machine, when they are dealt over the machines FIRST-LAST.
+mine() {
+    local count=$1 first=${2%-*} last=${2#*-}
+    if ((first <= ME && ME <= last)); then seq $((ME - first)) $((last - first + 1)) $((count - 1)); fi
+}
+
+# Starts a process under a name, unless it is running. So `up` also mends a machine after a crash.
+launch() {
+    local name=$1
+    shift
+    if [[ -e $WORK/pids/$name ]] && kill -0 "$(<"$WORK/pids/$name")" 2>/dev/null; then return; fi
+    "$@" >>"$WORK/logs/$name.log" 2>&1 </dev/null &
+    echo $! >"$WORK/pids/$name"
+}
+
+up() {
+    local members='' urls='' index port=7401
+    ulimit -n "$(ulimit -Hn)"
+    for index in 0 1 2; do
+        members+=",etcd$index=http://${hosts[index]}:2380" urls+=",http://${hosts[index]}:2379"
+    done
+    if ((ME < 3)); then
+        launch "etcd$ME" etcd --name "etcd$ME" --data-dir "$STORE/etcd" --pre-vote --initial-cluster "${members#,}" \
+            --listen-client-urls http://0.0.0.0:2379 --advertise-client-urls "http://${hosts[ME]}:2379" \
+            --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls "http://${hosts[ME]}:2380" \
+            --logger zap --log-level warn
+        launch "controller$ME" "${retune[@]}" controller --name "controller$ME" --listen 0.0.0.0:7400 --etcd "${urls#,}"
+    fi
+    for index in $(mine $((NODES_EACH * (${SERVING#*-} - ${SERVING%-*} + 1))) "$SERVING"); do
+        # shellcheck disable=SC2086
+        launch "node$index" "${retune[@]}" node --name "node$index" --dir "$STORE/node$index" --host "${hosts[ME]}" \
+            --listen "0.0.0.0:$port" --advertise "${hosts[ME]}:$port" $NODE_FLAGS
+        port=$((port + 1))
+    done
+}
+
+down() {
+    local file
+    for file in "$WORK"/pids/*; do
+        if [[ -e $file ]]; then kill -KILL "$(<"$file")" 2>/dev/null || true; fi
+        rm -f "$file"
+    done
+}
+
+# Returns when this machine's clients have finished.
+trial() {
+    local folder=$WORK/$1 start=$2 role file watched=()
+    shift 2
+    ulimit -n "$(ulimit -Hn)"
+    mkdir "$folder"
+    printf '%s\n' "$@" >"$folder/arguments"
+    local part=("${retune[@]}" bench "$@" --records "$folder" --start "$start" --role)
+    if ((ME == CONDUCTING)); then
+        "${retune[@]}" stop >/dev/null 2>&1 || true
+        launch conductor "${part[@]}" conductor
+    fi
+    for role in $(mine "$SOURCES" "$FEEDING" | sed s/^/source/) $(mine "$CONSUMERS" "$READING" | sed s/^/consumer/); do
+        launch "$role" "${part[@]}" "$role"
+    done
+    for file in "$WORK"/pids/*[0-9]; do
+        if [[ -e $file ]]; then watched+=(--watch "${file##*/}=$(<"$file")"); fi
+    done
+    if ((${#watched[@]})); then launch meter "${part[@]}" meter "${watched[@]}" ${INTERFACE:+--interface "$INTERFACE"}; fi
+    wait
+    rm -f "$WORK"/pids/{source,consumer,conductor,meter}*
+}
+
+check() {
+    local folder=$WORK/$1 arguments
+    mapfile -t arguments <"$folder/arguments"
+    mkdir -p "$folder/answers"
+    if (($# > 1)); then grep '"epoch"' "$2" >"$folder/answers/cuts.jsonl" || true; fi
+    "$RETUNE" bench "${arguments[@]}" --records "$folder/answers" --role checker --share "$ME/${#hosts[@]}"
+    rm -f "$folder/answers/cuts.jsonl"
+}
+
+# A source writes two lines for every frame, which is gigabytes on a large cluster. The judge reads only the
+# acknowledgements, and keeping the last in each 50 ms can only make the others look later than they were.
+thin() {
+    awk -F '[:,]' '
+        /"sent"/ { next }
+        { slot = /"acknowledged"/ ? int($2 * 20) : "other" NR }
+        NR > 1 && slot != held_slot && held != "" { print held }
+        { held = $0; held_slot = slot }
+        END { if (held != "") print held }'
+}
+
+pack() {
+    local folder=$WORK/$1 packed=$WORK/packed/$1/machine$ME file
+    mkdir -p "$packed" "$2"
+    for file in "$folder"/*.jsonl "$folder"/answers/*.jsonl; do
+        [[ -e $file ]] || continue
+        # Digits below a tenth of a millisecond would be most of the archive.
+        thin <"$file" | sed -E 's/^(\{"at":-?[0-9]+\.[0-9]{4})[0-9]+,/\1,/' >"$packed/${file##*/}"
+    done
+    cp "$folder/arguments" "$packed"
+    for file in "$WORK"/logs/*; do
+        if [[ -s $file ]]; then tail -n 300 "$file" >"$packed/${file##*/}"; fi
+    done
+    tar -C "$WORK/packed" -cJf "$2/$1-machine$ME.tar.xz" "$1"
+    rm -r "$WORK/packed"
+}
+
+case ${1-} in
+up | down | trial | check | pack) "$@" ;;
+*) sed -n '2,8s/^# \?//p' "$0" >&2 && exit 2 ;;
+esac
