@@ -3,7 +3,7 @@
 # commands there (srun, pdsh, ansible). README.md beside this file has the settings and a whole run.
 #
 #   machine.sh up | down
-#   machine.sh trial NAME START SCENARIO [FLAG...]    START is a Unix time; the flags are those of `retune bench`
+#   machine.sh trial NAME LEAD SCENARIO [FLAG...]    starts in LEAD seconds; the flags are those of `retune bench`
 #   machine.sh check NAME [CONDUCTOR_RECORD]
 #   machine.sh pack NAME FOLDER
 set -eu
@@ -12,15 +12,21 @@ read -ra hosts <<<"${HOSTS:?list the machines, in the same order everywhere}"
 : "${ME:?give the place of this machine in HOSTS, from 0}" "${KEYS:?name the folder that retune init wrote}"
 : "${STORE:?name a folder for data}" "${WORK:=/dev/shm/retune-bench}" "${RETUNE:=retune}"
 : "${SERVING:=0-$((${#hosts[@]} - 1))}" "${FEEDING:=$SERVING}" "${READING:=$FEEDING}"
-: "${CONDUCTING:=${READING#*-}}" "${NODES_EACH:=1}" "${SOURCES:=16}" "${CONSUMERS:=2}" "${NODE_FLAGS:=}"
+: "${CONDUCTING:=${READING##*[-,]}}" "${NODES_EACH:=1}" "${SOURCES:=16}" "${CONSUMERS:=2}" "${NODE_FLAGS:=}"
 
 retune=("$RETUNE" -c "$KEYS/cluster.toml")
 mkdir -p "$WORK/logs" "$WORK/pids"
 
-# The numbers below COUNT that fall to this machine, when they are dealt over the machines FIRST-LAST.
+# The machines of a list such as 0-7,9,12-15, one on each line.
+each() {
+    local span
+    for span in ${1//,/ }; do seq "${span%-*}" "${span#*-}"; done
+}
+
+# The numbers below COUNT that fall to this machine, when they are dealt over a LIST of machines.
 mine() {
-    local count=$1 first=${2%-*} last=${2#*-}
-    if ((first <= ME && ME <= last)); then seq $((ME - first)) $((last - first + 1)) $((count - 1)); fi
+    local place
+    for place in $(each "$2" | grep -nx "$ME" | cut -d: -f1); do seq $((place - 1)) "$(each "$2" | wc -l)" $(($1 - 1)); done
 }
 
 # Starts a process under a name, unless it is running. So `up` also mends a machine after a crash.
@@ -45,7 +51,7 @@ up() {
             --logger zap --log-level warn
         launch "controller$ME" "${retune[@]}" controller --name "controller$ME" --listen 0.0.0.0:7400 --etcd "${urls#,}"
     fi
-    for index in $(mine $((NODES_EACH * (${SERVING#*-} - ${SERVING%-*} + 1))) "$SERVING"); do
+    for index in $(mine $((NODES_EACH * $(each "$SERVING" | wc -l))) "$SERVING"); do
         # shellcheck disable=SC2086
         launch "node$index" "${retune[@]}" node --name "node$index" --dir "$STORE/node$index" --host "${hosts[ME]}" \
             --listen "0.0.0.0:$port" --advertise "${hosts[ME]}:$port" $NODE_FLAGS
@@ -61,18 +67,37 @@ down() {
     done
 }
 
-# Returns when this machine's clients have finished.
-trial() {
-    local folder=$WORK/$1 start=$2 role file watched=()
-    shift 2
-    ulimit -n "$(ulimit -Hn)"
-    mkdir "$folder"
-    printf '%s\n' "$@" >"$folder/arguments"
-    local part=("${retune[@]}" bench "$@" --records "$folder" --start "$start" --role)
+# Commands do not reach all machines at once, so the conductor picks the start, and leaves it in etcd.
+agree_on_start() {
+    local etcd=http://${hosts[ME % 3]}:2379/v3/kv key value='' deadline=$((SECONDS + 90))
+    key=$(printf 'bench/%s' "$1" | base64)
     if ((ME == CONDUCTING)); then
         "${retune[@]}" stop >/dev/null 2>&1 || true
-        launch conductor "${part[@]}" conductor
+        curl -sf -o /dev/null "$etcd/put" -d "{\"key\":\"$key\",\"value\":\"$(echo $((EPOCHSECONDS + $2)) | base64)\"}"
     fi
+    until value=$(curl -sf -m 10 "$etcd/range" -d "{\"key\":\"$key\"}" | grep -oP '"value":"\K[^"]+'); do
+        ((SECONDS < deadline)) || { echo "the conductor has named no start" >&2 && return 1; }
+        sleep 1
+    done
+    base64 -d <<<"$value"
+}
+
+# Clients would wait for ever on a run that has gone wrong.
+conduct() {
+    "$@" || "${retune[@]}" stop
+}
+
+# Returns when this machine's clients have finished.
+trial() {
+    local folder=$WORK/$1 start role file watched=()
+    mkdir "$folder"
+    start=$(agree_on_start "$1" "$2")
+    shift 2
+    ulimit -n "$(ulimit -Hn)"
+    printf '%s\n' "$@" >"$folder/arguments"
+    echo "$start" >"$folder/start"
+    local part=("${retune[@]}" bench "$@" --records "$folder" --start "$start" --role)
+    if ((ME == CONDUCTING)); then launch conductor conduct "${part[@]}" conductor; fi
     for role in $(mine "$SOURCES" "$FEEDING" | sed s/^/source/) $(mine "$CONSUMERS" "$READING" | sed s/^/consumer/); do
         launch "$role" "${part[@]}" "$role"
     done
@@ -112,7 +137,7 @@ pack() {
         # Digits below a tenth of a millisecond would be most of the archive.
         thin <"$file" | sed -E 's/^(\{"at":-?[0-9]+\.[0-9]{4})[0-9]+,/\1,/' >"$packed/${file##*/}"
     done
-    cp "$folder/arguments" "$packed"
+    cp "$folder"/{arguments,start} "$packed"
     for file in "$WORK"/logs/*; do
         if [[ -s $file ]]; then tail -n 300 "$file" >"$packed/${file##*/}"; fi
     done

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use retune_client::{Client, ClusterFile};
 
 use crate::clients::{consumer, source::Sender};
@@ -15,6 +15,7 @@ use crate::outside::cores::Cores;
 use crate::outside::usage;
 use crate::record::{self, CONDUCTOR, Event, Log};
 use crate::report::Report;
+use crate::scenario::Load;
 use crate::timetable::{Clock, sleep};
 use crate::trial::Trial;
 use crate::who::{Role, Who};
@@ -57,11 +58,11 @@ impl Part<'_> {
         let log = self.log(CONDUCTOR)?;
         crate::runtime()?.block_on(async {
             let client = Client::connect(cluster).await?;
+            let began = log.clock.now();
             submit(self.trial, &client).await?;
-            ensure!(
-                log.clock.now() < 0.0,
-                "the program was not running until after --start; give a later time"
-            );
+            let took = log.clock.now() - began;
+            ensure!(log.clock.now() < 0.0, "submitting took {took:.1} s; give a later --start");
+            log.note(Event::Setting { cores: 0, notes: vec![format!("submitting took {took:.1} s")] });
             let (conductor, load) = (Conductor::new(self.trial, &client, &log), &self.trial.scenario.load);
             let agenda = async {
                 tokio::try_join!(conductor.request_switches(), conductor.request_updates())?;
@@ -74,7 +75,7 @@ impl Part<'_> {
             tokio::select! {
                 outcome = agenda => outcome,
                 () = conductor.observe(|_| ()) => Ok(()),
-                () = log.clock.until(load.window().end + load.patience) => Ok(()),
+                () = until_stuck(&client, &log, load) => bail!("the run has stopped moving, short of its end"),
             }
         })
     }
@@ -103,6 +104,18 @@ impl Part<'_> {
 
     fn log(&self, writer: impl std::fmt::Display) -> Result<Log> {
         Log::open(self.records, writer, Clock::starting_at(self.start))
+    }
+}
+
+/// Returns once the floor has stood still for the scenario's patience, after the load has ended.
+async fn until_stuck(client: &Client, log: &Log, load: &Load) {
+    log.clock.until(load.window().end).await;
+    loop {
+        let floor = client.view().marks.floor;
+        sleep(load.patience).await;
+        if client.view().marks.floor == floor {
+            return;
+        }
     }
 }
 
