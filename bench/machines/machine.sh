@@ -4,6 +4,7 @@
 #
 #   machine.sh up | down
 #   machine.sh trial NAME LEAD SCENARIO [FLAG...]    starts in LEAD seconds; the flags are those of `retune bench`
+#   machine.sh harm NAME kill|pause|slow WHO FROM [UNTIL]    beside a trial; times count from its start
 #   machine.sh check NAME [CONDUCTOR_RECORD]
 #   machine.sh pack NAME FOLDER
 set -eu
@@ -12,7 +13,7 @@ read -ra hosts <<<"${HOSTS:?list the machines, in the same order everywhere}"
 : "${ME:?give the place of this machine in HOSTS, from 0}" "${KEYS:?name the folder that retune init wrote}"
 : "${STORE:?name a folder for data}" "${WORK:=/dev/shm/retune-bench}" "${RETUNE:=retune}"
 : "${SERVING:=0-$((${#hosts[@]} - 1))}" "${FEEDING:=$SERVING}" "${READING:=$FEEDING}"
-: "${CONDUCTING:=${READING##*[-,]}}" "${NODES_EACH:=1}" "${SOURCES:=16}" "${CONSUMERS:=2}" "${NODE_FLAGS:=}"
+: "${CONDUCTING:=${READING##*[-,]}}" "${NODES_EACH:=1}" "${NODE_FLAGS:=}"
 
 retune=("$RETUNE" -c "$KEYS/cluster.toml")
 mkdir -p "$WORK/logs" "$WORK/pids"
@@ -89,7 +90,7 @@ conduct() {
 
 # Returns when this machine's clients have finished.
 trial() {
-    local folder=$WORK/$1 start role file watched=()
+    local folder=$WORK/$1 start clients role file watched=()
     mkdir "$folder"
     start=$(agree_on_start "$1" "$2")
     shift 2
@@ -98,7 +99,9 @@ trial() {
     echo "$start" >"$folder/start"
     local part=("${retune[@]}" bench "$@" --records "$folder" --start "$start" --role)
     if ((ME == CONDUCTING)); then launch conductor conduct "${part[@]}" conductor; fi
-    for role in $(mine "$SOURCES" "$FEEDING" | sed s/^/source/) $(mine "$CONSUMERS" "$READING" | sed s/^/consumer/); do
+    clients=$("${part[@]}" clients)
+    for role in $(mine "$(grep -c source <<<"$clients")" "$FEEDING" | sed s/^/source/) \
+        $(mine "$(grep -c consumer <<<"$clients")" "$READING" | sed s/^/consumer/); do
         launch "$role" "${part[@]}" "$role"
     done
     for file in "$WORK"/pids/*[0-9]; do
@@ -107,6 +110,34 @@ trial() {
     if ((${#watched[@]})); then launch meter "${part[@]}" meter "${watched[@]}" ${INTERFACE:+--interface "$INTERFACE"}; fi
     wait
     rm -f "$WORK"/pids/{source,consumer,conductor,meter}*
+}
+
+until_second() {
+    sleep "$(awk "BEGIN { left = $1 - $EPOCHREALTIME; print (left > 0 ? left : 0) }")"
+}
+
+# Does nothing on a machine that does not run WHO. Otherwise it notes what it did in the record.
+harm() {
+    local folder=$WORK/$1 how=$2 who=$3 start pid
+    until [[ -s $folder/start ]]; do sleep 1; done
+    start=$(<"$folder/start")
+    until_second $((start + $4))
+    [[ -e $WORK/pids/$who ]] || return 0
+    pid=$(<"$WORK/pids/$who")
+    note() { echo "{\"at\":$1,\"event\":{$2}}" >>"$folder/harm-$who.jsonl"; }
+    local fault="\"fault\":0,\"on\":[\"$who\"]" slowed="\"who\":\"$who\",\"sudden\":true"
+    if [[ $how == slow ]]; then
+        note "$4" "\"slowed\":{$slowed,\"speed\":0.4}"
+        while ((EPOCHSECONDS < start + $5)); do kill -STOP "$pid" && sleep 0.03 && kill -CONT "$pid" && sleep 0.02; done
+        note "$5" "\"slowed\":{$slowed,\"speed\":1}"
+        return
+    fi
+    note "$4" "\"fault_began\":{$fault,\"kind\":{\"kind\":\"$how\"}}"
+    if [[ $how == kill ]]; then kill -KILL "$pid"; else kill -STOP "$pid"; fi
+    (($# > 4)) || return 0
+    until_second $((start + $5))
+    if [[ $how == kill ]]; then up; else kill -CONT "$pid"; fi
+    note "$5" "\"fault_ended\":{$fault}"
 }
 
 check() {
@@ -146,6 +177,6 @@ pack() {
 }
 
 case ${1-} in
-up | down | trial | check | pack) "$@" ;;
-*) sed -n '2,8s/^# \?//p' "$0" >&2 && exit 2 ;;
+up | down | trial | harm | check | pack) "$@" ;;
+*) sed -n '2,9s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

@@ -13,7 +13,7 @@ use retune_harness::part::{self, Part};
 use retune_harness::report::Report;
 use retune_harness::scenario::{Offer, Scenario};
 use retune_harness::trial::Trial;
-use retune_harness::who::Who;
+use retune_harness::who::{self, Who};
 use retune_harness::{Machine, bench, record};
 use tempfile::TempDir;
 
@@ -90,7 +90,7 @@ struct Changes {
 #[derive(clap::Args)]
 #[command(next_help_heading = "One part at a time, against the cluster that -c names")]
 struct Apart {
-    /// conductor, source0, consumer0 and so on; meter, checker, report
+    /// conductor, source0, consumer0 and so on; meter, checker, report; or `clients`, to list those
     #[arg(long, requires_all = ["seed", "records"])]
     role: Option<Role>,
     /// When the first sample falls due, in seconds since 1970
@@ -111,6 +111,7 @@ struct Apart {
 
 #[derive(Clone, Copy)]
 enum Role {
+    Clients,
     Conductor,
     Client(Who),
     Meter,
@@ -157,6 +158,11 @@ impl Bench {
             start.map(|start| Part { trial, records, start }).map_err(explain)
         };
         match role {
+            Role::Clients => {
+                let clients = who::Role::ALL.into_iter().filter(|role| role.is_client());
+                clients.flat_map(|role| trial.everyone(role)).for_each(|who| println!("{who}"));
+                Ok(())
+            }
             Role::Conductor => part()?.conductor(&cluster.file()?).map_err(explain),
             Role::Client(who) => {
                 part()?.client(who, &cluster.file()?, self.apart.other_bytes).map_err(explain)
@@ -207,6 +213,7 @@ impl FromStr for Role {
 
     fn from_str(word: &str) -> Result<Role, Self::Err> {
         Ok(match word {
+            "clients" => Role::Clients,
             "conductor" => Role::Conductor,
             "meter" => Role::Meter,
             "checker" => Role::Checker,

@@ -21,6 +21,8 @@ const FIRST_PATIENCE: Duration = ms(20_000);
 const CUT_LEAD: Duration = ms(500);
 /// A source that hears of a placement too late only leaves a few blocks for repair to move.
 const PLACEMENT_LEAD: Duration = ms(250);
+/// In a large cluster news takes longer, and the first units of a plan need links that have never been used.
+const LEAD_PER_NODE: Duration = ms(2);
 /// A consumer that trails the foremost by more than this is served by the new plan instead.
 const RETIRE_PATIENCE: Duration = ms(2000);
 pub(super) const MOST_PLANS: usize = 3;
@@ -111,6 +113,10 @@ impl Controller {
         self.decide(Some(epoch), reason);
     }
 
+    fn lead(&self, least: Duration) -> Duration {
+        least.max(LEAD_PER_NODE * self.nodes.len() as u32)
+    }
+
     /// Just past the work in flight, however deep the backlog, and on the grid of both plans.
     fn cut(&self) -> Position {
         let Some(run) = &self.log.draft.run else { return Position(0) };
@@ -132,7 +138,7 @@ impl Controller {
             .map(|(span, _)| span)
             .reduce(num_integer::lcm);
         let grid = sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1);
-        Position((answered.0 + self.flow.delivery.over(CUT_LEAD)).next_multiple_of(grid))
+        Position((answered.0 + self.flow.delivery.over(self.lead(CUT_LEAD))).next_multiple_of(grid))
     }
 
     /// Steers new input, from a frame ahead of the sources. `basis` is the nodes that the plan now counts on.
@@ -143,8 +149,10 @@ impl Controller {
         let (Some(run), marks) = (&self.log.draft.run, &self.view().marks) else { return };
         if self.view().placements.0.last().is_none_or(|last| last.shares != shares) {
             let sent = self.flow.next_frame.max(marks.ingested.0.div_ceil(run.graph.frame));
-            let (from, first) =
-                (sent + self.flow.ingress.over(PLACEMENT_LEAD).div_ceil(run.graph.frame), marks.first_frame);
+            let (from, first) = (
+                sent + self.flow.ingress.over(self.lead(PLACEMENT_LEAD)).div_ceil(run.graph.frame),
+                marks.first_frame,
+            );
             let log = &mut edit!(self, placements).0;
             log.retain(|old| old.from_frame < from);
             log.push(Placement::new(from, shares));

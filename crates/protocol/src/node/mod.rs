@@ -228,6 +228,9 @@ impl Node {
         if let Some(run) = &self.up.outlook.run {
             self.results.drop_before(&run.graph.first_needed(&run.floor));
         }
+        if view.plans.changed != old.plans.changed {
+            self.greet_teammates();
+        }
         let are_bounds_new =
             view.plans.changed != old.plans.changed || view.sources.changed != old.sources.changed;
         let mut orphans = self.work.revise(&mut self.up, are_bounds_new);
@@ -236,6 +239,17 @@ impl Node {
         }
         self.reconsider(orphans);
         self.snapshots.pull(&mut self.up, &mut self.work.puller, &self.holdings);
+    }
+
+    /// Opens the links that a proposed plan will need most, while the old plan still runs.
+    fn greet_teammates(&mut self) {
+        let (Some(proposed), Some(me)) = (self.up.view().plans.proposed.clone(), self.up.me) else { return };
+        for team in proposed.plan.pieces.iter().flat_map(|piece| piece.crew.teams()) {
+            let nodes = || team.shards.iter().flat_map(|shard| &shard.nodes).copied();
+            if nodes().any(|node| node == me) {
+                nodes().for_each(|node| self.up.watch(node));
+            }
+        }
     }
 
     /// Blocks from before the restart are looked at only now, with a view that is sure to be fresh.

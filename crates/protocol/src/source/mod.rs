@@ -4,6 +4,7 @@
 //! A new incarnation fences the old, surveys the nodes and adopts what it finds before it writes anything.
 
 mod copies;
+mod rounds;
 mod survey;
 mod writer;
 
@@ -12,6 +13,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
+use self::rounds::Rounds;
 use self::survey::Survey;
 use self::writer::{Identity, Writer};
 use crate::block::{Key, Refusal};
@@ -42,6 +44,7 @@ pub struct Source {
     run: Option<RunId>,
     phase: Phase,
     mark: Mark,
+    rounds: Rounds,
     /// Whether anything has happened that could let it go on.
     stirred: bool,
     failure: Option<Failure>,
@@ -77,6 +80,7 @@ impl Source {
             run: None,
             phase: Phase::Opening(None),
             mark: Mark::Done,
+            rounds: Rounds::default(),
             stirred: true,
             failure: None,
         }
@@ -311,6 +315,7 @@ impl Machine for Source {
         self.digest();
         if let Phase::Writing(writer) = &self.phase {
             writer.copies.watch(&mut self.up);
+            self.rounds.tick(&mut self.up);
         }
         if self.up.beat_is_due() {
             let report = self.report();

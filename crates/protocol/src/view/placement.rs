@@ -103,7 +103,9 @@ impl Placements {
     /// Every serving node, best first, with repeats.
     pub fn order<'a>(&'a self, roster: &'a Roster, frame: u64) -> impl Iterator<Item = NodeId> + Clone + 'a {
         let ring = self.ring(frame);
-        let (before, after) = ring.split_at(mix(frame).checked_rem(ring.len() as u64).unwrap_or(0) as usize);
+        // The spares repeat with the ring, or every node would in time need a link to every other.
+        let places = ring.len().max(1) as u64;
+        let (before, after) = ring.split_at((mix(frame % places) % places) as usize);
         let partners =
             self.dealt_to(frame).into_iter().chain(frame.checked_sub(1).and_then(|k| self.dealt_to(k)));
         let spares = after.iter().chain(before).copied();
