@@ -74,6 +74,8 @@ fn carry_on(stream: TlsStream<TcpStream>, plain: bool) -> Transport {
 
 async fn greet(tcp: &mut TcpStream, security: &Security, version: u32) -> Result<(), LinkError> {
     tcp.set_nodelay(true)?;
+    // Blocks come in bursts, which BBR paces at a stale guess of the link's rate. A kernel may not allow the choice.
+    let _ = rustix::net::sockopt::set_tcp_congestion(&*tcp, "cubic");
     let flags = [FRAMING_VERSION, security.tls.is_some().into()];
     let ours = [&MAGIC[..], &flags, &version.to_le_bytes(), &security.cluster.to_le_bytes()].concat();
     tcp.write_all(&ours).await?;
