@@ -3,7 +3,7 @@
 //! Each piece may always admit its oldest task, and evicts its youngest to pay for it. The oldest work in the
 //! cluster therefore always has memory, which is why pulling cannot deadlock.
 
-use super::{Phase, Work};
+use super::{Lane, Phase, Work};
 use crate::Job;
 use crate::uplink::Uplink;
 
@@ -12,6 +12,10 @@ const HOLDER_READ_AHEAD: usize = 2;
 
 /// However small the tasks, each costs requests, which must all be made again whenever routes change.
 const MOST_AHEAD: usize = 32;
+
+/// Needs that are fetched at once share the link, so with a backlog the oldest would come no sooner than the rest.
+const GATHERING_BYTES_PER_CORE: usize = 32 << 20;
+const LEAST_GATHERING: usize = 2;
 
 impl Work {
     pub fn admit(&mut self, up: &mut Uplink, most_bytes: usize) {
@@ -28,6 +32,7 @@ impl Work {
                 let ahead = if entry.home.is_some() { HOLDER_READ_AHEAD } else { MOST_AHEAD };
                 let is_deep = lane.admitted.len() >= self.cores + ahead;
                 let fits = lane.bytes + entry.bytes <= share && !is_deep;
+                let is_crowded = entry.home.is_none() && self.is_crowded(epoch, lane);
                 let is_running =
                     |&&task: &&_| matches!(self.entries[&Job { epoch, task }].phase, Phase::Running { .. });
                 let youngest = lane
@@ -37,12 +42,21 @@ impl Work {
                     .filter(|young| young.unit > task.unit);
                 match youngest {
                     Some(&young) if !fits => self.enter(up, Job { epoch, task: young }, Phase::Waiting),
-                    _ if fits || lane.admitted.first().is_none_or(|&oldest| task < oldest) => {
+                    _ if (fits && !is_crowded)
+                        || lane.admitted.first().is_none_or(|&oldest| task < oldest) =>
+                    {
                         self.enter(up, Job { epoch, task }, Phase::Gathering);
                     }
                     _ => break,
                 }
             }
         }
+    }
+
+    fn is_crowded(&self, epoch: u64, lane: &Lane) -> bool {
+        let admitted = lane.admitted.iter().map(|&task| &self.entries[&Job { epoch, task }]);
+        let gathering = admitted.filter(|entry| entry.phase == Phase::Gathering);
+        gathering.clone().count() >= LEAST_GATHERING
+            && gathering.map(|entry| entry.bytes).sum::<usize>() >= GATHERING_BYTES_PER_CORE * self.cores
     }
 }
