@@ -1,0 +1,74 @@
+# On real machines
+
+All figures are from 16 virtual machines of 4 cores (AMD EPYC with VNNI), with etcd, three controllers and data on disk,
+run by [bench/machines](../bench/machines). Their traffic goes through a tunnel that uses their own cores. **Speeds vary
+between machines, and between one set of machines and the next**, so each rate has raw TCP on the same set beside it.
+Links were authenticated and **not encrypted**, except in the fault runs. Sources and consumers shared the nodes' machines.
+
+## The sustained rate
+
+| set | raw TCP in all (slowest, fastest machine) | half of it | held for 60 s | p99 delay | bytes on the wire |
+|---|---|--:|--:|--:|--:|
+| A: 15 sources, tuner off, BBR | 8.1 GB/s (156, 726 MB/s) | 4.0 GB/s | **1.8 GB/s**, 28 MB/s a core | 1.80 s | 1.93 |
+| B: 171 sources, tuner on, cubic | 10.6 GB/s (406, 924 MB/s) | 5.3 GB/s | **2.9 GB/s**, 45 MB/s a core | 1.23 s | 1.98 |
+
+Every output matched. B is 55% of what two copies allow, against a bar of 70%. Nodes and controllers took 3.2
+core-seconds a GB, and clients 1.8 more. These are single trials and no search: on B, 3.5 GB/s failed with the tuner
+off, and nothing between was tried. The limit is not our processor time, of which nodes used 0.6 of 4 cores. It is the
+tunnel of the slowest machine that has a source: it must send every byte twice, and every frame waits for it.
+
+What went wrong first:
+
+- **A source on a slow machine holds up all.** With one on A's slowest, 1.6 GB/s had a p99 of 5.4 s; without, and with the
+  tuner off, 1.4 s. Sources now have 3 antennas each, so that 29 of 200 machines need none. Holders that forward the second
+  copy would halve that machine's sending. That is not built.
+- **The first tuner piled input on fast processors,** whose links then choked: shares swung between 0.2% and 18%. A later one
+  kept them between 4% and 8% on B.
+- **BBR, the kernel's default there, is bad for bursts.** At 2.8 GB/s with the tuner off, three short trials had p99 delays of
+  3.8, 5.6 and 9.0 s, with 2.8 bytes on the wire in the one that was counted. With cubic it was 1.2 s. At half the load, on A, the two
+  did not differ. Our sockets now ask for cubic.
+- **Submitting takes 4 to 19 s.** The weights reach all 16 nodes in 3 to 7 s. The rest is each node touching its 5 GB of memory,
+  which is slow when the host has yet to provide it.
+
+At 70% of B's rate, with a fifth of the nodes at 0.4 speed for 30 s and then one killed, p99 delay was 1.02 s and nothing
+was refused. The kill stalled output for 487 ms. **The longest stall with no switch or fault at all was 0.75 s on B and
+0.99 s on A,** since a frame is 64 MiB through one link.
+
+## Power loss and partitions inside switches
+
+12 nodes, encrypted, 400 MB/s, 20 switches between `dealt` and `corner-turn`. Each fault was set off by a step of a
+switch. The stalls, in seconds:
+
+| fault | standard, first run (A) | standard (B) | search (B) |
+|---|--:|--:|--:|
+| power loss of one node | 1.25 | 0.49 | 0.41 |
+| the nodes split in halves, for 8 s (6 s for search) | 9.3 | 9.4 | 6.4 |
+| power loss of a machine with a node, a controller and an etcd member | 4.9 | 0.91 | 0.31 |
+| another such machine cut off from all | 4.9 | 0.45 | 0.61 |
+| power loss of all twelve, for 4 s | 11.3 | 8.2 | 8.6 |
+
+VERDICTS
+
+- The first run broke promise 3 twice: by 0.86 s at the first switch, and by 2.5 s while it cleared the last fault's backlog.
+  Nodes now greet their teammates while a plan is proposed, and sockets use cubic. B is also the faster set, so the second run does not
+  show which helped.
+- The search run broke it once, by 0.71 s. That is not mended, and it lies within these machines' own stalls.
+- An earlier search run is void: the script started no consumer for `peaks`. It now asks the scenario for the clients.
+- Output waits out a split in halves, although clients could reach both sides.
+
+## A switch over full disks
+
+With 9 GB stored on each node, a switch from `dealt` to `fetched` stalled output for **8.1 s**. Each node fetched some thirty
+frames at once, so the oldest came no sooner than the rest. A node now gathers only 32 MiB a core at a time.
+BACKLOG
+
+## Hundreds of nodes
+
+On one busy 32-core machine, [200 node processes](../scenarios/scale/200.toml) took 200 MB/s at the small shape through ten
+switches and two kills. Every output matched, the longest stall was 138 ms, and the leader used 0.13 of a core.
+
+THOUSAND
+
+Three changes are for size, and come from reasoning, not from a measured failure. A frame's third candidate repeats with
+the ring, which bounds a node's peers under `dealt`. Sources call on every node every 10 s, so no block opens a link.
+Beyond 250 nodes, cuts and placements lie 2 ms further ahead for each node.
