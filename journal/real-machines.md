@@ -47,7 +47,8 @@ switch. The stalls, in seconds:
 | another such machine cut off from all | 4.9 | 0.45 | 0.61 |
 | power loss of all twelve, for 4 s | 11.3 | 8.2 | 8.6 |
 
-VERDICTS
+All fifteen fell inside a switch. In each run no acknowledged sample was lost, and every output came once, in order, and matched:
+834, 834 and 1,251 of them, a hundred or more also against the plain reference. Input was refused while all were down.
 
 - The first run broke promise 3 twice: by 0.86 s at the first switch, and by 2.5 s while it cleared the last fault's backlog.
   Nodes now greet their teammates while a plan is proposed, and sockets use cubic. B is also the faster set, so the second run does not
@@ -60,14 +61,23 @@ VERDICTS
 
 With 9 GB stored on each node, a switch from `dealt` to `fetched` stalled output for **8.1 s**. Each node fetched some thirty
 frames at once, so the oldest came no sooner than the rest. A node now gathers only 32 MiB a core at a time.
-BACKLOG
 
 ## Hundreds of nodes
 
 On one busy 32-core machine, [200 node processes](../scenarios/scale/200.toml) took 200 MB/s at the small shape through ten
 switches and two kills. Every output matched, the longest stall was 138 ms, and the leader used 0.13 of a core.
 
-THOUSAND
+**At 1,000 nodes promise 3 is broken,** at least while they share processors. This is not mended.
+
+| where | rate | under `dealt` | switches | leader |
+|---|--:|---|---|--:|
+| [1,000 processes](../scenarios/scale/1000.toml) on that machine | 200 MB/s | delay under 0.2 s | `fetched` 0.36 to 1.3 s; `corner-turn` 1.3 to 4 s; then 33 s, with two kills. Every output matched | 0.31 core |
+| 962 processes on 13 of set B | 400 MB/s | delay under 0.1 s | `fetched` 1.2 s; `held-turn` 20 s. Cut short by hand | 0.24 core |
+| the same | 2 GB/s | the machines were saturated, and 0.19 GB/s came out | | 0.13 core |
+
+Under `dealt` a node had about 115 links, and after `fetched` and `held-turn` about 730. A team fetches from whichever nodes hold a
+frame, so in time every node dials every other, and the handshakes seem to take the processors. With a core for each node they
+should cost little, but that is untested. The cure is to place each frame within the team that will compute it.
 
 Three changes are for size, and come from reasoning, not from a measured failure. A frame's third candidate repeats with
 the ring, which bounds a node's peers under `dealt`. Sources call on every node every 10 s, so no block opens a link.
