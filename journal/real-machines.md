@@ -59,8 +59,11 @@ All fifteen fell inside a switch. In each run no acknowledged sample was lost, a
 
 ## A switch over full disks
 
-With 9 GB stored on each node, a switch from `dealt` to `fetched` stalled output for **8.1 s**. Each node fetched some thirty
-frames at once, so the oldest came no sooner than the rest. A node now gathers only 32 MiB a core at a time.
+With 9 GB stored on each node, a switch from `dealt` to `fetched` stalled output for **8.1 s**. Each node may fetch some thirty
+frames at once, so the oldest came no sooner than the rest. A node now gathers only 32 MiB a core at a time. The same run then
+stalled for **2.0 s, which is still a miss**, and the new plan's first output came 10.6 s after the commit, against 8.8 s before. Two
+seconds is how long a consumer waits before it asks the next node, so something still holds up the oldest unit. We have not found what.
+Peak memory was 7.9 of 10 GB, and every output matched.
 
 ## Hundreds of nodes
 
@@ -81,4 +84,4 @@ should cost little, but that is untested. The cure is to place each frame within
 
 Three changes are for size, and come from reasoning, not from a measured failure. A frame's third candidate repeats with
 the ring, which bounds a node's peers under `dealt`. Sources call on every node every 10 s, so no block opens a link.
-Beyond 250 nodes, cuts and placements lie 2 ms further ahead for each node.
+Cuts and placements lie at least 2 ms ahead for each node.
