@@ -1,0 +1,122 @@
+"""A source, a consumer or the operator, as a process: `clients.py FOLDER ROLE NUMBER LIFE`.
+
+Each uses only the public Python package, and notes what it is about to do before it does it.
+"""
+
+import json
+import random
+import sys
+import threading
+import time
+from pathlib import Path
+
+import jobs
+import retune
+from record import Log, digest, lives, load, only
+
+LAYOUTS = [None, None, "dealt", "held-turn", "corner-turn", "fetched", "unfused"]
+
+
+def patiently(attempt):
+    """Opening gives up when no controller has answered for 15 s, as documented."""
+    while True:
+        try:
+            return attempt()
+        except retune.Unreachable:
+            log("unreachable")
+
+
+def source():
+    opened = patiently(lambda: connect().source(job.input, range(*job.slices[number])))
+    log("open", position=opened.position, life=life)
+    end = setup["end"] + number * 12345
+    while (first := opened.position) < end:
+        last = min(first + dice.randint(1, job.frame), end)
+        time.sleep(max(setup["clock"] + min(last, setup["paced"]) / setup["rate"] - time.time(), 0))
+        while last > setup["paced"] and not (folder / "burst").exists():
+            time.sleep(0.05)
+        log("send", end=last)
+        opened.send(job.samples(number, life, first, last))
+        if (folder / "faults").exists() and dice.random() < 0.01:
+            opened.flush()
+        log("acknowledged", position=opened.acknowledged)
+    log("closing", position=opened.position)
+    opened.close()
+    log("closed", position=opened.position)
+
+
+def consumer():
+    subscription, output, part = job.readers[number]
+    axes = {part[0]: range(*part[1:])} if part else {}
+    # Whole readers go on from the subscription's position, and sliced ones from their own.
+    got = [
+        e
+        for events in lives(load(folder, f"consumer{number}"), f"consumer{number}")
+        for e in only(events, "got")
+    ]
+    start = got[-1]["first"] + len(got[-1]["digests"]) if part and got else None
+    del got
+    opened = patiently(lambda: connect().read(output, subscription=subscription, start=start, **axes))
+    log("open", position=opened.position, asked=start)
+    while True:
+        first, asked = opened.position, time.time()
+        block = next(opened, None)
+        if block is None:
+            return log("end", position=opened.position)
+        log("got", first=first, waited=round(time.time() - asked, 4), digests=[digest(t) for t in block])
+        if (folder / "backlog").exists():
+            time.sleep(len(block) * job.spacing / setup["rate"] / 3)
+        elif (folder / "faults").exists() and dice.random() < 0.003:
+            opened.commit()
+            log("committed", position=opened.position)
+
+
+def attempt(what, action, **fields):
+    began = time.time()
+    try:
+        log(what, began=began, result=action(), **fields)
+    except (retune.ClusterError, ValueError) as error:
+        log(what, began=began, error=f"{type(error).__name__}: {error}", **fields)
+
+
+def switches(cluster):
+    while True:
+        time.sleep(dice.uniform(0.5, 3) * (0.2 if (folder / "backlog").exists() else setup["leisure"]))
+        layout, without = dice.choice(LAYOUTS), dice.sample(setup["nodes"], dice.choice([0, 0, 1]))
+        attempt("switch", lambda: cluster.switch(layout, without=without), layout=layout, without=without)  # noqa: B023
+
+
+def update(cluster, turns):
+    table = dice.choice(list(job.tables))
+    version = turns[table] = (turns[table] + 1) % jobs.VERSIONS
+    run = patiently(cluster.status)["run"]
+    late = dice.random() < 0.2 and run["ingested"] > 0 and run["floor"] > 0
+    later = (run.get("earliest_update") or 0) + dice.randrange(int(setup["rate"]))
+    at = dice.randrange(run["floor"]) if late else dice.choice([None, later])
+    fields = {"table": table, "version": version, "at": at, "late": late}
+    attempt("set", lambda: cluster.set_table(table, job.tables[table][version], at=at), **fields)
+
+
+def operator():
+    cluster, turns = patiently(connect), dict.fromkeys(job.tables, 0)
+    threading.Thread(target=switches, args=[cluster], daemon=True).start()
+    while not (folder / "quiet").exists():
+        time.sleep(dice.uniform(0.5, 4) * setup["leisure"])
+        update(cluster, turns)
+
+
+def connect():
+    return retune.Cluster(setup["cluster"])
+
+
+if __name__ == "__main__":
+    folder, role, number, life = Path(sys.argv[1]), sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
+    setup = json.loads((folder / "setup.json").read_text())
+    job = jobs.make(setup["job"], setup["seed"])
+    dice = random.Random(f"{setup['seed']} {setup['job']} {role} {number} {life}")
+    log = Log(folder, f"{role}{number}.{life:04}")
+    try:
+        {"source": source, "consumer": consumer, "operator": operator}[role]()
+    except Exception as error:  # noqa: BLE001
+        log("raised", error=f"{type(error).__name__}: {error}")
+        sys.exit(1)

@@ -1,0 +1,142 @@
+"""What is sent, and what must come back.
+
+A source's stream is a seeded sequence of picks from a few random blocks, which makes the right answer cheap.
+Each life of a source picks differently, as a live one would, so the output shows whose bytes were kept.
+"""
+
+import functools
+import zlib
+from pathlib import Path
+
+import model
+import numpy as np
+
+HERE = Path(__file__).absolute().parent
+BLOCK, PICKS, VERSIONS = 4096, 6, 3
+LANES, CHANNELS, TAPS, BEAMS = 32, 64, 8, 8
+INTEGRATE = BLOCK // CHANNELS
+
+
+class Job:
+    def __init__(self, name, seed):
+        self.name, self.seed = name, seed
+        self.random = np.random.default_rng([seed, zlib.crc32(name.encode())])
+
+    def pick(self, source, life, block):
+        return hash((self.seed, source, life, block)) // 7 % PICKS
+
+    def samples(self, source, life, first, end):
+        lanes = slice(*self.slices[source])
+        return np.concatenate(
+            [
+                self.blocks[self.pick(source, life, k)][max(first - k * BLOCK, 0) : end - k * BLOCK, lanes]
+                for k in range(first // BLOCK, (end - 1) // BLOCK + 1)
+            ]
+        )
+
+    def sent(self, source, starts, first, end):
+        """`starts` lists (position, life) for the lives that wrote a source's stream."""
+        return np.concatenate([self.samples(source, life, a, b) for a, b, life in spans(starts, first, end)])
+
+
+def spans(steps, first, end):
+    """Cuts [first, end) where a rising list of (position, value) changes."""
+    value = steps[0][1]
+    for position, following in steps:
+        if position >= end:
+            break
+        if position > first:
+            yield first, position, value
+            first = position
+        value = following
+    yield first, end, value
+
+
+class Chain(Job):
+    input, token_bytes, frame = "antennas", 2 * LANES, 32768
+    slices = ((0, 1), (1, 4), (4, 13), (13, 32))
+    spacing = BLOCK
+
+    def __init__(self, name, seed):
+        super().__init__(name, seed)
+        self.program = HERE / "../../programs" / ("search.toml" if name == "search" else "kestrel.toml")
+        self.defines = {
+            "antennas": LANES,
+            "channels": CHANNELS,
+            "taps": TAPS,
+            "beams": BEAMS,
+            "integrate": INTEGRATE,
+        }
+        self.blocks = self.random.integers(-128, 128, (PICKS, BLOCK, LANES, 2), np.int8)
+        gains = self.random.normal(0, 0.5, (VERSIONS, LANES, CHANNELS, 2)).astype(np.float32)
+        weights = self.random.integers(-128, 128, (VERSIONS, CHANNELS, BEAMS, LANES, 2), np.int8)
+        self.tables = {"gains": gains.view(np.complex64)[..., 0], "weights": weights}
+        self.readers = [("whole", "beams", None), ("part", "beams", ("beam", 2, 5))]
+        if name == "search":
+            self.readers += [("whole", "peaks", None), ("part", "peaks", ("beam", 7, 8))]
+
+    def answer(self, starts, versions, end):
+        weights = self.tables["weights"].astype(np.float32).view(np.complex64)[..., 0]
+        reach = BLOCK + (TAPS - 1) * CHANNELS
+
+        @functools.cache
+        def of_pair(one, other):
+            samples = np.concatenate([self.blocks[one], self.blocks[other]])[:reach]
+            return [model.correct(x, g) for x in [model.channelize(samples, CHANNELS, TAPS)] for g in gains]
+
+        def voltages(source, k, version):
+            lanes, first = slice(*self.slices[source]), k * BLOCK
+            (_, _, life), *others = spans(starts[source], first, first + reach)
+            if not others:
+                pair = self.pick(source, life, k), self.pick(source, life, k + 1)
+                return of_pair(*pair)[version][:, lanes]
+            x = model.channelize(self.sent(source, starts[source], first, first + reach), CHANNELS, TAPS)
+            return model.correct(x, gains[version][lanes])
+
+        gains = self.tables["gains"]
+        by_spectrum = {t: [(-(-at // CHANNELS), v) for at, v in steps] for t, steps in versions.items()}
+        beams = np.empty((max((end - reach) // BLOCK + 1, 0), BEAMS, CHANNELS), np.float32)
+        for k in range(len(beams)):
+            total, base = 0, k * INTEGRATE
+            for a, b, g in spans(by_spectrum["gains"], base, base + INTEGRATE):
+                v = np.concatenate([voltages(source, k, g) for source in range(len(self.slices))], axis=1)
+                for c, d, w in spans(by_spectrum["weights"], a, b):
+                    total = total + model.power(weights[w], v[:, :, c - base : d - base])
+            beams[k] = total
+        return {"beams": beams, "peaks": model.peaks(beams, INTEGRATE) if len(beams) else beams[:, :, 0]}
+
+
+class Loop(Job):
+    input, token_bytes, frame = "words", 4 * LANES, 8192
+    slices = ((0, 5), (5, 32))
+    program, defines = HERE / "loop.toml", {}
+    readers = (("whole", "sums", None), ("part", "sums", ("lane", 3, 9)))
+    spacing, delay = 1000, 9001
+
+    def __init__(self, name, seed):
+        super().__init__(name, seed)
+        self.blocks = self.random.integers(0, 2**32, (PICKS, BLOCK, LANES), np.uint32)
+        self.tables = {"key": self.random.integers(0, 2**32, (VERSIONS, LANES), np.uint32)}
+
+    def answer(self, starts, versions, end):
+        back, total = np.zeros((self.delay, LANES), np.uint32), np.uint32(0)
+        left, sums = back[:0], [back[:0]]
+        for first in range(0, end, self.delay):
+            last = min(first + self.delay, end)
+            fresh = np.hstack([self.sent(s, starts[s], first, last) for s in range(len(self.slices))])
+            keys = [
+                np.tile(self.tables["key"][v], (b - a, 1)) for a, b, v in spans(versions["key"], first, last)
+            ]
+            stirred, total = model.stir(fresh, np.concatenate(keys), back[: last - first], total)
+            back, left = stirred * np.uint32(3), np.concatenate([left, stirred])
+            whole = len(left) // self.spacing * self.spacing
+            sums.append(left[:whole].reshape(-1, self.spacing, LANES).sum(axis=1, dtype=np.uint32))
+            left = left[whole:]
+        return {"sums": np.concatenate(sums)}
+
+
+JOBS = {"standard": Chain, "search": Chain, "feedback": Loop, "fixed": Chain}
+
+
+def make(name, seed):
+    return JOBS[name](name, seed)

@@ -1,0 +1,354 @@
+"""Judges a record against the promises of promises.md. It never talks to a cluster.
+
+Each check gives (how many cases it saw, a figure, what was wrong).
+"""
+
+import functools
+import itertools
+import json
+import re
+import statistics
+
+import jobs
+from machine import DISK_MIB, MEMORY_MIB
+from record import digest, lives, load, only
+
+MIB = 2**20
+
+
+class Record:
+    def __init__(self, folder):
+        self.setup = json.loads((folder / "setup.json").read_text())
+        self.job = jobs.make(self.setup["job"], self.setup["seed"])
+        logs = load(folder)
+        self.trial, self.orders = logs["trial"], [e for life in lives(logs, "operator0") for e in life]
+        self.sources = [lives(logs, f"source{n}") for n in range(len(self.job.slices))]
+        self.consumers = [lives(logs, f"consumer{n}") for n in range(len(self.job.readers))]
+        self.listed = [
+            v for e in only(self.trial, "tables") for v in e["version"] if v["origin"] != "the program"
+        ]
+        self.updates = [e for e in only(self.orders, "set") if "result" in e]
+
+    def openings(self, source):
+        """The lives that opened, in the order in which they did."""
+        return sorted(((only(e, "open")[0], e) for e in source if only(e, "open")), key=lambda p: p[0]["t"])
+
+    @property
+    def end(self):
+        closed = [e["position"] for source in self.sources for life in source for e in only(life, "closing")]
+        sent = [
+            max((e["end"] for life in source for e in only(life, "send")), default=0)
+            for source in self.sources
+        ]
+        return min(closed + sent)
+
+    def versions(self):
+        """The acknowledged updates, and those that failed in doubt but which the cluster lists."""
+        steps = {table: {0: 0} for table in self.job.tables}
+        for update in self.updates:
+            steps[update["table"]][update["result"]] = update["version"]
+        known = {
+            v["blake3"]: steps[v["table"]][v["from"]] for v in self.listed if v["from"] in steps[v["table"]]
+        }
+        in_doubt = [e for e in only(self.orders, "set") if "error" in e and not e["late"]]
+        for listed in self.listed:
+            table, at = listed["table"], listed["from"]
+            if tried := [e["version"] for e in in_doubt if e["table"] == table and e["at"] in (at, None)]:
+                steps[table].setdefault(at, known.get(listed["blake3"], tried[-1]))
+        return {table: sorted(each.items()) for table, each in steps.items()}
+
+    @functools.cached_property
+    def expected(self):
+        starts = []
+        for source in self.sources:
+            starts.append([(0, 0)])
+            for opened, _ in self.openings(source):
+                starts[-1] = [s for s in starts[-1] if s[0] < opened["position"]]
+                starts[-1].append((opened["position"], opened["life"]))
+        answer = self.job.answer(starts, self.versions(), self.end)
+        return [
+            [digest(token[slice(*part[1:])] if part else token) for token in answer[output]]
+            for _, output, part in self.job.readers
+        ]
+
+    def got(self, consumer):
+        return [e for life in self.consumers[consumer] for e in only(life, "got")]
+
+    def faults(self, pattern):
+        return [e for e in only(self.trial, "fault") if re.search(pattern, e["name"])]
+
+
+def acknowledged(life):
+    return max((e["position"] for e in only(life, "acknowledged", "closed")), default=0)
+
+
+def bits(r):
+    seen, wrong = 0, []
+    for n, expected in enumerate(r.expected):
+        pairs = [pair for e in r.got(n) for pair in enumerate(e["digests"], e["first"])]
+        seen += len(pairs)
+        if bad := [k for k, found in pairs if k >= len(expected) or expected[k] != found]:
+            wrong.append(f"consumer{n}: {len(bad)} wrong tokens, from {bad[0]} to {bad[-1]}")
+    return seen, "", wrong
+
+
+def order(r):
+    seen, wrong = 0, []
+    for n, consumer in enumerate(r.consumers):
+        for life in consumer:
+            for e in only(life, "open", "got"):
+                if e["what"] == "open":
+                    position = e["position"]
+                    continue
+                seen += 1
+                if e["first"] != position:
+                    wrong.append(f"consumer{n} got {e['first']} in place of {position}")
+                position = e["first"] + len(e["digests"])
+    return seen, "", wrong
+
+
+def resumption(r):
+    seen, wrong = 0, []
+    for n, consumer in enumerate(r.consumers):
+        reached = committed = 0
+        for e in (e for life in consumer for e in life):
+            if e["what"] == "got":
+                reached = max(reached, e["first"] + len(e["digests"]))
+            elif e["what"] == "committed":
+                committed = e["position"]
+            elif e["what"] == "open":
+                seen += reached > 0
+                if not committed <= e["position"] <= reached or e["asked"] not in (None, e["position"]):
+                    wrong.append(
+                        f"consumer{n} resumed at {e['position']}; had {reached}, committed {committed}"
+                    )
+    return seen, "", wrong
+
+
+def ending(r):
+    ends = [
+        (n, e["position"]) for n, each in enumerate(r.consumers) for life in each for e in only(life, "end")
+    ]
+    wrong = [
+        f"consumer{n} ended at {at}, not {len(r.expected[n])}" for n, at in ends if at != len(r.expected[n])
+    ]
+    for n, _ in ends:
+        if missing := set(range(len(r.expected[n]))).difference(
+            *(range(e["first"], e["first"] + len(e["digests"])) for e in r.got(n))
+        ):
+            wrong.append(f"consumer{n} never got token {min(missing)}")
+    return len(ends), "", wrong
+
+
+def takeover(r):
+    """An earlier life's acknowledgement, however late, must lie below where every later one began."""
+    seen, wrong = 0, []
+    for n, source in enumerate(r.sources):
+        safe = sent = 0
+        for opened, life in r.openings(source):
+            seen += sent > 0
+            if not safe <= opened["position"] <= sent:
+                wrong.append(
+                    f"source{n}.{opened['life']} began at {opened['position']}; acked {safe}, sent {sent}"
+                )
+            safe, sent = max(safe, acknowledged(life)), max([sent, *(e["end"] for e in only(life, "send"))])
+    return seen, "", wrong
+
+
+def survival(pattern):
+    def check(r):
+        seen = len(r.faults(pattern))
+        return seen, "", (takeover(r)[2] + bits(r)[2] + ending(r)[2] + progress(r)[2]) if seen else []
+
+    return check
+
+
+def progress(r):
+    times = [e["seconds"] for e in only(r.trial, "recovered")]
+    wrong = [e["error"] for e in only(r.trial, "stuck")] + [
+        f"{e['names']} died" for e in only(r.trial, "died")
+    ]
+    return len(times) + len(wrong), f"slowest {max(times, default=0)} s", wrong
+
+
+def repair(r):
+    wrong = [
+        f"{e['error']}: {e['status']['single_copies']} single copies; {e['status']['waiting_for'][:1]}"
+        for e in only(r.trial, "unrepaired")
+    ]
+    seen, _, lost = survival("in_turn")(r)
+    return seen + len(wrong), "", wrong + lost
+
+
+def restart(r):
+    return len(r.faults("kill|empty|stale|power")), "", [e["error"] for e in only(r.trial, "up failed")]
+
+
+def silence(r):
+    """Only a source that has been replaced, or has passed the stream's end, may be told off."""
+    wrong = [e["error"] for each in r.consumers for life in each for e in only(life, "raised")]
+    for source in r.sources:
+        for number, life in enumerate(source):
+            past_the_end = any(e["end"] >= r.setup["end"] for each in source for e in only(each, "send"))
+            for e in only(life, "raised"):
+                replaced = any(later and later[0]["t"] < e["t"] + 1 for later in source[number + 1 :])
+                replaced |= (
+                    number + 1 < len(source)
+                    and re.search("later|took over|taken over", e["error"]) is not None
+                )
+                if not replaced and not past_the_end:
+                    wrong.append(e["error"])
+    return len(only(r.trial, "fault")), "", wrong + [e["error"] for e in only(r.orders, "raised")]
+
+
+def stalls(name):
+    def check(r):
+        natural = r.job.frame / r.setup["rate"] if name == "calm" else 0
+        phases = [(e["began"], e["t"]) for e in only(r.trial, "phase") if e["name"] == name]
+        waits = [e for n in range(len(r.consumers)) for e in r.got(n)[1:]]
+        found = []
+        for e in only(r.orders, "switch"):
+            for last in (
+                last for first, last in phases if "result" in e and first < e["began"] and e["t"] < last
+            ):
+                near = [
+                    w for w in waits if e["began"] < w["t"] < last and w["t"] - w["waited"] < e["t"] + 0.5
+                ]
+                found.append((max((w["waited"] for w in near), default=0) - natural, e))
+        hiccups = [e["seconds"] for e in only(r.trial, "hiccup") if any(a < e["t"] < b for a, b in phases)]
+        figure = f"longest {max((s for s, _ in found), default=0):.2f} s, own hiccup {max(hiccups, default=0):.2f} s"
+        return (
+            len(found),
+            figure,
+            [f"{s:.2f} s at epoch {e['result']} ({e['layout']})" for s, e in found if s > 0.5],
+        )
+
+    return check
+
+
+def epochs(r):
+    found = [e["result"] for e in only(r.orders, "switch") if "result" in e]
+    return len(found), "", [f"epoch {b} after {a}" for a, b in itertools.pairwise(found) if b <= a]
+
+
+def full_store(r):
+    found = only(r.trial, "full")
+    # A block is admitted if it begins below the limit.
+    over = [e for e in found if e["ingested"] >= e["limit"] + r.job.frame]
+    wrong = [f"{e['ingested']} taken, beyond {e['limit']}" for e in over]
+    return len(found), "", wrong + ["status was waiting for nothing" for e in found if not e["waiting"]]
+
+
+def updates(r):
+    listed = {(v["table"], v["from"]) for v in r.listed}
+    acting = [e for e in r.updates if e["result"] < r.end]
+    wrong = [f"asked {e['at']}, got {e['result']}" for e in r.updates if e["at"] not in (None, e["result"])]
+    if only(r.trial, "tables"):
+        wrong += [
+            f"{e['table']} at {e['result']} is lost"
+            for e in r.updates
+            if (e["table"], e["result"]) not in listed
+        ]
+    return len(acting), "", wrong + (bits(r)[2] if acting else [])
+
+
+def refusals(r):
+    found = [e for e in only(r.orders, "set") if e["late"] or r.job.name == "fixed"]
+    return len(found), "", [f"{e['table']} was accepted at {e['result']}" for e in found if "result" in e]
+
+
+def leaderless(r):
+    """Of a stream that had caught up, and whose horizon had had its 5 s of lead."""
+    seen, wrong = 0, []
+    for before, e in itertools.pairwise(only(r.trial, "flowing", "leaderless", "fault")):
+        pausing = r.setup["clock"] + r.setup["paced"] / r.setup["rate"]
+        if (before["what"], e["what"]) == ("flowing", "leaderless") and e["t"] + 3 < pausing:
+            seen += 1
+            acks = [a for life in r.sources[0] for a in only(life, "acknowledged")]
+            taken = [b for a, b in itertools.pairwise(acks) if b["position"] > a["position"]]
+            for what, events in (("acknowledgement", taken), ("output", r.got(0))):
+                if not any(e["t"] + 1.5 < each["t"] < e["t"] + 3 for each in events):
+                    wrong.append(f"no {what} from 1.5 to 3 s after the controllers died")
+    return seen, "", wrong
+
+
+def allowances(r):
+    samples = [e for e in only(r.trial, "usage") if e["name"].startswith("node")]
+    memory, disk = (max((e[key] for e in samples), default=0) / MIB for key in ("memory", "disk"))
+    wrong = [f"{memory:.0f} MiB resident"] * (memory > MEMORY_MIB) + [f"{disk:.0f} MiB stored"] * (
+        disk > DISK_MIB + 1
+    )
+    return len(samples), f"most {memory:.0f} MiB", wrong
+
+
+def flat(key, slack, unit):
+    """The median of the last quarter of a long life may exceed that of its second by a fifth, plus `slack`."""
+
+    def check(r):
+        series, figures, wrong = {}, [], []
+        samples = only(r.trial, "usage") if r.setup["soak"] else []
+        for e in samples:
+            series.setdefault((e["name"], key == "disk" or e["pid"]), []).append(e[key] / unit)
+        longest = max(map(len, series.values()), default=0)
+        for (name, _), values in sorted(series.items()):
+            if len(values) >= max(longest / 2, 8) and any(values):
+                quarter = len(values) // 4
+                early, late = (
+                    statistics.median(values[quarter : 2 * quarter]),
+                    statistics.median(values[-quarter:]),
+                )
+                figures.append(f"{name} {early:.0f}>{late:.0f}")
+                if late > 1.2 * early + slack:
+                    wrong.append(f"{name} grew from {early:.0f} to {late:.0f}")
+        return len(figures), ", ".join(figures), wrong
+
+    return check
+
+
+CHECKS = {
+    1: survival("empty_node"),
+    2: survival("cut_power"),
+    3: bits,
+    4: order,
+    5: stalls("calm"),
+    6: stalls("backlog"),
+    7: survival(""),
+    8: full_store,
+    9: survival("stale_node"),
+    10: takeover,
+    11: ending,
+    12: resumption,
+    13: silence,
+    14: restart,
+    15: repair,
+    16: survival("leader|etcd"),
+    17: survival("isolate|deafen"),
+    18: leaderless,
+    19: updates,
+    20: refusals,
+    21: epochs,
+    22: progress,
+    23: allowances,
+    24: flat("memory", 16, MIB),
+    25: flat("files", 20, 1),  # A controller that becomes leader gains a link with each node and client.
+    26: flat("disk", 64, MIB),
+}
+
+
+def report(records):
+    """Prints the table, and tells whether every promise that was tested was kept."""
+    promises = re.findall(r"^\| (\d+) \| (.*?) \|", (jobs.HERE / "promises.md").read_text(), re.MULTILINE)
+    kept = True
+    for number, words in promises:
+        check = CHECKS.get(int(number))
+        results = [(r.job.name, *check(r)) for r in records] if check else []
+        seen = sum(result[1] for result in results)
+        wrong = [f"{name}: {each}" for name, _, _, complaints in results for each in complaints]
+        kept &= not wrong
+        verdict = "BROKEN" if wrong else "kept" if seen else "not tested here"
+        print(f"{number:>3} {verdict:<15} {seen or '':>7}  {words[:100]}")
+        for line in [f"{name}: {figure}" for name, count, figure, _ in results if count and figure] + wrong[
+            :8
+        ]:
+            print(f"{'':30}{'! ' * (line in wrong)}{line.strip()[:400]}")
+    return kept
