@@ -26,8 +26,10 @@ pub struct Header {
     head_checksum: u32,
 }
 
+pub const CHECKSUM: crc_fast::CrcAlgorithm = crc_fast::CrcAlgorithm::Crc32Iscsi;
+
 pub fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+    crc_fast::checksum(CHECKSUM, bytes) as u32
 }
 
 fn check_sizes(head_bytes: usize, body_bytes: usize, limits: &Limits) -> Result<(), LinkError> {

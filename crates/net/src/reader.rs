@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use crc_fast::Digest;
 use retune_buffer::Buffer;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
-use crate::frame::{HEADER_BYTES, Header};
+use crate::frame::{CHECKSUM, HEADER_BYTES, Header};
 use crate::meter::Meter;
 use crate::transport::Transport;
 use crate::{Limits, LinkError};
@@ -19,6 +20,8 @@ use crate::{Limits, LinkError};
 /// How far each connection reads ahead. Messages no larger need no room in the intake, so that bulk
 /// data on other links never holds them up.
 const SMALL_BYTES: usize = 4 << 10;
+/// A body is read in stretches that are still in the core's cache when they are summed.
+const STRETCH_BYTES: usize = 256 << 10;
 /// A message that gains less than `TRICKLE_BYTES` in a `TICK` is stalled.
 const TICK: Duration = Duration::from_millis(500);
 const TRICKLE_BYTES: usize = 1 << 10;
@@ -56,6 +59,7 @@ impl Intake {
 pub struct Received<M> {
     pub message: M,
     pub body: Bytes,
+    pub checksum: u32,
     /// Held until the shell has taken the message.
     _room: Option<OwnedSemaphorePermit>,
 }
@@ -81,26 +85,33 @@ impl<'a> Reader<'a> {
             self.meter.received(self.unread.end);
         }
         let mut header = [0; HEADER_BYTES];
-        self.fill(&mut header, false).await?;
+        self.fill(&mut header, false, |_| {}).await?;
         let header = Header::parse(&header, self.limits)?;
 
         let bytes = header.head_bytes + header.body_bytes;
         let large = bytes > SMALL_BYTES;
         let room = if large { Some(self.intake.reserve(bytes).await) } else { None };
         let mut head = vec![0; header.head_bytes];
-        self.fill(&mut head, large).await?;
+        self.fill(&mut head, large, |_| {}).await?;
         let message = header.decode(&head)?;
-        let mut body = Bytes::new();
+        let (mut body, mut checksum) = (Bytes::new(), 0);
         if header.body_bytes > 0 {
-            let mut buffer = Buffer::new(header.body_bytes);
-            self.fill(&mut buffer, large).await?;
-            body = buffer.freeze();
+            let (mut buffer, mut digest) = (Buffer::new(header.body_bytes), Digest::new(CHECKSUM));
+            self.fill(&mut buffer, large, |bytes| digest.update(bytes)).await?;
+            (body, checksum) = (buffer.freeze(), digest.finalize() as u32);
         }
-        Ok(Received { message, body, _room: room })
+        Ok(Received { message, body, checksum, _room: room })
     }
 
-    async fn fill(&mut self, into: &mut [u8], holds_room: bool) -> Result<(), LinkError> {
+    /// Shows each stretch to `see` as it arrives.
+    async fn fill(
+        &mut self,
+        into: &mut [u8],
+        holds_room: bool,
+        mut see: impl FnMut(&[u8]),
+    ) -> Result<(), LinkError> {
         let mut filled = self.take_unread(into);
+        see(&into[..filled]);
         if filled == into.len() {
             return Ok(());
         }
@@ -111,12 +122,16 @@ impl<'a> Reader<'a> {
             let direct = rest.len() >= SMALL_BYTES;
             // A slow message wakes us for every packet, or we could not tell it from a stalled one.
             let promised = if direct && !slow { rest.len() } else { 1 };
-            let read = self.transport.read(if direct { rest } else { &mut self.ahead }, promised);
+            let stretch = rest.len().min(STRETCH_BYTES);
+            let read =
+                self.transport.read(if direct { &mut rest[..stretch] } else { &mut self.ahead }, promised);
             if let Ok(count) = timeout_at(tick, read).await {
                 let count = count?;
                 self.meter.received(count);
                 self.unread = 0..if direct { 0 } else { count };
-                filled += if direct { count } else { self.take_unread(&mut into[filled..]) };
+                let count = if direct { count } else { self.take_unread(&mut into[filled..]) };
+                see(&into[filled..][..count]);
+                filled += count;
                 continue;
             }
             // Ticks are counted, not timed, so that a pause of our own is not held against the peer.

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use crate::connection::{Connection, Exchange, Report};
 use crate::frame::{self, Kind};
 use crate::reader::Intake;
+use crate::reader::Received;
 use crate::{Limits, LinkError, Listener, Right, Security, Traffic};
 
 /// When this many messages wait for the shell, reading stops.
@@ -24,8 +25,17 @@ const REPORTS: usize = 1024;
 
 #[derive(Debug)]
 pub enum Event<L, M> {
-    Message { link: L, message: M, body: Bytes },
-    Lost { link: L, why: LinkError },
+    /// With the CRC-32C of the body as it arrived, for its owner to compare.
+    Message {
+        link: L,
+        message: M,
+        body: Bytes,
+        checksum: u32,
+    },
+    Lost {
+        link: L,
+        why: LinkError,
+    },
 }
 
 /// `L` names links, and `M` is the type of message. It must be used within a tokio runtime.
@@ -183,7 +193,8 @@ where
             Report::Received(received) => {
                 let needed = (self.needs)(&received.message);
                 if right.allows(needed) {
-                    return Some(Event::Message { link, message: received.message, body: received.body });
+                    let Received { message, body, checksum, .. } = received;
+                    return Some(Event::Message { link, message, body, checksum });
                 }
                 let reason =
                     format!("that needs the right `{needed}`, and these credentials are for `{right}`");

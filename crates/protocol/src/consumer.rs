@@ -8,6 +8,7 @@ use retune_buffer::Buffer;
 use retune_compiler::NodeId;
 use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId, gather};
 
+use crate::block::checksum;
 use crate::failure::{Failure, check_run, find_endpoint};
 use crate::frames::input_width;
 use crate::machine::ms;
@@ -359,7 +360,7 @@ impl Machine for Consumer {
         let message = self.up.receive(now, link, message);
         self.digest();
         if let (Link::Node(node), Some(Message::Answer { id, crc, epoch })) = (link, message)
-            && let Some(((), part)) = self.puller.answer(&mut self.up, node, id, crc, body)
+            && let Some(((), part)) = self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
             && let Some(reading) = &mut self.reading
         {
             reading.accept(part, epoch.unwrap_or(0), self.up.now);

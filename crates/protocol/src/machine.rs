@@ -44,6 +44,11 @@ pub trait Machine {
 
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes);
 
+    /// The same, from a shell that took the body's checksum on the way in, which saves a pass over cold memory.
+    fn receive_summed(&mut self, now: Time, link: Link, message: Message, body: Bytes, _checksum: u32) {
+        self.receive(now, link, message, body)
+    }
+
     /// The link broke, or could not be dialled.
     fn lost(&mut self, now: Time, link: Link);
 

@@ -11,7 +11,7 @@ use retune_buffer::Buffer;
 use retune_compiler::NodeId;
 use retune_graph::{Name, Part, Writer, gather};
 
-use crate::block::{Hash, Key};
+use crate::block::{Hash, Key, checksum};
 use crate::failure::{Failure, check_run};
 use crate::frames::frame_tokens;
 use crate::machine::ms;
@@ -140,7 +140,9 @@ impl Machine for Retriever {
         self.digest();
         match (link, message) {
             (Link::Node(node), Some(Message::Answer { id, crc, .. })) => {
-                if let Some((ticket, part)) = self.puller.answer(&mut self.up, node, id, crc, body) {
+                if let Some((ticket, part)) =
+                    self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
+                {
                     self.stretches.entry(ticket).and_modify(|(_, parts)| parts.push(part));
                 }
             }

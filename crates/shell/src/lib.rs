@@ -104,7 +104,9 @@ impl Links {
         for event in event.into_iter().chain(std::iter::from_fn(|| self.board.try_next()).take(BATCH)) {
             watch(&event);
             match event {
-                Event::Message { link, message, body } => machine.receive(clock.now(), link, message, body),
+                Event::Message { link, message, body, checksum } => {
+                    machine.receive_summed(clock.now(), link, message, body, checksum)
+                }
                 Event::Lost { link, why } => {
                     tracing::debug!(?link, %why, "lost a link");
                     machine.lost(clock.now(), link);

@@ -41,7 +41,7 @@ async fn echo(security: Security, limits: Limits) -> String {
     let (mut board, address) = server(security, limits).await;
     tokio::spawn(async move {
         loop {
-            if let Event::Message { link, message, body } = board.next().await {
+            if let Event::Message { link, message, body, .. } = board.next().await {
                 board.send(link, &message, body);
             }
         }
@@ -51,7 +51,7 @@ async fn echo(security: Security, limits: Limits) -> String {
 
 async fn next(board: &mut Board) -> Result<(Link, u64, Bytes), LinkError> {
     match tokio::time::timeout(Duration::from_secs(60), board.next()).await.expect("nothing happened") {
-        Event::Message { link, message, body } => Ok((link, message, body)),
+        Event::Message { link, message, body, .. } => Ok((link, message, body)),
         Event::Lost { why, .. } => Err(why),
     }
 }

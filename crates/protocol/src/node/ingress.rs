@@ -35,7 +35,7 @@ impl Node {
             }
     }
 
-    fn admit(&self, item: Item, bytes: &[u8]) -> Result<(), Refusal> {
+    fn admit(&self, item: Item, is_intact: bool, bytes: &[u8]) -> Result<(), Refusal> {
         let Item { label, settled } = item;
         let is_roomy =
             self.holdings.writing_bytes == 0 || self.holdings.writing_bytes + bytes.len() <= self.room() / 2;
@@ -43,7 +43,8 @@ impl Node {
             || !self.is_wanted(label)
             || !is_roomy
             || bytes.is_empty()
-            || !label.describes(bytes)
+            || bytes.len() != label.len
+            || !is_intact
         {
             return Err(Refusal::NotNow);
         }
@@ -65,8 +66,8 @@ impl Node {
         if label.incarnation < fence && !is_final { Err(Refusal::Fenced) } else { Ok(()) }
     }
 
-    pub(super) fn put(&mut self, from: Option<Link>, item: Item, bytes: Bytes) {
-        let outcome = self.admit(item, &bytes).and_then(|()| self.holdings.put(item, bytes, from));
+    pub(super) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, bytes: Bytes) {
+        let outcome = self.admit(item, is_intact, &bytes).and_then(|()| self.holdings.put(item, bytes, from));
         match (from, outcome, self.receipt()) {
             (Some(link), Ok(Some(label)), Some(receipt)) => {
                 self.up.send(link, Message::Stored { label, receipt })

@@ -30,7 +30,7 @@ use self::serve::Demand;
 use self::snapshots::Snapshots;
 use self::tables::Tables;
 use self::work::Tag;
-use crate::block::{Hash, Key, Label, SourceId};
+use crate::block::{Hash, Key, Label, SourceId, checksum};
 use crate::outlook::{Build, Outlook};
 use crate::report::Meters;
 use crate::uplink::{News, Uplink};
@@ -158,13 +158,15 @@ impl Node {
         (allowance / 4 * 3).saturating_sub(kernels).max(allowance / 8)
     }
 
-    fn dispatch(&mut self, link: Link, message: Message, body: Bytes) {
+    /// `sum` is the checksum of a body that came from elsewhere.
+    fn dispatch(&mut self, link: Link, message: Message, body: Bytes, sum: Option<u32>) {
+        let is_intact = |crc| sum.is_none_or(|sum| sum == crc);
         let is_current = |run| self.up.view().run_id() == Some(run);
         match (message, link) {
             (Message::Want(want), _) => self.want(link, want),
             (Message::Cancel { id }, _) => self.cancel((link, id)),
             (Message::Answer { id, crc, .. }, Link::Node(from)) => {
-                match self.work.puller.answer(&mut self.up, from, id, crc, body) {
+                match self.work.puller.answer(&mut self.up, from, id, is_intact(crc), body) {
                     Some((Tag::Snapshot(key), part)) => {
                         self.snapshots.arrived(&self.up, &self.work.puller, &mut self.holdings, key, part)
                     }
@@ -175,8 +177,8 @@ impl Node {
             // A new placement has passed it over, so whoever wants the result no longer asks it.
             (Message::Word(word), _) if !self.is_candidate(word.by, word.job) => {}
             (Message::Word(word), _) if is_current(word.run) => self.work.heard(&mut self.up, word),
-            (Message::Put(item), _) => self.put(Some(link), item, body),
-            (Message::Fetched(item), Link::Node(_)) => self.put(None, item, body),
+            (Message::Put(item), _) => self.put(Some(link), item, is_intact(item.label.crc), body),
+            (Message::Fetched(item), Link::Node(_)) => self.put(None, item, is_intact(item.label.crc), body),
             (Message::Settled { label, holders }, _) => self.settled(label, holders),
             (Message::Stored { label, receipt }, Link::Node(_)) => self.stored(link, label, receipt),
             (Message::Refused { label, .. }, Link::Node(_)) => self.repair.copied(label.key),
@@ -270,7 +272,7 @@ impl Node {
     fn settle(&mut self) {
         loop {
             while let Some((link, message, body)) = self.up.loopback.pop_front() {
-                self.dispatch(link, message, body);
+                self.dispatch(link, message, body, None);
             }
             let mut has_new_chunks = false;
             while let Some(key) = self.stirred.pop_first() {
@@ -337,10 +339,15 @@ impl Machine for Node {
     type Effect = Effect;
 
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
+        let sum = checksum(&body);
+        self.receive_summed(now, link, message, body, sum);
+    }
+
+    fn receive_summed(&mut self, now: Time, link: Link, message: Message, body: Bytes, sum: u32) {
         let message = self.up.receive(now, link, message);
         self.digest();
         if let Some(message) = message.filter(Message::is_plausible) {
-            self.dispatch(link, message, body);
+            self.dispatch(link, message, body, Some(sum));
         }
     }
 

@@ -12,7 +12,7 @@ use retune_compiler::NodeId;
 use retune_graph::{Name, Part, StreamId};
 
 use self::ask::Ask;
-use crate::block::{Key, checksum};
+use crate::block::Key;
 use crate::machine::ms;
 use crate::report::Waiting;
 use crate::route::{Origin, Route, Router};
@@ -126,13 +126,13 @@ impl<T: Copy + Ord> Puller<T> {
         up: &mut Uplink,
         from: NodeId,
         id: u64,
-        crc: u32,
+        is_intact: bool,
         bytes: Bytes,
     ) -> Option<(T, Part)> {
         let ask = self.asks.get_mut(&id)?;
         ask.forget(from);
         let expected = up.outlook.run.as_ref()?.graph.bytes(&ask.route.name);
-        if bytes.len() != expected || (up.me != Some(from) && checksum(&bytes) != crc) {
+        if bytes.len() != expected || !is_intact {
             tracing::warn!(node = up.view().roster.name(from), "an answer arrived damaged");
             ask.send(up);
             return None;
