@@ -243,8 +243,10 @@ impl Work {
             }
         }
         home.runnable.get_or_insert(up.now);
+        // One that lacks a part was passed over for being slow, and would be slower still to fetch it.
+        let enough = if hedging && here == whole { here } else { here.div_ceil(2) };
         let has_it_too = |&node: &NodeId| {
-            up.view().roster.is_alive(node) && settled_bytes(holdings, home.frame, Some(node)) * 2 >= here
+            up.view().roster.is_alive(node) && settled_bytes(holdings, home.frame, Some(node)) >= enough
         };
         let ahead: Nodes = ahead.into_iter().filter(has_it_too).collect();
         if ahead.is_empty() {
