@@ -1,4 +1,6 @@
 //! The tuner in a closed loop with a made-up cluster, under made-up troubles and under recorded noise.
 
 mod cases;
+mod naive;
 mod plant;
+mod traces;
