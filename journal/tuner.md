@@ -1,0 +1,79 @@
+# The tuner
+
+**The problem.** Follow a node that slows down within seconds, and do nothing for a day under noise that, over any two
+seconds, looks just the same.
+
+## Two moves instead of one
+
+The standard chain's best plan names no node, and the holders of a frame already take its work from each other. So nearly all
+that a change of speed calls for is new shares of input, which cost one entry in the view. We let those follow the present, and
+make a switch go by what a node can be *depended on* for. Shares do sometimes change under noise, and the tables count them.
+
+## The naive rule
+
+Mean speeds over a short window, the best plan for those, and a threshold on the predicted gain
+(`crates/tuner/tests/main/naive.rs`). It is even told the true costs. Both rules ran in a closed loop on speeds recorded from
+real nodes (`crates/tuner/traces`). Each cell is switches + changes of shares.
+
+| trace | chain | naive: 2 s, 10% | naive: 10 s, 25% | the tuner |
+|---|---|--:|--:|--:|
+| pauses, 76 s | standard | 0 + 70 | 0 + 6 | 0 + 6 |
+| | search | 42 + 2 | 14 + 3 | 0 + 4 |
+| crowded cores, 185 s | standard | 0 + 146 | 0 + 24 | 0 + 43 |
+| | search | 98 + 10 | 68 + 4 | 0 + 43 |
+| drift, 72 s | standard | 0 + 68 | 0 + 14 | 0 + 27 |
+| | search | 40 + 2 | 35 + 0 | 0 + 27 |
+
+On the search chain the naive rule moves the baseline to whichever node looks fastest, every two seconds: the gain that it sees
+comes from the shares, but it credits the whole proposal. A longer window and a higher threshold hardly help. The tuner compares a
+new plan with the old one *at its best shares*, and that alone removes most of the thrash.
+
+Our own first version (7a4c69d) thrashed too. It mended any share that was 25% off, and made 7 changes in 10 s on equal nodes,
+because one task's processor time varies that much with what shares its core. That part of speed is now averaged, and only the
+part of a core that a node is granted may jump.
+
+## Links and disks
+
+A node with a bad link looks idle and fast, and a link that nobody fills shows no limit. What we tried, on 12 nodes with every link
+or disk limited and then one cut to a fifth:
+
+| rule | what happened |
+|---|---|
+| Late receipts, then blame by the counters (7a4c69d) | In overload it blamed the disks of half the nodes, which were in memory. On link-bound machines shares swung between 0.2% and 18%. |
+| And the *wait* must stand out from a good node's (abcdd73) | The right link was found in 4 s. But its neighbours queued, their waits stood out too, and most were blamed in turn: 51 s to recover. |
+| The *rate* must stand out, with the same small share for the slow node | Not run alone: with the rule before, the slow node's rare frames already made p99 2.6 s. A holder gets two frames in a row. |
+| The rate must stand out, and a node too slow for a frame is only on trial | Delay under 2 s after 7 s for a link, and 9 s for a disk. |
+
+A probe must cost nothing, or it has to be rare, and then recovery is slow. Hence the trial: the slow node gets a third copy, and
+is measured as before.
+
+We subtracted the processor's part from a disk's busy time, to keep from blaming a disk in memory. On a node that was also
+fetching input this made a slow disk look mended. Now nothing is subtracted, and a disk that does twice what the processors can
+take in is never blamed.
+
+Limits that hold for all nodes alike count in the choice of plan, but not in the shares. They may be one shared disk, and equal shares
+would then only burden the slow processors.
+
+## What a day of noise showed
+
+- One pause in 400 lasts the 3 s that mark a node down. Any plan that named it switched twice, about every three minutes. A silent node
+  now keeps its shards for 1.5 s more, and a returning one causes a switch only for a gain.
+- The simulator at first charged a pause to the task as processor time. That is wrong for a stopped process, and we mended it. But it
+  is what a stopped virtual machine does, and it caused 8 switches in 18 minutes. So one task now counts for at most 2.5 times the usual.
+- A second of backlog was taken to mean that a plan was at its limit, even where one unit takes a second. A sound switch was then undone.
+- What a structure had cost was forgotten after an hour, so a plan that the model flatters would have been tried hourly. It now gets
+  another chance only from a plan that cannot keep up.
+
+## The model
+
+On a busy machine real costs were 1.4 to 2 times the compiler's guesses, and not evenly. A fit over 31 plans on crowded cores gave 0.52 core-s for a GB
+stored and 0.39 for a GB at either end of an exchange, where we had guessed 0.3 and 0.2. One figure a second cannot settle several prices, and a fused plan
+exchanges nothing. So one factor scales all prices, and a second only those of exchanges.
+
+Under a quota, tasks of a millisecond showed a speed of 0.34 to 0.43 where the truth was 0.25: the kernel holds a process up between
+such tasks, not in them. A task's way to its worker and back now counts.
+
+An offline search found a quarter of our tile to be faster for a wide receiver (6.4 ms a unit against 7.7). Its last stage fires
+once in 1,333 positions, and we had made the tile hold one firing, which it does not need.
+
+A search that insisted on a faster plan tried all 92 styles whenever there was none: 1 s for 1,000 nodes, against 0.15 s without that.
