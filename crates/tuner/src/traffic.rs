@@ -167,7 +167,8 @@ impl Traffic {
         let mut samples = Rates { link: AMPLE, disk: AMPLE };
         let asked = apparent.max(written).max(longest_queue as f64 / wait);
         if self.shown.disk > 0.0 && self.shown.disk * DISK_BOUND < asked {
-            self.bound = is_late.then_some((Resource::Disk, self.shown.disk));
+            self.bound = (is_late && self.shown.disk < PLENTY * usual.intake)
+                .then_some((Resource::Disk, self.shown.disk));
             samples.disk = sample(&self.disk, self.shown.disk, usual.good.disk);
         } else {
             let is_full = is_late && active < IDLE && self.carried > LINK_BOUND * apparent;

@@ -148,9 +148,12 @@ impl Style {
             sequential_team(graph, stages, machines)
         } else {
             let only_input = imports(graph, stages).all(|stream| writer(graph, stream).is_none());
+            // Then the holders have nothing that it reads, and would only spend messages on agreeing who runs it.
+            let only_state = imports(graph, stages)
+                .all(|stream| writer(graph, stream).is_some_and(|stage| graph[stage].is_sequential()));
             match self.layout {
-                Layout::Dealt => return Split::Holders,
-                Layout::Fetched => return Split::Whole,
+                Layout::Dealt if !only_state => return Split::Holders,
+                Layout::Dealt | Layout::Fetched => return Split::Whole,
                 Layout::HeldTurn if only_input => return Split::Holders,
                 _ => self.team,
             }
