@@ -133,8 +133,10 @@ pub enum Message {
     Surveyed {
         incarnation: u32,
         items: Vec<Item>,
-        /// Being written or damaged, so they may or may not be there.
-        unsure: Vec<Item>,
+        /// These may or may not come to be there.
+        writing: Vec<Item>,
+        /// These were there once.
+        damaged: Vec<Item>,
         first_frame: u64,
         receipt: Receipt,
     },

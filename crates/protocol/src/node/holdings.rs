@@ -51,9 +51,8 @@ impl Holdings {
         writing.map(|write| &write.held).or(self.held.get(&key)).map(|held| held.item)
     }
 
-    /// The blocks that are being written, or are damaged.
-    pub fn unsure(&self) -> impl Iterator<Item = Item> + '_ {
-        self.writing.values().flatten().map(|write| write.held.item).chain(self.damaged.values().copied())
+    pub fn writing(&self) -> impl Iterator<Item = Item> + '_ {
+        self.writing.values().flatten().map(|write| write.held.item)
     }
 
     /// Starts to store a block. Returns a label if that, or something later, is synced already.

@@ -167,9 +167,10 @@ impl Node {
             item.label.run == run && matches!(item.label.key, Key::Input { source: s, .. } if s == source)
         };
         let items = self.holdings.held.values().map(|held| held.item).filter(is_theirs).collect();
-        let (unsure, first_frame) =
-            (self.holdings.unsure().filter(is_theirs).collect(), self.up.view().marks.first_frame);
-        self.up.send(from, Message::Surveyed { incarnation, items, unsure, first_frame, receipt });
+        let writing = self.holdings.writing().filter(is_theirs).collect();
+        let damaged = self.holdings.damaged.values().copied().filter(is_theirs).collect();
+        let first_frame = self.up.view().marks.first_frame;
+        self.up.send(from, Message::Surveyed { incarnation, items, writing, damaged, first_frame, receipt });
     }
 
     pub(super) fn fetch(&mut self, from: Link, run: RunId, key: Key) {

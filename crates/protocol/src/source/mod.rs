@@ -277,10 +277,10 @@ impl Machine for Source {
         let (Some(message), Link::Node(node)) = (message, link) else { return };
         match (message, &mut self.phase) {
             (
-                Message::Surveyed { incarnation, items, unsure, receipt, first_frame },
+                Message::Surveyed { incarnation, items, writing, damaged, receipt, first_frame },
                 Phase::Surveying(id, survey),
             ) if incarnation == id.incarnation => {
-                survey.answer(node, receipt, items, unsure, first_frame);
+                survey.answer(node, receipt, [items, writing, damaged], first_frame);
             }
             (Message::Stored { label, receipt }, Phase::Writing(writer)) => match label.key {
                 _ if label.incarnation > writer.id.incarnation => self.failure = Some(Failure::Fenced),

@@ -2,6 +2,8 @@
 //!
 //! Any two nodes can acknowledge a block, so all nodes but one must answer. A node that is in doubt may have
 //! lost its disk, so it counts as that one, unless every node has answered.
+//!
+//! A damaged block that no other node knows of was never acknowledged. Its bytes are gone, so it is passed over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,13 +20,19 @@ const ASK_AGAIN: Duration = ms(500);
 
 #[derive(Default)]
 pub(super) struct Survey {
-    /// Each item with whether it is surely synced.
-    answers: BTreeMap<NodeId, (Receipt, Vec<(Item, bool)>)>,
+    answers: BTreeMap<NodeId, (Receipt, Vec<(Item, Condition)>)>,
     asked: BTreeMap<NodeId, Time>,
     /// The version of the roster under which they were asked.
     roster: u64,
     /// The highest that any node has trimmed to.
     pub first_frame: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Condition {
+    Synced,
+    Writing,
+    Damaged,
 }
 
 /// The block that stands at one frame.
@@ -37,17 +45,11 @@ pub(super) struct Finding {
 }
 
 impl Survey {
-    pub fn answer(
-        &mut self,
-        node: NodeId,
-        receipt: Receipt,
-        items: Vec<Item>,
-        unsure: Vec<Item>,
-        first_frame: u64,
-    ) {
+    /// `items` are those that are synced, being written and damaged.
+    pub fn answer(&mut self, node: NodeId, receipt: Receipt, items: [Vec<Item>; 3], first_frame: u64) {
         self.first_frame = self.first_frame.max(first_frame);
-        let items =
-            items.into_iter().map(|item| (item, true)).chain(unsure.into_iter().map(|item| (item, false)));
+        let lists = items.into_iter().zip([Condition::Synced, Condition::Writing, Condition::Damaged]);
+        let items = lists.flat_map(|(items, condition)| items.into_iter().map(move |item| (item, condition)));
         self.answers.insert(node, (receipt, items.collect()));
     }
 
@@ -91,13 +93,31 @@ impl Survey {
         let are_absent = missing.iter().all(|&node| !roster.is_alive(node) || up.peers.is_silent(node));
         let doubted =
             roster.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node).collect();
-        (missing.is_empty() || (are_absent && missing.union(&doubted).count() == 1)).then(|| self.findings())
+        let can_spare = are_absent && missing.union(&doubted).count() == 1;
+        // The absent node could have the other copy of a damaged block.
+        let lone = (missing.is_empty() || can_spare).then(|| self.lone_damaged())?;
+        (missing.is_empty() || lone.is_empty()).then(|| self.findings(&lone))
     }
 
-    fn findings(&self) -> BTreeMap<u64, Finding> {
+    /// The damaged blocks of which nothing shows that they were ever on two nodes.
+    fn lone_damaged(&self) -> BTreeSet<Label> {
+        let items = || self.answers.values().flat_map(|(_, items)| items);
+        let damaged = items().filter(|(_, condition)| *condition == Condition::Damaged);
+        let is_lone = |item: &Item| {
+            let alike = || items().map(|(other, _)| other.label).filter(|other| other.key == item.label.key);
+            // It may have grown out of a shorter block that was settled, and then that one must stand in for it.
+            let is_covered = item.settled == 0
+                || alike().any(|other| item.label.supersedes(&other) && other.len >= item.settled);
+            is_covered && alike().filter(|other| !item.label.supersedes(other)).count() == 1
+        };
+        damaged.map(|(item, _)| item).filter(|item| is_lone(item)).map(|item| item.label).collect()
+    }
+
+    fn findings(&self, lone: &BTreeSet<Label>) -> BTreeMap<u64, Finding> {
         let mut findings: BTreeMap<u64, Finding> = BTreeMap::new();
         for (&node, (_, items)) in &self.answers {
-            for &(Item { label, settled }, is_synced) in items {
+            let items = items.iter().filter(|(item, _)| !lone.contains(&item.label));
+            for &(Item { label, settled }, condition) in items {
                 let Key::Input { frame, .. } = label.key else { continue };
                 let new = || Finding { label, nodes: Vec::new(), copies: 0 };
                 let finding = findings.entry(frame).or_insert_with(new);
@@ -106,7 +126,8 @@ impl Survey {
                 }
                 if label == finding.label {
                     finding.nodes.push(node);
-                    finding.copies += if settled == label.len { 2 } else { usize::from(is_synced) };
+                    finding.copies +=
+                        if settled == label.len { 2 } else { usize::from(condition == Condition::Synced) };
                 }
             }
         }

@@ -37,6 +37,17 @@ fn a_survey_does_not_miss_a_block_that_moves_while_it_waits() {
 }
 
 #[test]
+fn a_source_goes_on_past_an_unacknowledged_block_whose_only_copy_has_rotted() {
+    // While one of two nodes is away nothing is acknowledged, and only such blocks of the other can rot.
+    let mut faults = vec![(500, crash(0, Return::Intact, 2000)), (1200, crash(1, Return::Intact, 1300))];
+    faults.extend([(1210, Fault::FlipBits(1)); 4]);
+    holds(0..8, |seed| {
+        let restart = Fault::RestartSource { feed: 0, contradicts: seed < 4, zombie: None };
+        script(seed, 2, &[&faults[..], &[(1220, restart)]].concat())
+    });
+}
+
+#[test]
 fn a_table_can_go_back_to_contents_that_have_just_expired() {
     // The nodes hear of the expiry only after they have said that they have the new version.
     let deaf = |node| Fault::CutLink(Target::Leader, Target::Node(node), ms(500));
