@@ -1,0 +1,72 @@
+//! A scenario's slowdowns and pauses, with the production state machines on a model of the processors.
+//!
+//! Nothing is computed and nothing is checked, so its figures are never results. It shows without noise, and in
+//! seconds, how a change to ingress, stealing or the tuner moves the delay.
+//!
+//!     cargo run --release -p retune-sim --example drift -- scenarios/main.toml --rates 2.4,2.6 --seeds 8
+
+mod cluster;
+mod node;
+mod wires;
+
+use std::path::PathBuf;
+
+use clap::Parser;
+use rayon::prelude::*;
+use retune_harness::scenario::Scenario;
+
+use crate::cluster::Cluster;
+
+#[derive(Parser)]
+pub struct Options {
+    scenario: PathBuf,
+    /// In GB/s.
+    #[arg(long, value_delimiter = ',')]
+    rates: Vec<f64>,
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    #[arg(long, default_value_t = 1)]
+    first_seed: u64,
+    #[arg(long)]
+    undisturbed: bool,
+    #[arg(long)]
+    no_tuner: bool,
+    /// GB/s of one disk that all nodes share. Without it, data folders are in memory.
+    #[arg(long)]
+    disk: Option<f64>,
+    /// How many times longer the arithmetic takes than with AVX-512. For AVX2 it is about 3.6.
+    #[arg(long, default_value_t = 1.0)]
+    kernels: f64,
+    /// A line for each half second, and the controller's decisions.
+    #[arg(long)]
+    timeline: bool,
+    /// Tell the story of each frame that held output up for longer than this.
+    #[arg(long, default_value_t = f64::INFINITY)]
+    late: f64,
+}
+
+fn main() -> anyhow::Result<()> {
+    let options = Options::parse();
+    let mut scenario = Scenario::read(&options.scenario)?;
+    scenario.cluster.tuner &= !options.no_tuner;
+    if options.undisturbed {
+        (scenario.slowdowns, scenario.pauses) = (Vec::new(), None);
+    }
+    let lines = options.rates.par_iter().map(|&rate| {
+        let seeds = (options.first_seed..options.first_seed + options.seeds).into_par_iter();
+        let trials: Vec<_> = seeds.map(|seed| Cluster::new(&scenario, &options, rate * 1e9, seed).run()).collect();
+        let mean = |figure: fn(&cluster::Figures) -> f64| trials.iter().map(figure).sum::<f64>() / trials.len() as f64;
+        let delays: Vec<_> = trials.iter().map(|trial| format!("{:5.2}", trial.p99)).collect();
+        format!(
+            "{rate:.2} GB/s: {:.2} delivered, {} held; p99 {}, mean {:.2}; p50 {:.2}, {:.2} network bytes, {:.1}% repeated, {:.1} switches",
+            mean(|trial| trial.delivered / 1e9), trials.iter().filter(|trial| trial.p99 <= 2.0 && trial.slowest_receipt <= 2.0).count(),
+            delays.join(" "), mean(|trial| trial.p99),
+            mean(|trial| trial.p50),
+            mean(|trial| trial.network),
+            mean(|trial| trial.repeated * 100.0),
+            mean(|trial| trial.switches),
+        )
+    });
+    lines.collect::<Vec<_>>().iter().for_each(|line| println!("{line}"));
+    Ok(())
+}

@@ -1,0 +1,246 @@
+//! A node whose threads share one core by their weights, as Linux shares it.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_graph::Part;
+use retune_protocol::block::Label;
+use retune_protocol::node::{Effect, Event, Node, Outcome, Work};
+use retune_protocol::report::Meters;
+use retune_protocol::{Machine, Message, Net, Time, Word};
+
+use crate::Options;
+use crate::wires::Wires;
+
+/// Processor seconds, from a profile of the main job: for a byte, for a message, and for a frame in each stage.
+const RECEIVING: f64 = 0.34e-9;
+const SENDING: f64 = 0.35e-9;
+const WRITING_TO_MEMORY: f64 = 0.28e-9;
+const WRITING_TO_DISK: f64 = 0.03e-9;
+const READING: f64 = 0.35e-9;
+const MESSAGE: f64 = 10e-6;
+const STAGES: [f64; 4] = [0.045, 0.004, 0.090, 0.004];
+const OTHER_STAGE: f64 = 0.001;
+/// Of a worker, against 1 for the other threads.
+const WORKER_WEIGHT: f64 = 0.33;
+const GROUP_BYTES: usize = 16 << 20;
+
+/// Untouched memory is all one page, so checksums of it are quick.
+pub fn zeros(bytes: usize) -> Bytes {
+    static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 1 << 30].into());
+    ZEROS.slice(..bytes)
+}
+
+struct Running {
+    work: Work,
+    started: Time,
+    left: f64,
+    spent: f64,
+
+    is_abandoned: bool,
+}
+
+pub struct ModelNode {
+    node: Node,
+    process: usize,
+    has_disk: bool,
+    kernels: f64,
+    stepped: Time,
+    sending: f64,
+    writes: VecDeque<Label>,
+    /// With the processor seconds and the disk's bytes that it still needs.
+    group: (Vec<Label>, f64, f64),
+    reads: VecDeque<(Label, f64)>,
+    running: Option<Running>,
+    pub meters: Meters,
+    pub wasted: f64,
+    pub tasks: u64,
+    /// What it did about each unit, and when.
+    pub diary: Vec<(u64, Time, String)>,
+}
+
+impl ModelNode {
+    pub fn new(node: Node, process: usize, options: &Options) -> ModelNode {
+        ModelNode {
+            node,
+            process,
+            has_disk: options.disk.is_some(),
+            kernels: options.kernels,
+            stepped: Time::ZERO,
+            sending: 0.0,
+            writes: VecDeque::new(),
+            group: Default::default(),
+            reads: VecDeque::new(),
+            running: None,
+            meters: Meters::default(),
+            wasted: 0.0,
+            tasks: 0,
+            diary: Vec::new(),
+        }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.group.2 > 0.0
+    }
+
+    /// It gets `seconds` of a core, and `disk_bytes` written, in the `step` that ends `now`.
+    pub fn step(&mut self, now: Time, step: Duration, seconds: f64, disk_bytes: f64, wires: &mut Wires) {
+        let inbox = &wires.inboxes[self.process];
+        let has_letters = inbox.values().any(|letters| letters.front().is_some_and(|it| it.arrives <= now));
+        let weights = [
+            f64::from(has_letters || self.sending > 0.0),
+            f64::from(self.group.1 > 0.0),
+            f64::from(!self.reads.is_empty()),
+            f64::from(self.running.is_some()) * WORKER_WEIGHT,
+        ];
+        // What one thread leaves goes to those after it.
+        let (mut left, mut weight) = (seconds, weights.iter().sum::<f64>());
+        for (thread, own) in weights.into_iter().enumerate().filter(|&(_, own)| own > 0.0) {
+            let share = left * (own / weight).min(1.0);
+            left -= match thread {
+                0 => self.receive(now, share, wires),
+                1 => spend(&mut self.group.1, share),
+                2 => self.read(now, share),
+                _ => self.compute(now, share),
+            };
+            weight -= own;
+        }
+        self.meters.processor += Duration::from_secs_f64(seconds - left);
+        let since_last = now - std::mem::replace(&mut self.stepped, now);
+        if weights[3] > 0.0 {
+            self.meters.workers.elapsed += since_last;
+            self.meters.workers.granted += Duration::from_secs_f64(seconds);
+        }
+        self.write(now, step, disk_bytes);
+        if self.node.next_tick() <= now {
+            self.node.meter(self.meters.clone());
+            self.node.tick(now);
+        }
+        while let Some(effect) = self.node.poll(now) {
+            self.perform(now, effect, wires);
+        }
+    }
+
+    /// Links take turns, so each gets an equal part.
+    fn receive(&mut self, now: Time, seconds: f64, wires: &mut Wires) -> f64 {
+        let is_ready =
+            |letters: &VecDeque<crate::wires::Letter>| letters.front().is_some_and(|it| it.arrives <= now);
+        let mut links: Vec<_> =
+            wires.inboxes[self.process].iter_mut().filter(|(_, it)| is_ready(it)).collect();
+        links.sort_by_key(|(_, letters)| letters[0].body.len());
+        let (mut left, mut turns) = (seconds, links.len() + usize::from(self.sending > 0.0));
+        for (&link, letters) in links {
+            let mut share = left / turns as f64;
+            (left, turns) = (left - share, turns - 1);
+            while is_ready(letters) {
+                let letter = &mut letters[0];
+                let mut needed = MESSAGE + letter.body.len() as f64 * RECEIVING - letter.received;
+                let spent = spend(&mut needed, share);
+                (letter.received, share) = (letter.received + spent, share - spent);
+                let Some(letter) = letters.pop_front_if(|_| needed <= 0.0) else { break };
+                self.meters.received_bytes += letter.body.len() as u64;
+                self.node.receive(now, link, letter.message, letter.body);
+            }
+            left += share;
+        }
+        seconds - left + spend(&mut self.sending, left)
+    }
+
+    fn write(&mut self, now: Time, step: Duration, disk_bytes: f64) {
+        let (labels, seconds, bytes) = &mut self.group;
+        spend(bytes, disk_bytes);
+        self.meters.disk_busy += step * u32::from(!labels.is_empty());
+        if *seconds > 0.0 || *bytes > 0.0 {
+            return;
+        }
+        labels.drain(..).for_each(|label| self.node.handle(now, Event::Written(label, Ok(()))));
+        let mut len = 0;
+        while let Some(label) = self.writes.pop_front_if(|_| len < GROUP_BYTES) {
+            len += label.len;
+            labels.push(label);
+        }
+        (*seconds, *bytes) = match self.has_disk {
+            true => (len as f64 * WRITING_TO_DISK, len as f64),
+            false => (len as f64 * WRITING_TO_MEMORY, 0.0),
+        };
+    }
+
+    fn read(&mut self, now: Time, seconds: f64) -> f64 {
+        let spent = spend(&mut self.reads[0].1, seconds);
+        if let Some((label, _)) = self.reads.pop_front_if(|(_, left)| *left <= 0.0) {
+            self.node.handle(now, Event::Read(label, Some(zeros(label.len))));
+        }
+        spent
+    }
+
+    fn compute(&mut self, now: Time, seconds: f64) -> f64 {
+        let running = self.running.as_mut().expect("only a worker with a task has weight");
+        let spent = spend(&mut running.left, seconds);
+        running.spent += spent;
+        self.meters.workers.processor += Duration::from_secs_f64(spent);
+        let Some(done) = self.running.take_if(|running| running.left <= 0.0 || running.is_abandoned) else {
+            return spent;
+        };
+        let (Work { ticket, plan, task, .. }, elapsed) = (done.work, now - done.started);
+        let processor = Duration::from_secs_f64(done.spent);
+        let part =
+            |name: &retune_graph::Name| Part { name: name.clone(), bytes: zeros(plan.graph.bytes(name)) };
+        let outcome = match done.is_abandoned {
+            true => Outcome::Abandoned,
+            false => Outcome::Made(task.makes.iter().chain(&task.carry_out).map(part).collect()),
+        };
+        let ending = if done.is_abandoned { "stops" } else { "finishes" };
+        self.diary.push((task.id.unit, now, ending.into()));
+        self.wasted += done.spent * f64::from(done.is_abandoned);
+        self.tasks += u64::from(!done.is_abandoned);
+
+        self.node.handle(now, Event::Finished { ticket, outcome, elapsed, processor });
+        spent
+    }
+
+    fn perform(&mut self, now: Time, effect: Effect, wires: &mut Wires) {
+        match effect {
+            Effect::Net(net) => {
+                if let Net::Send { message, body, .. } = &net {
+                    if let Message::Word(Word { job, pace_ms, stand, .. }) = message {
+                        self.diary.push((
+                            job.task.unit,
+                            now,
+                            format!("says {stand:?} at a pace of {pace_ms}"),
+                        ));
+                    }
+                    self.sending += MESSAGE + body.len() as f64 * SENDING;
+                    self.meters.sent_bytes += body.len() as u64;
+                }
+                wires.perform(now, self.process, net, &self.node);
+            }
+            Effect::Write(label, _) => self.writes.push_back(label),
+            Effect::Read(label) => self.reads.push_back((label, label.len as f64 * READING)),
+            Effect::Free(_) | Effect::Remember(_) => {}
+            Effect::Prepare { .. } => self.node.handle(now, Event::Prepared { unreadable: None }),
+            Effect::Run(work) => {
+                self.diary.push((work.task.id.unit, now, "starts".into()));
+                let left = seconds_for(&work) * self.kernels;
+                self.running = Some(Running { work, started: now, left, spent: 0.0, is_abandoned: false });
+            }
+            Effect::Abandon { .. } => self.running.iter_mut().for_each(|running| running.is_abandoned = true),
+        }
+    }
+}
+
+fn seconds_for(Work { plan, task, .. }: &Work) -> f64 {
+    let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
+    let shape = &graph[graph[stages[0]].writes[0].stream].shape;
+    let frames = (task.positions.end.0 - task.positions.start.0) as f64 / graph.frame as f64;
+    let seconds: f64 = stages.iter().map(|stage| STAGES.get(stage.0).copied().unwrap_or(OTHER_STAGE)).sum();
+    seconds * frames * shape.region(&task.slice).elements() as f64 / shape.elements() as f64
+}
+
+/// Takes up to `most` from what is `needed`, and says how much.
+fn spend(needed: &mut f64, most: f64) -> f64 {
+    let spent = most.min(*needed);
+    *needed -= spent;
+    spent
+}

@@ -1,0 +1,72 @@
+# Holding the rate while nodes drift
+
+## The problem
+
+The main job's twelve nodes have 10.6 cores' worth on average and 9.2 at the least. At 3.4 core-seconds a GB that allows
+about 3 GB/s. The first version collapsed at 2.2 GB/s on the Xeon, with delay growing to 45 s. On a processor with only AVX2 it
+held no rate at all, however low: p99 delay was 2.4 s in most trials. So the limit was not capacity. Output is in order, and a few
+frames that sat on slow nodes set the delay of all the others.
+
+We had not seen how slow a slow node is. Receiving and storing come first, and at an even share they take a third of a core.
+A node at 0.3 speed therefore has almost nothing left, and a task of 140 ms takes it two seconds, not half of one.
+
+## A model, to see it without noise
+
+A real trial takes two minutes and 60 GB of memory, and on a shared machine it shows the neighbours as much as the change. So
+[a model](../crates/sim/examples/drift) runs the production state machines against processors that are only arithmetic, with
+costs from a profile. A trial takes four seconds, and `--late` tells the story of each frame that held output up. Every figure in
+this section is the model's, and is no result. [performance.md](../docs/performance.md) has the real ones.
+
+    cargo run --release -p retune-sim --example drift -- scenarios/main.toml --rates 2.6,2.87 --seeds 16
+
+| step | seeds that held |
+|---|---|
+| at first: a holder keeps a task until it has taken five times its processor time | 5 of 6 at 1.8 GB/s, 1 of 6 at 2.2 |
+| claims say when the task will be done, judged by how long the last ones took | 3 of 8 at 2.4 |
+| speed is sampled while a task runs, shares follow two samples, slow nodes are never paired | 7 of 8 at 2.6, 1 of 8 at 2.8 |
+| a spare task is taken just before the core is free, and no core waits for one | 13 of 16 at 2.8 |
+| the pace comes from the part of a core that the worker is getting | 13 of 16 at 2.87 |
+| a slowdown is told from a burst of input, and an overtaken node goes on measuring | 14 of 16 at 2.87; at 2.6 all, with a p99 of 1.3 s |
+
+With the tuner off, the last version holds 1.8 GB/s in 5 of 8. So neither half is enough alone: overtaking covers the second that shares
+take to follow, and shares keep a slow node's ingress from queueing.
+
+With arithmetic 3.6 times slower, as with the first AVX2 kernels, no seed held even 0.6 GB/s until the pace came from the worker's
+part of the core. Now 16 of 16 hold 0.8 and 10 of 16 hold 0.9, where the mean capacity is 1.19.
+
+## The design
+
+- **Every word between a frame's three candidates carries the speaker's pace,** and a claim says what is left. A free core takes the
+  oldest task, unless another would otherwise be half a second later than its neighbours. Then it overtakes that one.
+- **A slow node takes its youngest task,** which can best afford the wait, and leaves the old ones to its partners.
+- **The third candidate may fetch a whole frame** when both holders are late, for at most 8% of its tasks.
+- **Shares follow within a second,** since they cost no switch. A node that swings is followed only while capacity is tight.
+- **Shares are as even as the processors allow.** On real machines the links were the limit, and shares by processor speed choked
+  the links of the quickest nodes.
+- **A node that would take over 0.6 s for a task gets less than its speed suggests,** as its work would be overtaken anyway.
+
+## What failed
+
+Mean p99 delay over 16 seeds, against the version of the moment.
+
+| idea | result |
+|---|---|
+| let slow nodes hold more than their share, since holding is not urgent (speed to the power 0.85) | 2.27 s against 2.11 |
+| mend shares at an error of 1.25 and not 1.5 | 2.11 s against 1.95; we think because each new ring starts afresh, and unevenly |
+| overtake sooner (a slack of 315 ms) | 2.21 s against 2.07, with more traffic |
+| follow the worker's part of the core with a memory of 150 ms | 2.82 s against 2.07; a burst of input looks like a slowdown, and see below |
+| keep a core idle for 25 ms while a taken task's look-ahead arrives | 2.02 s against 1.95 |
+| sources pass a late node over twice as soon | no gain, and 1% more traffic |
+
+**The wrong guess that cost most:** twice a better estimate of a slowdown made everything worse (3.67 s against 1.89), and we blamed false
+alarms. The cause was the opposite. A node that admitted to being slow was overtaken at once, ran nothing, and so was never seen to
+recover. It now goes on with an overtaken task for half a second if it has nothing else to do. That raised repeated work from 0.2% to 1.2%.
+
+## Processor time
+
+A profile of a node with its folder in memory: 58% arithmetic, 13% receiving, 18% writing, 5% checksums.
+
+- **Summing a body in stretches of 256 KiB as it arrives,** while they are in cache, took checksums from 4.6% to 0.8%.
+- **Writing** is a copy only when the folder is in memory. Mapping the file might halve that, but would help no real installation.
+- **Memory and disk are touched before a run's input comes.** In a virtual machine a first touch costs far more than the copy, so a cold
+  node built a backlog, which needed more fresh memory still.
