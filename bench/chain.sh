@@ -4,7 +4,7 @@
 # usage: bench/chain.sh [YARDSTICK]
 #
 # YARDSTICK is a program to take turns with, or its C++ source. Run as `YARDSTICK 256 64`, it must print
-# "chain N MB/s". The whole run takes about a minute and 6 GB of memory.
+# "chain N MB/s". The whole run takes a few minutes and 6 GB of memory.
 set -euo pipefail
 yardstick=${1:+$(realpath "$1")}
 cd "$(dirname "$0")/.."
