@@ -38,7 +38,7 @@ old code and new alike. Before, every case took 514 to 528.
 **The gain is 1.33 times at the usual level, and next to nothing for full-scale weights at rms 40.** There 2.3% of pairs could
 saturate and chunks are two pairs long. Just beyond, trimming is often tried and given up, which loses 2%. Measuring the
 voltages is repaid by the beams: with 64 of them a frame takes 177 ms against 193, with 32 nothing is gained, and the worst
-level costs 4 to 6%.
+level costs 4 to 6%. With 64 antennas and 32 beams the usual level is itself 4% slower than halves.
 
 Of the 388 ms, about 250 are the products, 85 the filter bank, 20 trimming and 12 outliers. The products take about 7 operations
 for 32 complex terms where halves take 12, and 6 is the least that these instructions allow. Working out the weights' limits
@@ -89,3 +89,6 @@ version spent 38 ms on trimming, and was slower than halves for loud voltages.
 `tests/main/chain/limits.rs` puts voltages at and just beyond each limit, in proportion to one beam's weights so that they reach
 the bound. We weakened each of these by one, and each time a test failed: the limit on pairs, the limit on energy, 2³⁰, the
 cap on energy, the bias, the size that counts as clipped, and both ends of the test that weights' sums fit a byte.
+
+The short scenarios have only 8 beams, and so go by halves. We ran `updates` and `kills-in-switches` once each with 64 antennas, 96
+beams and `RETUNE_KERNELS=avx2`. Through 7 failures, all 3,135 outputs were right; 524 were compared with the plain reference.
