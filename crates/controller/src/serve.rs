@@ -30,13 +30,14 @@ pub async fn serve(
         Limits { body_bytes: 0, intake_bytes: 64 << 20, outbox_bytes: 64 << 20, ..Limits::default() };
     let mut links = Links::new(security.always_encrypted(), &[], limits);
     links.listen(listener);
+    let mut has_stood_aside = false;
     loop {
         let records = stand_by(&mut links, &mut store).await?;
         let view = View::from_entries(&records).map_err(|error| Error::Unreadable(error.to_string()))?;
         tracing::info!(version = view.version(), "leading");
         let (pid, seed) = (std::process::id(), rand::random());
         let controller = Controller::new(view, address.clone(), pid, build, seed, links.now());
-        lead(controller, &mut links, &mut store).await?;
+        lead(controller, &mut links, &mut store, &mut has_stood_aside).await?;
         tracing::warn!("no longer leading");
         let callers: Vec<_> = links.open().map(|(link, _)| link).collect();
         callers.into_iter().for_each(|link| links.close(link));
@@ -57,8 +58,20 @@ async fn stand_by(links: &mut Links, store: &mut Store) -> Result<Records, Store
     }
 }
 
-async fn lead(mut controller: Controller, links: &mut Links, store: &mut Store) -> Result<(), StoreError> {
+async fn lead(
+    mut controller: Controller,
+    links: &mut Links,
+    store: &mut Store,
+    has_stood_aside: &mut bool,
+) -> Result<(), StoreError> {
     loop {
+        // Only once, or with every node really down the office would go round for ever.
+        if controller.hears_a_node() {
+            *has_stood_aside = false;
+        } else if controller.is_cut_off() && !std::mem::replace(has_stood_aside, true) {
+            tracing::warn!("no node can be heard");
+            store.stand_aside();
+        }
         while let Some(effect) = controller.poll(links.now()) {
             match effect {
                 Effect::Net(effect) => links.perform(effect, &controller),

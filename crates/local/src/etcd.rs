@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 type Answer<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 /// The one member without data, if the others have theirs. With fewer than two there is nothing to learn from.
-pub fn emptied(processes: &[Process]) -> Option<usize> {
+pub(crate) fn emptied(processes: &[Process]) -> Option<usize> {
     let is_empty = |process: &Process| process.role == Role::Etcd && !process.dir.join("member/wal").exists();
     let mut empty = (0..processes.len()).filter(|&index| is_empty(&processes[index]));
     empty.next().filter(|_| empty.next().is_none())

@@ -11,7 +11,7 @@
 //! started it, and a stranger that inherits its pid is never mistaken for it.
 
 mod allowance;
-mod etcd;
+pub mod etcd;
 mod launcher;
 mod layout;
 mod process;

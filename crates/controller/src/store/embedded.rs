@@ -48,6 +48,8 @@ impl Embedded {
 }
 
 impl Backend for Embedded {
+    const HAS_RIVALS: bool = false;
+
     async fn campaign(&mut self) -> Result<Records, StoreError> {
         self.transact(|table| {
             let records = table.iter()?.map(|entry| {

@@ -120,6 +120,8 @@ impl Etcd {
 }
 
 impl Backend for Etcd {
+    const HAS_RIVALS: bool = true;
+
     async fn campaign(&mut self) -> Result<Records, StoreError> {
         loop {
             self.await_vacancy().await;

@@ -11,9 +11,13 @@ mod etcd_client;
 mod etcd_messages;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub use etcd_client::{EtcdAccess, EtcdTls};
 use tokio::sync::mpsc;
+
+/// Longer than a rival waits before it takes over.
+const STAND_ASIDE: Duration = Duration::from_secs(3);
 
 /// Keys and their values.
 pub type Records = Vec<(String, Vec<u8>)>;
@@ -40,10 +44,19 @@ pub enum StoreEvent {
 /// Why a term of office ended.
 enum Ousted {
     Deposed,
+    StoodAside,
     Failed(StoreError),
 }
 
+enum Order {
+    Commit(Records),
+    StandAside,
+}
+
 trait Backend {
+    /// Whether any other controller could lead.
+    const HAS_RIVALS: bool;
+
     /// Returns once this controller leads.
     async fn campaign(&mut self) -> Result<Records, StoreError>;
 
@@ -58,7 +71,7 @@ trait Backend {
 /// Dropping it resigns.
 pub struct Store {
     /// Each with the term in which it was made. As short as the controller keeps it.
-    commits: mpsc::UnboundedSender<(u64, Records)>,
+    orders: mpsc::UnboundedSender<(u64, Order)>,
     events: mpsc::UnboundedReceiver<Result<StoreEvent, StoreError>>,
     term: u64,
 }
@@ -76,7 +89,12 @@ impl Store {
     }
 
     pub fn commit(&self, changes: Records) {
-        let _ = self.commits.send((self.term, changes));
+        let _ = self.orders.send((self.term, Order::Commit(changes)));
+    }
+
+    /// Ends this term and gives the rivals a head start, if there can be any.
+    pub fn stand_aside(&self) {
+        let _ = self.orders.send((self.term, Order::StandAside));
     }
 
     /// Loses nothing if cancelled. An error is the last thing that a store says.
@@ -87,7 +105,7 @@ impl Store {
     }
 
     fn spawn<B: Backend>(open: impl FnOnce() -> Result<B, StoreError> + Send + 'static) -> Store {
-        let (commits, mut pending) = mpsc::unbounded_channel();
+        let (orders, mut pending) = mpsc::unbounded_channel();
         let (report, events) = mpsc::unbounded_channel();
         std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -99,22 +117,23 @@ impl Store {
                 }
             })
         });
-        Store { commits, events, term: 0 }
+        Store { orders, events, term: 0 }
     }
 }
 
-async fn serve(
-    mut backend: impl Backend,
-    commits: &mut mpsc::UnboundedReceiver<(u64, Records)>,
+async fn serve<B: Backend>(
+    mut backend: B,
+    orders: &mut mpsc::UnboundedReceiver<(u64, Order)>,
     report: impl Fn(StoreEvent),
 ) -> Result<(), StoreError> {
     for term in 1.. {
         report(StoreEvent::Elected(backend.campaign().await?));
         let ousted = loop {
             let step = tokio::select! {
-                Some((made_in, changes)) = commits.recv() => match made_in == term {
-                    true => backend.commit(changes).await.map(|()| report(StoreEvent::Committed)),
-                    false => Ok(()),
+                Some((made_in, order)) = orders.recv() => match order {
+                    _ if made_in != term => Ok(()),
+                    Order::Commit(changes) => backend.commit(changes).await.map(|()| report(StoreEvent::Committed)),
+                    Order::StandAside => if B::HAS_RIVALS { Err(Ousted::StoodAside) } else { Ok(()) },
                 },
                 _ = backend.renewal_due() => backend.renew().await,
             };
@@ -124,6 +143,10 @@ async fn serve(
         };
         match ousted {
             Ousted::Deposed => report(StoreEvent::Deposed),
+            Ousted::StoodAside => {
+                report(StoreEvent::Deposed);
+                tokio::time::sleep(STAND_ASIDE).await;
+            }
             Ousted::Failed(error) => return Err(error),
         }
     }

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
+use retune_local::etcd;
+use tokio::task::spawn_blocking;
 
 use super::Rig;
 use crate::conductor::Conductor;
@@ -13,6 +15,9 @@ use crate::record::Event;
 use crate::scenario::{Disk, Fault, Kind, Target, Way, dice};
 use crate::timetable::sleep;
 use crate::who::{Role, Who};
+
+/// Seconds until the operator notices that a member of etcd has come back with an old disk.
+const UNNOTICED: f64 = 2.0;
 
 /// One of the scenario's faults.
 pub struct Saboteur<'a> {
@@ -95,6 +100,8 @@ impl Saboteur<'_> {
         log.clock.until(began + lasting).await;
         network.zip(harms).map(|(network, harms)| network.borrow_mut().heal(&harms)).transpose()?;
         try_join_all(on.iter().map(|&who| self.end(who, conductor))).await?;
+        let forgetful = on.iter().filter(|who| who.role == Role::Etcd && kind.disk() != Disk::Intact);
+        try_join_all(forgetful.map(|&who| self.readmit(who))).await?;
         log.note(Event::FaultEnded { fault, on });
         Ok(())
     }
@@ -167,6 +174,21 @@ impl Saboteur<'_> {
         Ok(())
     }
 
+    /// etcd cannot defend itself against an old disk, so this does what docs/local-cluster.md asks of the
+    /// operator, after the member has had a moment to do its worst.
+    async fn readmit(&self, who: Who) -> Result<()> {
+        self.rig.member(who).excused = true;
+        sleep(UNNOTICED).await;
+        self.kill(who).await?;
+        let (data, layout) = (self.rig.member(who).data.clone(), self.rig.layout.clone());
+        folder::empty(&data)?;
+        let before = layout.clone();
+        spawn_blocking(move || etcd::readmit(&before, who.number)).await??;
+        self.rig.member(who).start(&["--initial-cluster-state", "existing"])?;
+        self.rig.member(who).excused = false;
+        Ok(spawn_blocking(move || etcd::promote_learners(&layout)).await??)
+    }
+
     /// Turns a lasting condition of a disk or a clock on or off.
     fn set_condition(&self, who: Who, on: bool) -> Result<()> {
         let mut member = self.rig.member(who);
@@ -191,5 +213,5 @@ impl Saboteur<'_> {
 }
 
 async fn copy(from: PathBuf, to: PathBuf) -> Result<()> {
-    tokio::task::spawn_blocking(move || folder::copy(&from, &to)).await?.context("cannot copy a data folder")
+    spawn_blocking(move || folder::copy(&from, &to)).await?.context("cannot copy a data folder")
 }

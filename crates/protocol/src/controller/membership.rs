@@ -128,6 +128,16 @@ impl Controller {
         self.nodes.get(&node).is_some_and(|presence| presence.link.is_some() && is_recent(presence))
     }
 
+    pub fn hears_a_node(&self) -> bool {
+        self.nodes.keys().any(|&node| !self.is_quiet(node))
+    }
+
+    /// Whether every node has been silent for so long that another controller might do better.
+    pub fn is_cut_off(&self) -> bool {
+        let is_overdue = |presence: &Presence| self.now > presence.deadline.max(presence.heard + DOWN_AFTER);
+        !self.nodes.is_empty() && self.nodes.values().all(is_overdue)
+    }
+
     /// The last report of a node that is alive, if it speaks of the present run.
     pub(super) fn report(&self, node: NodeId) -> Option<&NodeReport> {
         let report = self.nodes.get(&node)?.report.as_ref()?;
@@ -140,8 +150,9 @@ impl Controller {
         let alive: Vec<NodeId> = self.view().roster.alive().collect();
         let overdue = alive.iter().copied().filter(|node| self.now > self.nodes[node].deadline);
         let accused = self.most_accused(&alive);
-        // If nearly all look dead, it is more likely that we are cut off, and then our opinion must not stop them.
-        for node in overdue.chain(accused).take(alive.len().saturating_sub(2)).collect::<Vec<_>>() {
+        // If all look dead, it is more likely that we are cut off, and then our opinion must not stop them.
+        let most = if self.hears_a_node() { alive.len().saturating_sub(2) } else { 0 };
+        for node in overdue.chain(accused).take(most).collect::<Vec<_>>() {
             if let Some(presence) = self.nodes.get_mut(&node).filter(|_| accused == Some(node)) {
                 let ban = (presence.ban.1 * 2).clamp(FIRST_BAN, LONGEST_BAN);
                 presence.ban = (self.now + ban, ban);
