@@ -65,7 +65,8 @@ struct Reading {
     committed: u64,
     /// Answers beyond `delivered` or across it, by first token, with their epochs.
     parts: BTreeMap<u64, Vec<(Part, u64)>>,
-    ready: VecDeque<Delivery>,
+    /// With the time from which each may be taken.
+    ready: VecDeque<(Time, Delivery)>,
     progressed: Time,
 }
 
@@ -125,7 +126,7 @@ impl Consumer {
 
     pub fn take(&mut self) -> Option<Delivery> {
         let reading = self.reading.as_mut()?;
-        let delivery = reading.ready.pop_front()?;
+        let (_, delivery) = reading.ready.pop_front_if(|(from, _)| *from <= self.up.now)?;
         reading.taken += delivery.count;
         Some(delivery)
     }
@@ -320,7 +321,8 @@ impl Reading {
         (self.taken, self.delivered, self.asked) = (token, token, token);
     }
 
-    fn accept(&mut self, part: Part, epoch: u64, now: Time) {
+    fn accept(&mut self, part: Part, epoch: u64, up: &Uplink) {
+        let Some(run) = &up.outlook.run else { return };
         self.answered = self.answered.max(part.name.tokens.end);
         self.parts.entry(part.name.tokens.start).or_default().push((part, epoch));
         loop {
@@ -339,7 +341,11 @@ impl Reading {
                 gather(&parts, &name, &mut buffer);
                 buffer.freeze()
             });
-            self.ready.push_back(Delivery { first: self.delivered, count: name.token_count(), bytes, epoch });
+            let hold = up.view().plans.hold_at(run.graph.position_of(self.stream, self.delivered));
+            self.ready.push_back((
+                up.now + hold,
+                Delivery { first: self.delivered, count: name.token_count(), bytes, epoch },
+            ));
             let used: Vec<u64> = self.parts.range(..=self.delivered).map(|(&first, _)| first).collect();
             for first in used {
                 let mut parts = self.parts.remove(&first).unwrap_or_default();
@@ -348,7 +354,7 @@ impl Reading {
                     self.parts.insert(first, parts);
                 }
             }
-            (self.delivered, self.progressed) = (end, now);
+            (self.delivered, self.progressed) = (end, up.now);
         }
     }
 }
@@ -363,7 +369,7 @@ impl Machine for Consumer {
             && let Some(((), part)) = self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
             && let Some(reading) = &mut self.reading
         {
-            reading.accept(part, epoch.unwrap_or(0), self.up.now);
+            reading.accept(part, epoch.unwrap_or(0), &self.up);
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod clients;
 mod decisions;
+mod easing;
 mod flow;
 mod log;
 mod marks;

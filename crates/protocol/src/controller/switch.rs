@@ -12,7 +12,7 @@ use super::Controller;
 use super::log::edit;
 use crate::Time;
 use crate::machine::ms;
-use crate::view::{Placement, PlanEntry};
+use crate::view::{Placement, PlanEntry, Ramp};
 
 /// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
 const PREPARE_PATIENCE: Duration = ms(3000);
@@ -23,6 +23,8 @@ const CUT_LEAD: Duration = ms(500);
 const PLACEMENT_LEAD: Duration = ms(250);
 /// In a large cluster news takes longer, and the first units of a plan need links that have never been used.
 const LEAD_PER_NODE: Duration = ms(2);
+/// The most by which delay should rise from one unit to the next on a ramp.
+const RAMP_STEP: Duration = ms(150);
 /// A consumer that trails the foremost by more than this is served by the new plan instead.
 const RETIRE_PATIENCE: Duration = ms(2000);
 pub(super) const MOST_PLANS: usize = 3;
@@ -45,8 +47,13 @@ impl Controller {
         let plans = edit!(self, plans);
         plans.last_epoch += 1;
         let epoch = plans.last_epoch;
-        plans.proposed =
-            Some(PlanEntry { epoch, cut: Position(0), plan: Arc::new(proposal.compiled.plan), held });
+        plans.proposed = Some(PlanEntry {
+            epoch,
+            cut: Position(0),
+            plan: Arc::new(proposal.compiled.plan),
+            held,
+            ramp: None,
+        });
         self.switching = Some(Switching { nodes, shares: proposal.shares, reason, half_ready: None });
         self.log.draft.refresh();
         if held {
@@ -101,9 +108,13 @@ impl Controller {
 
     fn commit_plan(&mut self) {
         let Switching { nodes, shares, reason, .. } = self.switching.take().expect("a switch is under way");
-        let cut = self.cut();
+        let is_live = self.view().plans.proposed.as_ref().is_some_and(|entry| !entry.held);
+        let step = self.step_in_delay().filter(|_| is_live && self.flow.delivery.rate() > 0.0);
+        let answered = self.consumers().map(|(consumer, _)| consumer.answered).max();
+        let ramp = answered.zip(step).map(|(from, height)| Ramp { from, height });
+        let cut = answered.map_or(Position(0), |answered| self.cut(answered, step.unwrap_or_default()));
         let plans = edit!(self, plans);
-        let entry = PlanEntry { cut, ..plans.proposed.take().expect("a plan was proposed") };
+        let entry = PlanEntry { cut, ramp, ..plans.proposed.take().expect("a plan was proposed") };
         let epoch = entry.epoch;
         plans.log.retain(|old| old.cut < cut);
         plans.log.push(entry);
@@ -118,11 +129,9 @@ impl Controller {
     }
 
     /// Just past the work in flight, however deep the backlog, and on the grid of both plans.
-    fn cut(&self) -> Position {
+    /// It leaves room for a ramp that climbs `step`.
+    fn cut(&self, answered: Position, step: Duration) -> Position {
         let Some(run) = &self.log.draft.run else { return Position(0) };
-        let Some(answered) = self.consumers().map(|(consumer, _)| consumer.answered).max() else {
-            return Position(0);
-        };
         let pieces = || {
             run.plans.values().flat_map(|plan| {
                 plan.plan
@@ -138,7 +147,9 @@ impl Controller {
             .map(|(span, _)| span)
             .reduce(num_integer::lcm);
         let grid = sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1);
-        Position((answered.0 + self.flow.delivery.over(self.lead(CUT_LEAD))).next_multiple_of(grid))
+        let ramp =
+            step.div_duration_f64(RAMP_STEP) as u64 * pieces().map(|(span, _)| span).min().unwrap_or(1);
+        Position((answered.0 + self.flow.delivery.over(self.lead(CUT_LEAD)).max(ramp)).next_multiple_of(grid))
     }
 
     /// Steers new input, from a frame ahead of the sources. `basis` is the nodes that the plan now counts on.

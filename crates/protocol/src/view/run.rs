@@ -55,6 +55,27 @@ pub struct PlanEntry {
     pub plan: Arc<Plan>,
     /// Its work waits until the older plans have retired.
     pub held: bool,
+    /// If its outputs will come later than those of the plan before.
+    pub ramp: Option<Ramp>,
+}
+
+/// Consumers hold outputs back by more and more, from `from` to the cut, so that delay rises in small steps.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ramp {
+    pub from: Position,
+    pub height: Duration,
+}
+
+impl Plans {
+    /// For how long to hold back an output at `position`.
+    pub(crate) fn hold_at(&self, position: Position) -> Duration {
+        let holds = self.log.iter().filter_map(|entry| {
+            let Ramp { from, height } =
+                entry.ramp.filter(|ramp| (ramp.from..entry.cut).contains(&position))?;
+            Some(height.mul_f64((position.0 - from.0) as f64 / (entry.cut.0 - from.0) as f64))
+        });
+        holds.max().unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
