@@ -1,4 +1,4 @@
-//! The threads that compute: one for each core, and one that builds kernels ahead of need.
+//! The threads that compute: one for each core, one for tasks that overtake, and one that builds kernels ahead of need.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use crate::{Events, spawn};
 
 /// On a shared core this leaves the network and the disk three quarters of the time, if they want it.
 const WORKER_NICENESS: i32 = 5;
+const OVERTAKER_NICENESS: i32 = 1;
 /// Building the next plan's kernels must not slow the present one.
 const PREPARER_NICENESS: i32 = 12;
 /// An idle worker gives up its scratch memory after this long.
@@ -35,6 +36,7 @@ enum Preparation {
 
 pub struct Workers {
     orders: Sender<Order>,
+    overtaking: Sender<Order>,
     preparations: Sender<Preparation>,
     run: Option<RunId>,
     workshop: Arc<Workshop>,
@@ -47,12 +49,13 @@ impl Workers {
     pub fn start(cores: usize, store: &Reader, events: &Events) -> Workers {
         let (orders, queue) = crossbeam_channel::unbounded();
         let timesheet = Arc::new(Timesheet::new(cores));
-        for index in 0..cores {
+        let (overtaking, overtakers) = crossbeam_channel::unbounded();
+        let workers = (0..cores).map(|index| (format!("worker{index}"), WORKER_NICENESS, &queue));
+        for (name, niceness, queue) in workers.chain([("overtaker".into(), OVERTAKER_NICENESS, &overtakers)])
+        {
             let (queue, store, events, timesheet) =
                 (queue.clone(), store.clone(), events.clone(), timesheet.clone());
-            spawn_yielding(&format!("worker{index}"), WORKER_NICENESS, move || {
-                work(&queue, &store, &events, &timesheet)
-            });
+            spawn_yielding(&name, niceness, move || work(&queue, &store, &events, &timesheet));
         }
         let (preparations, queue) = crossbeam_channel::unbounded();
         let (store, events) = (store.clone(), events.clone());
@@ -68,6 +71,7 @@ impl Workers {
         });
         Workers {
             orders,
+            overtaking,
             preparations,
             run: None,
             workshop: Arc::default(),
@@ -94,7 +98,8 @@ impl Workers {
     pub fn run(&mut self, work: Work) {
         let (workshop, abandoned) = (self.workshop(Some(work.run)), Arc::<AtomicBool>::default());
         self.abandoned.insert(work.ticket, abandoned.clone());
-        self.orders.send((workshop, work, abandoned, Reading::now())).expect("the workers outlive the shell");
+        let queue = if work.overtakes { &self.overtaking } else { &self.orders };
+        queue.send((workshop, work, abandoned, Reading::now())).expect("the workers outlive the shell");
     }
 
     pub fn abandon(&self, ticket: u64) {

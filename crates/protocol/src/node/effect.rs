@@ -43,7 +43,7 @@ pub enum Effect {
         shards: Vec<(Arc<Compiled>, usize, Slice)>,
         tables: Arc<TableIndex>,
     },
-    /// Never more than there are cores. Answer with [`Event::Finished`].
+    /// Never more than there are cores, and one that overtakes. Answer with [`Event::Finished`].
     Run(Work),
     /// Asks a running task to stop early. It is still answered.
     Abandon {
@@ -54,6 +54,8 @@ pub enum Effect {
 #[derive(Debug)]
 pub struct Work {
     pub ticket: u64,
+    /// It is to share a busy core, and to have most of it.
+    pub overtakes: bool,
     pub run: RunId,
     pub plan: Arc<Compiled>,
     pub task: Arc<Task>,

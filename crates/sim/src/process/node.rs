@@ -115,7 +115,8 @@ impl NodeShell {
         let slowdown = world.slowdown(self.index);
         let duration = usual * slowdown + world.chance.heavy(Duration::from_micros(200), world.weather.worst);
         world.observer.computed_from(work.run, &work.given);
-        if self.running.len() >= self.cores {
+        let alike = self.running.values().filter(|other| other.work.overtakes == work.overtakes).count();
+        if alike >= if work.overtakes { 1 } else { self.cores } {
             world.observer.violate(Promise::Conduct, "a node ran more tasks than it has cores".into());
         }
         turn.trace(format_args!("runs {:?} {:?}", task.id, task.positions));

@@ -5,6 +5,7 @@
 
 mod admission;
 mod choice;
+mod overtaking;
 mod pace;
 mod running;
 mod stealing;

@@ -21,7 +21,8 @@ const FETCH_RATE: f64 = 0.08;
 const FETCH_BURST: f64 = 3.0;
 
 pub(super) struct Started {
-    job: Job,
+    pub job: Job,
+    pub overtakes: bool,
     work: f64,
     /// What the pace had served when it began.
     served: Duration,
@@ -56,6 +57,10 @@ impl Work {
             let may_take = self.taken() < self.cores;
             let is_free = self.running.len() < self.cores;
 
+            if let Some(job) = self.overtaker(can_run) {
+                self.run(up, job, tables);
+                continue;
+            }
             match self.choose(up, can_run, |job| may_take && fits(job)) {
                 Some(Choice::Run(job)) if is_free => self.run(up, job, tables),
                 Some(Choice::Take(job)) => self.take(up, job),
@@ -66,7 +71,8 @@ impl Work {
 
     /// Until a core is free.
     pub(super) fn wait(&self) -> Duration {
-        let left = self.running.values().map(|started| self.pace.left(started.served));
+        let on_cores = self.running.values().filter(|started| !started.overtakes);
+        let left = on_cores.map(|started| self.pace.left(started.served));
         left.min().filter(|_| self.running.len() >= self.cores).unwrap_or_default()
     }
 
@@ -82,7 +88,7 @@ impl Work {
 
     fn run(&mut self, up: &mut Uplink, job: Job, tables: &Tables) {
         self.next_ticket += 1;
-        let ticket = self.next_ticket;
+        let (ticket, overtakes) = (self.next_ticket, self.running.len() >= self.cores);
         self.enter(up, job, Phase::Running { ticket });
         self.claim(up, job);
         let entry = &self.entries[&job];
@@ -94,6 +100,7 @@ impl Work {
             ticket,
             Started {
                 job,
+                overtakes,
                 work: (task.positions.end.0 - task.positions.start.0) as f64 * fraction,
                 served: self.pace.served,
             },
@@ -102,6 +109,7 @@ impl Work {
         let run = up.view().run_id().expect("tasks belong to a run");
         self.out.push_back(Effect::Run(node::Work {
             ticket,
+            overtakes,
             run,
             plan,
             task,
