@@ -48,7 +48,8 @@ pub fn runtime<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Logs to standard error. `RETUNE_LOG` overrides `level`, and `RETUNE_LOG_FORMAT=json` is for machines.
 pub fn start_logging(level: &str) {
-    let filter = EnvFilter::try_from_env("RETUNE_LOG").unwrap_or_else(|_| EnvFilter::new(level));
+    let filter = EnvFilter::try_from_env("RETUNE_LOG")
+        .unwrap_or_else(|_| EnvFilter::new(format!("{level},cranelift_jit=warn")));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     // A program that embeds the command may have started logging already.
     let _ = if logs_json() {

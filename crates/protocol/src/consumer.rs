@@ -1,6 +1,6 @@
 //! Delivery: asks the producing nodes for a window of outputs, and hands them on in order, each once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use crate::failure::{Failure, check_run, find_endpoint};
 use crate::frames::input_width;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook, Running};
+use crate::playout::Playout;
 use crate::pull::Puller;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Reply, Request};
@@ -65,8 +66,7 @@ struct Reading {
     committed: u64,
     /// Answers beyond `delivered` or across it, by first token, with their epochs.
     parts: BTreeMap<u64, Vec<(Part, u64)>>,
-    /// With the time from which each may be taken.
-    ready: VecDeque<(Time, Delivery)>,
+    ready: Playout,
     progressed: Time,
 }
 
@@ -126,7 +126,7 @@ impl Consumer {
 
     pub fn take(&mut self) -> Option<Delivery> {
         let reading = self.reading.as_mut()?;
-        let (_, delivery) = reading.ready.pop_front_if(|(from, _)| *from <= self.up.now)?;
+        let delivery = reading.ready.take(self.up.now)?;
         reading.taken += delivery.count;
         Some(delivery)
     }
@@ -202,6 +202,7 @@ impl Consumer {
         let rate = graph[stream].rate;
         let window = (u128::from(view.marks.window) * u128::from(rate.count) / u128::from(rate.per)) as u64;
         let fits = self.most_bytes / (reading.region.elements() * graph[stream].shape.elem.bytes());
+        let window = window + reading.ready.held(self.up.now);
         let until = (reading.taken + window.min(fits as u64).max(1)).min(running.length(stream));
         let sure = graph.written(&running.ingested, stream);
         let sure = if sure < running.length(stream) && may_outrun(graph, view, &self.slice) {
@@ -253,7 +254,7 @@ impl Consumer {
             commits: Vec::new(),
             committed: 0,
             parts: BTreeMap::new(),
-            ready: VecDeque::new(),
+            ready: Playout::default(),
             progressed: self.up.now,
         }))
     }
@@ -317,7 +318,7 @@ fn may_outrun(graph: &Graph, view: &View, slice: &Slice) -> bool {
 impl Reading {
     fn skip_to(&mut self, token: u64) {
         self.parts.clear();
-        self.ready.clear();
+        self.ready = Playout::default();
         (self.taken, self.delivered, self.asked) = (token, token, token);
     }
 
@@ -341,11 +342,8 @@ impl Reading {
                 gather(&parts, &name, &mut buffer);
                 buffer.freeze()
             });
-            let hold = up.view().plans.hold_at(run.graph.position_of(self.stream, self.delivered));
-            self.ready.push_back((
-                up.now + hold,
-                Delivery { first: self.delivered, count: name.token_count(), bytes, epoch },
-            ));
+            let delivery = Delivery { first: self.delivered, count: name.token_count(), bytes, epoch };
+            self.ready.push(up.now, up.view(), run.graph.position_of(self.stream, self.delivered), delivery);
             let used: Vec<u64> = self.parts.range(..=self.delivered).map(|(&first, _)| first).collect();
             for first in used {
                 let mut parts = self.parts.remove(&first).unwrap_or_default();

@@ -16,6 +16,7 @@ mod operator;
 mod outlook;
 mod peers;
 mod plausible;
+mod playout;
 mod pull;
 pub mod report;
 pub mod request;

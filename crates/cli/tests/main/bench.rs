@@ -72,6 +72,7 @@ scenarios![
     privileged_network,
     privileged_forger,
     privileged_control,
+    privileged_full_repair,
     privileged_deaf_leader,
 ];
 

@@ -160,3 +160,29 @@ fn a_rising_or_long_delay_is_not_sustained_but_a_hump_is() {
     assert!(judged(|it| hold_up(it, 20.0..23.0, delivers)).rate.is_none());
     assert!(judged(|it| hold_up(it, 55.0..56.5, delivers)).rate.is_some());
 }
+
+#[test]
+fn what_status_showed_is_put_down_to_the_fault() {
+    let fault = |shown: &[(f64, u64, &str)]| {
+        let report = judged(|it| {
+            with_kill(it, Disk::Intact);
+            it.extend(shown.iter().map(|&(at, single_copies, line)| Entry {
+                at,
+                event: Event::Status { single_copies, waiting_for: vec![line.into()] },
+            }));
+        });
+        report.measures.faults[0].clone()
+    };
+    let mended = fault(&[(29.0, 99, ""), (30.5, 7, "position 5, asked of node1, node2"), (31.9, 0, "")]);
+    assert!(
+        mended.single_copies == 7 && close(mended.restored.unwrap(), 2.0) && mended.explanation.is_some()
+    );
+    let unmended = fault(&[(30.5, 7, "position 5, asked of node10"), (31.0, 0, "node1"), (32.0, 1, "")]);
+    assert_eq!((unmended.restored, unmended.explanation), (None, None));
+}
+
+#[test]
+fn a_switch_is_measured_with_its_backlog() {
+    let report = judged(|it| _ = (with_switch(it), hold_up(it, 20.0..40.0, delivers)));
+    assert!((10.0..10.4).contains(&(report.measures.switches[0].backlog / report.measures.offered_rate)));
+}

@@ -181,7 +181,9 @@ impl Node {
             (Message::Fetched(item), Link::Node(_)) => self.put(None, item, is_intact(item.label.crc), body),
             (Message::Settled { label, holders }, _) => self.settled(label, holders),
             (Message::Stored { label, receipt }, Link::Node(_)) => self.stored(link, label, receipt),
-            (Message::Refused { label, .. }, Link::Node(_)) => self.repair.copied(label.key),
+            (Message::Refused { label, .. }, Link::Node(node)) => {
+                self.repair.refused(self.up.now, node, label.key)
+            }
             (Message::Compare { items, receipt }, _) => self.compare(link, items, receipt),
             (Message::Compared { have, lack, receipt }, Link::Node(_)) => {
                 self.compared(link, have, lack, receipt)

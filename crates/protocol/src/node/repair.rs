@@ -21,6 +21,8 @@ const SECOND_COPY_PATIENCE: Duration = ms(700);
 const COMPARE_WAIT: Duration = ms(60);
 const COMPARE_AGAIN: Duration = ms(500);
 const COPY_PATIENCE: Duration = ms(4000);
+/// A node that has refused a copy is probably full, so others are tried for this long.
+const AFTER_REFUSAL: Duration = ms(3000);
 const COPY_BYTES: usize = 24 << 20;
 /// For blocks that can be computed from as they are.
 const BYTES_PER_SECOND: f64 = 150e6;
@@ -33,6 +35,7 @@ pub(super) struct Repair {
     /// Blocks to copy and where to, those that hold up output first.
     to_copy: BTreeMap<(bool, Key), NodeId>,
     copying: BTreeMap<Label, (NodeId, Time)>,
+    shunned_until: BTreeMap<NodeId, Time>,
     next_copy: Time,
     repaired: u64,
 }
@@ -166,6 +169,26 @@ impl Repair {
         self.copying.retain(|label, _| label.key != key);
     }
 
+    pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
+        self.copied(key);
+        self.shunned_until.insert(node, now + AFTER_REFUSAL);
+    }
+
+    /// Where to copy a block, given the candidates that lack it. `None` if it can wait for one that has refused.
+    fn destination(&self, up: &Uplink, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
+        let is_willing = |node: &NodeId| self.shunned_until.get(node).is_none_or(|&until| up.now >= until);
+        let mut willing = lacking.iter().copied().filter(is_willing);
+        match live_partner(up, held) {
+            // Two holders that both hand over choose different candidates.
+            Some(partner) => willing.take(1 + usize::from(Some(partner) < up.me)).last(),
+            // A second copy in the wrong place is far better than none.
+            None => willing.next().or_else(|| {
+                let mut anywhere = up.view().placements.order(&up.view().roster, frame);
+                anywhere.find(|&node| Some(node) != up.me && is_willing(&node) && !up.peers.is_silent(node))
+            }),
+        }
+    }
+
     pub fn lost(&mut self, node: NodeId) {
         self.copying.retain(|_, &mut (to, _)| to != node);
     }
@@ -180,7 +203,8 @@ impl Repair {
             .map(|&(_, key)| key)
             .collect();
         for key in due {
-            let candidates = up.outlook.candidates(frame(key).expect("only input is worried about"));
+            let frame = frame(key).expect("only input is worried about");
+            let candidates = up.outlook.candidates(frame);
             let others: Nodes = candidates.iter().copied().filter(|&node| Some(node) != up.me).collect();
             let mut lacking = std::mem::take(&mut self.worries.get_mut(&key).expect("it is due").lacking);
             lacking.sort_by_key(|node| others.iter().position(|other| other == node));
@@ -188,10 +212,9 @@ impl Repair {
             match (holdings.held.get(&key), holdings.damaged.get(&key)) {
                 (Some(held), _) if is_safe(up, held, &candidates) => self.forget(key),
                 (Some(held), _) if !lacking.is_empty() => {
-                    // Two holders that both hand over choose different candidates.
-                    let second = live_partner(up, held).is_some_and(|partner| Some(partner) < up.me);
-                    let to = lacking[usize::from(second).min(lacking.len() - 1)];
-                    self.to_copy.insert((!is_urgent(up, held, &candidates), key), to);
+                    if let Some(to) = self.destination(up, held, frame, &lacking) {
+                        self.to_copy.insert((!is_urgent(up, held, &candidates), key), to);
+                    }
                     self.worry(key, up.now + COMPARE_AGAIN);
                 }
                 (Some(held), _) => {
