@@ -265,7 +265,10 @@ impl Repair {
     pub fn report(&mut self, up: &Uplink, holdings: &Holdings) -> (u64, u64) {
         let roster = up.view().roster.changed;
         let worried = || self.worries.keys().filter_map(|key| holdings.held.get(key));
-        if holdings.damaged.is_empty() && worried().all(|held| held.arrived >= roster) {
+        // A copy that waits for room on a candidate is in the wrong place, but it is a second copy.
+        let serves = |node: Option<NodeId>| node.is_some_and(|node| up.view().roster.serves(node));
+        let is_double = |held: &Held| serves(up.me) && serves(live_partner(up, held));
+        if holdings.damaged.is_empty() && worried().all(|held| held.arrived >= roster || is_double(held)) {
             self.repaired = roster;
         }
         let is_overdue = |held: &&Held| held.item.settled > 0 || held.arrived < roster;
