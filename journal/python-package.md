@@ -23,7 +23,15 @@ nodes with their data in memory, and checks the output. Shares are of the median
 
 At first each array was copied by itself, and the client joined those of one frame, which was a second copy, under its
 lock. On a shared Xeon, where Rust fed 2.9 GB/s, arrays of 1 MiB reached only 46% of that, and one large array 76%.
-Gathered into the frame, they reached 3.5 and 2.4 GB/s in a noisy run in which Rust ranged from 1.3 to 3.5.
+Now they are gathered into the frame. On a quiet AMD EPYC, against a target of 80%:
+
+| feeder | median, MB/s | worst | share |
+|---|--:|--:|--:|
+| Rust | 2,851 | 2,481 | |
+| Python, one array | 2,897 | 2,332 | 102% |
+| Python, arrays of 1 MiB | 2,751 | 2,535 | 97% |
+
+The change does nothing for one large array, so its 76% was probably the noise of the shared machine.
 
 ## Ctrl-C
 

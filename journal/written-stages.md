@@ -32,22 +32,23 @@ hand-worked values, NumPy and SciPy cover that.
 
 `cargo run --release -p retune-lang --example speed` times each stage of `bench/written/stages.py` against the
 same loops in C, with fixed sizes, `restrict` and no checks, under gcc 12 `-O2`. It compares the answers too.
-The figures are our speed over C's, as the median of five alternating rounds, on a shared Xeon.
+The figures are our speed over C's, as the median of five alternating rounds, on a shared Xeon and then on a quiet
+AMD EPYC.
 
-| stage | at first | now | what it stresses |
-|---|--:|--:|---|
-| detect | 1.86 | 1.87 | narrow complex integers |
-| rotate | 1.10 | 1.08 | interleaved complex; gcc vectorises it too |
-| fir | 2.58 | 2.58 | no axes, so vectors run along time |
-| baseline | 5.24 | 5.30 | state in each lane; gcc leaves it scalar |
-| biquad | 0.65 | 0.67 | one lane, with its state going through memory |
-| demodulate | 1.13 | 1.15 | `atan2` |
-| waves | **0.49** | 2.09 | `sin`, `exp`, `log` in f32 |
-| waves64 | | 0.76 | the same in f64 |
-| median | **0.48** | 0.67 | insertion sort: every lane its own loop |
-| histogram | 0.52 | 0.76 | stores at computed indices |
-| hash | 0.91 | 0.89 | 64-bit products |
-| peak | 1.22 | 1.22 | a reduction within the token |
+| stage | at first | now | EPYC | what it stresses |
+|---|--:|--:|--:|---|
+| detect | 1.86 | 1.87 | 3.73 | narrow complex integers |
+| rotate | 1.10 | 1.08 | 0.86 | interleaved complex; gcc vectorises it too |
+| fir | 2.58 | 2.58 | 2.30 | no axes, so vectors run along time |
+| baseline | 5.24 | 5.30 | 5.75 | state in each lane; gcc leaves it scalar |
+| biquad | 0.65 | 0.67 | 0.57 | one lane, with its state going through memory |
+| demodulate | 1.13 | 1.15 | 1.13 | `atan2` |
+| waves | **0.49** | 2.09 | 2.05 | `sin`, `exp`, `log` in f32 |
+| waves64 | | 0.76 | 0.75 | the same in f64 |
+| median | **0.48** | 0.67 | 0.86 | insertion sort: every lane its own loop |
+| histogram | 0.52 | 0.76 | 0.70 | stores at computed indices |
+| hash | 0.91 | 0.89 | 0.91 | 64-bit products |
+| peak | 1.22 | 1.22 | 0.93 | a reduction within the token |
 
 Two first guesses were wrong, and missed the target of a half.
 
@@ -60,18 +61,18 @@ Two first guesses were wrong, and missed the target of a half.
 Both losers are in the commit before "Take exp, log, sin and cos four lanes at a time, and leave scattering
 stages scalar". Cranelift's vectors have only 128 bits, so a library kernel in AVX-512 is still far ahead.
 
-**Fusion.** Ten small stages, unfused time over fused, in two runs:
+**Fusion.** Ten small stages, unfused time over fused, in two runs on the Xeon and one on the EPYC:
 
-| unfused as | first run | second run |
-|---|--:|--:|
-| ten pieces of a plan, 64 MiB on one thread | 5.10 | 3.90 |
-| ten kernels over a tile of 16 KiB | 3.30 | 3.16 |
-| ten kernels over a tile of 512 KiB | 2.80 | 2.80 |
+| unfused as | first run | second run | EPYC |
+|---|--:|--:|--:|
+| ten pieces of a plan, 64 MiB on one thread | 5.10 | 3.90 | 4.98 |
+| ten kernels over a tile of 16 KiB | 3.30 | 3.16 | 3.45 |
+| ten kernels over a tile of 512 KiB | 2.80 | 2.80 | 2.94 |
 
 The last is short of three. Those ten kernels are already vector loops that never leave the cache, so fusion
 saves only their loads, stores and NaN checks.
 
-**Compiling.** From source text to every kernel of a plan takes 0.5 to 6.5 ms for the example programs, so
+**Compiling.** From source text to every kernel of a plan takes 0.4 to 7.1 ms for the example programs, so
 nothing is cached. That is with one beam in `kurtosis.toml`: laying out full weights is the library's cost.
 
 ## The fuzzer
