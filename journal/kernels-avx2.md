@@ -44,7 +44,24 @@ Of the 388 ms, about 250 are the products, 85 the filter bank, 20 trimming and 1
 for 32 complex terms where halves take 12, and 6 is the least that these instructions allow. Working out the weights' limits
 adds about 40 ms to packing them. The costs in `by_pairs/costs.rs` were fitted on this core.
 
-**We have no figures yet from a Zen processor.** `bench/chain.sh` prints the same table there, in MB/s.
+### On Zen 3 the gain is much smaller
+
+MB/s on one core of an idle EPYC, in three runs of the levels in `bench/chain.sh`, each the best of 2 frames. Before, the median
+was 150 in nearly every case, with single runs from 98 to 152.
+
+| rms of voltages | default weights | full-scale random weights |
+|---|--:|--:|
+| 10 | 179, 213, 194 | 189, 181, 143 |
+| 18.5 | 182, 171, 161 | 170, 163, 172 |
+| 28 | 168, 166, 159 | 155, 150, 149 |
+| 40 | 155, 150, 152 | 142, 143, 141 |
+| 80 | 152, 149, 145 | 152, 150, 152 |
+
+That is 1.14 times at the usual level. We have no profile from there, and do not know why it is less, or why runs differ so much.
+The 512 KiB cache and the cost of widening are our suspects. Full-scale weights at rms 40 were slower than before, so we now give
+up at a quarter as many saturating pairs, which sends that case to halves. Both tables are from before that change.
+After it, one run on the Emerald Rapids core gave 195, 171, 149, 140 and 131 MB/s with default weights, and 168, 157, 140, 130
+and 131 with full-scale ones, against 130 for halves. Zen has not been measured again.
 
 ## Options
 

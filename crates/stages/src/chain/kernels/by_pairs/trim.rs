@@ -108,8 +108,8 @@ impl<'a> Trimmed<'a> {
     /// those voltages are few.
     #[target_feature(enable = "avx2,popcnt")]
     fn drop_loud(&mut self, factor: Factor, [re, im]: Complex<&[Octet]>, pair_limit: i16) -> Option<usize> {
-        // Voltages that are this loud will need short chunks, which save half as much as the longest.
-        let (mut suspects, mut count, most) = (0, 0, self.costs.affordable(CHUNKS[0])? / 2);
+        // Voltages that are this loud will need short chunks, which save little, and least on AMD Zen.
+        let (mut suspects, mut count, most) = (0, 0, self.costs.affordable(CHUNKS[0])? / 8);
         let parts = re.chunks(self.depth).zip(im.chunks(self.depth));
         for (tile, (kept, (re, im))) in self.kept.chunks_mut(self.depth).zip(parts).enumerate() {
             for (place, (kept, (&re, &im))) in kept.iter_mut().zip(re.iter().zip(im)).enumerate() {
