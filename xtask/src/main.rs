@@ -82,7 +82,12 @@ impl Step {
             Step::Rust if tools::works(sh, "nextest") => {
                 build(cmd!(sh, "cargo nextest run --workspace -- {skip...}"))?
             }
-            Step::Rust => build(cmd!(sh, "cargo test --workspace --tests --no-fail-fast -- {skip...}"))?,
+            Step::Rust => {
+                // As few clusters at once as `.config/nextest.toml` allows.
+                let threads = std::thread::available_parallelism()?.get().min(6).to_string();
+                let tests = cmd!(sh, "cargo test --workspace --tests --no-fail-fast -- {skip...}");
+                build(tests.env("RUST_TEST_THREADS", threads))?
+            }
             Step::Docs => build(cmd!(sh, "cargo test --workspace --doc --quiet"))?,
             Step::Python => python_tests(sh, target, privileged)?,
         }
