@@ -212,6 +212,9 @@ impl Work {
         let (old, start) = (std::mem::replace(&mut entry.phase, phase), entry.task.positions.start);
         let is_admitted = |phase| matches!(phase, Phase::Gathering | Phase::Ready | Phase::Running { .. });
         let lane = self.lanes.entry((job.epoch, job.task.piece)).or_default();
+        if old != phase {
+            tracing::trace!(unit = job.task.unit, piece = job.task.piece, ?phase, pace = ?self.pace.ours(), "a task moves on");
+        }
         entry.since = up.now;
         match old {
             Phase::Waiting => drop(lane.waiting.remove(&job.task)),
