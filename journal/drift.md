@@ -56,6 +56,7 @@ Mean p99 delay over 16 seeds, against the version of the moment.
 | overtake sooner (a slack of 315 ms) | 2.21 s against 2.07, with more traffic |
 | follow the worker's part of the core with a memory of 150 ms | 2.82 s against 2.07; a burst of input looks like a slowdown, and see below |
 | keep a core idle for 25 ms while a taken task's look-ahead arrives | 2.02 s against 1.95 |
+| on noisy processors (`--noise 0.4`), overtake only for a gain of half again | 2.04 s against 1.94 |
 | sources pass a late node over twice as soon | no gain, and 1% more traffic |
 
 **The wrong guess that cost most:** twice a better estimate of a slowdown made everything worse (3.67 s against 1.89), and we blamed false

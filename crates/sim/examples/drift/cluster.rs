@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use retune_graph::{Graph, Program, Slice};
-use retune_harness::scenario::{Drift, Scenario};
+use retune_harness::scenario::{Drift, Scenario, dice};
 use retune_harness::who::Role;
 use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::node::Node;
@@ -255,11 +256,12 @@ impl<'a> Cluster<'a> {
 
         let writers = self.nodes.iter().filter(|(node, ..)| node.is_writing()).count().max(1);
         let disk_bytes = self.options.disk.unwrap_or(0.0) * 1e9 * STEP.as_secs_f64() / writers as f64;
-        for (node, drift, pauses) in &mut self.nodes {
+        for (number, (node, drift, pauses)) in self.nodes.iter_mut().enumerate() {
             while pauses.next_if(|pause| pause.end <= time).is_some() {}
             if pauses.peek().is_none_or(|pause| !pause.contains(&time)) {
                 let speed = drift.as_ref().filter(|_| time >= 0.0).map_or(1.0, |drift| drift.speed(time));
-                node.step(now, STEP, STEP.as_secs_f64() * speed, disk_bytes, wires);
+                let taken = self.options.noise * dice(now.as_millis() as u64 / 250, number).random::<f64>();
+                node.step(now, STEP, STEP.as_secs_f64() * speed * (1.0 - taken), disk_bytes, wires);
             }
         }
         let mut processes = FIRST_NODE + self.nodes.len()..;

@@ -37,6 +37,9 @@ pub struct Options {
     /// How many times longer the arithmetic takes than with AVX-512. For AVX2 it is about 3.6.
     #[arg(long, default_value_t = 1.0)]
     kernels: f64,
+    /// Neighbours take up to this part of each core, by an amount that changes four times a second.
+    #[arg(long, default_value_t = 0.0)]
+    noise: f64,
     /// A line for each half second, and the controller's decisions.
     #[arg(long)]
     timeline: bool,

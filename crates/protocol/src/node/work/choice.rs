@@ -65,7 +65,6 @@ impl Work {
     fn is_worth_taking(&self, up: &Uplink, job: Job, own: Option<Job>, own_age: Duration) -> bool {
         let entry = &self.entries[&job];
         let home = entry.home.as_ref().expect("only holders' tasks are spare");
-
         let due = self.hints.get(&job).filter(|hint| up.now < hint.claimed_until).map(|hint| hint.due);
         let theirs = due.map_or(self.rival_pace(up, job), |due| Some(due.saturating_sub(up.now)));
         if due.is_none() && home.is_here {
@@ -78,7 +77,6 @@ impl Work {
         }
         let (theirs, ours) = (theirs.unwrap_or_default(), self.wait() + self.pace.ours());
         // A whole frame is paid for by its holder too, so it is fetched only for a task that is later still.
-
         let (ours, slack) = if home.is_here { (ours, SLACK) } else { (ours + FETCHING, SLACK * 3 / 2) };
         let is_gain = due.is_none() || ours + LEAST_GAIN < theirs;
         let is_affordable = home.is_here || self.fetches >= 1.0;
