@@ -96,6 +96,8 @@ impl Controller {
         let half_ready = switching.half_ready.or((ready.len() >= expected).then_some(self.now));
         let patience = if is_first { FIRST_PATIENCE } else { PREPARE_PATIENCE };
         let is_over = expected == 0 || half_ready.is_some_and(|since| self.now > since + patience);
+        // With nobody ready and nobody else to ask, the same plan would be proposed again with every tick.
+        let is_over = is_over && !(ready.is_empty() && self.eligible() == switching.nodes);
         let (epoch, reason) = (proposed.epoch, switching.reason.clone());
         self.switching.as_mut().expect("it was just seen").half_ready = half_ready;
         if is_over {
