@@ -87,6 +87,8 @@ struct Caller {
     /// What it has, or has been sent.
     have: Head,
     node: Option<NodeId>,
+    /// A node that remembers a history which we lack.
+    dissents: bool,
 }
 
 struct Client {
@@ -208,7 +210,7 @@ impl Controller {
 
     fn greet(&mut self, link: Link, have: Head) -> &mut Caller {
         // Updates arrive in order, so what was sent counts as had.
-        self.callers.entry(link).or_insert(Caller { have, node: None })
+        self.callers.entry(link).or_insert(Caller { have, ..Caller::default() })
     }
 
     fn hang_up(&mut self, link: Link) {
@@ -225,9 +227,10 @@ impl Machine for Controller {
         match message {
             _ if !message.is_plausible() => self.hang_up(link),
             Message::Join { profile, boot, have, remembered } => {
-                self.greet(link, have);
                 // A node that knows of a history that we lack is told ours, so that it can say why it stays out.
-                if self.view().lineage.extends(self.log.committed.version(), remembered) {
+                let dissents = !self.view().lineage.extends(self.log.committed.version(), remembered);
+                self.greet(link, have).dissents = dissents;
+                if !dissents {
                     self.greet(link, have).node = self.join(link, profile, boot);
                 }
             }

@@ -75,6 +75,12 @@ impl Controller {
 
     fn waiting_for_nodes(&self) -> Vec<String> {
         let (view, mut lines) = (self.view(), Vec::new());
+        if let count @ 1.. = self.callers.values().filter(|caller| caller.dissents).count() {
+            lines.push(format!(
+    "{count} nodes that stay out, because they have seen commits that the control store has lost; \
+     bring back its newest data, or start again with it and the nodes' folders empty"
+));
+        }
         if view.plans.log.is_empty() {
             lines.push("the tables to reach the nodes".into());
         }
