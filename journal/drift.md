@@ -26,9 +26,9 @@ this section is the model's, and is no result. [performance.md](../docs/performa
 | speed is sampled while a task runs, shares follow two samples, slow nodes are never paired | 7 of 8 at 2.6, 1 of 8 at 2.8 |
 | a spare task is taken just before the core is free, and no core waits for one | 13 of 16 at 2.8 |
 | the pace comes from the part of a core that the worker is getting | 13 of 16 at 2.87 |
-| a slowdown is told from a burst of input, and an overtaken node goes on measuring | 14 of 16 at 2.87; at 2.6 all, with a p99 of 1.3 s |
+| a slowdown is told from a burst of input, and a node that is stolen from goes on measuring | 14 of 16 at 2.87; at 2.6 all, with a p99 of 1.3 s |
 
-With the tuner off, the last version holds 1.8 GB/s in 5 of 8. So neither half is enough alone: overtaking covers the second that shares
+With the tuner off, the last version holds 1.8 GB/s in 5 of 8. So neither half is enough alone: stealing covers the second that shares
 take to follow, and shares keep a slow node's ingress from queueing.
 
 With arithmetic 3.6 times slower, as with the first AVX2 kernels, no seed held even 0.6 GB/s until the pace came from the worker's
@@ -37,13 +37,13 @@ part of the core. Now 16 of 16 hold 0.8 and 10 of 16 hold 0.9, where the mean ca
 ## The design
 
 - **Every word between a frame's three candidates carries the speaker's pace,** and a claim says what is left. A free core takes the
-  oldest task, unless another would otherwise be half a second later than its neighbours. Then it overtakes that one.
+  oldest task, unless another would otherwise be half a second later than its neighbours. Then it steals that one.
 - **A slow node takes its youngest task,** which can best afford the wait, and leaves the old ones to its partners.
 - **The third candidate may fetch a whole frame** when both holders are late, for at most 8% of its tasks.
 - **Shares follow within a second,** since they cost no switch. A node that swings is followed only while capacity is tight.
 - **Shares are as even as the processors allow.** On real machines the links were the limit, and shares by processor speed choked
   the links of the quickest nodes.
-- **A node that would take over 0.6 s for a task gets less than its speed suggests,** as its work would be overtaken anyway.
+- **A node that would take over 0.6 s for a task gets less than its speed suggests,** as its work would be stolen anyway.
 
 ## What failed
 
@@ -53,15 +53,15 @@ Mean p99 delay over 16 seeds, against the version of the moment.
 |---|---|
 | let slow nodes hold more than their share, since holding is not urgent (speed to the power 0.85) | 2.27 s against 2.11 |
 | mend shares at an error of 1.25 and not 1.5 | 2.11 s against 1.95; we think because each new ring starts afresh, and unevenly |
-| overtake sooner (a slack of 315 ms) | 2.21 s against 2.07, with more traffic |
+| steal sooner (a slack of 315 ms) | 2.21 s against 2.07, with more traffic |
 | follow the worker's part of the core with a memory of 150 ms | 2.82 s against 2.07; a burst of input looks like a slowdown, and see below |
 | keep a core idle for 25 ms while a taken task's look-ahead arrives | 2.02 s against 1.95 |
-| on noisy processors (`--noise 0.4`), overtake only for a gain of half again | 2.04 s against 1.94 |
+| on noisy processors (`--noise 0.4`), steal only for a gain of half again | 2.04 s against 1.94 |
 | sources pass a late node over twice as soon | no gain, and 1% more traffic |
 
 **The wrong guess that cost most:** twice a better estimate of a slowdown made everything worse (3.67 s against 1.89), and we blamed false
-alarms. The cause was the opposite. A node that admitted to being slow was overtaken at once, ran nothing, and so was never seen to
-recover. It now goes on with an overtaken task for half a second if it has nothing else to do. That raised repeated work from 0.2% to 1.2%.
+alarms. The cause was the opposite. A node that admitted to being slow lost its tasks at once, ran nothing, and so was never seen to
+recover. It now goes on with a stolen task for half a second if it has nothing else to do. That raised repeated work from 0.2% to 1.2%.
 
 ## Processor time
 

@@ -85,7 +85,7 @@ impl Sharing {
     }
 }
 
-/// The nodes, by what they can do in time. One that takes too long over a task is overtaken, so its work is in vain.
+/// The nodes, by what they can do in time. One that takes too long over a task has it stolen, and worked in vain.
 fn prompt(at: &Situation, model: &Model) -> Machines {
     let mut machines = model.machines(&at.machines, Outlook::Relative);
     let pieces = at.plan.plan.pieces.iter().enumerate();

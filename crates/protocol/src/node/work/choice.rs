@@ -1,7 +1,7 @@
 //! Which task a free core takes. Output is in order, so the latest task sets the delay of all.
 //!
 //! Normally that means the oldest. But a slow node takes the youngest, which can best afford its pace, and a
-//! quick one overtakes a task that would otherwise be much later than the rest.
+//! quick one steals a task that would otherwise be much later than the rest.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::{Job, Time};
 
 /// How much later than its neighbours a task may be, before it is worth work or traffic to hasten it.
 const SLACK: Duration = ms(500);
-/// An overtaking must gain at least this, as paces are rough.
+/// Stealing a claimed task must gain at least this, as paces are rough.
 const LEAST_GAIN: Duration = ms(120);
 /// A node whose pace is this far behind another's leaves old tasks to that one.
 const SLOWER: Duration = ms(500);

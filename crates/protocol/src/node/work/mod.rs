@@ -5,6 +5,7 @@
 
 mod admission;
 mod choice;
+mod claims;
 mod overtaking;
 mod pace;
 mod running;
@@ -16,8 +17,9 @@ use std::sync::Arc;
 use retune_compiler::{Bounds, Compiled, Task, TaskId};
 use retune_graph::{Name, Part, Position};
 
+use self::claims::Hint;
 pub(super) use self::running::{Made, Tally};
-use self::stealing::Hint;
+
 use super::Effect;
 use super::serve::Asker;
 use crate::block::Key;
@@ -91,7 +93,7 @@ pub(super) struct Work {
     /// Home frames of tasks that some holder has just finished.
     finished: Vec<u64>,
     pace: pace::Pace,
-    /// How many frames that we do not hold we may still fetch, in order to overtake their holders.
+    /// How many frames that we do not hold we may still fetch, in order to steal their tasks.
     fetches: f64,
 }
 

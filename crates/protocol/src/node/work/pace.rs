@@ -75,7 +75,7 @@ impl Pace {
 
     /// Of a task that began when `served` stood at `from`.
     pub fn left(&self, from: Duration) -> Duration {
-        // A node that is always overtaken finishes nothing, and has only the others to go by.
+        // A node whose tasks are all stolen finishes nothing, and has only the others to go by.
         let guess = || self.theirs.values().copied().filter(|pace| !pace.is_zero()).min().unwrap_or_default();
         let whole = if self.processor.is_zero() { guess() } else { self.processor };
         // One that has overrun is not about to end for that.

@@ -1,37 +1,30 @@
 //! How the holders of a frame agree on which of them computes it, without ever waiting for each other.
 //!
 //! A request stands at all of them. The first that has the input runs it, or else says that it is spare, and
-//! then whichever is free first claims it. A claim is a short lease, and says when the task will be done, so a
-//! holder that stops or crawls is simply overtaken.
-//! Work thus flows from slow nodes to fast ones at no cost in traffic, and is seldom done twice.
+//! then whichever is free first claims it. Work thus flows from slow nodes to quick ones at next to no cost in
+//! traffic, and is seldom done twice.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
 
+use super::claims::Hint;
 use super::{Phase, Work};
 use crate::frames::frame_tokens;
 use crate::machine::ms;
 use crate::node::holdings::Holdings;
 use crate::node::serve::Demand;
 use crate::uplink::Uplink;
-use crate::{Job, Link, Message, Nodes, Stand, Time, Word};
+use crate::{Job, Nodes, Time};
 
-const LEASE: Duration = ms(280);
 const RENEW: Duration = ms(80);
-/// Covers the answer's way to the consumers, and their cancellations' way back.
-const DONE_LEASE: Duration = ms(800);
-/// Two claims this close together have crossed, and the lower node keeps the task.
-const CROSSED: Duration = ms(40);
 /// A task that was taken but could not start is then given back.
 const TAKEN_PATIENCE: Duration = ms(700);
 /// How long the rest of a frame is waited for before it is fetched from the other holders.
 const PARTIAL_PATIENCE: Duration = ms(150);
 const ABSENT_PATIENCE: Duration = ms(400);
-/// Of two nodes that run the same task, one stops only if the other expects to be done this much sooner.
-const CLEAR_LEAD: Duration = ms(60);
-/// A slow node with nothing else to do goes on for this long when overtaken, or its recovery would never show.
+/// A slow node with nothing else to do goes on with a stolen task for this long, or its recovery would never show.
 const PROBE: Duration = ms(500);
 const HINT_LIFE: Duration = ms(3000);
 
@@ -45,30 +38,14 @@ pub(super) struct Home {
     /// Whether most of the frame is here, and which other nodes have it.
     pub is_here: bool,
     pub rivals: Nodes,
-    is_offered: bool,
+    pub is_offered: bool,
     taken: Option<Time>,
-    claimed: Option<Time>,
+    pub claimed: Option<Time>,
 }
 
 impl Home {
     pub fn new(frame: u64) -> Home {
         Home { frame, ..Home::default() }
-    }
-}
-
-/// The other holders' last word on a task, which may come before the request does.
-pub(super) struct Hint {
-    heard: Time,
-    pub claimed_until: Time,
-    /// When its claimant expects to be done.
-    pub due: Time,
-    is_spare: bool,
-    pub is_done: bool,
-}
-
-impl Hint {
-    fn open(now: Time) -> Hint {
-        Hint { heard: now, claimed_until: now, due: now, is_spare: true, is_done: false }
     }
 }
 
@@ -105,37 +82,6 @@ impl Work {
         admitted.filter_map(|entry| Some(entry.home.as_ref()?.frame))
     }
 
-    pub fn heard(&mut self, up: &mut Uplink, word: Word) {
-        let (Word { job, by, pace_ms, stand, .. }, now) = (word, up.now);
-        self.pace.hear(by, ms(pace_ms.into()));
-        let open = Hint::open(now);
-        let hint = match stand {
-            // Whoever else has claimed it has more to say than a holder that has not.
-            Stand::Spare if self.hints.get(&job).is_some_and(|hint| now < hint.claimed_until) => return,
-            Stand::Spare => open,
-            Stand::Claimed { left_ms } if self.outruns(up, job, by, ms(left_ms.into())) => return,
-            // A claim that lapses unfinished is as good as an offer.
-            Stand::Claimed { left_ms } => {
-                Hint { claimed_until: now + LEASE, due: now + ms(left_ms.into()), ..open }
-            }
-            Stand::Done => Hint { claimed_until: now + DONE_LEASE, is_spare: false, is_done: true, ..open },
-        };
-        self.hints.insert(job, hint);
-        self.stirred.insert(job);
-    }
-
-    /// Whether we have claimed the task too, and should be the one to keep it.
-    fn outruns(&self, up: &Uplink, job: Job, rival: NodeId, theirs: Duration) -> bool {
-        let Some(entry) = self.entries.get(&job) else { return false };
-        let is_under_way = matches!(entry.phase, Phase::Running { .. }) && up.now > entry.since + CROSSED;
-        let ours = self.left(job);
-        entry.home.as_ref().is_some_and(|home| home.claimed.is_some())
-            && match ours.abs_diff(theirs) > CLEAR_LEAD {
-                true => ours < theirs,
-                false => is_under_way || up.me < Some(rival),
-            }
-    }
-
     pub fn tick(&mut self, up: &mut Uplink, holdings: &Holdings) {
         self.puller.tick(up);
         self.hints.retain(|job, hint| up.now < hint.heard + HINT_LIFE || self.entries.contains_key(job));
@@ -157,21 +103,20 @@ impl Work {
             };
             let hint = self.hints.get(&job);
             let is_claimed = hint.is_some_and(|hint| up.now < hint.claimed_until);
-            let may_overtake = hedging && hint.is_some_and(|hint| !hint.is_done);
+            let may_steal = hedging && hint.is_some_and(|hint| !hint.is_done);
             home.runnable = home.runnable.or(hint.map(|hint| hint.heard));
             let is_running = matches!(phase, Phase::Running { .. });
-
             let is_stale = !is_running && home.taken.is_some_and(|taken| up.now > taken + TAKEN_PATIENCE);
             self.spare.remove(&(start, job));
             self.watched.insert(job);
             let is_probing = is_running && self.ready.is_empty() && up.now < entry.since + PROBE;
-            if is_claimed && may_overtake && is_probing && self.pace.is_slow() {
+            if is_claimed && may_steal && is_probing && self.pace.is_slow() {
                 home.claimed = None;
             } else if is_claimed {
                 *home = Home { runnable: home.runnable, ..Home::new(home.frame) };
                 self.enter(up, job, Phase::StandingBy);
-                if may_overtake {
-                    self.survey(up, holdings, job);
+                if may_steal {
+                    self.locate(up, holdings, job);
                     self.spare.insert((start, job));
                 }
             } else if is_stale {
@@ -192,26 +137,8 @@ impl Work {
         }
     }
 
-    /// Tells the other holders of the tasks that are ours but cannot start now.
-    pub fn offer(&mut self, up: &mut Uplink) {
-        if !up.outlook.run.as_ref().is_some_and(|run| run.hedging) {
-            return;
-        }
-        for &job in &self.watched {
-            let entry = self.entries.get_mut(&job).expect("watched tasks exist");
-            let Some(home) = entry.home.as_mut().filter(|home| !home.is_offered && home.claimed.is_none())
-            else {
-                continue;
-            };
-            if matches!(entry.phase, Phase::Waiting | Phase::Ready) {
-                home.is_offered = true;
-                tell_others(up, home.frame, job, self.pace.ours(), Stand::Spare);
-            }
-        }
-    }
-
     /// Notes who has the task's frame. Returns how many bytes of it are here, and how many it has.
-    fn survey(&mut self, up: &Uplink, holdings: &Holdings, job: Job) -> (usize, usize) {
+    fn locate(&mut self, up: &Uplink, holdings: &Holdings, job: Job) -> (usize, usize) {
         let home = self.entries.get_mut(&job).and_then(|entry| entry.home.as_mut()).expect("a holder's task");
         let (whole, here) = (frame_bytes(up, home.frame), settled_bytes(holdings, home.frame, None));
         let has_it_too = |&node: &NodeId| {
@@ -226,7 +153,7 @@ impl Work {
     }
 
     fn duty(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand, job: Job) -> Duty {
-        let (here, whole) = self.survey(up, holdings, job);
+        let (here, whole) = self.locate(up, holdings, job);
         let entry = self.entries.get_mut(&job).expect("only tasks that exist have a duty");
         let wants = entry.askers.iter().map(|asker| &demand.wants[asker].ahead);
         let ahead: Nodes = wants.min_by_key(|ahead| ahead.len()).cloned().unwrap_or_default();
@@ -277,37 +204,6 @@ impl Work {
     pub(super) fn taken(&self) -> usize {
         let is_queued = |job: &Job| matches!(self.entries[job].phase, Phase::Gathering | Phase::Ready);
         self.watched.iter().filter(|job| is_queued(job) && self.is_taken(**job)).count()
-    }
-
-    pub(super) fn claim(&mut self, up: &mut Uplink, job: Job) {
-        let left_ms = milliseconds(self.left(job));
-        if let Some(home) = self.entries.get_mut(&job).and_then(|entry| entry.home.as_mut()) {
-            home.claimed = Some(up.now);
-            tell_others(up, home.frame, job, self.pace.ours(), Stand::Claimed { left_ms });
-        }
-    }
-
-    /// We have the result, and are about to answer whoever asks.
-    pub fn hold_off_others(&mut self, up: &mut Uplink, job: Job) {
-        let plan = up.outlook.run.as_ref().and_then(|run| run.plans.get(&job.epoch));
-        if let Some(frame) =
-            plan.filter(|plan| plan.nodes(job.task).is_none()).map(|plan| plan.home_frame(job.task))
-        {
-            tell_others(up, frame, job, self.pace.ours(), Stand::Done);
-            // They now wait for us, so should the result be evicted we must not wait for them.
-            self.hints.insert(job, Hint::open(up.now));
-        }
-    }
-}
-
-fn milliseconds(time: Duration) -> u32 {
-    time.as_millis().try_into().unwrap_or(u32::MAX)
-}
-
-fn tell_others(up: &mut Uplink, frame: u64, job: Job, pace: Duration, stand: Stand) {
-    let Some((run, by)) = up.view().run_id().zip(up.me) else { return };
-    for node in up.outlook.candidates(frame).into_iter().filter(|&node| node != by) {
-        up.send(Link::Node(node), Message::Word(Word { run, job, by, pace_ms: milliseconds(pace), stand }));
     }
 }
 
