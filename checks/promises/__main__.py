@@ -25,6 +25,7 @@ def parse():
     add("--seed", type=int, default=random.randrange(10**6), help="fresh by default")
     add("--duration", type=float, default=180, help="seconds of input by the clock, shared among the jobs")
     add("--jobs", nargs="+", choices=jobs.JOBS, help="by default all, or search alone in a soak")
+    add("--faults", default="", metavar="REGEX", help="only those of faults.py whose names match, or `none`")
     add("--rate", type=float, default=16, help="MB/s of input")
     add("--soak", type=float, metavar="SECONDS", help="one long run with drift, judged also for leaks")
     add("--cluster", type=Path, metavar="FILE", help="use this idle cluster, and harm only our own clients")

@@ -5,6 +5,7 @@ None loses more than one node's disk before status has said that all is repaired
 
 import contextlib
 import random
+import re
 import signal
 import threading
 import time
@@ -17,7 +18,7 @@ class Faults:
     OF_SOME = (
         *("kill_node", "pause_node", "empty_node", "stale_node", "kill_two_nodes", "kill_during_switch"),
         *("empty_nodes_in_turn", "empty_node_and_kill_source", "kill_leader", "pause_leader"),
-        *("replace_source_without_holders",),
+        *("replace_source_without_holders", "drain_and_empty_two_nodes", "rot_node", "storm"),
     )
     OF_DISKS = ("empty_nodes_in_turn", "stale_node", "kill_everything_and_empty_node", "cut_power")
     """These are also imposed on a full store."""
@@ -33,6 +34,7 @@ class Faults:
             self.names += self.OF_SOME + self.OF_ETCD * self.machine.etcd + self.OF_ALL * (not spared)
             if self.machine.privileged:
                 self.names += self.OF_NETWORK + ("cut_power",) * (not spared)
+        self.names = [name for name in self.names if re.search(trial.options.faults, name)]
 
     def some(self, kind, count=1):
         running = self.machine.processes(kind) if self.machine else {}
@@ -125,6 +127,42 @@ class Faults:
             self.machine.copy(name)
             self.linger()
         self.lose_disk(name, put_back=True)
+
+    def drain_and_empty_two_nodes(self):
+        """A drained node has no copy that matters, so one more may go with it."""
+        names = self.some("node", 2)
+        if "consumer0" in self.trial.clients:
+            self.trial.kill(*self.some("consumer"))
+            time.sleep(2)
+        self.trial.await_repair()
+        self.trial.command("drain", names[0])
+        self.machine.kill(*names)
+        for name in names:
+            self.machine.wipe(name)
+
+    def rot_node(self):
+        """The damage must not reach the output. The disk is then replaced, so that it is the only one lost."""
+        (name,) = self.some("node")
+        self.trial.await_repair()
+        self.trial.kill(*self.some("consumer"))
+        time.sleep(2)
+        self.machine.damage(name, self.dice)
+        if self.dice.random() < 0.5:
+            self.machine.kill(name)
+            self.trial.up()
+        self.trial.await_output()
+        self.lose_disk(name)
+
+    def storm(self):
+        """Crashes of anything, each in the middle of the recovery from the last."""
+        for _ in range(8):
+            (name,) = self.some("")
+            if not name.startswith("operator"):
+                (self.trial.kill if name in self.trial.clients else self.machine.kill)(name)
+            self.linger(0.4)
+            if self.dice.random() < 0.5:
+                self.trial.up()
+                self.trial.revive()
 
     def kill_during_switch(self):
         victim = self.dice.choice([self.leader(), *self.some("node")])

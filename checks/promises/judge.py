@@ -181,7 +181,11 @@ def repair(r):
 
 
 def restart(r):
-    return len(r.faults("kill|empty|stale|power")), "", [e["error"] for e in only(r.trial, "up failed")]
+    return (
+        len(r.faults("(kill|empty|stale).*(node|etcd|leader|everything)|power")),
+        "",
+        [e["error"] for e in only(r.trial, "up failed")],
+    )
 
 
 def silence(r):
@@ -205,7 +209,8 @@ def stalls(name):
     def check(r):
         natural = r.job.frame / r.setup["rate"] if name == "calm" else 0
         phases = [(e["began"], e["t"]) for e in only(r.trial, "phase") if e["name"] == name]
-        waits = [e for n in range(len(r.consumers)) for e in r.got(n)[1:]]
+        # A consumer's first wait is for its own connections, and is no gap between outputs.
+        waits = [e for each in r.consumers for life in each for e in only(life, "got")[1:]]
         found = []
         for e in only(r.orders, "switch"):
             for last in (
@@ -332,6 +337,8 @@ CHECKS = {
     24: flat("memory", 16, MIB),
     25: flat("files", 20, 1),  # A controller that becomes leader gains a link with each node and client.
     26: flat("disk", 64, MIB),
+    32: survival("drain"),
+    33: survival("rot_node"),
 }
 
 

@@ -107,6 +107,15 @@ class Machine:
         if self.privileged:
             shell("sync", "-f", self.dir)
 
+    def damage(self, name, dice):
+        """Flips a bit in every 256 KiB or so of a node's blocks."""
+        with self.frozen(self.processes().get(name)), open(self.dir / name / "blocks", "r+b") as blocks:
+            size = blocks.seek(0, os.SEEK_END)
+            for offset in dice.sample(range(size), size >> 18):
+                if any(old := os.pread(blocks.fileno(), 1, offset)):
+                    os.pwrite(blocks.fileno(), bytes([old[0] ^ 16]), offset)
+            os.fsync(blocks.fileno())
+
     def ports(self, pid):
         """Those of all its sockets, whichever end opened them."""
         sockets = set()

@@ -179,9 +179,8 @@ class Trial:
 
         run = self.until("the store to fill", at_rest)
         self.log("full", ingested=run["ingested"], limit=run["limit"], waiting=self.status()["waiting_for"])
-        for name in self.faults.dice.sample(
-            [name for name in Faults.OF_DISKS if name in self.faults.names], 2
-        ):
+        names = [name for name in Faults.OF_DISKS if name in self.faults.names]
+        for name in self.faults.dice.sample(names, min(2, len(names))):
             self.impose(name)
         with contextlib.suppress(Unrepaired):
             self.await_repair()
@@ -218,7 +217,7 @@ class Trial:
     def harm(self, until):
         """The jobs share one shuffled deck, so that every fault has its turn."""
         dice = self.faults.dice
-        while time.time() < until:
+        while time.time() < until and self.faults.names:
             if not self.deck:
                 self.deck += dice.sample(self.faults.names, len(self.faults.names))
             name = self.deck.pop()
@@ -287,7 +286,7 @@ class Trial:
         if self.machine:
             self.await_flow()
             with self.phase("calm"):
-                time.sleep(min(seconds / 6, 60))
+                time.sleep(min(seconds / 6, 60) if self.faults.names else seconds - 2)
         if self.machine and self.options.soak:
             threading.Thread(target=drift, args=[self.machine, self.job.seed, stop], daemon=True).start()
         with self.phase("faults"):
