@@ -1,0 +1,66 @@
+# Checking the promises from outside
+
+The simulator and `retune bench` were written with the system, and may share its blind spots. So
+[checks/promises](../checks/promises) was written from the documents alone, with no sight of the code or the harness.
+
+## Method
+
+[promises.md](../checks/promises/promises.md) numbers 48 promises, of which the judge covers 28. Five one-core nodes with
+256 MiB of disk each, three controllers and three members of etcd take 16 MB/s from up to four uneven sources. There are four
+jobs: the standard chain with live and with fixed tables, the search chain, and a feedback loop of written stages.
+Each output has a whole and a sliced consumer. An operator switches layouts and changes tables every few seconds throughout.
+
+A job runs in calm, then meets faults from a shuffled deck of 28 kinds. Then its consumers go away until the store is full,
+disks are lost, and the consumers return while plans are switched.
+
+- **Each life of a source sends other bytes** for the same positions. With the same bytes, nobody could tell whose block
+  was kept, and a source that sends again would hide a loss.
+- **The right answer is NumPy's**, from docs/arithmetic.md, with an exact `fma`. It agreed with the cluster at the first try,
+  and with `retune reference` on 100,000 samples of the search chain and of the loop. So that page does define the bits.
+- **A power cut loses what was not synced:** the cluster's file system is shut down without a flush, and the sources die too.
+- **The judge can fail:** `--spoil` spoils a record in nine ways, and each was caught.
+
+## Results
+
+All on one machine of 32 cores, with a load of about 100 from other work. Every run of the finished check is here.
+
+| seed | commit | options | faults | tokens compared | broken |
+|--:|---|---|--:|--:|---|
+| 90311 | 90dab05 | | 49 | 47,154 | repair |
+| 417702 | 90dab05 | | 56 | 54,786 | repair; 3 of 36 switches stalled for 2.29, 0.56 and 0.72 s |
+| 68841 | 90dab05 | `--no-etcd --jobs feedback search --duration 140 --rate 30` | 38 | 78,985 | repair |
+| 730155 | 8c85b5c | `--faults 'drain\|rot_\|storm' --jobs search feedback --duration 130` | 31 | 45,911 | 2 of 16 switches stalled for 1.43 and 1.46 s |
+| 251908 | 8c85b5c | `--faults 'source\|power\|in_turn\|stale' --jobs feedback standard --duration 130` | 42 | 34,484 | repair |
+| 604219 | 8c85b5c | `--faults none --duration 200`, with folders in memory | 0 | 58,380 | none; the longest stall of 88 switches was 0.25 s |
+
+No run had a wrong, missing or repeated output, lost an acknowledged sample, or failed to resume.
+
+**Repair did not end in a full store** (promise 15). Switches `--without` a node had left the disks unevenly filled. After
+the loss of a disk, the fullest nodes refused the new copies while others had room. Up to nine blocks stayed on one disk, and
+nodes stayed "catching up", for as long as the consumers were away. Commits 61f4567 and d7fc60a address it.
+
+**Five switches stalled for over 500 ms** (promises 5 and 6), in three bursts, all with folders on a disk that other work
+shared. In the two calm bursts the sources' acknowledgements also paused for up to 0.9 s, and in one the output had paused as long
+before any switch. That points at the disk, and so does the run in memory, but it is not proven. They stand as broken.
+
+Tried by hand, once: killed `feed` and `read` commands go on exactly, a saved history replays, bad tables are refused, and
+nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:
+
+- A `feed` of another file, though refused, erased the memory of an interrupted one. Repeating that then doubled 360,448 samples.
+- After a rollback only the nodes' logs gave the reason, and no remedy. `up` hung, status waited for "a second node", and epochs spun.
+- After a burst of input the horizon stayed 47 s ahead, with `--lead 5`.
+- With a written stage, nodes logged all of Cranelift's code at the default level.
+- `switch --help` leaves out the layout `fetched`.
+
+## Mistakes of the check itself
+
+- It took `limit` for exact, but a block is admitted if it begins below it. It now allows less than one frame more.
+- It expected output with no controller from a source that had yet to open. It now waits until all flows.
+- It counted a new consumer's wait for its first block as a stall. That was two more "stalls", of 0.75 and 0.71 s.
+- A soak allowed 8 more open files, but a controller that becomes leader gains 14. It allows 20.
+- The store was first filled at the start, which put the horizon, and so every table update, beyond the end of the stream.
+
+## What it cannot see
+
+Outputs here are small, so a consumer has many in hand, and that hides short stalls in a backlog. An isolated node's new
+connections work for 50 ms before they are cut. There is one host, no TLS, and no load near capacity.
