@@ -62,9 +62,16 @@ class Record:
         starts = []
         for source in self.sources:
             starts.append([(0, 0)])
-            for opened, _ in self.openings(source):
+            elder = 0
+            for opened, life in self.openings(source):
                 starts[-1] = [s for s in starts[-1] if s[0] < opened["position"]]
                 starts[-1].append((opened["position"], opened["life"]))
+                # Where its bytes were refused, those of the last life that was never refused stand.
+                errors = "".join(e["error"] for e in only(life, "raised"))
+                if refused := re.search(r"other bytes for tokens (\d+)", errors):
+                    starts[-1].append((int(refused[1]), elder))
+                else:
+                    elder = opened["life"]
         answer = self.job.answer(starts, self.versions(), self.end)
         return [
             [digest(token[slice(*part[1:])] if part else token) for token in answer[output]]
@@ -193,14 +200,9 @@ def silence(r):
     wrong = [e["error"] for each in r.consumers for life in each for e in only(life, "raised")]
     for source in r.sources:
         for number, life in enumerate(source):
-            past_the_end = any(e["end"] >= r.setup["end"] for each in source for e in only(each, "send"))
             for e in only(life, "raised"):
-                replaced = any(later and later[0]["t"] < e["t"] + 1 for later in source[number + 1 :])
-                replaced |= (
-                    number + 1 < len(source)
-                    and re.search("later|took over|taken over", e["error"]) is not None
-                )
-                if not replaced and not past_the_end:
+                replaced = number + 1 < len(source) and "taken over" in e["error"]
+                if not replaced and "stream was closed" not in e["error"]:
                     wrong.append(e["error"])
     return len(only(r.trial, "fault")), "", wrong + [e["error"] for e in only(r.orders, "raised")]
 
