@@ -22,7 +22,7 @@ disks are lost, and the consumers return while plans are switched.
 
 ## Results
 
-All on one machine of 32 cores, with a load of about 100 from other work. Every run of the finished check is here.
+All on one machine of 32 cores, with a load of 90 to 190 from other work. Only short trials of the check itself are left out.
 
 | seed | commit | options | faults | tokens compared | broken |
 |--:|---|---|--:|--:|---|
@@ -32,16 +32,30 @@ All on one machine of 32 cores, with a load of about 100 from other work. Every 
 | 730155 | 8c85b5c | `--faults 'drain\|rot_\|storm' --jobs search feedback --duration 130` | 31 | 45,911 | 2 of 16 switches stalled for 1.43 and 1.46 s |
 | 251908 | 8c85b5c | `--faults 'source\|power\|in_turn\|stale' --jobs feedback standard --duration 130` | 42 | 34,484 | repair |
 | 604219 | 8c85b5c | `--faults none --duration 200`, with folders in memory | 0 | 58,380 | none; the longest stall of 88 switches was 0.25 s |
+| 90311 | 82e3da9 | again, with the same deck | 44 | 54,780 | 1 of 29 switches stalled for 1.61 s |
+| 417702 | 82e3da9 | likewise | 44 | 54,786 | none |
+| 68841 | 82e3da9 | likewise | 29 | 78,585 | none |
+| 730155 | 82e3da9 | likewise | 25 | 45,879 | none |
+| 251908 | 82e3da9 | likewise | 36 | 34,443 | new sources were refused; 1 of 12 switches stalled for 1.48 s |
 
 No run had a wrong, missing or repeated output, lost an acknowledged sample, or failed to resume.
 
 **Repair did not end in a full store** (promise 15). Switches `--without` a node had left the disks unevenly filled. After
 the loss of a disk, the fullest nodes refused the new copies while others had room. Up to nine blocks stayed on one disk, and
-nodes stayed "catching up", for as long as the consumers were away. Commits 61f4567 and d7fc60a address it.
+nodes stayed "catching up", for as long as the consumers were away. After 61f4567 and d7fc60a it did not recur with any of the four seeds.
 
-**Five switches stalled for over 500 ms** (promises 5 and 6), in three bursts, all with folders on a disk that other work
-shared. In the two calm bursts the sources' acknowledgements also paused for up to 0.9 s, and in one the output had paused as long
-before any switch. That points at the disk, and so does the run in memory, but it is not proven. They stand as broken.
+**A new source can begin before blocks that its predecessor left** (promise 13; not mended at 82e3da9). The power was cut while
+sources had many frames in flight against a full store. Old frames then lay beyond holes. `Source.position` was the first hole,
+though docs/python.md says "the end of what the cluster has". A source with new bytes filled the hole and then raised "already has
+other bytes", 14 times over three sources, gaining four frames each time. The old frames stood, and the output was right for them.
+
+**Seven switches stalled for over 500 ms** (promises 5 and 6), all with folders on a disk that other work shared. In the calm
+cases the sources' acknowledgements also paused, for 0.8 to 2.8 s, and in most the output had paused before the switch began.
+That points at the machine, and so does the run in memory, but it is not proven. They stand as broken.
+
+**The soak** (`--soak 3600 --rate 8 --seed 29181`, 8c85b5c) died after ten minutes, when other work filled the disk with its
+records. Until then it had 35 faults and 76,444 right tokens, and was flat: nodes at 55 MiB, 30 files and 37 MiB of disk.
+The full disk tore one line of a source's record, so the judge complains of promise 10 there. That is no hour's soak.
 
 Tried by hand, once: killed `feed` and `read` commands go on exactly, a saved history replays, bad tables are refused, and
 nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:
@@ -57,6 +71,8 @@ nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:
 - It took `limit` for exact, but a block is admitted if it begins below it. It now allows less than one frame more.
 - It expected output with no controller from a source that had yet to open. It now waits until all flows.
 - It counted a new consumer's wait for its first block as a stall. That was two more "stalls", of 0.75 and 0.71 s.
+- It took a source's bytes for stored although they were refused, and so reported 172 wrong tokens with seed 251908. It had also
+  excused those refusals. Now the earlier life's bytes stand, all tokens match, and any error but a takeover or a closed stream counts.
 - A soak allowed 8 more open files, but a controller that becomes leader gains 14. It allows 20.
 - The store was first filled at the start, which put the horizon, and so every table update, beyond the end of the stream.
 
