@@ -90,7 +90,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "accept other bytes for a position",
-        breaks: "TwoCopies",
+        breaks: "OneContent",
         file: "source/writer.rs",
         sound: "if !agrees {",
         broken: "if !agrees && frame == u64::MAX {",
@@ -116,7 +116,9 @@ impl Bug {
 pub fn run(sh: &Shell, scratch: &Path) -> Result<()> {
     sh.remove_path(scratch.join("source"))?;
     let copy = sh.create_dir(scratch.join("source"))?;
-    cmd!(sh, "cp -r Cargo.toml Cargo.lock bench crates programs python xtask {copy}").quiet().run()?;
+    cmd!(sh, "cp -r Cargo.toml Cargo.lock bench crates programs python scenarios xtask {copy}")
+        .quiet()
+        .run()?;
     let (_inside, _target) = (sh.push_dir(&copy), sh.push_env("CARGO_TARGET_DIR", scratch));
     let failures = failing_seeds(sh)?;
     ensure!(failures.is_empty(), "seeds fail with no bug planted: {failures:#?}");

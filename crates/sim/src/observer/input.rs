@@ -169,9 +169,15 @@ impl Observer {
         }
         // Nothing is left to compare a repeat with once its outputs are confirmed, and nothing can come of it.
         // What it did not find is no repeat, even if no output needs it.
-        let record = &self.runs[run];
-        let first = record.first_needed(feed).min(repeats_until);
+        let first = self.runs[run].first_needed(feed).min(repeats_until);
         let tokens = tokens.start.max(first).min(tokens.end)..tokens.end;
+        if let Some(token) = self.runs[run].fix(feed, tokens.clone(), variant) {
+            return self.violate(
+                Promise::OneContent,
+                format!("token {token} of source {feed} was acknowledged with other bytes"),
+            );
+        }
+        let record = &self.runs[run];
         let source = record.feeds[feed].id.unwrap_or(usize::MAX);
         let mut frame =
             record.graph.position_of(record.name(feed, 0..1).stream, tokens.start).0 / record.graph.frame;
@@ -200,12 +206,6 @@ impl Observer {
         }
         let fed = &mut self.runs[run].feeds[feed];
         fed.acknowledged = fed.acknowledged.max(tokens.end);
-        if let Some(token) = self.runs[run].fix(feed, tokens, variant) {
-            self.violate(
-                Promise::OneContent,
-                format!("token {token} of source {feed} was acknowledged with other bytes"),
-            );
-        }
     }
 
     pub fn computed_from(&mut self, run: RunId, parts: &[Part]) {
@@ -241,7 +241,8 @@ impl Observer {
         let nodes = || self.history(label).iter().map(|&(node, _)| node);
         let (believed, holders) =
             (copies(label, bytes, disks, true, nodes()), copies(label, bytes, disks, false, nodes()));
-        let is_short = holders.is_empty() || (believed.len() < 2 && !believed.contains(&node));
+        // A node that has a longer block in its place cannot know that this has rotted since.
+        let is_short = holders.is_empty() || (holders.len() < 2 && !believed.contains(&node));
         if is_short && record.is_accepted(feed, tokens.clone(), bytes) {
             let what = format!(
                 "n{node} freed tokens {tokens:?} of source {feed}, which are needed and now only on {holders:?}"

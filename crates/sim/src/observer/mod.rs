@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use retune_compiler::Compiled;
+
 use retune_graph::{Graph, Name, Part, Position, TableVersion};
 use retune_protocol::Time;
 use retune_protocol::block::Key;
@@ -76,8 +76,6 @@ pub struct Record {
     pub readings: Vec<Read>,
     /// Each input as its sources send it, unless they contradict themselves.
     inputs: Vec<Part>,
-    /// Those that were written by hand, by epoch, to tell the natural spacing of outputs from a stall.
-    plans: BTreeMap<u64, Compiled>,
 }
 
 impl Observer {
@@ -158,7 +156,7 @@ impl Record {
             feeds: workload.feeds.iter().map(|plan| Fed::new(plan.tokens)).collect(),
             readings: readings.collect(),
             inputs: inputs.collect(),
-            plans: BTreeMap::new(),
+
             workload: workload.clone(),
             case,
             graph,

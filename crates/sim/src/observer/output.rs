@@ -1,12 +1,9 @@
 //! The promises about output: exact, once, in order, and without a stall at a switch.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use retune_compiler::{Bounds, Compiled};
-use retune_graph::{Name, Part, StreamId, TableVersion};
-use retune_protocol::request::Target;
-use retune_protocol::view::{PlanEntry, View};
+use retune_graph::{Name, Part, TableVersion};
+use retune_protocol::view::View;
 use retune_protocol::{Delivery, Time};
 
 use super::{Observer, Promise};
@@ -27,8 +24,8 @@ pub struct Read {
     pub is_complete: bool,
     /// What its present consumer must get next.
     next: u64,
-    /// When its last delivery came, and under which epoch.
-    last: Option<(Time, u64)>,
+    /// When its last delivery came.
+    last: Option<Time>,
     deliveries: Vec<Delivery>,
 }
 
@@ -47,16 +44,6 @@ impl Observer {
 
     pub fn switching(&mut self, now: Time, view: &View) {
         let plans = &view.plans;
-        let is_asked_for =
-            |entry: &&PlanEntry| matches!(&plans.target, Target::Plan(plan) if *plan == *entry.plan);
-        let by_hand = plans.log.last().into_iter().chain(&plans.proposed).find(is_asked_for);
-        if let (Some(run), Some(entry)) = (view.run_id().filter(|_| self.is_calm), by_hand) {
-            let record = &mut self.runs[run.0 as usize - 1];
-            let compile = || {
-                Compiled::new(record.graph.clone(), (*entry.plan).clone()).expect("a committed plan is sound")
-            };
-            record.plans.entry(entry.epoch).or_insert_with(compile);
-        }
         let is_under_way = plans.log.len() + usize::from(plans.proposed.is_some()) > 1;
         self.switching_until =
             if is_under_way { Some(Time::MAX) } else { self.switching_until.map(|until| until.min(now)) };
@@ -96,13 +83,9 @@ impl Observer {
             return;
         }
         let stream = graph.outputs[record.workload.readings[reading].output].stream;
-        let last = read.last.replace((now, delivery.epoch));
-        if let Some((last, epoch)) = last.filter(|&(last, _)| self.switching_until > Some(last)) {
-            // A plan that was written by hand may deliver in bursts. That is its natural spacing, but never at a cut.
-            let due = |token| match record.plans.get(&epoch).filter(|_| epoch == delivery.epoch) {
-                Some(plan) => awaited(plan, stream, token),
-                None => graph.position_of(stream, token).0,
-            };
+        let last = read.last.replace(now);
+        if let Some(last) = last.filter(|&last| self.switching_until > Some(last)) {
+            let due = |token| graph.position_of(stream, token).0;
             let spacing = record.workload.period * due(end - 1).saturating_sub(due(first - 1)) as u32
                 / graph.frame as u32;
             let stall = (now - last).saturating_sub(spacing);
@@ -165,23 +148,4 @@ impl Observer {
         }
         wrong.into_iter().for_each(|what| self.violate(Promise::ExactOutput, what));
     }
-}
-
-/// How far the input must have come before a plan can make a token, as it works in whole units and frames.
-fn awaited(plan: &Compiled, stream: StreamId, token: u64) -> u64 {
-    let (graph, bounds) = (&plan.graph, Bounds::open(&plan.graph));
-    let slack: u64 = plan.plan.pieces.iter().map(|piece| piece.span).sum();
-    let (mut wanted, mut seen, mut position) = (vec![(stream, token)], BTreeSet::new(), 0);
-    while let Some((stream, token)) = wanted.pop() {
-        let name = Name { stream, tokens: token..token + 1, region: graph[stream].shape.whole() };
-        let earliest = graph.position_of(stream, token).0 + 1;
-        position = position.max(earliest);
-        if let Some(&(id, _)) =
-            plan.makers(&name).first().filter(|&&(id, _)| earliest + slack > position && seen.insert(id))
-        {
-            let needs = plan.task(id, &bounds).into_iter().flat_map(|task| task.needs);
-            wanted.extend(needs.map(|need| (need.stream, need.tokens.end - 1)));
-        }
-    }
-    position.next_multiple_of(graph.frame)
 }
