@@ -2,6 +2,7 @@
 //!
 //! A value without state costs one task to make again, but one with state costs every unit since the nearest
 //! carry. So carry that no later unit has taken up yet, the *tip* of a chain, outlasts everything else.
+//! Carry that has been taken up is thinned out evenly, so that a lost value never costs the whole chain again.
 
 use std::collections::BTreeMap;
 
@@ -18,9 +19,9 @@ type Place = (StreamId, u64, u64);
 #[derive(Default)]
 pub(super) struct Results {
     by_name: BTreeMap<Place, Kept>,
-    /// For each worth, by last use.
-    by_use: [BTreeMap<u64, Place>; 3],
-    bytes_by_worth: [usize; 3],
+    /// For each worth, in the order in which they go.
+    by_use: [BTreeMap<(u32, u64), Place>; 4],
+    bytes_by_worth: [usize; 4],
     clock: u64,
 }
 
@@ -29,6 +30,8 @@ enum Worth {
     /// Everyone who is known to want it has had it.
     Served,
     Unserved,
+    /// Carry that has been taken up, from which a chain can start again.
+    Restart,
     Tip,
 }
 
@@ -39,6 +42,14 @@ struct Kept {
     unserved: usize,
     worth: Worth,
     used: u64,
+}
+
+impl Kept {
+    /// Of restarts every second goes first, then every second of the rest, and so on.
+    fn rank(&self) -> (u32, u64) {
+        let level = (self.job.task.unit + 1).trailing_zeros();
+        (if self.worth == Worth::Restart { level } else { 0 }, self.used)
+    }
 }
 
 impl Results {
@@ -64,24 +75,26 @@ impl Results {
         let (&place, _) = near.find(|(_, kept)| kept.part.name.contains(name))?;
         let mut kept = self.remove(place);
         kept.unserved = kept.unserved.saturating_sub(name.elements());
-        let is_served = if kept.worth == Worth::Tip { kept.part.name == *name } else { kept.unserved == 0 };
-        if is_served {
-            kept.worth = Worth::Served;
-        }
+        kept.worth = match kept.worth {
+            Worth::Tip if kept.part.name == *name => Worth::Restart,
+            Worth::Unserved if kept.unserved == 0 => Worth::Served,
+            worth => worth,
+        };
         let kept = self.insert(place, kept);
         Some((&kept.part, kept.job))
     }
 
     fn insert(&mut self, place: Place, kept: Kept) -> &Kept {
         self.clock += 1;
-        self.by_use[kept.worth as usize].insert(self.clock, place);
+        let kept = Kept { used: self.clock, ..kept };
+        self.by_use[kept.worth as usize].insert(kept.rank(), place);
         self.bytes_by_worth[kept.worth as usize] += kept.part.bytes.len();
-        self.by_name.entry(place).or_insert(Kept { used: self.clock, ..kept })
+        self.by_name.entry(place).or_insert(kept)
     }
 
     fn remove(&mut self, place: Place) -> Kept {
         let kept = self.by_name.remove(&place).expect("only results that exist are removed");
-        self.by_use[kept.worth as usize].remove(&kept.used);
+        self.by_use[kept.worth as usize].remove(&kept.rank());
         self.bytes_by_worth[kept.worth as usize] -= kept.part.bytes.len();
         kept
     }
@@ -99,8 +112,8 @@ impl Results {
     /// The less valuable go first, but keep a share: a second reader is often just behind the first.
     pub fn shrink(&mut self, most_bytes: usize) {
         while self.bytes() > most_bytes {
-            let [served, unserved, _] = self.bytes_by_worth;
-            let excess = [(served, Worth::Served), (unserved, Worth::Unserved)]
+            let [served, unserved, restarts, _] = self.bytes_by_worth;
+            let excess = [(served, Worth::Served), (restarts, Worth::Restart), (unserved, Worth::Unserved)]
                 .into_iter()
                 .find(|&(bytes, _)| bytes > most_bytes / 5);
             let worth = excess.map_or(Worth::Tip, |(_, worth)| worth);
