@@ -36,9 +36,8 @@ impl Work {
     ) -> Option<Choice> {
         let ready = || self.ready.iter().map(|&(_, job)| job).filter(|&job| can_run(job));
         let fitting = || ready().filter(|&job| !self.is_better_left(up, job));
-        // Unread state catches up in bursts and is always the oldest, so it must not have every turn.
-        let read = fitting().find(|job| self.next_ticket % 2 == 1 || !self.entries[job].is_unread);
-        let own = read.or_else(|| fitting().next());
+        let in_turn = |subscription| fitting().find(|&job| self.serves(up, job, subscription));
+        let own = self.due(up).into_iter().find_map(in_turn).or_else(|| fitting().next());
         let own_age = own.map_or(Duration::ZERO, |job| self.age(up.now, job));
         let mut spare = self.spare.iter().map(|&(_, job)| job).filter(|&job| can_run(job));
         let taken = spare.find(|&job| self.is_worth_taking(up, job, own, own_age) && fits(job));

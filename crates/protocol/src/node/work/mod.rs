@@ -10,6 +10,7 @@ mod overtaking;
 mod pace;
 mod running;
 mod stealing;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use super::serve::Asker;
 use crate::block::Key;
 use crate::plausible::LAST_TOKEN;
 use crate::pull::Puller;
-use crate::route::{Origin, awaited};
+use crate::route::Origin;
 use crate::uplink::Uplink;
 use crate::{Job, Time};
 
@@ -58,8 +59,6 @@ struct Entry {
     /// The needs that it neither has nor is asking for.
     unasked: Vec<Name>,
     carry: Vec<Part>,
-    /// No subscribed output depends on it, so it is wanted only for a snapshot or a cut.
-    is_unread: bool,
     /// Only for a task that goes to holders.
     home: Option<stealing::Home>,
 }
@@ -93,6 +92,7 @@ pub(super) struct Work {
     /// Home frames of tasks that some holder has just finished.
     finished: Vec<u64>,
     pace: pace::Pace,
+    turns: turns::Turns,
     /// How many frames that we do not hold we may still fetch, in order to steal their tasks.
     fetches: f64,
 }
@@ -117,6 +117,7 @@ impl Work {
             hints: BTreeMap::new(),
             finished: Vec::new(),
             pace: pace::Pace::new(),
+            turns: turns::Turns::default(),
             fetches: 1.0,
         }
     }
@@ -160,7 +161,6 @@ impl Work {
         let entry = Entry {
             bytes: names.map(|name| plan.graph.bytes(name)).sum(),
             home: plan.nodes(job.task).is_none().then(|| stealing::Home::new(plan.home_frame(job.task))),
-            is_unread: is_unread(up, &plan, job.task.piece),
             askers: BTreeSet::new(),
             phase: Phase::StandingBy,
             since: up.now,
@@ -176,6 +176,7 @@ impl Work {
         self.by_start.insert((entry.task.positions.start, job));
         let home = entry.home.as_ref().map(|home| home.frame);
         self.entries.insert(job, entry);
+        self.trace_outputs(up, job);
         match home {
             Some(frame) => drop(self.by_home.insert((frame, job))),
             None => self.enter(up, job, Phase::Waiting),
@@ -289,15 +290,10 @@ impl Work {
         }
         self.puller.clear(up);
         self.hints.clear();
+        self.turns = turns::Turns::default();
         self.tally.pieces.clear();
         self.tally.fault = None;
     }
-}
-
-fn is_unread(up: &Uplink, plan: &Compiled, piece: usize) -> bool {
-    let mut streams = up.view().subscriptions.iter().map(|it| plan.graph.outputs[it.output].stream);
-    let stage = plan.plan.pieces[piece].stages[0];
-    plan.graph.is_sequential() && !streams.any(|stream| awaited(plan, stream).contains(&stage))
 }
 
 fn task_of(up: &Uplink, job: Job) -> Option<(Arc<Compiled>, Task)> {

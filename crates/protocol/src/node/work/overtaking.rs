@@ -7,14 +7,15 @@ use retune_graph::Position;
 
 use super::Work;
 use crate::Job;
+use crate::uplink::Uplink;
 
 impl Work {
     /// The task to start now although every core is busy. There is at most one such at a time.
-    pub(super) fn overtaker(&self, can_run: impl Fn(Job) -> bool) -> Option<Job> {
+    pub(super) fn overtaker(&self, up: &Uplink, can_run: impl Fn(Job) -> bool) -> Option<Job> {
         if self.running.len() < self.cores || self.running.values().any(|started| started.overtakes) {
             return None;
         }
-        let is_shard = |job: &Job| self.entries[job].home.is_none() && !self.entries[job].is_unread;
+        let is_shard = |job: &Job| self.entries[job].home.is_none() && self.is_read(up, *job);
         let (start, job) = self.ready.iter().copied().find(|(_, job)| is_shard(job) && can_run(*job))?;
         self.running.values().any(|started| self.gives_way(started.job, job, start)).then_some(job)
     }

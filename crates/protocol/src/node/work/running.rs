@@ -26,6 +26,8 @@ pub(super) struct Started {
     work: f64,
     /// What the pace had served when it began.
     served: Duration,
+    /// It did not go ahead of an older task.
+    was_oldest: bool,
 }
 
 #[derive(Default)]
@@ -57,7 +59,7 @@ impl Work {
             let may_take = self.taken() < self.cores;
             let is_free = self.running.len() < self.cores;
 
-            if let Some(job) = self.overtaker(can_run) {
+            if let Some(job) = self.overtaker(up, can_run) {
                 self.run(up, job, tables);
                 continue;
             }
@@ -89,6 +91,8 @@ impl Work {
     fn run(&mut self, up: &mut Uplink, job: Job, tables: &Tables) {
         self.next_ticket += 1;
         let (ticket, overtakes) = (self.next_ticket, self.running.len() >= self.cores);
+        let was_oldest = !self.due(up).into_iter().any(|subscription| self.serves(up, job, subscription))
+            || self.ready.first().is_some_and(|&(_, oldest)| oldest == job);
         self.enter(up, job, Phase::Running { ticket });
         self.claim(up, job);
         let entry = &self.entries[&job];
@@ -103,6 +107,7 @@ impl Work {
                 overtakes,
                 work: (task.positions.end.0 - task.positions.start.0) as f64 * fraction,
                 served: self.pace.served,
+                was_oldest,
             },
         );
         let given = entry.needs.iter().chain(&entry.carry).cloned().collect();
@@ -126,7 +131,7 @@ impl Work {
         elapsed: Duration,
         processor: Duration,
     ) -> Option<Made> {
-        let Started { job, work, .. } =
+        let Started { job, work, was_oldest, .. } =
             self.running.remove(&ticket).expect("only tasks that were started finish");
         self.tally.busy += elapsed;
         if self.entries.get(&job).is_none_or(|entry| entry.phase != Phase::Running { ticket }) {
@@ -144,6 +149,7 @@ impl Work {
                 });
                 (usage.tasks, usage.work) = (usage.tasks + 1, usage.work + work);
                 (usage.elapsed, usage.processor) = (usage.elapsed + elapsed, usage.processor + processor);
+                self.book_turn(up, job, processor, was_oldest);
                 self.hold_off_others(up, job);
                 let entry = self.remove(up, job);
                 if let Some(home) = &entry.home {
