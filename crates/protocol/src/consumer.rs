@@ -167,6 +167,10 @@ impl Consumer {
         let Some(run) = check_run(&self.up, &mut self.run)? else { return Ok(()) };
         if self.reading.is_none() {
             self.reading = self.subscribe(run)?;
+            // The controller must know that we read before it chooses a cut.
+            if self.reading.is_some() {
+                self.up.hurry();
+            }
         }
         let Some(reading) = &mut self.reading else { return Ok(()) };
         while let Some(&(id, covers)) = reading.commits.first()

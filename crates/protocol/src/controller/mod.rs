@@ -73,6 +73,8 @@ pub struct Controller {
     switching: Option<Switching>,
     switched: Time,
     cut_passed: Option<Time>,
+    /// What the consumers that are still before that cut had been delivered when we last looked.
+    trailed: Option<u64>,
     next_replan: Time,
     accusations_from: Time,
     tuner: Option<Tuner>,
@@ -123,6 +125,7 @@ impl Controller {
             switching: None,
             switched: now,
             cut_passed: None,
+            trailed: None,
             next_replan: now,
             accusations_from: now,
             tuner: None,

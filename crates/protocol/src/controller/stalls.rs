@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_compiler::{Choices, Compiled};
-use retune_graph::Position;
+use retune_graph::{Position, StageId};
 
 use super::Controller;
 use crate::machine::ms;
@@ -24,7 +24,8 @@ impl Controller {
     pub(super) fn lagging_state(&self, new: &Compiled) -> Option<String> {
         let (present, graph) = (self.present_plan()?, &new.graph);
         let bearable = self.flow.delivery.over(BEARABLE);
-        if bearable == 0 || !graph.is_sequential() {
+        let is_fed = self.flow.ingress.rate() > 0.0;
+        if (bearable == 0 && !is_fed) || !graph.is_sequential() {
             return None;
         }
         let confirmed = self.view().subscriptions.iter().map(|subscription| {
@@ -40,7 +41,11 @@ impl Controller {
         };
         let unit = present.plan.pieces.iter().map(|piece| piece.span).max()?;
         reading().find_map(|(stream, at)| {
-            let stage = awaited(new, stream).into_iter().find(|&stage| graph[stage].is_sequential() && reached(stage).0 + unit + bearable < at.0)?;
+            // At the start of a backlog, a reader that waits for no state runs ahead faster than we hear of it.
+            let (marks, tied) = (&self.view().marks, awaited(present, stream));
+            let may_be_at = if is_fed && at.0 < marks.window { at.max(marks.ingested) } else { at };
+            let lags = |stage: StageId| graph[stage].is_sequential() && reached(stage).0 + unit + bearable < may_be_at.0;
+            let stage = awaited(new, stream).into_iter().find(|&stage| !tied.contains(&stage) && lags(stage))?;
             Some(format!(
                 "`{}` would stall until the state of `{}` had caught up; first read the outputs that follow from it",
                 graph[stream].name, graph[stage].name

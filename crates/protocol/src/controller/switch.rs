@@ -25,7 +25,8 @@ const PLACEMENT_LEAD: Duration = ms(250);
 const LEAD_PER_NODE: Duration = ms(2);
 /// The most by which delay should rise from one unit to the next on a ramp.
 const RAMP_STEP: Duration = ms(150);
-/// A consumer that trails the foremost by more than this is served by the new plan instead.
+/// A consumer that trails the foremost by more than this is served by the new plan instead. With state that
+/// would stall it, so then this is only how long it may stand still.
 const RETIRE_PATIENCE: Duration = ms(2000);
 pub(super) const MOST_PLANS: usize = 3;
 
@@ -186,14 +187,20 @@ impl Controller {
         (passed().any(|passed| passed), passed().all(|passed| passed))
     }
 
+    /// The tokens delivered, in all, to the consumers that still lack output from before `cut`, if any do.
+    fn trailing(&self, cut: Position) -> Option<u64> {
+        let run = self.log.draft.run.as_ref().expect("plans belong to a run");
+        let front = run.graph.front(cut, &run.bounds.ends);
+        let behind = self
+            .consumers()
+            .filter(|&(consumer, stream)| consumer.delivered < run.graph.written(&front, stream));
+        behind.map(|(consumer, _)| consumer.delivered).reduce(u64::wrapping_add)
+    }
+
     fn retire(&mut self) {
-        let Some(next) = self.view().plans.log.get(1) else { return };
+        let Some(next) = self.view().plans.log.get(1).cloned() else { return };
         let (any, all) = self.has_passed(next.cut);
-        let is_drained = || {
-            let run = self.log.draft.run.as_ref().expect("plans belong to a run");
-            let front = run.graph.front(next.cut, &run.bounds.ends);
-            self.consumers().all(|(consumer, stream)| consumer.delivered >= run.graph.written(&front, stream))
-        };
+        let trailing = self.trailing(next.cut);
         // The old plan has the state before the cut, which the next snapshot may still want.
         let is_unneeded = self
             .log
@@ -201,8 +208,23 @@ impl Controller {
             .run
             .as_ref()
             .is_some_and(|run| !run.graph.is_sequential() || run.bounds.floor >= next.cut);
+        // After the loss of a node, a stall is better than going on with stand-ins.
+        let shards = || {
+            self.view().plans.log[0]
+                .plan
+                .pieces
+                .iter()
+                .flat_map(|piece| piece.crew.teams())
+                .flat_map(|team| &team.shards)
+        };
+        let is_whole =
+            || shards().filter_map(|shard| shard.nodes.first()).all(|&node| self.view().roster.serves(node));
+        if !is_unneeded && trailing.is_some() && trailing != self.trailed && is_whole() {
+            self.cut_passed = None;
+        }
+        self.trailed = trailing;
         let is_due = (all && is_unneeded)
-            || (next.held && is_drained())
+            || (next.held && trailing.is_none())
             || self.cut_passed.is_some_and(|since| self.now > since + RETIRE_PATIENCE);
         self.cut_passed = self.cut_passed.or(any.then_some(self.now));
         if is_due {

@@ -101,3 +101,31 @@ fn nobody_waits_for_a_holder_that_a_new_placement_has_passed_over() {
         scenario
     });
 }
+
+/// The programs, clients and faults of `scenario`, under other timing and other random plans.
+fn varied(scenario: &Scenario, seed: u64) -> Scenario {
+    Scenario { seed, ..scenario.clone() }
+}
+
+#[test]
+fn a_consumer_that_is_ahead_is_not_stalled_by_one_that_catches_up() {
+    // Under a backlog on two nodes, with a cheap output and a costly one that has state.
+    let scenario = Scenario::without_faults(16_201, None, true);
+    holds(16..32, |seed| varied(&scenario, seed));
+    // Here it runs ahead between subscribing and its first regular report, and a switch falls in that time.
+    holds(162..163, |seed| varied(&scenario, seed));
+}
+
+#[test]
+fn a_plan_with_state_is_not_retired_under_a_consumer_that_still_advances() {
+    // The reader of a small slice reaches the end seconds before the readers of the whole.
+    let scenario = Scenario::without_faults(873, None, true);
+    holds(16..26, |seed| varied(&scenario, seed));
+}
+
+#[test]
+fn a_chain_of_state_in_little_memory_is_not_computed_again_and_again() {
+    // Nodes crash late, before the first snapshot, and the results since the start do not fit.
+    let scenario = Scenario::draw(3015, None);
+    holds(4..8, |seed| varied(&scenario, seed));
+}
