@@ -73,11 +73,12 @@ const BUGS: &[Bug] = &[
         name: "no removal of repeats",
         breaks: "ExactOutput",
         file: "consumer.rs",
-        sound: "self.puller.answer(&mut self.up, node, id, crc, body)",
-        broken: "self.puller.answer(&mut self.up, node, id, crc, body.clone()).or_else(|| {
+        sound: "self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)",
+        broken: "self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body.clone()).or_else(|| {
                 let reading = self.reading.as_mut()?;
                 let first = reading.delivered.checked_sub(1)?;
-                reading.ready.push_back(Delivery { first, count: 1, bytes: body, epoch: 0 });
+                let again = Delivery { first, count: 1, bytes: body, epoch: 0 };
+                reading.ready.push(now, self.up.view(), Position(u64::MAX), again);
                 None
             })",
     },
