@@ -48,6 +48,8 @@ nodes stayed "catching up", for as long as the consumers were away. After 61f456
 sources had many frames in flight against a full store. Old frames then lay beyond holes. `Source.position` was the first hole,
 though docs/python.md says "the end of what the cluster has". A source with new bytes filled the hole and then raised "already has
 other bytes", 14 times over three sources, gaining four frames each time. The old frames stood, and the output was right for them.
+They must stand, since nodes may have computed from them. So the page was mended, Python's sources now list such `strays` as Rust's do, and the
+error says how to go on. A source that cannot repeat its bytes still has to open again for each gap.
 
 **Seven switches stalled for over 500 ms** (promises 5 and 6), all with folders on a disk that other work shared. In the calm
 cases the sources' acknowledgements also paused, for 0.8 to 2.8 s, and in most the output had paused before the switch began.

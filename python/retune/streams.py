@@ -29,6 +29,14 @@ class Source:
         return self._native.position()
 
     @property
+    def strays(self) -> list[range]:
+        """Tokens that a crashed source left beyond a gap. They keep their content, so send the same again.
+
+        If you cannot, fill the gap and open the source anew, which then goes on after them.
+        """
+        return [range(start, end) for start, end in self._native.strays()]
+
+    @property
     def acknowledged(self) -> int:
         """How many tokens are synced to disk on two nodes."""
         return self._native.acknowledged()

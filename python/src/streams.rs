@@ -53,6 +53,10 @@ impl Source {
         self.source.receipts().acknowledged()
     }
 
+    fn strays(&self) -> Vec<(u64, u64)> {
+        self.source.strays().iter().map(|stray| (stray.start, stray.end)).collect()
+    }
+
     fn send(&mut self, py: Python<'_>, tokens: Lent) -> PyResult<()> {
         let mut rest = tokens.as_ref();
         wait(py, async {

@@ -16,7 +16,8 @@ pub enum Failure {
     #[error("a later source has taken over this part of the input")]
     Fenced,
     #[error(
-        "the cluster already has other bytes for tokens {first}..{end}, and a position keeps its content for ever"
+        "the cluster already has other bytes for tokens {first}..{end}, and a position keeps its content for ever; \
+         send the same bytes, or open the source again to go on after them"
     )]
     Different { first: u64, end: u64 },
     #[error("{0}")]

@@ -25,7 +25,7 @@ pub struct PlanArgs {
     /// Give this node no work and no new input; may be repeated
     #[arg(long, value_name = "NODE")]
     without: Vec<String>,
-    /// Use this layout: dealt, held-turn, corner-turn or unfused
+    /// Use this layout: dealt, held-turn, corner-turn, fetched or unfused
     #[arg(long, conflicts_with = "plan")]
     layout: Option<Layout>,
     /// Use exactly this plan, as `retune plan --save` writes it
