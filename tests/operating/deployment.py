@@ -101,10 +101,12 @@ class Deployment:
         return response.json()
 
     def flow(self, samples=None):
-        """Runs the search chain on the sky, for ever or until it has that many samples."""
+        """Runs the search chain on the sky for ever, or on that many samples of noise."""
         self.run("submit", ROOT / "programs/search.toml", *DEFINES)
-        end = ["--until", samples, "--close"] if samples else []
-        self.source = self.start("feed", "antennas", "--sky", 1, "--rate", "4MB/s", *end)
+        if samples:
+            self.write_input(samples)
+        what = ["--from", "in.npy", "--close"] if samples else ["--sky", 1]
+        self.source = self.start("feed", "antennas", "--rate", "4MB/s", *what)
         self.readers = [self.start("read", name, "--to", f"{name}.npy") for name in ["beams", "peaks"]]
 
     def await_output(self):

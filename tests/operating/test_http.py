@@ -162,20 +162,20 @@ def test_a_flood_and_a_crash_spoil_neither_the_output_nor_the_waterfall(site):
             seen = pool.submit(waterfall, site, "beam=3&average=4")
             askers = [pool.submit(ask, path) for path in ["metrics", "api/status", "api/program", "api/why"]]
             site.await_output()
+            strangers = [socket.create_connection((address.hostname, address.port)) for _ in range(600)]
             os.kill(site.pid("node1"), signal.SIGKILL)
             assert [reader.wait(PATIENCE) for reader in site.readers] == [0, 0]
         finally:
             done.set()
         for asker in askers:
             asker.result()
-        strangers = [socket.create_connection((address.hostname, address.port)) for _ in range(600)]
         assert site.api("GET", "status")["state"] == "ended"
         for stranger in strangers:
             stranger.close()
         lines = seen.result(PATIENCE)
 
     beams = np.load(site.folder / "beams.npy")
-    assert len(beams) == (1_000_000 // 64 - 3) // 16 and lines
+    assert np.array_equal(beams, site.reference("kestrel.toml")) and lines
     for line in lines:
         assert np.allclose(line["values"], beams[line["first"] :][:4, 3].mean(axis=0))
 
