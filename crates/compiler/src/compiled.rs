@@ -1,13 +1,12 @@
 //! A checked plan, and the way from a name to the tasks that make it and the nodes that run them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use retune_graph::{Graph, Name, Position, Slice, StreamId, Writer};
 
-use crate::{Crew, NodeId, Plan, PlanError, Shard, TaskId, check, links, waits};
-
-/// 2^64 over the golden ratio. Its multiples fall more evenly round the circle than any others.
-const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
+use crate::circuit::scatter;
+use crate::{Circuit, Crew, NodeId, Plan, PlanError, Shard, TaskId, check, links, waits};
 
 static WHOLE: Slice = Slice(std::collections::BTreeMap::new());
 
@@ -16,6 +15,8 @@ static WHOLE: Slice = Slice(std::collections::BTreeMap::new());
 pub struct Compiled {
     pub graph: Arc<Graph>,
     pub plan: Plan,
+    /// How units are dealt, if its teams have many nodes between them.
+    pub circuit: Option<Circuit>,
     /// For each stream, the piece that writes it.
     writers: Vec<Option<usize>>,
     pieces: Vec<Facts>,
@@ -52,7 +53,11 @@ impl Compiled {
                 shares_through: shares.collect(),
             }
         });
-        Ok(Compiled { writers: writers.collect(), pieces: pieces.collect(), order, graph, plan })
+        let dealt = plan.pieces.iter().map(|piece| piece.crew.teams()).filter(|teams| teams.len() > 1);
+        let nodes: BTreeSet<_> =
+            dealt.flatten().flat_map(|team| &team.shards).flat_map(|shard| &shard.nodes).collect();
+        let circuit = Circuit::of(nodes.len());
+        Ok(Compiled { writers: writers.collect(), pieces: pieces.collect(), order, circuit, graph, plan })
     }
 
     /// Splits tokens that a stage writes among the tasks that make them, in order of unit.
@@ -145,10 +150,12 @@ impl Compiled {
         }
     }
 
-    /// The shards of the team that a unit is dealt to. Any run of units is dealt within a few of the shares.
+    /// The shards of the team that a unit is dealt to. Any run of units, or of whole laps, is dealt close to the shares.
     fn team(&self, piece: usize, unit: u64) -> Option<&[Shard]> {
         let shares_through = &self.pieces.get(piece)?.shares_through;
-        let point = (u128::from(unit.wrapping_mul(GOLDEN)) * u128::from(*shares_through.last()?)) >> 64;
+        let span = self.plan.pieces[piece].span;
+        let point = self.circuit.map_or(scatter(unit), |circuit| circuit.point(unit, span, self.graph.frame));
+        let point = (u128::from(point) * u128::from(*shares_through.last()?)) >> 64;
         let team = shares_through.partition_point(|&sum| u128::from(sum) <= point);
         Some(&self.plan.pieces[piece].crew.teams()[team].shards)
     }

@@ -4,6 +4,7 @@
 //! [`predict`] says how fast the result will run. [`Compiled`] checks a plan and names its [`Task`]s.
 
 mod check;
+mod circuit;
 mod compiled;
 mod cost;
 mod file;
@@ -15,6 +16,7 @@ mod task;
 mod waits;
 
 pub use check::independent_axes;
+pub use circuit::{Circuit, seat};
 pub use compiled::*;
 pub use cost::*;
 pub use link::*;

@@ -4,13 +4,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-/// All but `queued_bytes` only rise, so the difference of two readings describes the time between them.
+/// They only rise, so the difference of two readings describes the time between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
     pub sent_bytes: u64,
     pub received_bytes: u64,
-    /// Given to the link, and not yet taken by its socket.
-    pub queued_bytes: u64,
     /// How long the socket was full while there was more to send. Bytes sent for each second of this
     /// bound the link's speed from above; a link that is never blocked is not the bottleneck.
     pub blocked: Duration,
@@ -58,12 +56,11 @@ impl Meter {
         self.with_total().for_each(|meter| meter.blocked.lock().unwrap().before += waited);
     }
 
-    pub fn traffic(&self, queued_bytes: usize) -> Traffic {
+    pub fn traffic(&self) -> Traffic {
         let blocked = self.blocked.lock().unwrap();
         Traffic {
             sent_bytes: self.sent.load(Relaxed),
             received_bytes: self.received.load(Relaxed),
-            queued_bytes: queued_bytes as u64,
             blocked: blocked.before + blocked.since.map_or(Duration::ZERO, |since| since.elapsed()),
         }
     }

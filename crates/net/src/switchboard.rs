@@ -153,12 +153,17 @@ where
     /// Each open link, since it opened.
     pub fn links(&self) -> impl Iterator<Item = (L, Traffic)> {
         let connections = self.open.values().map(|open| &open.connection);
-        connections.map(|it| (it.link, it.meter.traffic(it.outbox.bytes())))
+        connections.map(|it| (it.link, it.meter.traffic()))
     }
 
     /// All links that there have been.
     pub fn total(&self) -> Traffic {
-        self.exchange.total.traffic(self.open.values().map(|open| open.connection.outbox.bytes()).sum())
+        self.exchange.total.traffic()
+    }
+
+    /// Given to open links, and not yet taken by their sockets. This visits every link.
+    pub fn queued_bytes(&self) -> usize {
+        self.open.values().map(|open| open.connection.outbox.bytes()).sum()
     }
 
     fn dial(&mut self, link: L) {

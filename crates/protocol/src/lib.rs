@@ -21,6 +21,7 @@ mod pull;
 pub mod report;
 pub mod request;
 mod retriever;
+mod rounds;
 mod route;
 mod source;
 pub mod status;

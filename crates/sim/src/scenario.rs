@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use retune_compiler::Layout;
 use retune_graph::{Graph, Position, Slice};
 use retune_stages::random::Case;
 
@@ -64,6 +65,8 @@ pub struct Workload {
     pub readings: Vec<Reading>,
     /// Since it began to run.
     pub switches: Vec<Duration>,
+    /// What the switches go to, in turn. With none they go to any plan at all.
+    pub layouts: Vec<Layout>,
     pub table_updates: Vec<Duration>,
 }
 
@@ -186,7 +189,17 @@ impl Workload {
             feeds: draw_feeds(graph, frames, is_calm, chance),
             readings: (0..chance.within(1..=3)).map(|_| Reading::draw(graph, is_calm, chance)).collect(),
             switches,
+            layouts: Vec::new(),
             table_updates,
+        }
+    }
+
+    /// Makes it so many frames, with this time between them.
+    pub fn lengthen(&mut self, frames: u64, period: Duration) {
+        let graph = self.build().1;
+        (self.frames, self.period) = (frames, period);
+        for feed in &mut self.feeds {
+            feed.tokens = graph.input_before(feed.input, Position(frames * graph.frame));
         }
     }
 

@@ -25,6 +25,8 @@ pub struct Tally {
     pub outputs: u64,
     /// During a switch in a calm scenario.
     pub longest_stall: Duration,
+    /// The most nodes that one node had links to at once, counting those that it dialled.
+    pub most_peers: usize,
     pub simulated: Duration,
     pub events: u64,
     /// Of the time and place of every message, so that two runs can be told to be the same.
@@ -63,6 +65,7 @@ impl Tally {
         self.table_updates += other.table_updates;
         self.outputs += other.outputs;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
+        self.most_peers = self.most_peers.max(other.most_peers);
         self.simulated += other.simulated;
         self.events += other.events;
         self.digest = self.digest.wrapping_add(other.digest);
@@ -85,6 +88,7 @@ impl fmt::Display for Sweep {
             tally.switches, tally.seeds_with_a_fault_in_a_switch
         )?;
         writeln!(f, "longest stall    {:.0?} in a switch without faults", tally.longest_stall)?;
+        writeln!(f, "most peers       {} dialled by one node", tally.most_peers)?;
         writeln!(f, "new shares       {} by the tuner", tally.sharings)?;
         writeln!(f, "table updates    {}", tally.table_updates)?;
         writeln!(f, "outputs checked  {}", tally.outputs)?;

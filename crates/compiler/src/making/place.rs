@@ -7,8 +7,8 @@ use retune_graph::{Axis, Graph, Slice};
 use super::fuse::is_sequential;
 use crate::cost::{Ledger, Load};
 use crate::{
-    Choices, Compiled, Crew, Machine, Machines, Piece, PieceChoice, Plan, PlanError, Shard, Split, Team,
-    independent_axes,
+    Choices, Circuit, Compiled, Crew, Machine, Machines, Piece, PieceChoice, Plan, PlanError, Shard, Split,
+    Team, independent_axes, seat,
 };
 
 /// Slices start on multiples of this where the axis is long enough, because kernels work on whole vectors.
@@ -19,6 +19,9 @@ const LARGEST_SHARE: f64 = 10_000.0;
 
 /// How many different nodes stand by for a node that runs whole units.
 const STANDBYS: usize = 3;
+
+/// In a circuit, a standby sits at most this many nodes on.
+const STANDBY_REACH: usize = 8;
 
 /// Who does how much of one piece. Nodes are places in [`Machines::nodes`].
 #[derive(Clone, Default)]
@@ -48,6 +51,11 @@ pub(super) fn place(
         graph,
         choices.pieces.iter().map(|piece| (piece.stages.clone(), piece.span)),
     )?;
+    let mut machines = machines.clone();
+    if Circuit::of(machines.nodes.len()).is_some() {
+        machines.nodes.sort_by_key(|node| seat(node.id));
+    }
+    let machines = &machines;
     let jobs = choices.pieces.iter().map(|piece| Job::new(graph, piece)).collect::<Result<Vec<_>, _>>()?;
     let plan = |staffings: Vec<Staffing>| {
         let pieces = choices.pieces.iter().zip(&jobs).zip(staffings).enumerate();
@@ -144,7 +152,10 @@ impl Job {
         // Members are taken by their place, not their speed, so that a change of speed moves no node between teams.
         let count = nodes.len().div_ceil(self.team);
         let teams = (0..count).map(|team| {
-            let members: Vec<usize> = nodes.iter().copied().skip(team).step_by(count).collect();
+            let members: Vec<usize> = match Circuit::of(abilities.len()) {
+                Some(_) => nodes[team * nodes.len() / count..(team + 1) * nodes.len() / count].to_vec(),
+                None => nodes.iter().copied().skip(team).step_by(count).collect(),
+            };
             let weights: Vec<f64> = members.iter().map(|&node| abilities[node]).collect();
             let whole = self.axis.as_ref().map_or(1, |axis| axis.len);
             let slices: Vec<_> =
@@ -164,9 +175,12 @@ impl Job {
         // A standby for a slice must keep that slice's tables, so only whole units can have several for nothing.
         let turns = if self.team == 1 && !self.sequential { STANDBYS.min(count - 1).max(1) } else { 1 };
         let mut teams = Vec::new();
+        // A sequential piece is not dealt, and is best relieved by nodes that are not already in its team.
+        let is_circuit = Circuit::of(count).is_some() && !self.sequential;
         for turn in 0..turns {
             // Each piece and turn looks a different way round the nodes, so a lost node's work goes to several.
-            let step = 1 + (piece * STANDBYS + turn + count / 2) % (count - 1).max(1);
+            let reach = if is_circuit { STANDBY_REACH } else { (count - 1).max(1) };
+            let step = 1 + (piece * STANDBYS + turn + count / 2) % reach;
             for (weight, slices) in &staffing.teams {
                 let mut start = 0;
                 let shards = slices.iter().map(|&(node, len)| {
@@ -185,6 +199,9 @@ impl Job {
             }
         }
         teams.retain(|team| team.share > 0);
+        if is_circuit {
+            teams.sort_by_key(|team| seat(team.shards[0].nodes[0]));
+        }
         Crew::Teams(teams)
     }
 }

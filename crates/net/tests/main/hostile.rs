@@ -127,7 +127,7 @@ async fn a_peer_that_does_not_read_shows_as_blocked_and_is_then_lost() {
     while board.links().all(|(_, traffic)| traffic.blocked < Duration::from_millis(100)) {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    assert!(board.total().queued_bytes > 0);
+    assert!(board.queued_bytes() > 0);
     assert!(matches!(next(&mut board).await, Err(LinkError::Slow(_))));
 
     (0..3).for_each(|_| board.send(Link::Server, &10, large.clone()));

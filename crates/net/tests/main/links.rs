@@ -17,7 +17,7 @@ async fn messages_of_every_size_arrive_in_order_with_aligned_bodies() {
         round_trip(&mut board, message, bytes).await.unwrap();
     }
     let total = board.total();
-    assert_eq!((total.sent_bytes, total.queued_bytes), (total.received_bytes, 0));
+    assert_eq!((total.sent_bytes, board.queued_bytes()), (total.received_bytes, 0));
 }
 
 #[tokio::test]

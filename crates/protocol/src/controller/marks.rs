@@ -14,6 +14,8 @@ use crate::view::Marks;
 
 /// Consumers ask this far ahead, which is also how long a straggler can trail without idling the rest.
 const WINDOW: Duration = ms(2500);
+/// So many units may be asked for whether or not their input is near.
+const IDLE_UNITS: u64 = 256;
 /// The part of each disk that input may fill. The rest is for tables, snapshots and repair.
 const INPUT_SHARE: f64 = 0.75;
 /// A node holds two frames' worth for its share, and some more when a partner is slow or gone.
@@ -87,7 +89,7 @@ impl Controller {
         }
         self.move_limit(run, &mut marks);
         self.move_horizon(run, &mut marks);
-        marks.window = self.window(run, marks.window);
+        marks.window = self.window(run, &marks);
         marks.fault = marks
             .fault
             .or_else(|| self.view().roster.alive().find_map(|node| self.report(node)?.fault.clone()));
@@ -228,13 +230,16 @@ impl Controller {
         marks.horizon = marks.horizon.max(run.graph.tables_needed(&front));
     }
 
-    fn window(&self, run: &Running, old: u64) -> u64 {
-        let (graph, roster) = (&run.graph, &self.view().roster);
+    fn window(&self, run: &Running, marks: &Marks) -> u64 {
+        let (graph, roster, old) = (&run.graph, &self.view().roster, marks.window);
         let Some(plan) = run.plans.values().next_back() else { return old };
         let profiles = || roster.serving().filter_map(|node| Some(&roster.get(node)?.profile));
         let span = plan.plan.pieces.iter().map(|piece| piece.span).max().unwrap_or(graph.frame);
         let wanted = self.flow.ingress.over(WINDOW).max(self.flow.delivery.over(WINDOW));
-        let wanted = wanted.max(4 * span * profiles().map(|profile| profile.cores as u64).sum::<u64>());
+        // Enough to keep every core busy, but not far beyond the input: a switch must make every standing request again.
+        let busy = 4 * span * profiles().map(|profile| profile.cores as u64).sum::<u64>();
+        let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted;
+        let wanted = wanted.max(busy.min(near.max(IDLE_UNITS * span)));
         // What is asked for is computed, and must wait in memory for its slowest reader.
         let exports =
             (0..plan.plan.pieces.len()).flat_map(|piece| plan.exports(piece)).map(|&stream| &graph[stream]);

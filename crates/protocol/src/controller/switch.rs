@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_compiler::{NodeId, Proposal, Shares};
+use retune_compiler::{Circuit, NodeId, Proposal, Shares};
 use retune_graph::Position;
 
 use super::Controller;
@@ -161,7 +161,10 @@ impl Controller {
             edit!(self, plans).basis = basis;
         }
         let (Some(run), marks) = (&self.log.draft.run, &self.view().marks) else { return };
-        if self.view().placements.0.last().is_none_or(|last| last.shares != shares) {
+        let plan = self.view().plans.log.last().and_then(|entry| run.plans.get(&entry.epoch));
+        let circuit = plan.and_then(|plan| plan.circuit).or(Circuit::of(shares.len()));
+        if self.view().placements.0.last().is_none_or(|last| last.shares != shares || last.circuit != circuit)
+        {
             let sent = self.flow.next_frame.max(marks.ingested.0.div_ceil(run.graph.frame));
             let (from, first) = (
                 sent + self.flow.ingress.over(self.lead(PLACEMENT_LEAD)).div_ceil(run.graph.frame),
@@ -169,7 +172,7 @@ impl Controller {
             );
             let log = &mut edit!(self, placements).0;
             log.retain(|old| old.from_frame < from);
-            log.push(Placement::new(from, shares));
+            log.push(Placement::new(from, shares, circuit));
             log.drain(..log.partition_point(|old| old.from_frame < first).saturating_sub(1));
         }
         self.log.draft.refresh();

@@ -1,18 +1,26 @@
 //! Keeps the workshop's kernels in step with the plans and tables in force. This is a switch's first step.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use retune_compiler::Compiled;
+use retune_compiler::{Circuit, Compiled, NodeId};
 use retune_graph::{Slice, TableId};
 
 use super::tables::Tables;
 use super::{Effect, TableIndex};
+use crate::Time;
 use crate::block::Hash;
+use crate::machine::ms;
 use crate::uplink::Uplink;
 use crate::view::RunId;
 
+/// Building reads tables from disk. Where many nodes share a host, all at once would hold up the writing of input.
+const TURN: Duration = ms(2);
+
 #[derive(Default)]
 pub(super) struct Kernels {
+    /// The epoch that was last proposed, and when it is our turn to build for it.
+    turn: (u64, Time),
     building: Option<Order>,
     built: Order,
     /// What the built kernels and the workers' buffers take.
@@ -45,7 +53,12 @@ impl Kernels {
     pub fn prepare(&mut self, up: &Uplink, tables: &Tables) -> Option<Effect> {
         let (view, me) = (up.view(), up.me?);
         let entries = view.plans.log.iter().enumerate().filter(|&(index, entry)| index == 0 || !entry.held);
-        let entries = entries.map(|(_, entry)| entry).chain(&view.plans.proposed);
+        if let Some(proposed) = view.plans.proposed.as_ref().filter(|proposed| proposed.epoch != self.turn.0)
+        {
+            self.turn = (proposed.epoch, up.now + TURN * ahead_on_host(up, me));
+        }
+        let proposed = view.plans.proposed.iter().filter(|_| up.now >= self.turn.1);
+        let entries = entries.map(|(_, entry)| entry).chain(proposed);
         let epochs = entries.map(|entry| entry.epoch).filter(|_| tables.missing_from.is_none()).collect();
         let order = Order { run: view.run_id(), epochs, tables: tables.index.clone() };
         // Kernels are not thrown away just because one table is being fetched.
@@ -80,6 +93,14 @@ impl Kernels {
         self.building = Some(order);
         Some(effect)
     }
+}
+
+/// How many nodes of our host come before us, if it has a crowd of them.
+fn ahead_on_host(up: &Uplink, me: NodeId) -> u32 {
+    let roster = &up.view().roster;
+    let host = |node| roster.get(node).map(|member| &member.profile.host);
+    let crowd = || roster.serving().filter(|&node| host(node) == host(me));
+    Circuit::of(crowd().count()).map_or(0, |_| crowd().filter(|&node| node < me).count() as u32)
 }
 
 /// A shard holds its slice of every version that is still needed, and a plan reckons with only one.

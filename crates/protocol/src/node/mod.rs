@@ -33,6 +33,7 @@ use self::work::Tag;
 use crate::block::{Hash, Key, Label, SourceId, checksum};
 use crate::outlook::{Build, Outlook};
 use crate::report::Meters;
+use crate::rounds::{Rounds, neighbours};
 use crate::uplink::{News, Uplink};
 use crate::view::{Profile, View};
 use crate::{Link, Machine, Message, Time};
@@ -57,6 +58,7 @@ pub struct Node {
     stirred: BTreeSet<Key>,
     is_unsettled: bool,
     chores: report::Chores,
+    rounds: Rounds,
     meters: Meters,
     disk_bytes: u64,
     disk_trouble: Option<(String, Time)>,
@@ -85,6 +87,7 @@ impl Node {
             snapshots: Snapshots::default(),
             stirred: BTreeSet::new(),
             is_unsettled: false,
+            rounds: Rounds::default(),
             meters: Meters::default(),
             disk_bytes: 0,
             disk_trouble: None,
@@ -366,6 +369,9 @@ impl Machine for Node {
         self.digest();
         self.work.tick(&mut self.up, &self.holdings);
         self.tables.fetch(&mut self.up, &self.holdings);
+        if self.up.outlook.run.is_some() {
+            self.rounds.tick(&mut self.up, neighbours);
+        }
         if let Some(receipt) = self.receipt() {
             self.repair.tick(&mut self.up, &mut self.holdings, receipt);
         }

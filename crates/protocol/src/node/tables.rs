@@ -95,8 +95,10 @@ impl Tables {
             let is_overdue = self.asked.get(&key).map(|&again| up.now >= again);
             let trusts_parent = is_overdue.is_none() && (!is_stalled || up.dice.roll().is_multiple_of(2));
             let others = roster.alive().filter(|&node| node != me && !up.peers.is_silent(node));
-            let anyone = if parent.is_some() || is_stalled { up.dice.pick(others) } else { None };
-            let from = parent.filter(|&parent| trusts_parent && !up.peers.is_silent(parent)).or(anyone);
+            // Picking walks the whole roster, so it is done only for a request that will be made.
+            let may_pick = is_overdue != Some(false) && (parent.is_some() || is_stalled);
+            let from = parent.filter(|&parent| trusts_parent && !up.peers.is_silent(parent));
+            let from = from.or_else(|| may_pick.then(|| up.dice.pick(others)).flatten());
             if let (Some(node), None | Some(true)) = (from, is_overdue) {
                 self.asked.insert(key, up.now + FETCH_PATIENCE);
                 up.send(Link::Node(node), Message::Fetch { run, key });

@@ -1,6 +1,7 @@
 //! One name that is being asked for: ask, wait, ask the next.
 
 use retune_compiler::NodeId;
+use retune_graph::Position;
 use smallvec::SmallVec;
 
 use crate::dice::mix;
@@ -43,6 +44,11 @@ impl<T> Ask<T> {
             awaited: None,
             overtaken: None,
         }
+    }
+
+    pub fn position(&self, up: &Uplink) -> Option<Position> {
+        let (graph, name) = (&up.outlook.run.as_ref()?.graph, &self.route.name);
+        (name.stream.0 < graph.streams.len()).then(|| graph.position_of(name.stream, name.tokens.start))
     }
 
     pub fn relied_on(&self) -> Option<NodeId> {

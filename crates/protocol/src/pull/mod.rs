@@ -4,6 +4,7 @@
 
 mod ask;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -31,12 +32,16 @@ const LOCAL_PATIENCE: Duration = ms(120);
 /// Hedges earned by each answer, and the most that can be saved up. Overload must not breed more work.
 const HEDGE_RATE: f64 = 0.08;
 const HEDGE_BURST: f64 = 32.0;
+/// One ask can become dozens under a new plan. Making them all at once would keep the oldest from its answer.
+const REROUTES_PER_TICK: usize = 1024;
 
 /// `T` tags the asks that belong together.
 pub(crate) struct Puller<T> {
     asks: BTreeMap<u64, Ask<T>>,
     by_tag: BTreeSet<(T, u64)>,
     lanes: BTreeMap<StreamId, Lane>,
+    /// Those whose routes may have changed, the oldest last.
+    stale: Vec<u64>,
     next_id: u64,
     hedges: f64,
 }
@@ -60,6 +65,7 @@ impl<T: Copy + Ord> Puller<T> {
             asks: BTreeMap::new(),
             by_tag: BTreeSet::new(),
             lanes: BTreeMap::new(),
+            stale: Vec::new(),
             next_id: 0,
             hedges: HEDGE_BURST,
         }
@@ -164,6 +170,8 @@ impl<T: Copy + Ord> Puller<T> {
                 let is_sequential = up.outlook.run.as_ref().is_some_and(|run| run.graph.is_sequential());
                 let snapshot_moved = (marks.floor, &marks.snapshot) != (old.marks.floor, &old.marks.snapshot);
                 if view.layout() != old.layout() || (is_sequential && snapshot_moved) {
+                    self.stale = self.asks.keys().rev().copied().collect();
+                    self.stale.sort_by_cached_key(|id| Reverse(self.asks[id].position(up)));
                     self.reroute(up);
                 }
             }
@@ -172,9 +180,13 @@ impl<T: Copy + Ord> Puller<T> {
 
     /// For whoever pulls, this is the whole of a switch.
     fn reroute(&mut self, up: &mut Uplink) {
-        for id in self.asks.keys().copied().collect::<Vec<_>>() {
-            let ask = &self.asks[&id];
+        let mut made = 0;
+        while made < REROUTES_PER_TICK
+            && let Some(id) = self.stale.pop()
+        {
+            let Some(ask) = self.asks.get(&id) else { continue };
             let routes = routes(up, ask.origin, &ask.route.name);
+            made += routes.len();
             if routes.as_slice() != std::slice::from_ref(&ask.route) {
                 // The new request goes first, so that a node that gets both does not drop work in between.
                 let old = self.remove(id);
@@ -186,6 +198,7 @@ impl<T: Copy + Ord> Puller<T> {
 
     /// Looks only at asks that should have been answered by now. The rest stand ahead of the data.
     pub fn tick(&mut self, up: &mut Uplink) {
+        self.reroute(up);
         let (now, has_controller) = (up.now, up.has_controller());
         for lane in self.lanes.values_mut() {
             let just_answered = lane.just_answered.take();

@@ -4,7 +4,6 @@
 //! A new incarnation fences the old, surveys the nodes and adopts what it finds before it writes anything.
 
 mod copies;
-mod rounds;
 mod survey;
 mod writer;
 
@@ -13,7 +12,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
-use self::rounds::Rounds;
 use self::survey::Survey;
 use self::writer::{Identity, Writer};
 use crate::block::{Key, Refusal};
@@ -22,6 +20,7 @@ use crate::frames::{input_width, source_token_bytes};
 use crate::outlook::{Build, Outlook};
 use crate::report::{ClientReport, SourceReport};
 use crate::request::{Reply, Request};
+use crate::rounds::Rounds;
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
 use crate::{Link, Machine, Message, Net, Time};
@@ -315,7 +314,7 @@ impl Machine for Source {
         self.digest();
         if let Phase::Writing(writer) = &self.phase {
             writer.copies.watch(&mut self.up);
-            self.rounds.tick(&mut self.up);
+            self.rounds.tick(&mut self.up, |up| up.view().roster.serving().collect());
         }
         if self.up.beat_is_due() {
             let report = self.report();

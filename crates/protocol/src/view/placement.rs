@@ -3,13 +3,15 @@
 //! Frames are dealt along a shuffled ring, and each is held by its own node and the previous frame's. So the
 //! first candidate of a frame also holds the next one, which it will peek into, and partners vary.
 //!
+//! In a large cluster the ring follows the [`Circuit`], as plans do, so a frame is held near whoever computes it.
+//!
 //! A placement is only advice. Safety rests on any two nodes having a block, wherever they are in the ring,
 //! and a block in the wrong place is handed over by ordinary repair.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use retune_compiler::{NodeId, is_trickle};
+use retune_compiler::{Circuit, NodeId, is_trickle, seat};
 use serde::{Deserialize, Serialize};
 
 use crate::Nodes;
@@ -23,10 +25,16 @@ const TURNS: usize = 24;
 /// A node with fewer has been given less because it is slow.
 const LIGHT_TURNS: u64 = 20;
 
+/// Along a circuit, so many neighbours share out the frames that fall among them.
+const DISTRICT: usize = 16;
+/// A lap has a frame for every two to four nodes, so this gives each [`TURNS`] or more.
+const LAPS: u64 = 4 * TURNS as u64;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Placement {
     pub from_frame: u64,
     pub shares: Vec<(NodeId, u32)>,
+    pub circuit: Option<Circuit>,
     #[serde(skip)]
     ring: Arc<OnceLock<Vec<NodeId>>>,
     #[serde(skip)]
@@ -38,29 +46,58 @@ pub struct Placement {
 pub struct Placements(pub Vec<Placement>);
 
 impl Placement {
-    pub fn new(from_frame: u64, shares: Vec<(NodeId, u32)>) -> Placement {
-        Placement { from_frame, shares, ring: Arc::default(), on_trial: Arc::default() }
+    pub fn new(from_frame: u64, shares: Vec<(NodeId, u32)>, circuit: Option<Circuit>) -> Placement {
+        Placement { from_frame, shares, circuit, ring: Arc::default(), on_trial: Arc::default() }
     }
 
     fn ring(&self) -> &[NodeId] {
         self.ring.get_or_init(|| {
             let total: u64 = self.shares.iter().map(|&(_, share)| u64::from(share)).sum();
             let places = (TURNS * self.shares.len()) as u64;
-            let (mut turns, mut light) = (Vec::new(), BTreeSet::new());
-            for &(node, share) in self.shares.iter().filter(|&&(_, share)| share > 0) {
-                let count = ((u64::from(share) * places + total / 2) / total).max(1);
-                // A node's turns come evenly, as frames in a burst would queue, but wander enough to vary its partners.
-                let phase = mix(u64::from(node.0)) >> 32;
-                let offset = |turn| (7 * phase + 3 * (mix(u64::from(node.0) << 32 | turn) >> 32)) / 10;
-                turns.extend((0..count).map(|turn| ((turn << 32 | offset(turn)) / count, node)));
-                light.extend((count < LIGHT_TURNS).then_some(node));
-            }
-            turns.sort_unstable();
-            let mut ring: Vec<NodeId> = turns.into_iter().map(|(_, node)| node).collect();
+            let turns = self.shares.iter().filter(|&&(_, share)| share > 0);
+            let turns: Vec<_> = turns
+                .map(|&(node, share)| (node, ((u64::from(share) * places + total / 2) / total).max(1)))
+                .collect();
+            let light =
+                turns.iter().filter(|&&(_, count)| count < LIGHT_TURNS).map(|&(node, _)| node).collect();
+            let mut ring = match self.circuit {
+                Some(circuit) if !turns.is_empty() => along(circuit, turns),
+                _ => shuffled(&turns),
+            };
             separate(&mut ring, &light);
             ring
         })
     }
+}
+
+/// A node's turns come evenly, as frames in a burst would queue, but wander enough to vary its partners.
+fn shuffled(turns: &[(NodeId, u64)]) -> Vec<NodeId> {
+    let mut times = Vec::new();
+    for &(node, count) in turns {
+        let phase = mix(u64::from(node.0)) >> 32;
+        let offset = |turn| (7 * phase + 3 * (mix(u64::from(node.0) << 32 | turn) >> 32)) / 10;
+        times.extend((0..count).map(|turn| ((turn << 32 | offset(turn)) / count, node)));
+    }
+    times.sort_unstable();
+    times.into_iter().map(|(_, node)| node).collect()
+}
+
+/// Each frame goes to the district where it falls, and there to whoever is next in a shuffled ring of its own.
+fn along(circuit: Circuit, mut turns: Vec<(NodeId, u64)>) -> Vec<NodeId> {
+    turns.sort_unstable_by_key(|&(node, _)| seat(node));
+    let (count, mut total) = (turns.len().div_ceil(DISTRICT), 0);
+    let districts = (0..count).map(|index| {
+        let ring = shuffled(&turns[index * turns.len() / count..(index + 1) * turns.len() / count]);
+        total += ring.len() as u128;
+        (total, ring.into_iter().cycle())
+    });
+    let mut districts: Vec<_> = districts.collect();
+    let ring = (0..circuit.lap_frames() * LAPS).filter_map(|frame| {
+        let point = (u128::from(circuit.point(frame, 1, 1)) * total) >> 64;
+        let district = districts.partition_point(|&(through, _)| through <= point);
+        districts[district].1.next()
+    });
+    ring.collect()
 }
 
 /// Neighbours share a frame. So they must differ, and one of them should be quick enough to compute it.
@@ -105,7 +142,12 @@ impl Placements {
         let ring = self.ring(frame);
         // The spares repeat with the ring, or every node would in time need a link to every other.
         let places = ring.len().max(1) as u64;
-        let (before, after) = ring.split_at((mix(frame % places) % places) as usize);
+        let first_spare = match self.of(frame).and_then(|placement| placement.circuit) {
+            // Whole laps on: in the same district, but not busy with the same frames.
+            Some(circuit) => frame % places + circuit.lap_frames() * (1 + mix(frame % places) % (LAPS - 1)),
+            None => mix(frame % places),
+        };
+        let (before, after) = ring.split_at((first_spare % places) as usize);
         let partners =
             self.dealt_to(frame).into_iter().chain(frame.checked_sub(1).and_then(|k| self.dealt_to(k)));
         let spares = after.iter().chain(before).copied();

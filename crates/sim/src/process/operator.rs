@@ -60,6 +60,11 @@ impl OperatorShell {
 
     /// Any plan at all, on the nodes that we believe in.
     fn switch(&self, world: &mut World, run: usize) -> Switch {
+        let (layouts, turn) =
+            (&world.observer.runs[run].workload.layouts, self.operator.outlook().view.plans.last_epoch);
+        if let Some(layout) = layouts.iter().cycle().nth((turn as usize).saturating_sub(1)) {
+            return Switch { to: Target::Layout(layout.to_string()), ..Switch::default() };
+        }
         let (roster, chance) = (&self.operator.outlook().view.roster, &mut world.chance);
         let nodes: Vec<NodeId> = roster.serving().collect();
         let to = match chance.within(0..10) {

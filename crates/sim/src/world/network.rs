@@ -144,6 +144,10 @@ impl World {
     fn dial(&mut self, pid: Pid, link: Link, host: Host) -> usize {
         let (end, process) = (self.network.ends.len(), &mut self.processes[pid]);
         process.links.insert(link, end);
+        if let Host::Node(_) = process.host {
+            let peers = process.links.keys().filter(|link| matches!(link, Link::Node(_))).count();
+            self.tally.most_peers = self.tally.most_peers.max(peers);
+        }
         self.network.ends.extend([
             End {
                 host: process.host,

@@ -1,6 +1,7 @@
 //! The promises, under drawn faults and under scripted ones.
 
 mod drawn;
+mod peers;
 mod scripted;
 
 use std::ops::Range;

@@ -1,0 +1,49 @@
+//! Keeps links open, so that no block and no new plan waits for a handshake, or for a network to find its way.
+
+use std::time::Duration;
+
+use retune_compiler::{Circuit, NodeId, seat};
+
+use crate::Time;
+use crate::machine::ms;
+use crate::uplink::Uplink;
+
+/// Tunnels and firewalls forget a link that has been idle for half a minute.
+const ROUND_EVERY: Duration = ms(10_000);
+/// A thousand handshakes at once would hold up the blocks.
+const NODES_PER_TICK: usize = 4;
+/// How far along the circuit a node's teammates and their holders sit, either way: a team and a district.
+const REACH: usize = 48;
+
+#[derive(Default)]
+pub(crate) struct Rounds {
+    next: Time,
+    left: Vec<NodeId>,
+}
+
+impl Rounds {
+    pub fn tick(&mut self, up: &mut Uplink, whom: fn(&Uplink) -> Vec<NodeId>) {
+        if self.left.is_empty() && up.now >= self.next {
+            self.next = up.now + ROUND_EVERY;
+            self.left = whom(up);
+            // Processes start together, and should not all call on the same node.
+            let first = up.dice.pick(0..self.left.len());
+            self.left.rotate_left(first.unwrap_or(0));
+        }
+        for node in self.left.drain(self.left.len().saturating_sub(NODES_PER_TICK)..) {
+            up.watch(node);
+        }
+    }
+}
+
+/// Those that any plan may have this node ask. None in a small cluster, where a switch can open what it needs.
+pub(crate) fn neighbours(up: &Uplink) -> Vec<NodeId> {
+    let mut nodes: Vec<NodeId> = up.view().roster.serving().collect();
+    let Some(me) = up.me.filter(|_| Circuit::of(nodes.len()).is_some()) else { return Vec::new() };
+    nodes.retain(|&node| node != me);
+    nodes.sort_unstable_by_key(|&node| seat(node).wrapping_sub(seat(me)));
+    if nodes.len() > 2 * REACH {
+        nodes.drain(REACH..nodes.len() - REACH);
+    }
+    nodes
+}
