@@ -28,7 +28,7 @@ this section is the model's, and is no result. [performance.md](../docs/performa
 | the pace comes from the part of a core that the worker is getting | 13 of 16 at 2.87 |
 | a slowdown is told from a burst of input, and a node that is stolen from goes on measuring | 14 of 16 at 2.87; at 2.6 all, with a p99 of 1.3 s |
 
-With the tuner off, the last version holds 1.8 GB/s in 5 of 8. So neither half is enough alone: stealing covers the second that shares
+The search chain holds 2.7 GB/s in 8 of 8. With the tuner off, the last version holds 1.8 GB/s in 5 of 8. So neither half is enough alone: stealing covers the second that shares
 take to follow, and shares keep a slow node's ingress from queueing.
 
 With arithmetic 3.6 times slower, as with the first AVX2 kernels, no seed held even 0.6 GB/s until the pace came from the worker's

@@ -144,6 +144,11 @@ impl Model {
         self.nodes.get(&node)?.blame(&self.norms)
     }
 
+    /// The speed that shares go by.
+    pub fn followed(&self, speed: &Level) -> f64 {
+        if speed.is_restless() && !self.is_tight { speed.expected() } else { speed.latest() }
+    }
+
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {
         let (Yardstick { good, intake, .. }, [(_, links), (_, disks)]) = (self.norms.traffic, &self.common);
         let timed = self.nodes.values().filter(|watch| watch.speed.is_known());
@@ -153,10 +158,7 @@ impl Model {
                 let speed = match outlook {
                     _ if !watch.speed.is_known() => usual,
                     Outlook::Expected => watch.speed.expected(),
-                    Outlook::Relative if watch.speed.is_restless() && !self.is_tight => {
-                        watch.speed.expected()
-                    }
-                    Outlook::Relative => watch.speed.latest(),
+                    Outlook::Relative => self.followed(&watch.speed),
                     Outlook::Dependable => watch.speed.dependable(),
                 };
                 // Relieving a link or a disk hides its limit, so their present level would swing for ever.

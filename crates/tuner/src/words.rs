@@ -27,7 +27,7 @@ pub(crate) fn list(first: impl Iterator<Item = String>, count: usize) -> String 
 pub(crate) fn condition(at: &Situation, model: &Model, node: NodeId) -> String {
     let name = (at.name)(node);
     let Some(watch) = model.nodes.get(&node) else { return format!("{name} has not been measured yet") };
-    let speed = watch.speed.expected() / model.norms.speed.unwrap_or(1.0);
+    let speed = model.followed(&watch.speed) / model.norms.speed.unwrap_or(1.0);
     match model.blame(node) {
         Some(Resource::Disk) => {
             format!("the disk of {name} writes only {}", rate_text(watch.traffic.disk.dependable()))
@@ -36,7 +36,7 @@ pub(crate) fn condition(at: &Situation, model: &Model, node: NodeId) -> String {
             format!("the link of {name} carries only {}", rate_text(watch.traffic.link.dependable()))
         }
         _ if !watch.speed.is_known() => format!("{name} has not been measured yet"),
-        _ if watch.speed.is_restless() => {
+        _ if watch.speed.is_restless() && !model.is_tight => {
             format!("the processor of {name} swings about {speed:.2} of the usual speed, too fast to follow")
         }
         _ => format!("the processor of {name} runs at {speed:.2} of the usual speed"),

@@ -231,8 +231,9 @@ impl<'a> Cluster<'a> {
             ));
             first += share;
         }
-        for number in 0..self.scenario.consumers.len() {
-            let (name, output) = (format!("consumer{number}"), &self.graph.outputs[0].name);
+        let outputs = self.graph.outputs.iter().cycle().take(self.scenario.consumers.len());
+        for (number, output) in outputs.enumerate() {
+            let (name, output) = (format!("consumer{number}"), &output.name);
             self.consumers.push((
                 Consumer::new(&name, output, Slice::default(), None, 1 << 30, build, number as u64),
                 0.0,

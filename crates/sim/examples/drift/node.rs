@@ -25,6 +25,7 @@ const STAGES: [f64; 4] = [0.045, 0.004, 0.090, 0.004];
 const OTHER_STAGE: f64 = 0.001;
 /// Of a worker, against 1 for the other threads.
 const WORKER_WEIGHT: f64 = 0.33;
+const OVERTAKER_WEIGHT: f64 = 0.8;
 const GROUP_BYTES: usize = 16 << 20;
 
 /// Untouched memory is all one page, so checksums of it are quick.
@@ -53,7 +54,8 @@ pub struct ModelNode {
     /// With the processor seconds and the disk's bytes that it still needs.
     group: (Vec<Label>, f64, f64),
     reads: VecDeque<(Label, f64)>,
-    running: Option<Running>,
+    /// On the worker, and on the thread for tasks that overtake.
+    running: [Option<Running>; 2],
     pub meters: Meters,
     pub wasted: f64,
     pub tasks: u64,
@@ -73,7 +75,7 @@ impl ModelNode {
             writes: VecDeque::new(),
             group: Default::default(),
             reads: VecDeque::new(),
-            running: None,
+            running: [None, None],
             meters: Meters::default(),
             wasted: 0.0,
             tasks: 0,
@@ -93,7 +95,8 @@ impl ModelNode {
             f64::from(has_letters || self.sending > 0.0),
             f64::from(self.group.1 > 0.0),
             f64::from(!self.reads.is_empty()),
-            f64::from(self.running.is_some()) * WORKER_WEIGHT,
+            f64::from(self.running[1].is_some()) * OVERTAKER_WEIGHT,
+            f64::from(self.running[0].is_some()) * WORKER_WEIGHT,
         ];
         // What one thread leaves goes to those after it.
         let (mut left, mut weight) = (seconds, weights.iter().sum::<f64>());
@@ -103,13 +106,14 @@ impl ModelNode {
                 0 => self.receive(now, share, wires),
                 1 => spend(&mut self.group.1, share),
                 2 => self.read(now, share),
-                _ => self.compute(now, share),
+                3 => self.compute(now, 1, share),
+                _ => self.compute(now, 0, share),
             };
             weight -= own;
         }
         self.meters.processor += Duration::from_secs_f64(seconds - left);
         let since_last = now - std::mem::replace(&mut self.stepped, now);
-        if weights[3] > 0.0 {
+        if weights[3] + weights[4] > 0.0 {
             self.meters.workers.elapsed += since_last;
             self.meters.workers.granted += Duration::from_secs_f64(seconds);
         }
@@ -175,12 +179,13 @@ impl ModelNode {
         spent
     }
 
-    fn compute(&mut self, now: Time, seconds: f64) -> f64 {
-        let running = self.running.as_mut().expect("only a worker with a task has weight");
+    fn compute(&mut self, now: Time, thread: usize, seconds: f64) -> f64 {
+        let running = self.running[thread].as_mut().expect("only a worker with a task has weight");
         let spent = spend(&mut running.left, seconds);
         running.spent += spent;
         self.meters.workers.processor += Duration::from_secs_f64(spent);
-        let Some(done) = self.running.take_if(|running| running.left <= 0.0 || running.is_abandoned) else {
+        let Some(done) = self.running[thread].take_if(|running| running.left <= 0.0 || running.is_abandoned)
+        else {
             return spent;
         };
         let (Work { ticket, plan, task, .. }, elapsed) = (done.work, now - done.started);
@@ -223,9 +228,13 @@ impl ModelNode {
             Effect::Run(work) => {
                 self.diary.push((work.task.id.unit, now, "starts".into()));
                 let left = seconds_for(&work) * self.kernels;
-                self.running = Some(Running { work, started: now, left, spent: 0.0, is_abandoned: false });
+                let thread = usize::from(work.overtakes);
+                self.running[thread] =
+                    Some(Running { work, started: now, left, spent: 0.0, is_abandoned: false });
             }
-            Effect::Abandon { .. } => self.running.iter_mut().for_each(|running| running.is_abandoned = true),
+            Effect::Abandon { ticket } => {
+                self.running.iter_mut().flatten().for_each(|it| it.is_abandoned |= it.work.ticket == ticket)
+            }
         }
     }
 }
