@@ -70,7 +70,7 @@ Peak memory was 7.9 of 10 GB, and every output matched.
 On one busy 32-core machine, [200 node processes](../scenarios/scale/200.toml) took 200 MB/s at the small shape through ten
 switches and two kills. Every output matched, the longest stall was 138 ms, and the leader used 0.13 of a core.
 
-**At 1,000 nodes promise 3 is broken,** at least while they share processors. This is not mended.
+**At 1,000 nodes promise 3 was broken,** as below. [Another entry](hundreds-of-nodes.md) has the cause and the cure.
 
 | where | rate | under `dealt` | switches | leader |
 |---|--:|---|---|--:|
@@ -78,9 +78,7 @@ switches and two kills. Every output matched, the longest stall was 138 ms, and 
 | 962 processes on 13 of set B | 400 MB/s | delay under 0.1 s | `fetched` 1.2 s; `held-turn` 20 s. Cut short by hand | 0.24 core |
 | the same | 2 GB/s | the machines were saturated, and 0.19 GB/s came out | | 0.13 core |
 
-Under `dealt` a node had about 115 links, and after `fetched` and `held-turn` about 730. A team fetches from whichever nodes hold a
-frame, so in time every node dials every other, and the handshakes seem to take the processors. With a core for each node they
-should cost little, but that is untested. The cure is to place each frame within the team that will compute it.
+Under `dealt` a node had about 115 links, and after `fetched` and `held-turn` about 730. We blamed the handshakes, which proved to be the least of it.
 
 Three changes are for size, and come from reasoning, not from a measured failure. A frame's third candidate repeats with
 the ring, which bounds a node's peers under `dealt`. Sources call on every node every 10 s, so no block opens a link.

@@ -55,7 +55,8 @@ impl Kernels {
         let entries = view.plans.log.iter().enumerate().filter(|&(index, entry)| index == 0 || !entry.held);
         if let Some(proposed) = view.plans.proposed.as_ref().filter(|proposed| proposed.epoch != self.turn.0)
         {
-            self.turn = (proposed.epoch, up.now + TURN * ahead_on_host(up, me));
+            let ahead = if needs_building(up, me, proposed.epoch) { ahead_on_host(up, me) } else { 0 };
+            self.turn = (proposed.epoch, up.now + TURN * ahead);
         }
         let proposed = view.plans.proposed.iter().filter(|_| up.now >= self.turn.1);
         let entries = entries.map(|(_, entry)| entry).chain(proposed);
@@ -93,6 +94,18 @@ impl Kernels {
         self.building = Some(order);
         Some(effect)
     }
+}
+
+/// Whether a plan gives us a kernel that no plan in force does.
+fn needs_building(up: &Uplink, me: NodeId, epoch: u64) -> bool {
+    let kernels = |epoch: u64| {
+        let plan = up.outlook.run.as_ref().and_then(|run| run.plans.get(&epoch));
+        plan.into_iter().flat_map(move |plan| {
+            plan.shards_on(me).into_iter().map(|(piece, slice)| (&plan.plan.pieces[piece].stages, slice))
+        })
+    };
+    let in_force: Vec<_> = up.view().plans.log.iter().flat_map(|entry| kernels(entry.epoch)).collect();
+    kernels(epoch).any(|kernel| !in_force.contains(&kernel))
 }
 
 /// How many nodes of our host come before us, if it has a crowd of them.

@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use retune_compiler::NodeId;
 use retune_graph::Position;
 
 use super::TableIndex;
 use super::holdings::Holdings;
 use crate::block::{Hash, Key, Label};
 use crate::machine::ms;
+use crate::rounds::neighbours;
 use crate::uplink::Uplink;
 use crate::{Link, Message, Time};
 
@@ -94,11 +96,10 @@ impl Tables {
         for &key in self.missing.iter().filter(|&&key| holdings.latest(key).is_none()).take(IN_FLIGHT) {
             let is_overdue = self.asked.get(&key).map(|&again| up.now >= again);
             let trusts_parent = is_overdue.is_none() && (!is_stalled || up.dice.roll().is_multiple_of(2));
-            let others = roster.alive().filter(|&node| node != me && !up.peers.is_silent(node));
             // Picking walks the whole roster, so it is done only for a request that will be made.
             let may_pick = is_overdue != Some(false) && (parent.is_some() || is_stalled);
             let from = parent.filter(|&parent| trusts_parent && !up.peers.is_silent(parent));
-            let from = from.or_else(|| may_pick.then(|| up.dice.pick(others)).flatten());
+            let from = from.or_else(|| may_pick.then(|| anyone(up)).flatten());
             if let (Some(node), None | Some(true)) = (from, is_overdue) {
                 self.asked.insert(key, up.now + FETCH_PATIENCE);
                 up.send(Link::Node(node), Message::Fetch { run, key });
@@ -106,4 +107,19 @@ impl Tables {
             }
         }
     }
+}
+
+/// In a large cluster it is nearly always a neighbour, since any other would cost a link for good.
+fn anyone(up: &mut Uplink) -> Option<NodeId> {
+    let mut nodes = neighbours(up);
+    nodes.retain(|&node| !up.peers.is_silent(node));
+    if nodes.is_empty() || up.dice.roll().is_multiple_of(32) {
+        nodes = up
+            .view()
+            .roster
+            .alive()
+            .filter(|&node| Some(node) != up.me && !up.peers.is_silent(node))
+            .collect();
+    }
+    up.dice.pick(nodes.into_iter())
 }
