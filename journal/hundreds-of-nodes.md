@@ -50,7 +50,7 @@ some of its lead in delay, which the cost model does not know. A stateful piece,
 
 Every output matched. **The second run still missed an expectation:** its tenth switch, with a kill inside, took 5.3 s to commit and had not
 finished when the stream ended. Nodes took turns twice over, though they had nothing to build. Now only those with a new kernel wait. That, and asking
-neighbours for tables, came after this run, and have been run with 200 nodes only.
+neighbours for tables, came after this run, and have been run with 200 nodes only: there the longest stall was 124 ms, and sockets fell from about 270 to 233 a node.
 
 A corner turn still takes most of the machine: a team of 32 exchanges a thousand answers for each frame of 2 MiB. A switch over a deep backlog has not been run at this size.
 
