@@ -31,8 +31,10 @@ impl Work {
                 let entry = &self.entries[&Job { epoch, task }];
                 let ahead = if entry.home.is_some() { HOLDER_READ_AHEAD } else { MOST_AHEAD };
                 let is_deep = lane.admitted.len() >= self.cores + ahead;
-                let fits = lane.bytes + entry.bytes <= share && !is_deep;
-                let is_crowded = entry.home.is_none() && self.is_crowded(epoch, lane);
+                let fits = lane.bytes + lane.carry_bytes() + entry.bytes <= share && !is_deep;
+                // State that lags must catch up, and only what it has asked for is being computed meanwhile.
+                let is_sequential = entry.plan.is_sequential(task.piece);
+                let is_crowded = entry.home.is_none() && !is_sequential && self.is_crowded(epoch, lane);
                 let is_running =
                     |&&task: &&_| matches!(self.entries[&Job { epoch, task }].phase, Phase::Running { .. });
                 let youngest = lane

@@ -69,6 +69,14 @@ struct Lane {
     waiting: BTreeSet<TaskId>,
     admitted: BTreeSet<TaskId>,
     bytes: usize,
+    /// By shard. Its tasks follow one another, so however many are admitted, one has the carry.
+    carries: BTreeMap<usize, usize>,
+}
+
+impl Lane {
+    fn carry_bytes(&self) -> usize {
+        self.carries.values().sum()
+    }
 }
 
 pub(super) struct Work {
@@ -127,7 +135,7 @@ impl Work {
     }
 
     pub fn bytes(&self) -> usize {
-        self.lanes.values().map(|lane| lane.bytes).sum()
+        self.lanes.values().map(|lane| lane.bytes + lane.carry_bytes()).sum()
     }
 
     pub fn queue(&self) -> u64 {
@@ -157,7 +165,7 @@ impl Work {
 
     fn create(&mut self, up: &mut Uplink, job: Job) -> bool {
         let Some((plan, task)) = task_of(up, job) else { return false };
-        let names = [&task.needs, &task.makes, &task.carry_in, &task.carry_out].into_iter().flatten();
+        let names = task.needs.iter().chain(&task.makes);
         let entry = Entry {
             bytes: names.map(|name| plan.graph.bytes(name)).sum(),
             home: plan.nodes(job.task).is_none().then(|| stealing::Home::new(plan.home_frame(job.task))),
@@ -240,6 +248,8 @@ impl Work {
         } else if is_admitted(phase) && !is_admitted(old) {
             lane.admitted.insert(job.task);
             lane.bytes += entry.bytes;
+            let carry = entry.task.carry_in.iter().chain(&entry.task.carry_out);
+            lane.carries.insert(job.task.shard, carry.map(|name| entry.plan.graph.bytes(name)).sum());
             let origin = Origin::Need { epoch: job.epoch };
             entry.unasked.drain(..).for_each(|name| self.puller.want(up, Tag::Needs(job), origin, &name));
         }
