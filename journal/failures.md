@@ -1,0 +1,52 @@
+# Failures, on real processes
+
+## The problem
+
+The simulator had shown the protocols right under faults, but it has no processors, no TCP and no etcd, and its
+disks are seldom full. So every fault was also imposed on real processes. [guarantees.md](../docs/guarantees.md) says
+which scenario has which. No run that reached its end lost or changed an output, except while the machine itself was
+out of memory and killed most nodes for good.
+
+## What the runs found
+
+| found by | fault | cure |
+|---|---|---|
+| `faults/control` | A leader that could reach etcd and no node marked ten of twelve down, and kept its office. | With no node heard it marks none, and stands aside once, so that another can try. Output was back after 7.5 s in `short/privileged-deaf-leader`, where the horizon is short. |
+| `checks/promises` | With the disks full, repair offered a lone block to the same full candidate for ever, though other nodes had room. | A node that refuses is passed over for 3 s, for any other. `short/privileged-full-repair`: 1.7 s, where before it was never. |
+| `checks/promises` | Nodes stayed `catching_up` while a second copy waited for room on a candidate. | Two copies on serving nodes count, wherever they are. |
+| `checks/promises` | A refused `feed --at` erased the note of an interrupted feed, which then appended its whole file again. | The note is written just before the first new token. |
+| `faults/kill-search` | `status` reported waits of 3 to 5 s in a healthy stream. It counted from the request, which stands ahead of the data. | It counts from when the input exists. |
+
+For the deaf leader we first thought of resigning whenever no node is heard. With all nodes really down, the office
+would then go round for ever, and `status` would blink. So a controller does it once, until it has heard a node again.
+
+`faults/both-copies` at first showed nothing: the blocks on the paused nodes had not been acknowledged, so the
+sources just sent them elsewhere. It now pauses the consumers first, and demands that `status` name a position and a victim.
+
+## Figures
+
+Machines A and B are those of [switch.md](switch.md). 70% is of about 1,230 MB/s on A, and of about 2,500 on B.
+
+| scenario | target | measured |
+|---|---|---|
+| kill at 70% | stall 1 s, nothing refused, delay under 2 s within 10 s | A: 537 ms; B: 754 ms. Nothing refused, delay never over 1.4 s |
+| the same with state | stall 2 s | A: 782 ms; B: 638 and 1,131 ms. A at 1,050 MB/s, beside a second cluster: 1,290 ms, and delay was over 2 s again 19 s later |
+| kill at 95% | | B: p99 1.56 s, worst 1.69 s, nothing refused |
+| pauses on every node | p99 2 s, 10% repeated | A: p99 1.26 s, under 0.1% repeated |
+| copies restored after a kill | | 1.3 to 1.9 s |
+| twice the capacity for 30 s | flat memory, the backlog clears | B: 1,700 MB throughout; clear 51 s after the load fell |
+| rolling restart at 60% | nothing lost or refused | B: nothing; longest stall 842 ms |
+| a fault in each step of a switch | | B: stalls of 139 to 424 ms, and 1.3 and 1.6 s for a client that was away for 1 s |
+| a node cut off, one way or both, or on a bad link | | B: 248 to 331 ms. Down the middle, output waits for the 5 s that it lasts |
+
+These ran at an eighth of the size, on B's crowded cores:
+
+| scenario | measured |
+|---|---|
+| all controllers, or all of etcd, down for a minute | nothing refused; longest stalls of 0.14 and 0.52 s, and 0.94 s |
+| a second node lost after repair | nothing lost |
+| both copies out of reach | output waited 7.5 s, and `status` named the position and the nodes |
+| every fault of a disk; everything killed; every fault of a client | nothing lost or wrong |
+| every fault of control | nothing lost or wrong, but input was refused in all three runs. The harness's own readings stopped at those times too, so the machine is suspected and nothing is proven |
+
+In one such run, starved of processor time, a node of 250 MB peaked at 260.
