@@ -24,7 +24,10 @@ impl Controller {
     pub(super) fn lagging_state(&self, new: &Compiled) -> Option<String> {
         let (present, graph) = (self.present_plan()?, &new.graph);
         let bearable = self.flow.delivery.over(BEARABLE);
-        let is_fed = self.flow.ingress.rate() > 0.0;
+        // At the very start, a consumer may tell of output before its source has told of the input.
+        let is_starting = self.view().marks.ingested == Position(0);
+        let is_fed = self.flow.ingress.rate() > 0.0
+            || (is_starting && self.consumers().any(|(consumer, _)| consumer.delivered > 0));
         if (bearable == 0 && !is_fed) || !graph.is_sequential() {
             return None;
         }

@@ -117,6 +117,11 @@ fn a_consumer_that_is_ahead_is_not_stalled_by_one_that_catches_up() {
 }
 
 #[test]
+fn no_output_is_tied_to_unread_state_before_the_source_has_first_reported() {
+    holds(5005..5006, |seed| Scenario::without_faults(seed, None, true));
+}
+
+#[test]
 fn a_plan_with_state_is_not_retired_under_a_consumer_that_still_advances() {
     // The reader of a small slice reaches the end seconds before the readers of the whole.
     let scenario = Scenario::without_faults(873, None, true);
