@@ -157,7 +157,7 @@ impl Uplink {
             Message::Tell { .. } => {}
             Message::Update(update) => self.update(link, *update),
             Message::Reply { id, reply } if link == Link::Controller => {
-                if self.requests.remove(&id).is_some() {
+                if self.controller.open && self.requests.remove(&id).is_some() {
                     self.replies.insert(id, *reply);
                 }
             }
@@ -206,6 +206,9 @@ impl Uplink {
                 } else {
                     "the controller belongs to another cluster than this process and its data"
                 });
+            } else if link == Link::Controller && update.head.term != self.head.term {
+                // It would answer requests by what it last knew, such as that our run does not exist.
+                self.hang_up(link);
             }
             return;
         }

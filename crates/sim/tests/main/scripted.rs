@@ -114,6 +114,8 @@ fn a_consumer_that_is_ahead_is_not_stalled_by_one_that_catches_up() {
     holds(16..32, |seed| varied(&scenario, seed));
     // Here it runs ahead between subscribing and its first regular report, and a switch falls in that time.
     holds(162..163, |seed| varied(&scenario, seed));
+    // Here it shares its first pieces with two others, whose turns must not pass for its own.
+    holds(18_385..18_386, |seed| Scenario::without_faults(seed, None, true));
 }
 
 #[test]
@@ -133,4 +135,10 @@ fn a_chain_of_state_in_little_memory_is_not_computed_again_and_again() {
     // Nodes crash late, before the first snapshot, and the results since the start do not fit.
     let scenario = Scenario::draw(3015, None);
     holds(4..8, |seed| varied(&scenario, seed));
+}
+
+#[test]
+fn a_deposed_leader_does_not_tell_a_consumer_that_its_run_was_stopped() {
+    // It has missed the start of the second program, and is dialled when its successor dies.
+    holds(23_198..23_199, |seed| Scenario::draw(seed, None));
 }

@@ -68,10 +68,12 @@ impl Work {
         let (mut owed, time) = (std::mem::take(&mut self.turns.owed), time.as_secs_f64());
         owed.resize(up.view().subscriptions.len(), -PATIENCE);
         for (index, owed) in owed.iter_mut().enumerate() {
-            if self.serves(up, job, index) {
+            let waiting = self.ready.iter().find(|&&(_, other)| self.serves(up, other, index));
+            if !self.serves(up, job, index) {
+                *owed += if was_oldest && waiting.is_some() { time } else { 0.0 };
+            } else if waiting.is_none_or(|&(start, _)| start >= self.entries[&job].task.positions.start) {
+                // What it shares with others further on is no turn of its own while an older task of its waits.
                 *owed = (*owed - time).max(-PATIENCE - time).min(*owed);
-            } else if was_oldest && self.ready.iter().any(|&(_, other)| self.serves(up, other, index)) {
-                *owed += time;
             }
         }
         self.turns.owed = owed;
