@@ -12,6 +12,8 @@ pub type Shares = Vec<(NodeId, u32)>;
 
 /// The share of the node that holds most.
 const LARGEST_SHARE: f64 = 1000.0;
+/// Shares that are more even are worth this much of the rate.
+const NEARLY: f64 = 0.99;
 
 /// Whether a share is so small that it only tries the node out. Nothing relies on such a node: whatever it is
 /// sent goes to two others as well.
@@ -100,13 +102,16 @@ impl Ledger {
             nodes.map(move |(&capacity, &load)| (capacity + load * -rate).affords(self.holding))
         };
         // The rate at which what all can hold, besides their work in teams, is just the whole input.
-        let (mut low, mut high) = (0.0, spare(0.0).sum::<f64>());
-        for _ in 0..30 {
-            let rate = f64::midpoint(low, high);
-            *(if spare(rate).sum::<f64>() >= rate { &mut low } else { &mut high }) = rate;
-        }
-        let most = spare(low).fold(f64::MIN_POSITIVE, f64::max);
-        let shares = spare(low).map(|spare| (spare / most * LARGEST_SHARE).round() as u32);
+        let (filled, _) = bisect(spare(0.0).sum(), |rate| spare(rate).sum::<f64>() >= rate);
+        // If a team is the limit there is room to spare, and piling input on the idlest node would gain nothing.
+        let teams = capacities.iter().zip(&self.nodes).map(|(capacity, &load)| capacity.affords(load));
+        let rate = filled.min(teams.fold(f64::INFINITY, f64::min) * NEARLY);
+        let most = spare(rate).fold(f64::MIN_POSITIVE, f64::max);
+        let (_, level) = match rate < filled {
+            true => bisect(most.min(rate), |level| spare(rate).map(|it| it.min(level)).sum::<f64>() < rate),
+            false => (0.0, most),
+        };
+        let shares = spare(rate).map(|spare| (spare.min(level) / level * LARGEST_SHARE).round() as u32);
         machines.nodes.iter().map(|node| node.id).zip(shares).collect()
     }
 
@@ -167,6 +172,16 @@ impl Ledger {
             nodes,
         }
     }
+}
+
+/// Close bounds on the value between zero and `high` at which `is_below` stops holding.
+fn bisect(mut high: f64, is_below: impl Fn(f64) -> bool) -> (f64, f64) {
+    let mut low = 0.0;
+    for _ in 0..30 {
+        let middle = f64::midpoint(low, high);
+        *(if is_below(middle) { &mut low } else { &mut high }) = middle;
+    }
+    (low, high)
 }
 
 /// The shares of nodes that are gone fall on the rest. If no node has a share, all are equal.
