@@ -44,6 +44,8 @@ or disk limited and then one cut to a fifth:
 | The *rate* must stand out, with the same small share for the slow node | Not run alone: with the rule before, the slow node's rare frames already made p99 2.6 s. A holder gets two frames in a row. |
 | The rate must stand out, and a node too slow for a frame is only on trial | Delay under 2 s after 7 s for a link, and 9 s for a disk. |
 
+The last row does not hold where a frame takes nearly half a second on a *good* link: there recovery took 35 to 56 s, and the cause is not yet known for sure.
+
 A probe must cost nothing, or it has to be rare, and then recovery is slow. Hence the trial: the slow node gets a third copy, and
 is measured as before.
 
@@ -75,5 +77,7 @@ such tasks, not in them. A task's way to its worker and back now counts.
 
 An offline search found a quarter of our tile to be faster for a wide receiver (6.4 ms a unit against 7.7). Its last stage fires
 once in 1,333 positions, and we had made the tile hold one firing, which it does not need.
+
+Where a team was the limit, input went to whichever node had most room: 98% of it, once. Shares are now as even as 1% of the rate allows.
 
 A search that insisted on a faster plan tried all 92 styles whenever there was none: 1 s for 1,000 nodes, against 0.15 s without that.
