@@ -226,8 +226,10 @@ impl Controller {
             self.cut_passed = None;
         }
         self.trailed = trailing;
+        // A held plan waits for all before it, and those between may have no output by which to pass a cut.
+        let is_holding = self.view().plans.log.iter().skip(1).any(|entry| entry.held);
         let is_due = (all && is_unneeded)
-            || (next.held && trailing.is_none())
+            || (is_holding && trailing.is_none())
             || self.cut_passed.is_some_and(|since| self.now > since + RETIRE_PATIENCE);
         self.cut_passed = self.cut_passed.or(any.then_some(self.now));
         if is_due {

@@ -142,3 +142,9 @@ fn a_deposed_leader_does_not_tell_a_consumer_that_its_run_was_stopped() {
     // It has missed the start of the second program, and is dialled when its successor dies.
     holds(23_198..23_199, |seed| Scenario::draw(seed, None));
 }
+
+#[test]
+fn a_held_plan_starts_although_the_plan_before_it_had_no_output_to_make() {
+    // Two switches in a row, the second of which stops the world, with cuts one unit apart.
+    holds(35_323..35_324, |seed| Scenario::draw(seed, None));
+}
