@@ -64,6 +64,13 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | A controller with a rolled-back store opened a source as if it were the first | the source was told that the stream was empty | no source is opened before a node has joined |
 | A source reported far more than it had stored | nodes took on endless work, and 14 GB | it is believed only as far as the nodes' reports bear out |
 | A source reported absurd counts | the tuner's sum overflowed | such reports are turned away |
+| The only copy of an unacknowledged block rotted, and its node went on owning up to it | a restarted source tried to adopt it for ever; 1 in 20,000 | a damaged block that no other node knows of is passed over, once all have answered |
+| Under a backlog a node did the oldest work first, whoever waited | a consumer that was ahead stalled for 1 s; 19 of 200 runs of one program | subscriptions take turns (`node/work/turns.rs`), which replaces the rule for unread state |
+| A plan was retired 2 s after the foremost consumer had passed the cut | one that trailed waited 0.7 s for state from the snapshot | a plan with state stays while such a consumer advances |
+| A switch came before a consumer's or a source's first report | lagging state went unseen, and output stalled for 0.7 to 1 s | a consumer reports as it subscribes, and in its first window may be as far as the input |
+| With little memory, carry that had been taken up was dropped first | each lost value cost its chain again from the snapshot; 4 of 2,038 such seeds missed the deadline, and now 1 | carry is thinned out evenly (`node/results.rs`) |
+| A deposed leader had missed the start of a run, and still answered | a consumer was told that its program was stopped | a leader of an older term is hung up on |
+| A switch that stops the world came one unit after another switch, with no output between the cuts | the oldest plan was never retired, and the run hung; 1 in 48,000 | it is retired once drained, if any later plan is held |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an
@@ -75,28 +82,45 @@ from beyond the stream's end.
 
 The check on stalls had been eased twice: once to allow for whatever a plan's units take to fill, and once to let a
 consumer wait while another caught up. Both looked like faults of the check. Put back, it failed 6 of 1,700 calm
-scenarios, and all but one were the three real stalls above. What is left of the easing: between two outputs of
-*one* plan that was written by hand, its own bursts count as natural spacing. At a cut nothing is allowed for.
+scenarios, and all but one were the three real stalls above. The last of the easing, which counted the bursts of a plan written by hand as natural
+spacing, is gone too: without it 3,000 calm scenarios failed no more often. Nor does a rotten copy on another node
+count towards two any more when a block is freed. An acknowledgement still counts a copy that has rotted since its sync.
+
+Against slow recovery we also tried calling off stand-ins for state once the silent node spoke again, and waiting
+300 ms longer before asking them. Over 144 runs of two hard scenarios the first changed 3 failures to 2, where thinned
+carry changed 7 to 2. The second, over 72 runs, was no quicker. Neither was kept.
 
 ## Planted bugs
 
 Of 120 seeds, these many broke the promise that the bug should break. With no bug, none did.
 
-| acknowledge on one copy | before the sync | trim too early | history off by one at a cut | stale state | no removal of repeats |
-|--:|--:|--:|--:|--:|--:|
-| 120 | 120 | 46 | 59 | 43 | 39 |
+| acknowledge on one copy | before the sync | trim too early | history off by one at a cut | stale state | no removal of repeats | a table before the horizon | other bytes accepted |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 120 | 120 | 49 | 60 | 39 | 41 | 28 | 10 |
+
+## The long sweep
+
+We meant to run 100,000 seeds on one commit. On 91e54b4, at about 45 seeds a second, time allowed 48,000: 0..46000
+and 48000..50000. Of the 47,990 that passed, 30,964 had a fault inside a switch; they made 162,529 switches, and 350
+million outputs were checked. Ten failed, none with wrong output. Five of those were cured afterwards (5005, 18385,
+23198, 34940 and 35323), and the sweep has not been repeated since. Seeds 4..12 on 1,000 nodes all passed on the same commit, seven
+of the eight with a fault inside a switch. An earlier sweep of 42,000 seeds, over four builds, had eleven failures;
+four of them (22645, 25215, 38283 and 41617) no longer failed on the next build, and were never traced.
 
 ## Still open
 
-We meant to run 100,000 seeds and reached 42,000, over four builds; 27,179 had a fault inside a switch. Eleven
-failed, none with wrong output, and four of those are cured above. The seeds below are as they were numbered then.
-
-- **Stalls**, in about 1 calm scenario in 1,600 (16201, 22645 and 41617). In the first, under a backlog, a
-  node does the oldest work first, so a consumer that is far ahead waits for a second while another catches up on that
-  node. The others (522 ms and 1 s) have not been looked into.
-- **Slow recovery**, in about 1 seed in 14,000 (19015, 25215 and 38283). In the first, memory is tight and no snapshot has
-  been made, so after several crashes a chain of stateful pieces evicts and recomputes its results again and again.
-  Output crawls, and misses the deadline. The others look alike.
-- **A source that never went on** after all was healed (39608). It has not been looked into.
-- The controller sees which outputs are read, but not which slices. So a consumer of a slice, with nobody reading the
-  rest, could still be stalled by a plan that splits the state otherwise. No seed has shown it.
+- **A stall for the reader of a slice** (23737, 614 ms). The controller sees which outputs are read, but not which
+  slices. If nobody reads the rest, its state lags, and a plan that joins the slices must wait for it. This breaks
+  promise 3. The cure would be for consumers to report their slices to `controller/stalls.rs`.
+- **Slow recovery** (3015). With little memory, long network delays and no snapshot yet, a chain of stateful pieces
+  still evicts and recomputes, and stand-ins add to it. Output is exact but crawls. The seed passes on later commits
+  by chance alone.
+- **Input beyond the end is acknowledged unstored** (49108). Once the floor has passed the end that the shortest
+  source set, a longer source's surplus before the floor is dropped and acknowledged. No output can need it, but by
+  its letter promise 1 does not allow that.
+- **Status may run ahead of the store** (22854). While a `stop` was not yet committed, it said "idle", with no single
+  copies, though the committed run had a table on one node.
+- **The simulator can destroy both copies** (9705). It takes an older incarnation's block with the same bytes for a
+  third copy, which the cluster rightly does not trust. Output then waits, and status says for what.
+- A damaged, unacknowledged block together with a node that never returns holds a restarted source until that node is
+  forgotten. This is read from the code; no seed has shown it.
