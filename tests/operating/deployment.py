@@ -46,9 +46,12 @@ class Deployment:
 
     def up_with_credentials(self, *flags):
         self.up(*flags).run("down", "--dir", "cluster")
-        controllers = tomllib.loads((self.folder / "cluster/cluster.toml").read_text())["controllers"]
+        old = tomllib.loads((self.folder / "cluster/cluster.toml").read_text())
         for keys in ["keys", "foreign"]:
-            self.run("init", "--dir", keys, "--controllers", ",".join(controllers))
+            self.run("init", "--dir", keys, "--controllers", ",".join(old["controllers"]))
+        # The control store files its records under the name. With another, the nodes would rightly refuse it.
+        for file in self.folder.glob("keys/*.toml"):
+            file.write_text(re.sub(r'(?m)^name = ".*"$', f'name = "{old["name"]}"', file.read_text()))
         shutil.copy(self.folder / "keys/cluster.toml", self.folder / "cluster")
         self.has_credentials = True
         return self.up()
