@@ -71,6 +71,7 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | With little memory, carry that had been taken up was dropped first | each lost value cost its chain again from the snapshot; 4 of 2,038 such seeds missed the deadline, and now 1 | carry is thinned out evenly (`node/results.rs`) |
 | A deposed leader had missed the start of a run, and still answered | a consumer was told that its program was stopped | a leader of an older term is hung up on |
 | A switch that stops the world came one unit after another switch, with no output between the cuts | the oldest plan was never retired, and the run hung; 1 in 48,000 | it is retired once drained, if any later plan is held |
+| A node at the root of the tables' tree had refused an upload, and waited for it all the same | output reached the new version first, and stalled for 0.5 s | it fetches at once a version that has its position |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an

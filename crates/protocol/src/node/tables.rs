@@ -93,11 +93,13 @@ impl Tables {
             .position(|node| node == me)
             .and_then(|place| roster.serving().nth(place.checked_sub(2)? / 2));
         let is_stalled = up.now >= self.progressed + PARENT_PATIENCE;
+        // An update that has its position is on two nodes, so no client will bring it here any more.
+        let is_uploaded = self.missing_from.is_some_and(|from| from > Position(0));
         for &key in self.missing.iter().filter(|&&key| holdings.latest(key).is_none()).take(IN_FLIGHT) {
             let is_overdue = self.asked.get(&key).map(|&again| up.now >= again);
             let trusts_parent = is_overdue.is_none() && (!is_stalled || up.dice.roll().is_multiple_of(2));
             // Picking walks the whole roster, so it is done only for a request that will be made.
-            let may_pick = is_overdue != Some(false) && (parent.is_some() || is_stalled);
+            let may_pick = is_overdue != Some(false) && (parent.is_some() || is_stalled || is_uploaded);
             let from = parent.filter(|&parent| trusts_parent && !up.peers.is_silent(parent));
             let from = from.or_else(|| may_pick.then(|| anyone(up)).flatten());
             if let (Some(node), None | Some(true)) = (from, is_overdue) {
