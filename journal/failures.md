@@ -37,6 +37,8 @@ Machines A and B are those of [switch.md](switch.md). 70% is of about 1,230 MB/s
 | twice the capacity for 30 s | flat memory, the backlog clears | B: 1,700 MB throughout; clear 51 s after the load fell |
 | rolling restart at 60% | nothing lost or refused | B: nothing; longest stall 842 ms |
 | a fault in each step of a switch | | B: stalls of 139 to 424 ms, and 1.3 and 1.6 s for a client that was away for 1 s |
+| every fault of a disk | | B: stalls of 124 to 598 ms, nothing refused |
+| all of etcd down for a minute | nothing refused, output goes on | B: nothing refused; longest stall 92 ms |
 | a node cut off, one way or both, or on a bad link | | B: 248 to 331 ms. Down the middle, output waits for the 5 s that it lasts |
 
 These ran at an eighth of the size, on B's crowded cores:

@@ -63,6 +63,7 @@ Machine A is a quiet 32-core AMD EPYC with AVX2 only. B is a 32-core Xeon with A
 | 20 with state | A, beside a second cluster | 520 | 155, 353 | 192, 805 |
 | 20 by stop, drain and restart | A, beside a second cluster | 520 | 541, 908 | 583, 1,016 |
 | 200 | A, beside a second cluster for the first 140 or so | 520 | 216, **991** | 269, 1,183 |
+| 200, at commit 4db3bb2 | A, alone | 520 | 221, **885** | 263, 1,079 |
 | 201, as three runs of 67 | B | 900 | 200, **516** | 222, 987 |
 | 10 behind 23 GB of backlog, on 4 nodes | B | | 210, 217 | |
 | 20 with 64 MB of state | B | 100 | worst 472 | worst 762 |
@@ -70,9 +71,12 @@ Machine A is a quiet 32-core AMD EPYC with AVX2 only. B is a 32-core Xeon with A
 The corner turn sustained 664 MB/s on A in short trials. The kernels then got a quarter faster, so 520 is an estimate of
 70%. On B, 900 is an estimate from processor time.
 
-- **The promise** was broken in both long runs, where something else was using the processors. On A the last 55
-  switches, which had the machine to themselves, stayed under 400 ms. On B the three runs had 216, 499 and 516 ms, at
-  6.7, 8.6 and 8.9 core-seconds a GB.
+- **The promise is not kept** in any of the three long runs. We first blamed the other work on the machine, and the run
+  alone on A disproved that: 33 of the 100 switches to `dealt` stalled for over 500 ms, 27 of them from `held-turn`.
+  All 6,662 outputs were right. The cause is not established. The next things to try: `held-turn` gets a lower ramp,
+  since its first piece is a whole frame too; and its last shards, which are on every node, overtake the first dealt
+  tasks, which the ramp does not allow for.
+  On B, whose frames take under half as long, the three runs had 216, 499 and 516 ms.
 - **The aims** of 100 ms and a rise of 250 ms are missed. The dealt plan alone has stalls of 170 ms on B, and its
   delay lies a frame's time above the corner turn's.
 - **Stop, drain and restart** (`--stop-the-world`) keeps its processes, connections and input, so it pays only for
