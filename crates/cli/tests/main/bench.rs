@@ -73,6 +73,7 @@ scenarios![
     privileged_forger,
     privileged_control,
     privileged_full_repair,
+    privileged_full_second_node,
     privileged_deaf_leader,
 ];
 
