@@ -75,7 +75,8 @@ The corner turn sustained 664 MB/s on A in short trials. The kernels then got a 
   alone on A disproved that: 33 of the 100 switches to `dealt` stalled for over 500 ms, 27 of them from `held-turn`.
   All 6,662 outputs were right. The cause is not established. The next things to try: `held-turn` gets a lower ramp,
   since its first piece is a whole frame too; and its last shards, which are on every node, overtake the first dealt
-  tasks, which the ramp does not allow for.
+  tasks, which the ramp does not allow for. But the [model of the processors](drift.md) has both, and shows no gap of
+  500 ms in 30 such switches (`--kernels 3.2 --rates 0.52`). It knows nothing of building kernels or of fresh memory, so look there first.
   On B, whose frames take under half as long, the three runs had 216, 499 and 516 ms.
 - **The aims** of 100 ms and a rise of 250 ms are missed. The dealt plan alone has stalls of 170 ms on B, and its
   delay lies a frame's time above the corner turn's.

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use rand::Rng;
 use retune_graph::{Graph, Program, Slice};
-use retune_harness::scenario::{Drift, Scenario, dice};
+use retune_harness::scenario::{Drift, Scenario, Switches, dice};
 use retune_harness::who::Role;
 use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::node::Node;
-use retune_protocol::request::{Reply, Request, Submission, Switch};
+use retune_protocol::request::{Reply, Request, Submission, Switch, Target};
 use retune_protocol::view::{Profile, Run, RunId, TableEntry, View};
 use retune_protocol::{Consumer, Machine, Operator, Source, Time};
 
@@ -110,11 +110,19 @@ impl<'a> Cluster<'a> {
     pub fn run(mut self) -> Figures {
         self.submit();
         self.open_clients();
+        let mut switches = 0;
         let (measured, bytes_before) = (self.scenario.load.window(), self.wires.bytes);
         let (mut delays, mut slowest_receipt, mut late) = (Vec::new(), 0f64, BTreeSet::new());
         loop {
             self.step();
             let (time, frame) = (self.time(), self.graph.frame);
+            if let Some(Switches { first, every, plans, .. }) = &self.scenario.switches
+                && time >= first + every * switches as f64
+            {
+                let to = Target::Layout(plans[switches % plans.len()].clone());
+                self.operator.request(Request::Switch(Switch { to, ..Switch::default() }));
+                switches += 1;
+            }
             let lateness = |frames: u64| time - (frames + 1) as f64 / self.frames_a_second;
             for (source, bytes, next) in &mut self.sources {
                 while lateness(*next) >= 0.0 && source.has_room() {
