@@ -34,6 +34,9 @@ take to follow, and shares keep a slow node's ingress from queueing.
 With arithmetic 3.6 times slower, as with the first AVX2 kernels, no seed held even 0.6 GB/s until the pace came from the worker's
 part of the core. Now 16 of 16 hold 0.8 and 10 of 16 hold 0.9, where the mean capacity is 1.19.
 
+**The model is too kind.** The real cluster sustained 2.36 GB/s. Its GB costs 3.68 core-seconds and not 3.43, which explains 0.2 of the
+0.5 GB/s between them. We have not explained the rest: real output still stalls for over a second just after a node slows down.
+
 ## The design
 
 - **Every word between a frame's three candidates carries the speaker's pace,** and a claim says what is left. A free core takes the
