@@ -37,6 +37,7 @@ All on one machine of 32 cores, with a load of 90 to 190 from other work. Only s
 | 68841 | 82e3da9 | likewise | 29 | 78,585 | none |
 | 730155 | 82e3da9 | likewise | 25 | 45,879 | none |
 | 251908 | 82e3da9 | likewise | 36 | 34,443 | new sources were refused; 1 of 12 switches stalled for 1.48 s |
+| 7812 | ccf09d2 | after the last fixes, on a quieter machine | 59 | 54,859 | none; the longest stall of 30 switches was 0.22 s |
 
 No run had a wrong, missing or repeated output, lost an acknowledged sample, or failed to resume.
 
@@ -58,6 +59,7 @@ That points at the machine, and so does the run in memory, but it is not proven.
 **The soak** (`--soak 3600 --rate 8 --seed 29181`, 8c85b5c) died after ten minutes, when other work filled the disk with its
 records. Until then it had 35 faults and 76,444 right tokens, and was flat: nodes at 55 MiB, 30 files and 37 MiB of disk.
 The full disk tore one line of a source's record, so the judge complains of promise 10 there. That is no hour's soak.
+A second, on 82e3da9 with folders in memory, was flat and kept every promise that it tests for its first 1,950 s, through 102 faults.
 
 Tried by hand, once: killed `feed` and `read` commands go on exactly, a saved history replays, bad tables are refused, and
 nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:

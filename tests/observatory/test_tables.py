@@ -2,9 +2,11 @@
 
 import json
 import re
+import tempfile
+from pathlib import Path
 
 import numpy as np
-from array_site import ANTENNAS, BEAMS, CHANNELS, INTEGRATE, noise
+from array_site import ANTENNAS, BEAMS, CHANNELS, INTEGRATE, noise, wait_for
 from digitisers import Array, Gateway
 
 RANDOM = np.random.default_rng(0)
@@ -98,6 +100,13 @@ def test_a_refusal_names_a_position_that_will_do(site):
     assert len(site.retune("tables").splitlines()) == 5
 
 
+def contents_at_hand(site, table):
+    """Nodes drop a version a moment after output has passed it, and only a save shows when."""
+    with tempfile.TemporaryDirectory(dir=site.folder) as folder:
+        site.start(f"tables --save {folder}/history").communicate()
+        return list(Path(folder).glob(f"history/{table}-*.npy"))
+
+
 def test_a_replay_refuses_a_history_that_is_stale_or_lacks_contents(site):
     site.submit("kestrel")
     update(site, "gains", gains(), "--at 5000")
@@ -114,7 +123,7 @@ def test_a_replay_refuses_a_history_that_is_stale_or_lacks_contents(site):
     site.retune(f"{replay} whole")
     assert site.load("again.npy").tobytes() == site.load("beams.npy").tobytes()
     assert "complete only up to" in site.refusal(f"{replay} early")
-    site.await_rest()
+    wait_for("the nodes to drop the old gains", lambda: len(contents_at_hand(site, "gains")) == 1)
     assert "are gone" in site.refusal("tables --save late")
     assert "from position 5000" in site.refusal(f"{replay} late")
 
