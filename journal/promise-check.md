@@ -59,7 +59,8 @@ That points at the machine, and so does the run in memory, but it is not proven.
 **The soak** (`--soak 3600 --rate 8 --seed 29181`, 8c85b5c) died after ten minutes, when other work filled the disk with its
 records. Until then it had 35 faults and 76,444 right tokens, and was flat: nodes at 55 MiB, 30 files and 37 MiB of disk.
 The full disk tore one line of a source's record, so the judge complains of promise 10 there. That is no hour's soak.
-A second, on 82e3da9 with folders in memory, was flat and kept every promise that it tests for its first 1,950 s, through 102 faults.
+A second, on 82e3da9 with folders in memory, ran the full hour, through 191 faults and 444 switches. It kept every promise that it
+tests, and nodes stayed at 56 MiB, 30 files and 37 MiB of disk. The slowest recovery took 16 s.
 
 Tried by hand, once: killed `feed` and `read` commands go on exactly, a saved history replays, bad tables are refused, and
 nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:
