@@ -20,6 +20,8 @@ pub enum Failure {
          send the same bytes, or open the source again to go on after them"
     )]
     Different { first: u64, end: u64 },
+    #[error("another source ended this input after {end} tokens, and no more of it is taken")]
+    Ended { end: u64 },
     #[error("{0}")]
     Refused(String),
 }

@@ -60,8 +60,7 @@ impl Outlook {
             Some((entry.epoch, compiled.remove(&entry.epoch).or_else(compile)?))
         });
         let plans = plans.collect();
-        let end_of = |input| view.sources.iter().filter(|s| s.input == input).filter_map(|s| s.end).min();
-        let ends: Vec<u64> = (0..graph.inputs.len()).map(|input| end_of(input).unwrap_or(u64::MAX)).collect();
+        let ends: Vec<u64> = (0..graph.inputs.len()).map(|input| view.input_end(input)).collect();
         let floor = view.marks.floor;
         self.run = Some(Running {
             id: run.id,

@@ -188,14 +188,10 @@ impl Source {
             } else {
                 survey.advance(up, run, source, incarnation)
             };
-            let Some(found) = found else { return Ok(()) };
             // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
-            let (writer, from) = Writer::new(
-                id.clone(),
-                found,
-                up.view().marks.first_frame.max(survey.first_frame),
-                &up.view().sources[source],
-            );
+            let is_current = up.view().marks.first_frame >= survey.first_frame;
+            let Some(found) = found.filter(|_| is_current) else { return Ok(()) };
+            let (writer, from) = Writer::new(id.clone(), found, up.view())?;
             self.phase = Phase::Adopting(
                 up.request(Request::Adopt { run, source, incarnation, from }),
                 Box::new(writer),

@@ -16,7 +16,7 @@ use crate::failure::Failure;
 use crate::frames::{frame_of, frame_tokens};
 use crate::machine::ms;
 use crate::uplink::Uplink;
-use crate::view::{RunId, SourceEntry};
+use crate::view::{RunId, View};
 use crate::{Link, Message, Time};
 
 const FETCH_AGAIN: Duration = ms(500);
@@ -67,12 +67,13 @@ pub(super) struct Writer {
 
 impl Writer {
     /// Returns the writer, and the first frame that it may write.
-    pub fn new(
-        id: Identity,
-        found: BTreeMap<u64, Finding>,
-        first_frame: u64,
-        entry: &SourceEntry,
-    ) -> (Writer, u64) {
+    pub fn new(id: Identity, found: BTreeMap<u64, Finding>, view: &View) -> Result<(Writer, u64), Failure> {
+        let (first_frame, entry) = (view.marks.first_frame, &view.sources[id.source]);
+        // Nothing is left to show how far beyond the end an earlier incarnation got, unless it said so.
+        let (freed, end) = (id.tokens(first_frame).start, view.input_end(id.input));
+        if entry.end.is_none() && end.max(entry.acknowledged) < freed {
+            return Err(Failure::Ended { end });
+        }
         let held = |frame| found.get(&frame).map_or(0, |finding| (finding.label.len / id.token_bytes) as u64);
         let is_whole = |frame| id.tokens(frame).start + held(frame) == id.tokens(frame).end;
         let is_final = |frame| {
@@ -82,6 +83,7 @@ impl Writer {
         };
         let short = (first_frame..).find(|&frame| !is_whole(frame)).expect("only so much was found");
         let from = (first_frame..short).find(|&frame| !is_final(frame)).unwrap_or(short);
+        let own_end = entry.end.unwrap_or(u64::MAX);
         let writer = Writer {
             copies: Copies::default(),
             adopting: found.range(from..).map(|(&frame, _)| frame).collect(),
@@ -89,8 +91,8 @@ impl Writer {
             has_adopted: false,
             fetching: BTreeMap::new(),
             fetched: BTreeMap::new(),
-            extent: id.tokens(short).start + held(short),
-            settled: id.tokens(from).start,
+            extent: (id.tokens(short).start + held(short)).min(own_end),
+            settled: id.tokens(from).start.min(own_end),
             settled_beyond: BTreeMap::new(),
             cursor: 0,
             checked: 0,
@@ -100,7 +102,7 @@ impl Writer {
             found,
             id,
         };
-        (writer, from)
+        Ok((writer, from))
     }
 
     pub fn cannot_adopt(&self, now: Time) -> bool {
@@ -195,14 +197,16 @@ impl Writer {
         }
         self.adopted_last.get_or_insert(up.now);
         self.has_adopted |= self.adopting.is_empty() && self.copies.bytes == 0;
-        self.settled = self.settled.max(self.id.tokens(first_frame).start);
+        // What has been freed was on two nodes, up to the input's end. Beyond that the floor waits for no source.
+        let (freed, end) = (self.id.tokens(first_frame).start, up.view().input_end(self.id.input));
+        self.settled = self.settled.max(freed.min(end));
         while let Some((&frame, &len)) = self.settled_beyond.first_key_value()
             && self.id.tokens(frame).start <= self.settled
         {
             self.settled_beyond.remove(&frame);
             self.settled = self.settled.max(self.id.tokens(frame).start + (len / self.id.token_bytes) as u64);
         }
-        Ok(())
+        if self.settled < freed.min(self.cursor) { Err(Failure::Ended { end }) } else { Ok(()) }
     }
 
     /// Returns false if it must wait for a found block's bytes.

@@ -126,6 +126,12 @@ impl View {
         self.run.as_ref().map(|run| run.id)
     }
 
+    /// An input ends where the shortest of its sources does. `u64::MAX` while none has.
+    pub(crate) fn input_end(&self, input: usize) -> u64 {
+        let sources = self.sources.iter().filter(|source| source.input == input);
+        sources.filter_map(|source| source.end).min().unwrap_or(u64::MAX)
+    }
+
     /// What to send to someone who has `have`.
     pub(crate) fn update_for(&self, have: Head) -> Update {
         let mut update = self.update_since(have.version);

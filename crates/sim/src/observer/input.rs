@@ -101,6 +101,20 @@ impl Record {
         graph.first_needed(&front)[graph.inputs[self.workload.feeds[feed].input].stream.0]
     }
 
+    /// Whether another source ends this one's input after `end` tokens, while another input goes further.
+    pub fn is_cut_short(&self, feed: usize, end: u64) -> bool {
+        let (feeds, graph) = (&self.workload.feeds, &self.graph);
+        let ends_at =
+            |input: usize| graph.position_of(graph.inputs[input].stream, end_of(&self.workload, input));
+        let input = feeds[feed].input;
+        feeds.iter().enumerate().any(|(other, it)| other != feed && (it.input, it.tokens) == (input, end))
+            && (0..graph.inputs.len()).any(|other| ends_at(other) > ends_at(input))
+    }
+
+    fn frame_of(&self, feed: usize, token: u64) -> u64 {
+        self.graph.position_of(self.name(feed, 0..1).stream, token).0 / self.graph.frame
+    }
+
     fn frame_start(&self, feed: usize, frame: u64) -> u64 {
         self.graph.input_before(self.workload.feeds[feed].input, Position(frame * self.graph.frame))
     }
@@ -155,6 +169,22 @@ impl Observer {
         self.synced.get(&(label.run, label.key)).map_or(&[], Vec::as_slice)
     }
 
+    /// A new incarnation may skip what it is told exists, so the last of that too must have been on two nodes.
+    pub fn found(&mut self, run: usize, feed: usize, extent: u64) {
+        let record = &self.runs[run];
+        let (Some(last), Some(source)) = (extent.checked_sub(1), record.feeds[feed].id) else { return };
+        let frame = record.frame_of(feed, last);
+        let len = (extent - record.frame_start(feed, frame)) as usize * record.token_bytes(feed);
+        let history = self.synced.get(&(record.id, Key::Input { frame, source })).into_iter().flatten();
+        let holders: BTreeSet<usize> =
+            history.filter(|(_, bytes)| bytes.len() >= len).map(|&(node, _)| node).collect();
+        if holders.len() < 2 {
+            let what =
+                format!("source {feed} found {extent} tokens, but the last was synced only on {holders:?}");
+            self.violate(Promise::TwoCopies, what);
+        }
+    }
+
     /// The incarnation found tokens up to `repeats_until` when it began.
     pub fn acknowledged(
         &mut self,
@@ -179,8 +209,7 @@ impl Observer {
         }
         let record = &self.runs[run];
         let source = record.feeds[feed].id.unwrap_or(usize::MAX);
-        let mut frame =
-            record.graph.position_of(record.name(feed, 0..1).stream, tokens.start).0 / record.graph.frame;
+        let mut frame = record.frame_of(feed, tokens.start);
         while let Some(within) = retune_graph::overlap(
             &tokens,
             &(record.frame_start(feed, frame)..record.frame_start(feed, frame + 1)),

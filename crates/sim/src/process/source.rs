@@ -98,13 +98,16 @@ impl SourceShell {
         let is_fair = match failure {
             Failure::Fenced => feed.incarnations > 1,
             Failure::Different { .. } => feed.variant > 0,
+            &Failure::Ended { end } => observer.runs[self.run].is_cut_short(self.feed, end),
             Failure::NoRun => has_changed_leader,
             _ => false,
         };
         if !is_fair && !is_stopped {
             observer.violate(Promise::Progress, format!("source {} failed: {failure}", self.feed));
         }
-        !is_stopped
+        let has_ended = matches!(failure, Failure::Ended { .. });
+        observer.runs[self.run].feeds[self.feed].has_ended |= has_ended;
+        !is_stopped && !has_ended
     }
 
     /// A zombie just goes. The last of a source's processes leaves a successor.
@@ -158,6 +161,7 @@ impl Shell for SourceShell {
                 );
                 turn.world.observer.violate(Promise::TwoCopies, what);
             }
+            turn.world.observer.found(self.run, self.feed, found.extent);
             self.source.begin(first);
             (self.found, self.tokens) = (found.extent, Some((first, first)));
         }

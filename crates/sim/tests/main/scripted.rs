@@ -148,3 +148,29 @@ fn a_held_plan_starts_although_the_plan_before_it_had_no_output_to_make() {
     // Two switches in a row, the second of which stops the world, with cuts one unit apart.
     holds(35_323..35_324, |seed| Scenario::draw(seed, None));
 }
+
+#[test]
+fn input_beyond_its_end_is_not_acknowledged_once_the_floor_has_passed_it() {
+    // One source ends its input early, and its neighbour is away while another input carries the floor on.
+    let suits = |scenario: &Scenario| {
+        let feeds = &scenario.programs[0].feeds;
+        feeds.len() > 2 && feeds[1].input == 0 && feeds[feeds.len() - 1].input > 0
+    };
+    let scenarios: Vec<_> = (0..).map(|seed| script(seed, 3, &[])).filter(suits).take(24).collect();
+    holds(0..24, |index| {
+        let mut scenario = scenarios[index as usize].clone();
+        let (workload, target) = (&mut scenario.programs[0], Target::Source(1));
+        workload.lengthen(150, ms(30));
+        workload.feeds[0].tokens /= 10;
+        let crash = Fault::Crash { target, has_power: true, disk: Return::Intact, duration: ms(4000) };
+        let away = if index < 12 { Fault::Pause(target, ms(4000)) } else { crash };
+        scenario.faults.push((When::After(ms(1000)), away));
+        scenario
+    });
+}
+
+#[test]
+fn status_tells_nothing_that_the_store_may_never_have() {
+    let faults: Vec<_> = (1..8).map(|round| (round * 500, Fault::UncertainCommits(ms(100)))).collect();
+    holds(0..8, |seed| script(seed, 3, &faults));
+}
