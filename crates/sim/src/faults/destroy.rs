@@ -67,7 +67,20 @@ impl World {
         !self.mischief.has_rot && self.mischief.destroyed.iter().all(knows)
     }
 
+    /// People act on `status`, so it may trail the control store but never run ahead of it.
+    fn check_committed(&mut self, status: &Status) {
+        let view = &self.control.records.view;
+        let id =
+            view.run_id().filter(|_| self.mischief.rolled_back.is_none()).map(|id| format!("{:016x}", id.0));
+        if let Some(run) = status.run.as_ref().filter(|run| Some(&run.id) == id.as_ref())
+            && (run.floor > view.marks.floor.0 || run.ingested > view.marks.ingested.0)
+        {
+            self.observer.violate(Promise::Conduct, "status tells of marks that are not committed".into());
+        }
+    }
+
     pub fn heard_status(&mut self, status: Status) {
+        self.check_committed(&status);
         let is_settled = |node: &retune_protocol::status::NodeStatus| !node.catching_up;
         if status.single_copies == 0
             && status.nodes.iter().all(is_settled)
