@@ -7,7 +7,7 @@ use bytes::Bytes;
 use retune_graph::{Position, TableId};
 use retune_protocol::Failure;
 use retune_protocol::request::{Reply, Request, Submission, Switch};
-use retune_protocol::view::{Run, RunId, TableEntry};
+use retune_protocol::view::{Forwarding, Run, RunId, TableEntry};
 use retune_stages::{Loaded, check_table};
 
 use crate::client::unexpected;
@@ -25,6 +25,7 @@ pub struct SubmitOptions {
     /// How soon a change of table can act, and so how long output goes on with no controller.
     pub lead: Duration,
     pub hedging: bool,
+    pub forwarding: Forwarding,
     pub tune: bool,
     pub first_plan: Switch,
     /// Every output is held for each of these from the start.
@@ -39,6 +40,7 @@ impl Default for SubmitOptions {
             fixed_tables: false,
             lead: Run::USUAL_LEAD,
             hedging: true,
+            forwarding: Forwarding::default(),
             tune: true,
             first_plan: Switch::default(),
             subscriptions: vec![DEFAULT_SUBSCRIPTION.into()],
@@ -50,7 +52,8 @@ impl Default for SubmitOptions {
 impl Client {
     /// Returns once the tables are safe on the nodes and the first plan runs.
     pub async fn submit(&self, loaded: &Loaded, options: SubmitOptions) -> Result<RunId> {
-        let SubmitOptions { fixed_tables, lead, hedging, tune, first_plan, subscriptions, keep } = options;
+        let SubmitOptions { fixed_tables, lead, hedging, forwarding, tune, first_plan, subscriptions, keep } =
+            options;
         let program = loaded.program.clone();
         if program.includes.values().chain([&program.text]).map(String::len).sum::<usize>() > PROGRAM_BYTES {
             let problem = format!("the program is over {PROGRAM_BYTES} bytes; move its tables to .npy files");
@@ -68,7 +71,7 @@ impl Client {
 
         let id = RunId(rand::random());
         let lead = (!fixed_tables && !tables.is_empty()).then_some(lead);
-        let run = Run { id, program, lead, hedging, keep };
+        let run = Run { id, program, lead, hedging, keep, forwarding };
         let submission = Submission {
             run,
             tables: tables.clone(),

@@ -92,6 +92,17 @@ pub enum Message {
     // Ingress and repair.
     /// The body is the block.
     Put(Item),
+    /// A `Put` from a source, which also asks for the block to be put to another node.
+    Forward {
+        label: Label,
+        to: NodeId,
+    },
+    /// What came of that.
+    Forwarded {
+        label: Label,
+        to: NodeId,
+        receipt: Option<Receipt>,
+    },
     /// Synced. `label` is what the node now has under that key, which may supersede what was put.
     Stored {
         label: Label,
@@ -185,7 +196,7 @@ impl Right {
 
 impl Message {
     /// Raise it with any change to how a message is encoded. Peers that differ refuse each other.
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     /// The right that a caller needs in order to send this.
     pub fn right(&self) -> Right {
@@ -198,6 +209,7 @@ impl Message {
             Request { request, .. } => request.right(),
             Put(Item { label: Label { key: Key::Input { .. }, .. }, settled: 0 }) => Right::Feed,
             Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,
+            Forward { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
             Settled { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
             Survey { .. } => Right::Feed,
             _ => Right::Member,

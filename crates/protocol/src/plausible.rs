@@ -32,7 +32,9 @@ impl Message {
                     && !matches!(want.via, Via::Block(key) if !key.is_plausible())
             }
             Message::Put(item) | Message::Fetched(item) => item.label.key.is_plausible(),
-            Message::Settled { label, .. } | Message::Stored { label, .. } => label.key.is_plausible(),
+            Message::Forward { label, .. }
+            | Message::Settled { label, .. }
+            | Message::Stored { label, .. } => label.key.is_plausible(),
             Message::Fetch { key, .. } => key.is_plausible(),
             Message::Join { profile, .. } => profile.cores < MOST_CORES,
             Message::Watch { report: ClientReport::Source(source), .. } => {

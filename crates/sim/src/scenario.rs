@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use retune_compiler::Layout;
 use retune_graph::{Graph, Position, Slice};
+use retune_protocol::view::Forwarding;
 use retune_stages::random::Case;
 
 use crate::chance::{Chance, ms};
@@ -59,6 +60,7 @@ pub struct Workload {
     pub cost: Duration,
     pub lead: Option<Duration>,
     pub hedging: bool,
+    pub forwarding: Forwarding,
     pub tune: bool,
     pub keep: Duration,
     pub feeds: Vec<Feed>,
@@ -184,6 +186,12 @@ impl Workload {
             cost,
             lead,
             hedging: chance.odds(0.9),
+            // Drawn apart, so that all else in a seed is as it was before there was a choice.
+            forwarding: Chance::new(case.seed, 7).pick(&[
+                Forwarding::Auto,
+                Forwarding::Auto,
+                Forwarding::Always,
+            ]),
             tune: chance.odds(0.5),
             keep: chance.pick(&[Duration::ZERO, Duration::ZERO, ms(700)]),
             feeds: draw_feeds(graph, frames, is_calm, chance),

@@ -9,6 +9,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query};
 use base64::prelude::*;
 use bytes::Bytes;
+use retune_client::view::Forwarding;
 use retune_client::{SubmitOptions, Switch, Target};
 use retune_compiler::{Layout, Plan};
 use retune_formats::npy;
@@ -43,6 +44,7 @@ struct Submission {
     keep: Option<f64>,
     tune: Option<bool>,
     hedging: Option<bool>,
+    forwarding: Option<Forwarding>,
     subscriptions: Option<Vec<String>>,
     #[serde(default)]
     first_plan: Choice,
@@ -188,6 +190,7 @@ impl Submission {
             lead: seconds(self.lead, usual.lead)?,
             keep: seconds(self.keep, usual.keep)?,
             hedging: self.hedging.unwrap_or(usual.hedging),
+            forwarding: self.forwarding.unwrap_or(usual.forwarding),
             tune: self.tune.unwrap_or(usual.tune),
             first_plan: self.first_plan.switch(&loaded.graph)?,
             subscriptions: self.subscriptions.unwrap_or(usual.subscriptions),

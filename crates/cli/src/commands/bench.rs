@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use miette::{IntoDiagnostic, Result, bail};
+use retune_client::view::Forwarding;
 use retune_harness::checker::{Checker, Share};
 use retune_harness::job::Job;
 use retune_harness::outside::cores::Cores;
@@ -79,6 +80,9 @@ struct Changes {
     /// Never repeat late work
     #[arg(long)]
     no_hedging: bool,
+    /// When holders send the second copy: never, auto or always
+    #[arg(long, value_name = "WHEN")]
+    forwarding: Option<Forwarding>,
     /// Switch by stopping, draining and restarting, as a yardstick
     #[arg(long)]
     stop_the_world: bool,
@@ -202,6 +206,7 @@ impl Changes {
         cluster.in_memory |= self.in_memory;
         cluster.tuner &= !self.no_tuner;
         cluster.hedging &= !self.no_hedging;
+        cluster.forwarding = self.forwarding.unwrap_or(cluster.forwarding);
         switches.iter_mut().for_each(|switches| switches.stop_the_world |= self.stop_the_world);
         define.extend(self.defines.iter().map(|(name, value)| (name.clone(), value.as_str().into())));
         scenario.validate().map(|()| scenario)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail};
+use retune_client::view::Forwarding;
 use retune_client::{DEFAULT_SUBSCRIPTION, SubmitOptions};
 
 use super::switch::PlanArgs;
@@ -33,6 +34,9 @@ pub struct Submit {
     /// Never ask a second node for work that is late
     #[arg(long)]
     no_hedging: bool,
+    /// When a holder, and not the source, sends a block's second copy: never, always, or auto for a source whose link is full
+    #[arg(long, value_name = "WHEN", default_value = "auto")]
+    forwarding: Forwarding,
     #[command(flatten)]
     plan: PlanArgs,
 }
@@ -45,6 +49,7 @@ impl Submit {
             fixed_tables: self.fixed_tables,
             lead: self.lead.unwrap_or(usual.lead),
             hedging: !self.no_hedging,
+            forwarding: self.forwarding,
             tune: !self.no_tune,
             first_plan: self.plan.switch(&loaded.graph)?,
             subscriptions: self.subscriptions,

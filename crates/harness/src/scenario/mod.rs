@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use retune_client::view::Run;
+use retune_client::view::{Forwarding, Run};
 use serde::{Deserialize, Serialize};
 
 pub use fault::*;
@@ -68,6 +68,7 @@ pub struct Cluster {
     pub etcd: bool,
     pub tuner: bool,
     pub hedging: bool,
+    pub forwarding: Forwarding,
     pub fixed_tables: bool,
     /// Of the tables' horizon, in seconds.
     pub lead: f64,
@@ -93,6 +94,7 @@ impl Default for Cluster {
             etcd: false,
             tuner: true,
             hedging: true,
+            forwarding: Forwarding::default(),
             fixed_tables: false,
             lead: Run::USUAL_LEAD.as_secs_f64(),
             plan: None,

@@ -1,6 +1,7 @@
 //! A node as a holder: it takes blocks, vouches for them, and lets them go below the floor.
 
 use bytes::Bytes;
+use retune_compiler::NodeId;
 use retune_graph::Position;
 
 use super::Node;
@@ -66,7 +67,8 @@ impl Node {
         if label.incarnation < fence && !is_final { Err(Refusal::Fenced) } else { Ok(()) }
     }
 
-    pub(super) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, bytes: Bytes) {
+    /// Returns whether the block was taken.
+    pub(super) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, bytes: Bytes) -> bool {
         let outcome = self.admit(item, is_intact, &bytes).and_then(|()| self.holdings.put(item, bytes, from));
         match (from, outcome, self.receipt()) {
             (Some(link), Ok(Some(label)), Some(receipt)) => {
@@ -75,6 +77,14 @@ impl Node {
             (Some(link), Err(why), _) => self.up.send(link, Message::Refused { label: item.label, why }),
             _ => {}
         }
+        outcome.is_ok()
+    }
+
+    /// It goes on at once, so that both holders sync together.
+    pub(super) fn forward(&mut self, from: Link, to: NodeId, label: Label, is_intact: bool, bytes: Bytes) {
+        let is_taken = self.put(Some(from), Item { label, settled: 0 }, is_intact, bytes.clone());
+        let most_bytes = if is_taken { self.room() / 8 } else { 0 };
+        self.forwards.send(&mut self.up, from, to, label, bytes, most_bytes);
     }
 
     pub(super) fn written(&mut self, label: Label, outcome: Result<(), String>) {
@@ -111,13 +121,23 @@ impl Node {
     }
 
     /// A copy that we sent has been stored.
-    pub(super) fn stored(&mut self, from: Link, label: Label, theirs: Receipt) {
+    pub(super) fn stored(&mut self, node: NodeId, label: Label, theirs: Receipt) {
+        if self.forwards.answered(&mut self.up, node, label, Some(theirs)) {
+            return;
+        }
         self.repair.copied(label.key);
+        let from = Link::Node(node);
         let settled = self.repair.learn(&mut self.up, &mut self.holdings, from, &[label], theirs);
         if let (false, Some(ours)) = (settled.is_empty(), self.receipt()) {
             self.up.send(from, Message::Settled { label, holders: [ours.holder, theirs.holder] });
         }
         self.stirred.extend(settled);
+    }
+
+    pub(super) fn refused(&mut self, node: NodeId, label: Label) {
+        if !self.forwards.answered(&mut self.up, node, label, None) {
+            self.repair.refused(self.up.now, node, label.key);
+        }
     }
 
     pub(super) fn compare(&mut self, from: Link, items: Vec<Item>, theirs: Receipt) {
@@ -183,7 +203,7 @@ impl Node {
     }
 
     pub(super) fn serve_fetches(&mut self, key: Key) {
-        let all = (key, Link::Node(retune_compiler::NodeId(0)))..=(key, Link::Caller(u64::MAX));
+        let all = (key, Link::Node(NodeId(0)))..=(key, Link::Caller(u64::MAX));
         if self.fetches.range(all.clone()).next().is_none() {
             return;
         }

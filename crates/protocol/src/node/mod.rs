@@ -4,6 +4,7 @@
 //! each batch, so that a burst of events costs little more than one.
 
 mod effect;
+mod forwards;
 mod holdings;
 mod ingress;
 mod kernels;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 pub use self::effect::*;
+use self::forwards::Forwards;
 use self::holdings::Holdings;
 use self::kernels::Kernels;
 use self::repair::Repair;
@@ -44,6 +46,7 @@ pub struct Node {
     boot: u64,
     holdings: Holdings,
     repair: Repair,
+    forwards: Forwards,
     /// The highest incarnation that has surveyed us, for each source.
     fences: BTreeMap<SourceId, u32>,
     /// Who is waiting for a whole block.
@@ -78,6 +81,7 @@ impl Node {
             profile,
             holdings: Holdings::default(),
             repair: Repair::default(),
+            forwards: Forwards::default(),
             fences: BTreeMap::new(),
             fetches: BTreeSet::new(),
             demand: Demand::default(),
@@ -180,13 +184,14 @@ impl Node {
             // A new placement has passed it over, so whoever wants the result no longer asks it.
             (Message::Word(word), _) if !self.is_candidate(word.by, word.job) => {}
             (Message::Word(word), _) if is_current(word.run) => self.work.heard(&mut self.up, word),
-            (Message::Put(item), _) => self.put(Some(link), item, is_intact(item.label.crc), body),
-            (Message::Fetched(item), Link::Node(_)) => self.put(None, item, is_intact(item.label.crc), body),
-            (Message::Settled { label, holders }, _) => self.settled(label, holders),
-            (Message::Stored { label, receipt }, Link::Node(_)) => self.stored(link, label, receipt),
-            (Message::Refused { label, .. }, Link::Node(node)) => {
-                self.repair.refused(self.up.now, node, label.key)
+            (Message::Put(item), _) => _ = self.put(Some(link), item, is_intact(item.label.crc), body),
+            (Message::Forward { label, to }, _) => self.forward(link, to, label, is_intact(label.crc), body),
+            (Message::Fetched(item), Link::Node(_)) => {
+                _ = self.put(None, item, is_intact(item.label.crc), body)
             }
+            (Message::Settled { label, holders }, _) => self.settled(label, holders),
+            (Message::Stored { label, receipt }, Link::Node(node)) => self.stored(node, label, receipt),
+            (Message::Refused { label, .. }, Link::Node(node)) => self.refused(node, label),
             (Message::Compare { items, receipt }, _) => self.compare(link, items, receipt),
             (Message::Compared { have, lack, receipt }, Link::Node(_)) => {
                 self.compared(link, have, lack, receipt)
@@ -203,7 +208,10 @@ impl Node {
         while let Some(news) = self.up.news.pop_front() {
             match &news {
                 News::View(old) => self.follow(old),
-                News::Lost(node) => self.repair.lost(*node),
+                &News::Lost(node) => {
+                    self.repair.lost(node);
+                    self.forwards.lost(&mut self.up, node);
+                }
                 _ => {}
             }
             self.work.puller.hear(&mut self.up, &news);
@@ -336,7 +344,7 @@ impl Node {
     }
 
     fn is_idle(&self) -> bool {
-        self.work.is_idle() && self.repair.is_idle() && self.tables.is_idle()
+        self.work.is_idle() && self.repair.is_idle() && self.forwards.is_idle() && self.tables.is_idle()
     }
 }
 
@@ -368,6 +376,7 @@ impl Machine for Node {
         self.up.tick(now);
         self.digest();
         self.work.tick(&mut self.up, &self.holdings);
+        self.forwards.watch(&mut self.up);
         self.tables.fetch(&mut self.up, &self.holdings);
         if self.up.outlook.run.is_some() {
             self.rounds.tick(&mut self.up, neighbours);

@@ -4,6 +4,8 @@
 //! A new incarnation fences the old, surveys the nodes and adopts what it finds before it writes anything.
 
 mod copies;
+mod load;
+mod strain;
 mod survey;
 mod writer;
 
@@ -277,11 +279,15 @@ impl Machine for Source {
             ) if incarnation == id.incarnation => {
                 survey.answer(node, receipt, [items, writing, damaged], first_frame);
             }
-            (Message::Stored { label, receipt }, Phase::Writing(writer)) => match label.key {
-                _ if label.incarnation > writer.id.incarnation => self.failure = Some(Failure::Fenced),
-                Key::Input { frame, .. } => writer.copies.stored(self.up.now, node, frame, label, receipt),
-                _ => {}
-            },
+            (Message::Stored { label, receipt }, Phase::Writing(writer)) => {
+                match label.incarnation > writer.id.incarnation {
+                    true => self.failure = Some(Failure::Fenced),
+                    false => writer.copies.stored(self.up.now, node, label, receipt),
+                }
+            }
+            (Message::Forwarded { label, to, receipt }, Phase::Writing(writer)) => {
+                writer.copies.forwarded(node, to, label, receipt);
+            }
             (Message::Refused { label, why }, Phase::Writing(writer)) => match (why, label.key) {
                 _ if label.incarnation != writer.id.incarnation => {}
                 (Refusal::Fenced, _) => self.failure = Some(Failure::Fenced),
@@ -308,7 +314,7 @@ impl Machine for Source {
     fn tick(&mut self, now: Time) {
         self.up.tick(now);
         self.digest();
-        if let Phase::Writing(writer) = &self.phase {
+        if let Phase::Writing(writer) = &mut self.phase {
             writer.copies.watch(&mut self.up);
             self.rounds.tick(&mut self.up, |up| up.view().roster.serving().collect());
         }

@@ -25,6 +25,26 @@ pub struct Run {
     pub hedging: bool,
     /// Input is kept for this long after it is needed, as far as the disks allow.
     pub keep: Duration,
+    pub forwarding: Forwarding,
+}
+
+/// When a source sends a block to one holder only, which passes it on to the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Forwarding {
+    Never,
+    /// While its own link seems to be the limit.
+    #[default]
+    Auto,
+    Always,
+}
+
+impl std::str::FromStr for Forwarding {
+    type Err = serde::de::value::Error;
+
+    fn from_str(word: &str) -> Result<Forwarding, Self::Err> {
+        Forwarding::deserialize(serde::de::value::StrDeserializer::new(word))
+    }
 }
 
 impl Run {

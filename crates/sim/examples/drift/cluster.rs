@@ -216,7 +216,14 @@ impl<'a> Cluster<'a> {
         let (tables, id, allowed): (Vec<_>, _, _) = (tables.collect(), RunId(1), &self.scenario.cluster);
         let (program, lead) = (self.program.clone(), Some(Run::USUAL_LEAD));
         self.ask(Request::Submit(Submission {
-            run: Run { id, program, lead, hedging: allowed.hedging, keep: Duration::ZERO },
+            run: Run {
+                id,
+                program,
+                lead,
+                hedging: allowed.hedging,
+                keep: Duration::ZERO,
+                forwarding: allowed.forwarding,
+            },
             tables: tables.clone(),
             subscriptions: Vec::new(),
             first_plan: Switch::default(),

@@ -89,7 +89,14 @@ impl OperatorShell {
         let record = &world.observer.runs[run];
         let (id, program, workload) = (record.id, record.case.program.clone(), &record.workload);
         Submission {
-            run: Run { id, program, lead: workload.lead, hedging: workload.hedging, keep: workload.keep },
+            run: Run {
+                id,
+                program,
+                lead: workload.lead,
+                hedging: workload.hedging,
+                keep: workload.keep,
+                forwarding: workload.forwarding,
+            },
             tables: record
                 .tables
                 .iter()
