@@ -169,7 +169,9 @@ impl Source {
                 (self.range.clone().unwrap_or(0..input_width(&graph, input)), up.dice.roll());
             let id = *request.get_or_insert_with(|| up.request(Request::Open { run, input, range, nonce }));
             let Some(Reply::Opened { source, incarnation }) = reply(up, id)? else { return Ok(()) };
-            let token_bytes = source_token_bytes(&graph, &up.view().sources[source]);
+            let unknown =
+                || Failure::Refused("the controller opened a source that is not in its view".into());
+            let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
             let id = Identity { run, graph, input, source, incarnation, token_bytes };
             self.phase = Phase::Surveying(id, Survey::default());
         }
