@@ -35,6 +35,13 @@ impl FalseClock {
         ]
     }
 
+    /// The library shares memory under its process's id, and removes that only at an orderly exit.
+    pub fn clean_up_after(&self, pid: u32) {
+        for name in ["faketime_shm", "sem.faketime_sem"] {
+            _ = fs::remove_file(format!("/dev/shm/{name}_{pid}"));
+        }
+    }
+
     /// Takes effect within about a second.
     pub fn set(&self, offset: f64) -> Result<()> {
         let draft = self.file.with_extension("new");

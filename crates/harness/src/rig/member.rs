@@ -81,14 +81,20 @@ impl Member {
     /// Sends the signal, and hands over the process for whoever wants to see it end.
     pub fn kill(&mut self) -> Option<Child> {
         self.signal(Signal::SIGKILL);
-        self.life.child.take()
+        self.part_with_child()
     }
 
     /// How it ended, the first time that it is found to have.
     pub fn ended(&mut self) -> Option<ExitStatus> {
         let status = self.life.child.as_mut()?.try_wait().ok()??;
-        self.life.child = None;
+        self.part_with_child();
         Some(status)
+    }
+
+    fn part_with_child(&mut self) -> Option<Child> {
+        let child = self.life.child.take()?;
+        self.clock.iter().for_each(|clock| clock.clean_up_after(child.id()));
+        Some(child)
     }
 
     pub fn usage(&mut self) -> Option<Usage> {
