@@ -23,8 +23,6 @@ const CUT_LEAD: Duration = ms(500);
 const PLACEMENT_LEAD: Duration = ms(250);
 /// In a large cluster news takes longer, and the first units of a plan need links that have never been used.
 const LEAD_PER_NODE: Duration = ms(2);
-/// The most by which delay should rise from one unit to the next on a ramp.
-const RAMP_STEP: Duration = ms(150);
 /// A consumer that trails the foremost by more than this is served by the new plan instead. With state that
 /// would stall it, so then this is only how long it may stand still.
 const RETIRE_PATIENCE: Duration = ms(2000);
@@ -78,10 +76,10 @@ impl Controller {
         // A node is ready only when it has the tables, which must be on two before anything is computed.
         let is_safe = !is_first || self.view().roster.serving().filter(is_ready).count() >= 2;
         // A reader may have fallen behind while the nodes prepared. Only a lost node is worth that stall.
-        let is_whole = self.view().plans.basis.iter().all(|&node| self.view().roster.serves(node));
         let plan = self.log.draft.run.as_ref().and_then(|run| run.plans.get(&proposed.epoch));
-        if let Some(why) =
-            plan.filter(|_| unready.is_empty() && is_whole).and_then(|plan| self.lagging_state(plan))
+        if let Some(why) = plan
+            .filter(|_| unready.is_empty() && self.has_lost_none())
+            .and_then(|plan| self.lagging_state(plan))
         {
             (self.switching, edit!(self, plans).proposed) = (None, None);
             self.log.draft.refresh();
@@ -109,13 +107,17 @@ impl Controller {
         }
     }
 
+    pub(super) fn has_lost_none(&self) -> bool {
+        self.view().plans.basis.iter().all(|&node| self.view().roster.serves(node))
+    }
+
     fn commit_plan(&mut self) {
         let Switching { nodes, shares, reason, .. } = self.switching.take().expect("a switch is under way");
-        let is_live = self.view().plans.proposed.as_ref().is_some_and(|entry| !entry.held);
-        let step = self.step_in_delay().filter(|_| is_live && self.flow.delivery.rate() > 0.0);
         let answered = self.consumers().map(|(consumer, _)| consumer.answered).max();
-        let ramp = answered.zip(step).map(|(from, height)| Ramp { from, height });
-        let cut = answered.map_or(Position(0), |answered| self.cut(answered, step.unwrap_or_default()));
+        let ramp = answered.and_then(|answered| self.ramp(answered));
+        let top = ramp.map_or(Position(0), |(_, top)| top);
+        let cut = answered.map_or(Position(0), |answered| self.cut(answered, top));
+        let ramp = ramp.map(|(ramp, _)| Ramp { until: Position(ramp.until.0 + cut.0 - top.0), ..ramp });
         let plans = edit!(self, plans);
         let entry = PlanEntry { cut, ramp, ..plans.proposed.take().expect("a plan was proposed") };
         let epoch = entry.epoch;
@@ -132,8 +134,7 @@ impl Controller {
     }
 
     /// Just past the work in flight, however deep the backlog, and on the grid of both plans.
-    /// It leaves room for a ramp that climbs `step`.
-    fn cut(&self, answered: Position, step: Duration) -> Position {
+    fn cut(&self, answered: Position, ramp_top: Position) -> Position {
         let Some(run) = &self.log.draft.run else { return Position(0) };
         let pieces = || {
             run.plans.values().flat_map(|plan| {
@@ -150,9 +151,8 @@ impl Controller {
             .map(|(span, _)| span)
             .reduce(num_integer::lcm);
         let grid = sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1);
-        let ramp =
-            step.div_duration_f64(RAMP_STEP) as u64 * pieces().map(|(span, _)| span).min().unwrap_or(1);
-        Position((answered.0 + self.flow.delivery.over(self.lead(CUT_LEAD)).max(ramp)).next_multiple_of(grid))
+        let earliest = answered.0 + self.flow.delivery.over(self.lead(CUT_LEAD));
+        Position(earliest.max(ramp_top.0).next_multiple_of(grid))
     }
 
     /// Steers new input, from a frame ahead of the sources. `basis` is the nodes that the plan now counts on.
@@ -170,9 +170,9 @@ impl Controller {
                 sent + self.flow.ingress.over(self.lead(PLACEMENT_LEAD)).div_ceil(run.graph.frame),
                 marks.first_frame,
             );
-            let log = &mut edit!(self, placements).0;
-            log.retain(|old| old.from_frame < from);
-            log.push(Placement::new(from, shares, circuit));
+            let placements = edit!(self, placements);
+            placements.append(Placement::new(from, shares, circuit));
+            let log = &mut placements.0;
             log.drain(..log.partition_point(|old| old.from_frame < first).saturating_sub(1));
         }
         self.log.draft.refresh();

@@ -8,7 +8,7 @@
 //! A placement is only advice. Safety rests on any two nodes having a block, wherever they are in the ring,
 //! and a block in the wrong place is handed over by ordinary repair.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use retune_compiler::{Circuit, NodeId, is_trickle, seat};
@@ -35,6 +35,8 @@ pub struct Placement {
     pub from_frame: u64,
     pub shares: Vec<(NodeId, u32)>,
     pub circuit: Option<Circuit>,
+    /// The place in the ring of frame zero.
+    offset: u64,
     #[serde(skip)]
     ring: Arc<OnceLock<Vec<NodeId>>>,
     #[serde(skip)]
@@ -47,7 +49,7 @@ pub struct Placements(pub Vec<Placement>);
 
 impl Placement {
     pub fn new(from_frame: u64, shares: Vec<(NodeId, u32)>, circuit: Option<Circuit>) -> Placement {
-        Placement { from_frame, shares, circuit, ring: Arc::default(), on_trial: Arc::default() }
+        Placement { from_frame, shares, circuit, offset: 0, ring: Arc::default(), on_trial: Arc::default() }
     }
 
     fn ring(&self) -> &[NodeId] {
@@ -113,6 +115,29 @@ fn separate(ring: &mut [NodeId], light: &BTreeSet<NodeId>) {
 }
 
 impl Placements {
+    /// Replaces all from the first frame of `placement` on. Its ring is turned so that it begins with the nodes
+    /// that have waited longest. Begun just anywhere, it would deal one node several frames in a row.
+    pub fn append(&mut self, mut placement: Placement) {
+        let from = placement.from_frame;
+        self.0.retain(|old| old.from_frame < from);
+        // Along a circuit, the frame decides the place.
+        if placement.circuit.is_none() {
+            let (ring, lap) = (placement.ring(), placement.shares.len());
+            let recent = (1..=from.min(lap as u64)).rev();
+            let ago: BTreeMap<NodeId, u64> =
+                recent.filter_map(|ago| Some((self.dealt_to(from - ago)?, ago))).collect();
+            let crowding = |first: &usize| -> u64 {
+                let turns = (0..).zip(ring.iter().cycle().skip(*first).take(lap));
+                let gaps = turns.filter_map(|(ahead, node)| Some(ahead + ago.get(node)?));
+                gaps.map(|gap: u64| (lap as u64).saturating_sub(gap).pow(3)).sum()
+            };
+            let places = ring.len().max(1) as u64;
+            let first = (0..ring.len()).min_by_key(crowding).unwrap_or(0) as u64;
+            placement.offset = (first + places - from % places) % places;
+        }
+        self.0.push(placement);
+    }
+
     fn of(&self, frame: u64) -> Option<&Placement> {
         self.0.get(self.0.partition_point(|placement| placement.from_frame <= frame).saturating_sub(1))
     }
@@ -133,8 +158,9 @@ impl Placements {
     }
 
     fn dealt_to(&self, frame: u64) -> Option<NodeId> {
-        let ring = self.ring(frame);
-        ring.get(frame.checked_rem(ring.len() as u64)? as usize).copied()
+        let placement = self.of(frame)?;
+        let ring = placement.ring();
+        ring.get(frame.wrapping_add(placement.offset).checked_rem(ring.len() as u64)? as usize).copied()
     }
 
     /// Every serving node, best first, with repeats.
@@ -170,5 +196,23 @@ impl Placements {
             chosen.push(node);
         }
         chosen
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_shares_deal_no_node_frames_close_together() {
+        let shares = |round: u64| {
+            (0..12).map(move |node| (NodeId(node), 95 + (mix(round << 8 | u64::from(node)) % 10) as u32))
+        };
+        let mut placements = Placements::default();
+        for round in 0..100 {
+            placements.append(Placement::new(round * 17, shares(round).collect(), None));
+        }
+        let dealt: Vec<_> = (0..1700).map(|frame| placements.dealt_to(frame)).collect();
+        assert!(dealt.windows(5).all(|frames| !frames[1..].contains(&frames[0])));
     }
 }

@@ -79,23 +79,15 @@ pub struct PlanEntry {
     pub ramp: Option<Ramp>,
 }
 
-/// Consumers hold outputs back by more and more, from `from` to the cut, so that delay rises in small steps.
+/// From `from` to the cut, consumers let delay rise by `height` in small steps. Up to `until` they let it fall only
+/// slowly. What they have in hand then hides the new plan's later answers, and its uneven start.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ramp {
     pub from: Position,
+    pub until: Position,
     pub height: Duration,
-}
-
-impl Plans {
-    /// For how long to hold back an output at `position`.
-    pub(crate) fn hold_at(&self, position: Position) -> Duration {
-        let holds = self.log.iter().filter_map(|entry| {
-            let Ramp { from, height } =
-                entry.ramp.filter(|ramp| (ramp.from..entry.cut).contains(&position))?;
-            Some(height.mul_f64((position.0 - from.0) as f64 / (entry.cut.0 - from.0) as f64))
-        });
-        holds.max().unwrap_or_default()
-    }
+    /// The positions that pass in a second, which says when an output is on time.
+    pub rate: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -175,4 +167,11 @@ pub struct Marks {
     /// Who is to store which snapshot next.
     pub saving: Option<(Position, Vec<NodeId>)>,
     pub fault: Option<Fault>,
+}
+
+impl Marks {
+    /// Whether whoever reads at `position` has a backlog ahead.
+    pub(crate) fn is_behind(&self, position: Position) -> bool {
+        self.ingested.0.saturating_sub(position.0) > self.window
+    }
 }

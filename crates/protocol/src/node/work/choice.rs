@@ -52,13 +52,14 @@ impl Work {
 
     /// The pace of the quickest other node that has the frame.
     fn rival_pace(&self, up: &Uplink, job: Job) -> Option<Duration> {
-        let home = self.entries[&job].home.as_ref()?;
-        let rivals = home.rivals.iter().filter(|&&node| !up.peers.is_silent(node));
-        rivals.map(|&node| self.pace.of(node)).min()
+        let entry = &self.entries[&job];
+        let rivals = entry.home.as_ref()?.rivals.iter().filter(|&&node| !up.peers.is_silent(node));
+        rivals.map(|&node| self.pace.of(entry.kind, node)).min()
     }
 
     fn is_better_left(&self, up: &Uplink, job: Job) -> bool {
-        !self.is_taken(job) && self.rival_pace(up, job).is_some_and(|pace| pace + SLOWER < self.pace.ours())
+        let ours = || self.pace.ours(self.entries[&job].kind);
+        !self.is_taken(job) && self.rival_pace(up, job).is_some_and(|pace| pace + SLOWER < ours())
     }
 
     fn is_worth_taking(&self, up: &Uplink, job: Job, own: Option<Job>, own_age: Duration) -> bool {
@@ -74,7 +75,7 @@ impl Work {
             let is_older = |own| positions.start.0 + lead < self.entries[&own].task.positions.start.0;
             return self.wait() <= AHEAD && !self.is_better_left(up, job) && own.is_none_or(is_older);
         }
-        let (theirs, ours) = (theirs.unwrap_or_default(), self.wait() + self.pace.ours());
+        let (theirs, ours) = (theirs.unwrap_or_default(), self.wait() + self.pace.ours(entry.kind));
         // A whole frame is paid for by its holder too, so it is fetched only for a task that is later still.
         let (ours, slack) = if home.is_here { (ours, SLACK) } else { (ours + FETCHING, SLACK * 3 / 2) };
         let is_gain = due.is_none() || ours + LEAST_GAIN < theirs;

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use retune_compiler::NodeId;
 
-use super::{Phase, Work};
+use super::pace::Kind;
+use super::{Entry, Phase, Work};
 use crate::machine::ms;
 use crate::uplink::Uplink;
 use crate::{Job, Link, Message, Stand, Time, Word};
@@ -39,7 +40,10 @@ impl Hint {
 impl Work {
     pub fn heard(&mut self, up: &mut Uplink, word: Word) {
         let (Word { job, by, pace_ms, stand, .. }, now) = (word, up.now);
-        self.pace.hear(by, ms(pace_ms.into()));
+        let plan = up.outlook.run.as_ref().and_then(|run| run.plans.get(&job.epoch));
+        if let Some(piece) = plan.and_then(|plan| plan.plan.pieces.get(job.task.piece)) {
+            self.pace.hear(Kind::of(piece), by, ms(pace_ms.into()));
+        }
         let open = Hint::open(now);
         let hint = match stand {
             // Whoever else has claimed it has more to say than a holder that has not.
@@ -81,26 +85,25 @@ impl Work {
             };
             if matches!(entry.phase, Phase::Waiting | Phase::Ready) {
                 home.is_offered = true;
-                tell_others(up, home.frame, job, self.pace.ours(), Stand::Spare);
+                tell_others(up, home.frame, job, self.pace.ours(entry.kind), Stand::Spare);
             }
         }
     }
 
     pub(super) fn claim(&mut self, up: &mut Uplink, job: Job) {
         let left_ms = milliseconds(self.left(job));
-        if let Some(home) = self.entries.get_mut(&job).and_then(|entry| entry.home.as_mut()) {
+        if let Some(Entry { home: Some(home), kind, .. }) = self.entries.get_mut(&job) {
             home.claimed = Some(up.now);
-            tell_others(up, home.frame, job, self.pace.ours(), Stand::Claimed { left_ms });
+            tell_others(up, home.frame, job, self.pace.ours(*kind), Stand::Claimed { left_ms });
         }
     }
 
     /// We have the result, and are about to answer whoever asks.
     pub fn hold_off_others(&mut self, up: &mut Uplink, job: Job) {
         let plan = up.outlook.run.as_ref().and_then(|run| run.plans.get(&job.epoch));
-        if let Some(frame) =
-            plan.filter(|plan| plan.nodes(job.task).is_none()).map(|plan| plan.home_frame(job.task))
-        {
-            tell_others(up, frame, job, self.pace.ours(), Stand::Done);
+        if let Some(plan) = plan.filter(|plan| plan.nodes(job.task).is_none()) {
+            let (frame, kind) = (plan.home_frame(job.task), Kind::of(&plan.plan.pieces[job.task.piece]));
+            tell_others(up, frame, job, self.pace.ours(kind), Stand::Done);
             // They now wait for us, so should the result be evicted we must not wait for them.
             self.hints.insert(job, Hint::open(up.now));
         }

@@ -50,6 +50,7 @@ enum Phase {
 struct Entry {
     plan: Arc<Compiled>,
     task: Arc<Task>,
+    kind: pace::Kind,
     askers: BTreeSet<Asker>,
     phase: Phase,
     since: Time,
@@ -169,6 +170,7 @@ impl Work {
         let entry = Entry {
             bytes: names.map(|name| plan.graph.bytes(name)).sum(),
             home: plan.nodes(job.task).is_none().then(|| stealing::Home::new(plan.home_frame(job.task))),
+            kind: pace::Kind::of(&plan.plan.pieces[job.task.piece]),
             askers: BTreeSet::new(),
             phase: Phase::StandingBy,
             since: up.now,
@@ -224,7 +226,7 @@ impl Work {
         let is_admitted = |phase| matches!(phase, Phase::Gathering | Phase::Ready | Phase::Running { .. });
         let lane = self.lanes.entry((job.epoch, job.task.piece)).or_default();
         if old != phase {
-            tracing::trace!(unit = job.task.unit, piece = job.task.piece, ?phase, pace = ?self.pace.ours(), "a task moves on");
+            tracing::trace!(unit = job.task.unit, piece = job.task.piece, ?phase, pace = ?self.pace.ours(entry.kind), "a task moves on");
         }
         entry.since = up.now;
         match old {
@@ -300,6 +302,7 @@ impl Work {
         }
         self.puller.clear(up);
         self.hints.clear();
+        self.pace.forget_kinds();
         self.turns = turns::Turns::default();
         self.tally.pieces.clear();
         self.tally.fault = None;

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_compiler::NodeId;
+use retune_compiler::{NodeId, Piece};
+use retune_graph::StageId;
 
 use crate::machine::ms;
 use crate::report::WorkerTime;
@@ -19,19 +20,38 @@ const SERVING_MEMORY: Duration = ms(800);
 const LEAST_PART: f64 = 0.2;
 /// Readings this far apart have a pause between them, which says nothing of what is to come.
 const PAUSE: Duration = ms(250);
+/// The least that is left of the first task of its kind.
+const UNKNOWN: Duration = ms(100);
 const SLOW: f64 = 0.8;
 const LEAST_SHARE: f64 = 0.02;
 
+/// Tasks that take about the same time, under whichever plan. In a switch, one kind can take five times as long
+/// as another. A node that mixed them up would seem about to be free, and claim frames that then wait behind its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Kind {
+    first_stage: StageId,
+    stages: usize,
+    span: u64,
+    shards: usize,
+}
+
+impl Kind {
+    pub fn of(piece: &Piece) -> Kind {
+        let shards = piece.crew.teams().first().map_or(0, |team| team.shards.len());
+        Kind { first_stage: piece.stages[0], stages: piece.stages.len(), span: piece.span, shards }
+    }
+}
+
 pub(super) struct Pace {
-    /// Of a task with a core to itself. Zero until one has finished here.
-    processor: Duration,
+    /// Of a task with a core to itself, for each kind of which one has finished here.
+    processor: BTreeMap<Kind, Duration>,
     /// The part of a core that the node gets while it wants one, and the part that goes to its other threads.
     granted: f64,
     serving: f64,
     /// The processor time that a task would have had, had it been running all along.
     pub served: Duration,
     metered: WorkerTime,
-    theirs: BTreeMap<NodeId, Duration>,
+    theirs: BTreeMap<Kind, BTreeMap<NodeId, Duration>>,
 }
 
 impl Pace {
@@ -60,34 +80,52 @@ impl Pace {
         (self.granted - self.serving).max(self.granted * LEAST_PART).max(LEAST_SHARE)
     }
 
-    pub fn finished(&mut self, processor: Duration) {
-        self.processor =
-            if self.processor.is_zero() { processor } else { (self.processor * 7 + processor) / 8 };
+    pub fn finished(&mut self, kind: Kind, processor: Duration) {
+        let usual = self.processor.entry(kind).or_insert(processor);
+        *usual = (*usual * 7 + processor) / 8;
+    }
+
+    /// Stages' numbers mean something else in another run.
+    pub fn forget_kinds(&mut self) {
+        self.processor.clear();
+        self.theirs.clear();
     }
 
     pub fn is_slow(&self) -> bool {
         self.granted < SLOW
     }
 
-    pub fn ours(&self) -> Duration {
-        self.left(self.served)
+    /// Zero while nobody is known to have finished such a task.
+    pub fn ours(&self, kind: Kind) -> Duration {
+        self.whole(kind).unwrap_or_default().div_f64(self.share())
     }
 
     /// Of a task that began when `served` stood at `from`.
-    pub fn left(&self, from: Duration) -> Duration {
-        // A node whose tasks are all stolen finishes nothing, and has only the others to go by.
-        let guess = || self.theirs.values().copied().filter(|pace| !pace.is_zero()).min().unwrap_or_default();
-        let whole = if self.processor.is_zero() { guess() } else { self.processor };
-        // One that has overrun is not about to end for that.
-        whole.saturating_sub(self.served - from).max(whole / 16).div_f64(self.share())
+    pub fn left(&self, kind: Kind, from: Duration) -> Duration {
+        let served = self.served - from;
+        // One that has overrun is not about to end for that. With nothing to go by, it is at most half done.
+        let left = |whole: Duration| whole.saturating_sub(served).max(whole / 16);
+        self.whole(kind).map_or(served.max(UNKNOWN), left).div_f64(self.share())
     }
 
-    pub fn hear(&mut self, node: NodeId, pace: Duration) {
-        self.theirs.insert(node, pace);
+    /// A node whose tasks are all stolen finishes nothing, and has only the others to go by.
+    fn whole(&self, kind: Kind) -> Option<Duration> {
+        self.processor.get(&kind).copied().or_else(|| self.quickest(kind))
     }
 
-    /// A node that has said nothing may be quick.
-    pub fn of(&self, node: NodeId) -> Duration {
-        self.theirs.get(&node).copied().unwrap_or_default()
+    fn quickest(&self, kind: Kind) -> Option<Duration> {
+        self.theirs.get(&kind)?.values().copied().min()
+    }
+
+    pub fn hear(&mut self, kind: Kind, node: NodeId, pace: Duration) {
+        if !pace.is_zero() {
+            self.theirs.entry(kind).or_default().insert(node, pace);
+        }
+    }
+
+    /// A node that has said nothing may be as quick as any.
+    pub fn of(&self, kind: Kind, node: NodeId) -> Duration {
+        let said = self.theirs.get(&kind).and_then(|paces| paces.get(&node).copied());
+        said.or_else(|| self.quickest(kind)).unwrap_or_else(|| self.ours(kind))
     }
 }

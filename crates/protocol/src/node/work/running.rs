@@ -8,6 +8,7 @@ use retune_compiler::Task;
 use retune_graph::{Fault, Part, Position};
 
 use super::choice::Choice;
+use super::pace::Kind;
 use super::{Phase, Work};
 use crate::Job;
 use crate::node::serve::Asker;
@@ -23,6 +24,7 @@ const FETCH_BURST: f64 = 3.0;
 pub(super) struct Started {
     pub job: Job,
     pub overtakes: bool,
+    kind: Kind,
     work: f64,
     /// What the pace had served when it began.
     served: Duration,
@@ -74,14 +76,15 @@ impl Work {
     /// Until a core is free.
     pub(super) fn wait(&self) -> Duration {
         let on_cores = self.running.values().filter(|started| !started.overtakes);
-        let left = on_cores.map(|started| self.pace.left(started.served));
+        let left = on_cores.map(|started| self.pace.left(started.kind, started.served));
         left.min().filter(|_| self.running.len() >= self.cores).unwrap_or_default()
     }
 
     /// Until a task that we have claimed will be done.
     pub(super) fn left(&self, job: Job) -> Duration {
         let started = self.running.values().rfind(|started| started.job == job);
-        started.map_or_else(|| self.wait() + self.pace.ours(), |started| self.pace.left(started.served))
+        let unstarted = || self.wait() + self.pace.ours(self.entries[&job].kind);
+        started.map_or_else(unstarted, |started| self.pace.left(started.kind, started.served))
     }
 
     pub fn meter(&mut self, workers: WorkerTime) {
@@ -105,6 +108,7 @@ impl Work {
             Started {
                 job,
                 overtakes,
+                kind: entry.kind,
                 work: (task.positions.end.0 - task.positions.start.0) as f64 * fraction,
                 served: self.pace.served,
                 was_oldest,
@@ -152,9 +156,9 @@ impl Work {
                 self.book_turn(up, job, processor, was_oldest);
                 self.hold_off_others(up, job);
                 let entry = self.remove(up, job);
+                self.pace.finished(entry.kind, processor);
                 if let Some(home) = &entry.home {
                     self.finished.push(home.frame);
-                    self.pace.finished(processor);
                     self.fetches = FETCH_BURST.min(self.fetches + FETCH_RATE);
                 }
                 return Some(Made {
