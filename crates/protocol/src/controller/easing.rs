@@ -17,9 +17,11 @@ const LOWEST: Duration = ms(80);
 const HIGHEST: Duration = ms(2500);
 /// How far the measured times of tasks may correct the model.
 const CORRECTIONS: (f64, f64) = (0.5, 5.0);
+/// Of the step in the time of tasks. A plan of short tasks loses the rest on its way between them.
+const FELT: f64 = 0.7;
 /// While plans overlap, a frame may have to wait for most of another. Where one takes longer than this, that
 /// alone could stall output for too long, and the ramp is higher by the rest.
-const BEARABLE: Duration = ms(700);
+const BEARABLE: Duration = ms(800);
 /// From the consumers' reports until they have heard of the commit.
 const NEWS: Duration = ms(150);
 /// Delay rises by this much in each second of the stream, and by no more than `STEP` from one unit to the next.
@@ -37,7 +39,8 @@ impl Controller {
         let (rate, height) = (Some(gauge.rate() as u64).filter(|&rate| rate > 0)?, self.height()?);
         let plans = self.view().plans.log.last().into_iter().chain([proposed]);
         let unit = plans.flat_map(|entry| &entry.plan.pieces).map(|piece| piece.span).min()?;
-        let length = gauge.over(height.div_f64(SLOPE)).max(height.div_duration_f64(STEP) as u64 * unit);
+        let length =
+            gauge.over(height.div_f64(SLOPE)).max(height.div_duration_f64(STEP).ceil() as u64 * unit);
         let from = Position(answered.0 + gauge.over(NEWS));
         let top = Position(from.0 + length.max(1));
         Some((Ramp { from, until: Position(top.0 + gauge.over(SETTLING)), height, rate }, top))
@@ -63,7 +66,7 @@ impl Controller {
         let [old_tasks, new_tasks] = [task_seconds(old, &old_seconds), task_seconds(new, &new_seconds)];
         let step = (new_tasks.iter().sum::<f64>() - old_tasks.iter().sum::<f64>()) * correction;
         let longest = new_tasks.into_iter().fold(0.0, f64::max) * correction;
-        let height = step + (longest - BEARABLE.as_secs_f64()).max(0.0);
+        let height = step * FELT + (longest - BEARABLE.as_secs_f64()).max(0.0);
         Some(Duration::try_from_secs_f64(height).ok()?.min(HIGHEST)).filter(|&height| height >= LOWEST)
     }
 }
