@@ -12,6 +12,8 @@ const QUIET: Duration = ms(60);
 /// How long a ping may go unanswered before work is asked of someone else. A core that is throttled in
 /// periods of 100 ms must not look dead.
 const SILENT: Duration = ms(200);
+/// Where links are full, every ping queues behind data. To ask elsewhere then would only fill them further.
+const SILENT_IN_A_CROWD: Duration = ms(1000);
 /// After a partition TCP can take minutes to try again; a fresh connection does not.
 const HOPELESS: Duration = ms(4000);
 const REDIAL: Duration = ms(200);
@@ -23,6 +25,8 @@ pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// Those with a ping out or a link lost: the only ones that a tick looks at.
     uneasy: BTreeSet<NodeId>,
+    /// How long a ping usually takes, whoever answers it.
+    usual: Duration,
 }
 
 #[derive(Default)]
@@ -65,7 +69,15 @@ impl Peers {
     pub fn heard(&mut self, now: Time, node: NodeId) -> bool {
         self.uneasy.remove(&node);
         let old = self.peers.insert(node, Peer { heard: now, ..Peer::default() });
+        if let Some(Peer { pinged: Some(pinged), lost: None, .. }) = old {
+            // One long pause must not teach us to be patient with the next.
+            self.usual = (self.usual * 15 + (now - pinged).min(self.patience())) / 16;
+        }
         old.is_some_and(|old| old.lost.is_some())
+    }
+
+    fn patience(&self) -> Duration {
+        (self.usual * 6).clamp(SILENT, SILENT_IN_A_CROWD)
     }
 
     pub fn lose(&mut self, now: Time, node: NodeId) {
@@ -98,14 +110,14 @@ impl Peers {
 
     /// `lull` is how long this process itself has just been held up, which is nobody else's fault.
     pub fn tick(&mut self, now: Time, lull: Duration, is_alive: impl Fn(NodeId) -> bool) -> Vec<Chore> {
-        let mut chores = Vec::new();
+        let (mut chores, patience) = (Vec::new(), self.patience());
         for &node in &self.uneasy {
             let peer = self.peers.get_mut(&node).expect("an uneasy peer is a peer");
             if let Some(pinged) = &mut peer.pinged {
                 *pinged = now.min(*pinged + lull);
                 if now >= *pinged + HOPELESS {
                     chores.push(Chore::HangUp(node));
-                } else if now >= *pinged + SILENT && peer.silent_since.is_none() {
+                } else if now >= *pinged + patience && peer.silent_since.is_none() {
                     peer.silent_since = Some(now);
                     chores.push(Chore::FellSilent(node));
                 }

@@ -165,8 +165,12 @@ impl Model {
                 (speed, watch.traffic.link.dependable(), watch.traffic.disk.dependable())
             });
             let usable = |own: f64, good: f64, common: &Level| match outlook {
-                Outlook::Relative if own * SAME_RATE > good => own.max(intake),
-                Outlook::Relative => own * USABLE * (intake / good.max(1.0)).max(1.0),
+                Outlook::Relative if own > USABLE * good => own.max(intake),
+                Outlook::Relative => {
+                    // It rises without a step to what a good one gets, or an error in timing would halve a share.
+                    let part = USABLE.max(own / good / USABLE.powi(2));
+                    own * part * (intake / good).max(1.0)
+                }
                 _ => common.dependable().min(own * USABLE),
             };
             let (link_rate, disk_rate) = (usable(link, good.link, links), usable(disk, good.disk, disks));
@@ -175,8 +179,10 @@ impl Model {
             Machine { speed, link_rate, disk_rate, ..node.clone() }
         });
         let mut nodes: Vec<Machine> = nodes.collect();
-        even_out(&mut nodes, SAME_RATE, |node| &mut node.link_rate);
-        even_out(&mut nodes, SAME_RATE, |node| &mut node.disk_rate);
+        if outlook != Outlook::Relative {
+            even_out(&mut nodes, SAME_RATE, |node| &mut node.link_rate);
+            even_out(&mut nodes, SAME_RATE, |node| &mut node.disk_rate);
+        }
         even_out(&mut nodes, SAME_SPEED, |node| &mut node.speed);
         self.costs.apply(Machines { nodes, ..known.clone() })
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_compiler::{Machines, NodeId, Shares, input_shares, predict};
+use retune_compiler::{Machines, NodeId, Resource, Shares, input_shares, predict};
 
 use crate::model::{Model, Outlook, capacity};
 use crate::words::{self, MOST_NAMED};
@@ -56,7 +56,10 @@ impl Sharing {
         let after = predict(at.plan, &shares, &machines).positions_per_second;
         let is_due = |&(error, node): &(f64, NodeId)| {
             let has_lasted = at.now >= self.wrong_since[&node] + LATER;
+            // Then input is held up, and what comes in is no measure of the load.
+            let is_choked = matches!(model.blame(node), Some(Resource::Link | Resource::Disk));
             match demand / before {
+                _ if is_choked && held(node) > new[&node] => error > FAR || has_lasted,
                 ..IDLE => false,
                 ..BUSY => error > FAR && has_lasted,
                 _ => error > FAR || has_lasted,

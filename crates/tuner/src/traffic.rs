@@ -14,8 +14,9 @@ use crate::{PutUsage, Usage, quantile};
 
 /// Bytes a second that no plan will ask of a link or a disk.
 pub(crate) const AMPLE: f64 = 1e11;
-/// A good node is better than this part of them, since most may have gone bad together.
+/// A good node is the median one, unless the one that is better than this part of them is so many times as fast.
 pub(crate) const GOOD: f64 = 0.8;
+const MOST_GONE_BAD: f64 = 2.0;
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// By now sources have begun to send third copies.
@@ -80,7 +81,11 @@ impl Yardstick {
         all: impl Iterator<Item = &'a Traffic> + Clone,
     ) -> Yardstick {
         let of = |part, value: fn(&Traffic) -> f64| quantile(all.clone().map(value), part).unwrap_or(0.0);
-        let good = Rates { link: of(GOOD, |it| it.shown.link), disk: of(GOOD, |it| it.shown.disk) };
+        let good = |value: fn(&Traffic) -> f64| match (of(0.5, value), of(GOOD, value)) {
+            (middle, upper) if upper > MOST_GONE_BAD * middle => upper,
+            (middle, _) => middle,
+        };
+        let good = Rates { link: good(|it| it.shown.link), disk: good(|it| it.shown.disk) };
         Yardstick { good, blocked: of(0.5, |it| it.blocked), frame_bytes, intake }
     }
 }
@@ -180,10 +185,12 @@ impl Traffic {
             };
         }
         self.record(now, samples);
-        let longest = if self.is_too_slow { PROMPT_SECONDS / STILL_UNUSUAL } else { PROMPT_SECONDS };
-        let is_too_slow = |own: &Level, good: f64| {
-            own.dependable() < (good / STILL_UNUSUAL).min(usual.frame_bytes / longest)
+        let (unusual, longest) = match self.is_too_slow {
+            true => (STILL_UNUSUAL, PROMPT_SECONDS / STILL_UNUSUAL),
+            false => (UNUSUAL, PROMPT_SECONDS),
         };
+        let is_too_slow =
+            |own: &Level, good: f64| own.dependable() < (good / unusual).min(usual.frame_bytes / longest);
         self.is_too_slow =
             is_too_slow(&self.link, usual.good.link) || is_too_slow(&self.disk, usual.good.disk);
     }

@@ -9,7 +9,7 @@ use crate::Usage;
 use crate::level::Level;
 use crate::traffic::{AMPLE, Traffic, Yardstick, scarce};
 
-/// A processor below this part of the usual speed is worth naming.
+/// A processor or a link below this part of the usual speed is worth naming.
 const SLOW: f64 = 0.7;
 
 /// A sample of speed takes this much work, or else a second and a little work.
@@ -79,7 +79,9 @@ impl Watch {
 
     /// Which of its resources is short, if any.
     pub fn blame(&self, norms: &Norms) -> Option<Resource> {
-        let (link, disk) = (scarce(&self.traffic.link), scarce(&self.traffic.disk));
+        // A link that is full, but no worse than the others, is not to blame.
+        let link = scarce(&self.traffic.link).filter(|&rate| rate < SLOW * norms.traffic.good.link);
+        let disk = scarce(&self.traffic.disk);
         if link.or(disk).is_some() {
             return Some(if disk.unwrap_or(AMPLE) <= link.unwrap_or(AMPLE) {
                 Resource::Disk

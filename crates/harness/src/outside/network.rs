@@ -4,6 +4,7 @@
 //! nothing is left behind. Each process runs under a group id of its own, its *host*. The firewall marks
 //! every connection with the hosts at its two ends, and so every packet with its sender and receiver.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -91,7 +92,7 @@ impl Network {
         }
         rules.push("-A POSTROUTING -m conntrack --ctdir ORIGINAL -j CONNMARK --restore-mark".into());
         // Packets are dropped as they arrive: a drop on the way out would tell the sender.
-        let mut queues = vec![];
+        let (mut queues, mut limits) = (vec![], vec![]);
         for (&number, harm) in &self.harms {
             match *harm {
                 Harm::Cut(ref pairs) => {
@@ -101,10 +102,11 @@ impl Network {
                 }
                 Harm::Link { host, rate, loss, delay } => {
                     let ways = [format!("{}/0xffff0000", u32::from(host) << 16), format!("{host}/0xffff")];
-                    for (mark, class) in ways.iter().zip(classes(number)) {
+                    for (way, (mark, class)) in ways.iter().zip(classes(number)).enumerate() {
                         let these = format!("-m mark --mark {mark}");
-                        if rate.is_some() {
-                            rules.push(format!("-A POSTROUTING {these} -j CLASSIFY --set-class {class}"));
+                        if let Some(rate) = rate {
+                            let rule = format!("-A POSTROUTING {these} -j CLASSIFY --set-class {class}");
+                            limits.push((Reverse(rate as u64), way, rule));
                         }
                         if loss > 0.0 {
                             let unlucky = format!("-m statistic --mode random --probability {loss}");
@@ -119,6 +121,9 @@ impl Network {
                 }
             }
         }
+        // A packet has one class, that of the last rule: the narrower end's, and between equals the receiver's.
+        limits.sort();
+        rules.extend(limits.into_iter().map(|(.., rule)| rule));
         // A queued packet meets no further rule, so those go last.
         rules.extend(queues);
         tool(&["iptables-restore"], &(rules.join("\n") + "\nCOMMIT\n"))

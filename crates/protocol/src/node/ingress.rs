@@ -5,7 +5,6 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 
 use super::Node;
-use super::repair::SOURCE_PATIENCE;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::frames::{frame_tokens, source_token_bytes};
 use crate::view::RunId;
@@ -106,7 +105,7 @@ impl Node {
             self.holdings.remove(label.key);
             return;
         }
-        self.repair.worry(label.key, self.up.now + SOURCE_PATIENCE);
+        self.repair.expect(self.up.now, label.key);
         if let Some(partner) = held.partner {
             self.repair.partner(&self.up, &mut self.holdings, label, partner, false);
         }

@@ -11,11 +11,14 @@ use retune_compiler::NodeId;
 use super::holdings::{Held, Holdings};
 use crate::block::{Holder, Item, Key, Label, Receipt};
 use crate::machine::ms;
+use crate::outlook::Running;
 use crate::uplink::Uplink;
 use crate::{Link, Message, Nodes, Time};
 
 /// How long a new block's source has to say that it is settled.
-pub(super) const SOURCE_PATIENCE: Duration = ms(1500);
+const SOURCE_PATIENCE: Duration = ms(1500);
+/// And how long while its frame is not yet acknowledged. The second copy is then probably in a queue already.
+const BUSY_SOURCE_PATIENCE: Duration = ms(8000);
 /// Most blocks that lose a partner are consumed within this time, and copying them would only add load.
 const SECOND_COPY_PATIENCE: Duration = ms(700);
 const COMPARE_WAIT: Duration = ms(60);
@@ -42,12 +45,20 @@ pub(super) struct Repair {
 
 struct Worry {
     due: Time,
+    /// Until then it is left to its source, unless its frame has been acknowledged.
+    awaited_until: Time,
     /// The candidates that said they lack it, since it was last compared.
     lacking: Nodes,
 }
 
 fn frame(key: Key) -> Option<u64> {
     if let Key::Input { frame, .. } = key { Some(frame) } else { None }
+}
+
+/// Whether some source is known to be still at work on the frame.
+fn is_arriving(up: &Uplink, frame: u64) -> bool {
+    let is_ahead = |run: &Running| (frame + 1) * run.graph.frame > up.view().marks.ingested.0;
+    up.has_controller() && up.outlook.run.as_ref().is_some_and(is_ahead)
 }
 
 fn live_partner(up: &Uplink, held: &Held) -> Option<NodeId> {
@@ -72,8 +83,18 @@ impl Repair {
         if frame(key).is_some() {
             self.forget(key);
             self.due.insert((due, key));
-            self.worries.insert(key, Worry { due, lacking: Nodes::new() });
+            self.worries.insert(key, Worry { due, awaited_until: Time::ZERO, lacking: Nodes::new() });
         }
+    }
+
+    /// A new block is its source's to settle, for a while.
+    pub fn expect(&mut self, now: Time, key: Key) {
+        self.await_source(key, now + SOURCE_PATIENCE, now + BUSY_SOURCE_PATIENCE);
+    }
+
+    fn await_source(&mut self, key: Key, due: Time, until: Time) {
+        self.worry(key, due);
+        self.worries.entry(key).and_modify(|worry| worry.awaited_until = until);
     }
 
     pub fn forget(&mut self, key: Key) {
@@ -204,6 +225,11 @@ impl Repair {
             .collect();
         for key in due {
             let frame = frame(key).expect("only input is worried about");
+            let until = self.worries[&key].awaited_until;
+            if up.now < until && is_arriving(up, frame) {
+                self.await_source(key, up.now + COMPARE_AGAIN, until);
+                continue;
+            }
             let candidates = up.outlook.candidates(frame);
             let others: Nodes = candidates.iter().copied().filter(|&node| Some(node) != up.me).collect();
             let mut lacking = std::mem::take(&mut self.worries.get_mut(&key).expect("it is due").lacking);

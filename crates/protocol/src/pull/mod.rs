@@ -218,8 +218,8 @@ impl<T: Copy + Ord> Puller<T> {
                 if just_answered >= Some(token) {
                     ask.overtaken.get_or_insert(now);
                 }
-                let is_late =
-                    ask.overtaken.is_some_and(|since| now >= since + patience) && (exists || !is_input);
+                // Nobody else could do better with input that is still on its way.
+                let is_late = exists && ask.overtaken.is_some_and(|since| now >= since + patience);
                 // Whoever stands in for a task with state must first do all since the snapshot, and so must those that it asks.
                 let is_costly = matches!(ask.route.via, Some(Via::Job(job)) if run.plans.get(&job.epoch).is_some_and(|plan| plan.is_sequential(job.task.piece)));
                 let is_stuck =

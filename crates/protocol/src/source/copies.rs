@@ -20,7 +20,7 @@ use crate::{Link, Message, Nodes, Time};
 
 /// A receipt is late after this, plus a multiple of what is usual. So overload does not breed third copies.
 const LEAST_PATIENCE: Duration = ms(200);
-/// Only a node that has been silent for this long is replaced from beyond the candidates.
+/// Only a node that has been silent for this long, plus the same multiple, is replaced from beyond the candidates.
 const GONE: Duration = ms(700);
 const AFTER_REFUSAL: Duration = ms(250);
 /// The oldest blocks are the ones that output waits for, and looking no further keeps a backlog cheap.
@@ -225,7 +225,7 @@ impl Copies {
         let is_gone = |node| {
             !up.view().roster.is_alive(node)
                 || up.peers.is_lost(node)
-                || up.peers.silent_for(now, node) > GONE
+                || up.peers.silent_for(now, node) > GONE + self.usual * 3
         };
         let is_on_trial = |node| up.view().placements.is_on_trial(node, frame);
         let is_timely = |node| !is_gone(node) && !load(node).is_late(now, patience) && !is_on_trial(node);
@@ -245,9 +245,9 @@ impl Copies {
             usable.push(node);
         }
         drop(others);
-        let (tried, passed_over): (Nodes, Nodes) =
-            (usable.iter().take(2).copied().filter(|&node| !is_timely(node)))
-                .partition(|&node| is_on_trial(node));
+        let tried = usable.iter().copied().find(|&node| is_on_trial(node));
+        let passed_over: Nodes =
+            usable.iter().take(2).copied().filter(|&node| !is_timely(node) && !is_on_trial(node)).collect();
         let under_way =
             block.sent.iter().filter(|&&node| has(node) || (is_pending(node) && !is_gone(node))).count();
         usable.retain(|node| !has(*node) && !is_pending(*node));
@@ -261,7 +261,7 @@ impl Copies {
         let mut chosen: Nodes = chosen.map(|(_, &node)| node).collect();
         let is_free =
             |node: &NodeId| block.sent.is_empty() && load(*node).pending.is_empty() && !chosen.contains(node);
-        chosen.extend(tried.into_iter().find(is_free));
+        chosen.extend(tried.filter(is_free));
         let sending: Nodes = chosen.iter().copied().filter(|&node| !load(node).is_full()).collect();
 
         let policy = up.view().run.as_ref().map_or(Forwarding::Never, |run| run.forwarding);

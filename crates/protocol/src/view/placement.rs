@@ -24,6 +24,8 @@ pub const CANDIDATES: usize = 3;
 const TURNS: usize = 24;
 /// A node with fewer has been given less because it is slow.
 const LIGHT_TURNS: u64 = 20;
+/// A node on trial is sent one frame while a usual node has so many turns.
+const TRIAL_LAPS: u64 = 8;
 
 /// Along a circuit, so many neighbours share out the frames that fall among them.
 const DISTRICT: usize = 16;
@@ -40,7 +42,7 @@ pub struct Placement {
     #[serde(skip)]
     ring: Arc<OnceLock<Vec<NodeId>>>,
     #[serde(skip)]
-    on_trial: Arc<OnceLock<BTreeSet<NodeId>>>,
+    on_trial: Arc<OnceLock<Vec<NodeId>>>,
 }
 
 /// By rising frame. The first also covers all before it.
@@ -52,11 +54,33 @@ impl Placement {
         Placement { from_frame, shares, circuit, offset: 0, ring: Arc::default(), on_trial: Arc::default() }
     }
 
+    /// They are left out of the ring, since frames that had to go round them would bunch on others.
+    fn on_trial(&self) -> &[NodeId] {
+        self.on_trial.get_or_init(|| {
+            let largest = self.shares.iter().map(|&(_, share)| share).max().unwrap_or(0);
+            let trickles = self.shares.iter().filter(|&&(_, share)| share > 0 && is_trickle(share, largest));
+            let mut nodes: Vec<NodeId> = trickles.map(|&(node, _)| node).collect();
+            nodes.sort_unstable();
+            nodes
+        })
+    }
+
+    fn is_on_trial(&self, node: NodeId) -> bool {
+        self.on_trial().binary_search(&node).is_ok()
+    }
+
+    /// The node on trial that is this frame's third candidate, if it is the turn of any.
+    fn tried(&self, frame: u64) -> Option<NodeId> {
+        let count = self.on_trial().len() as u64;
+        let gap = (TRIAL_LAPS * self.shares.len() as u64).checked_div(count)?;
+        frame.is_multiple_of(gap).then(|| self.on_trial()[(frame / gap % count) as usize])
+    }
+
     fn ring(&self) -> &[NodeId] {
         self.ring.get_or_init(|| {
             let total: u64 = self.shares.iter().map(|&(_, share)| u64::from(share)).sum();
             let places = (TURNS * self.shares.len()) as u64;
-            let turns = self.shares.iter().filter(|&&(_, share)| share > 0);
+            let turns = self.shares.iter().filter(|&&(node, share)| share > 0 && !self.is_on_trial(node));
             let turns: Vec<_> = turns
                 .map(|&(node, share)| (node, ((u64::from(share) * places + total / 2) / total).max(1)))
                 .collect();
@@ -74,11 +98,13 @@ impl Placement {
 
 /// A node's turns come evenly, as frames in a burst would queue, but wander enough to vary its partners.
 fn shuffled(turns: &[(NodeId, u64)]) -> Vec<NodeId> {
-    let mut times = Vec::new();
-    for &(node, count) in turns {
-        let phase = mix(u64::from(node.0)) >> 32;
-        let offset = |turn| (7 * phase + 3 * (mix(u64::from(node.0) << 32 | turn) >> 32)) / 10;
-        times.extend((0..count).map(|turn| ((turn << 32 | offset(turn)) / count, node)));
+    let (mut turns, mut times) = (turns.to_vec(), Vec::new());
+    turns.sort_unstable_by_key(|&(node, _)| mix(u64::from(node.0)));
+    for (rank, &(node, count)) in (0u64..).zip(&turns) {
+        // Random phases would bunch, and a node in a bunch would come round after half the usual gap.
+        let phase = (rank << 32) / turns.len() as u64;
+        let wander = |turn| (mix(u64::from(node.0) << 32 | turn) >> 32) / 4;
+        times.extend((0..count).map(|turn| ((((turn << 32) + phase + wander(turn)) / count) as u32, node)));
     }
     times.sort_unstable();
     times.into_iter().map(|(_, node)| node).collect()
@@ -148,13 +174,7 @@ impl Placements {
 
     /// Whether the node is a candidate only so that it shows when it has recovered.
     pub fn is_on_trial(&self, node: NodeId, frame: u64) -> bool {
-        self.of(frame).is_some_and(|Placement { shares, on_trial, .. }| {
-            let find = || {
-                let largest = shares.iter().map(|&(_, share)| share).max().unwrap_or(0);
-                shares.iter().filter(|it| is_trickle(it.1, largest)).map(|it| it.0).collect()
-            };
-            on_trial.get_or_init(find).contains(&node)
-        })
+        self.of(frame).is_some_and(|placement| placement.is_on_trial(node))
     }
 
     fn dealt_to(&self, frame: u64) -> Option<NodeId> {
@@ -176,7 +196,8 @@ impl Placements {
         let (before, after) = ring.split_at((first_spare % places) as usize);
         let partners =
             self.dealt_to(frame).into_iter().chain(frame.checked_sub(1).and_then(|k| self.dealt_to(k)));
-        let spares = after.iter().chain(before).copied();
+        let tried = self.of(frame).and_then(|placement| placement.tried(frame));
+        let spares = tried.into_iter().chain(after.iter().chain(before).copied());
         partners.chain(spares).filter(|&node| roster.serves(node)).chain(roster.serving())
     }
 

@@ -65,6 +65,10 @@ impl Work {
     fn is_worth_taking(&self, up: &Uplink, job: Job, own: Option<Job>, own_age: Duration) -> bool {
         let entry = &self.entries[&job];
         let home = entry.home.as_ref().expect("only holders' tasks are spare");
+        if up.me.is_some_and(|me| up.view().placements.is_on_trial(me, home.frame)) {
+            // It looks idle and quick, but what it lacks of the frame is still in its slow link or disk.
+            return false;
+        }
         let due = self.hints.get(&job).filter(|hint| up.now < hint.claimed_until).map(|hint| hint.due);
         let theirs = due.map_or(self.rival_pace(up, job), |due| Some(due.saturating_sub(up.now)));
         if due.is_none() && home.is_here {
