@@ -45,7 +45,7 @@ pub use recording::{Format, Recording};
 pub use retriever::{Retrieval, Retriever};
 pub use retune_net::ClusterFile;
 pub use retune_protocol::request::{Switch, Target};
-pub use retune_protocol::{Delivery, Failure, status, view};
+pub use retune_protocol::{Delivery, Failure, Packing, status, view};
 pub use samples::Samples;
 pub use source::{Receipts, Source, SourceOptions};
 pub use submit::SubmitOptions;

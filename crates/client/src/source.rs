@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::Shape;
-use retune_protocol::{Found, Source as Machine};
+use retune_protocol::{Found, Packing, Source as Machine};
 use retune_shell::build;
 
 use crate::driver::Driver;
@@ -17,11 +17,13 @@ pub struct SourceOptions {
     pub range: Option<Range<usize>>,
     /// How much may be held, unacknowledged, before [`Source::send`] waits.
     pub unacknowledged_bytes: usize,
+    /// Whether small samples travel and rest in fewer bits. It costs this process about 0.3 core-seconds a GB.
+    pub packing: Packing,
 }
 
 impl Default for SourceOptions {
     fn default() -> SourceOptions {
-        SourceOptions { range: None, unacknowledged_bytes: 256 << 20 }
+        SourceOptions { range: None, unacknowledged_bytes: 256 << 20, packing: Packing::default() }
     }
 }
 
@@ -54,7 +56,8 @@ impl Client {
                 }
             }
         }
-        let machine = Machine::new(input, options.range, options.unacknowledged_bytes, build, rand::random());
+        let machine = Machine::new(input, options.range, options.unacknowledged_bytes, build, rand::random())
+            .with_packing(options.packing);
         let driver = Driver::start(&self.access, machine);
         let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await?;
         let receipts = Receipts(Arc::new(driver));

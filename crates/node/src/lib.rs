@@ -34,6 +34,8 @@ type Events = tokio::sync::mpsc::UnboundedSender<Event>;
 pub enum Error {
     #[error("cannot use {}: {reason}", dir.display())]
     Store { dir: PathBuf, reason: retune_store::Error },
+    #[error("{} holds blocks of another version of retune; finish their run with that version, or empty the folder", dir.display())]
+    OtherVersion { dir: PathBuf },
     #[error("{0}")]
     Allowance(&'static str),
     #[error(transparent)]

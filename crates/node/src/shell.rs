@@ -29,6 +29,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     let memo_file = retune_store::Memo::in_folder(&settings.dir);
     let (store, labels, memo) = recover(&settings, &memo_file)
         .map_err(|reason| Error::Store { dir: settings.dir.clone(), reason })?;
+    let labels = labels.ok_or_else(|| Error::OtherVersion { dir: settings.dir.clone() })?;
     let listener = Listener::bind(&settings.listen, &security).await?;
     let profile = settings.profile(listener.address());
     tracing::info!(name = profile.name, address = profile.address, blocks = labels.len(), "started");
@@ -52,21 +53,16 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     Ok(shell.run().await)
 }
 
+/// The labels are `None` if any cannot be read. The store has checked them, so another version must have written it.
 fn recover(
     settings: &Settings,
     memo: &retune_store::Memo,
-) -> retune_store::Result<(Store, Vec<Label>, Option<Memo>)> {
-    let (mut store, found) = Store::open(&settings.dir, settings.disk_bytes)?;
+) -> retune_store::Result<(Store, Option<Vec<Label>>, Option<Memo>)> {
+    let (store, found) = Store::open(&settings.dir, settings.disk_bytes)?;
     if found.damaged {
         tracing::warn!("the store is damaged; what is missing will be copied from other nodes");
     }
-    let decode = |(label, _): &(Vec<u8>, u64)| {
-        Label::decode(label).or_else(|| {
-            store.free(label);
-            None
-        })
-    };
-    let labels = found.labels.iter().filter_map(decode).collect();
+    let labels = found.labels.iter().map(|(label, _)| Label::decode(label)).collect();
     let memo = match memo.load() {
         Err(retune_store::Error::Corrupt) => {
             tracing::warn!("the memo is damaged, so this node will believe any controller");

@@ -9,6 +9,7 @@ use crossbeam_channel::{Receiver, Sender};
 use retune_compiler::Compiled;
 use retune_exec::{Scratch, Stopped, Workshop};
 use retune_graph::Slice;
+use retune_protocol::Parcel;
 use retune_protocol::node::{Event, Outcome, TableIndex, Work};
 use retune_protocol::report::WorkerTime;
 use retune_protocol::view::RunId;
@@ -151,7 +152,8 @@ fn fulfil(
             book();
             abandoned.load(Relaxed)
         };
-        workshop.run(&work.plan, &work.task, &work.given, &tables, scratch, &abandoned)
+        let given: Vec<_> = work.given.iter().inspect(|_| book()).map(Parcel::open).collect();
+        workshop.run(&work.plan, &work.task, &given, &tables, scratch, &abandoned)
     });
     let outcome = match result {
         Ok(parts) => Outcome::Made(parts),

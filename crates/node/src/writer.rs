@@ -107,7 +107,7 @@ impl Disk {
     fn write(&mut self, changes: &[Change]) -> retune_store::Result<()> {
         let record = |change: &Change| match change {
             Change::Write(label, bytes) => {
-                Some(Record { label: label.encode(), payload: bytes.clone(), checksum: label.crc })
+                Some(Record { label: label.encode(), payload: bytes.clone(), checksum: label.body_crc })
             }
             _ => None,
         };

@@ -1,6 +1,10 @@
 //! Blocks: the only bytes that are precious, and so the only ones on disk.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use retune_compiler::NodeId;
+use retune_packing::{Packing, is_sound, unpack};
 use serde::{Deserialize, Serialize};
 
 use crate::view::RunId;
@@ -31,11 +35,32 @@ pub struct Label {
     /// In bytes. A source that flushes writes the start of a frame, and later a longer block over it.
     pub len: usize,
     pub crc: u32,
+    /// Of the form in which it travels and rests, which may be packed.
+    pub body_crc: u32,
 }
 
 impl Label {
     pub fn new(run: RunId, key: Key, incarnation: u32, bytes: &[u8]) -> Label {
-        Label { run, key, incarnation, len: bytes.len(), crc: checksum(bytes) }
+        let crc = checksum(bytes);
+        Label { run, key, incarnation, len: bytes.len(), crc, body_crc: crc }
+    }
+
+    /// Turns the bytes that it describes into a body.
+    pub fn pack(&mut self, bytes: &Bytes, packing: Packing) -> Bytes {
+        let body = packing.pack(bytes);
+        if body.len() != self.len {
+            self.body_crc = checksum(&body);
+        }
+        body
+    }
+
+    pub fn unpack(&self, body: &Bytes, wanted: Range<usize>) -> Bytes {
+        unpack(body, self.len, wanted)
+    }
+
+    /// Whether the body has a form that this block may have. Only input is ever packed.
+    pub fn fits(&self, body: &[u8]) -> bool {
+        body.len() == self.len || (matches!(self.key, Key::Input { .. }) && is_sound(body, self.len))
     }
 
     pub fn describes(&self, bytes: &[u8]) -> bool {

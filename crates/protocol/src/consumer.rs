@@ -368,10 +368,11 @@ impl Machine for Consumer {
         let message = self.up.receive(now, link, message);
         self.digest();
         if let (Link::Node(node), Some(Message::Answer { id, crc, epoch })) = (link, message)
-            && let Some(((), part)) = self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
+            && let Some(((), parcel)) =
+                self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
             && let Some(reading) = &mut self.reading
         {
-            reading.accept(part, epoch.unwrap_or(0), &self.up);
+            reading.accept(parcel.open(), epoch.unwrap_or(0), &self.up);
         }
     }
 

@@ -140,10 +140,10 @@ impl Machine for Retriever {
         self.digest();
         match (link, message) {
             (Link::Node(node), Some(Message::Answer { id, crc, .. })) => {
-                if let Some((ticket, part)) =
+                if let Some((ticket, parcel)) =
                     self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
                 {
-                    self.stretches.entry(ticket).and_modify(|(_, parts)| parts.push(part));
+                    self.stretches.entry(ticket).and_modify(|(_, parts)| parts.push(parcel.open()));
                 }
             }
             (_, Some(Message::Fetched(item))) if item.label.describes(&body) => {

@@ -94,7 +94,7 @@ pub struct Reading {
     pub is_uneven: bool,
 }
 
-const AMPLE: u64 = 1 << 30;
+pub(crate) const AMPLE: u64 = 1 << 30;
 
 impl Scenario {
     /// A sixth are calm, and a twenty-fourth drift. Even seeds run a stateless program first.

@@ -83,6 +83,9 @@ struct Changes {
     /// When holders send the second copy: never, auto or always
     #[arg(long, value_name = "WHEN")]
     forwarding: Option<Forwarding>,
+    /// Send and store all eight bits of every byte, as if the input were too loud to pack
+    #[arg(long)]
+    no_packing: bool,
     /// Switch by stopping, draining and restarting, as a yardstick
     #[arg(long)]
     stop_the_world: bool,
@@ -207,6 +210,7 @@ impl Changes {
         cluster.tuner &= !self.no_tuner;
         cluster.hedging &= !self.no_hedging;
         cluster.forwarding = self.forwarding.unwrap_or(cluster.forwarding);
+        cluster.packing &= !self.no_packing;
         switches.iter_mut().for_each(|switches| switches.stop_the_world |= self.stop_the_world);
         define.extend(self.defines.iter().map(|(name, value)| (name.clone(), value.as_str().into())));
         scenario.validate().map(|()| scenario)

@@ -92,7 +92,11 @@ impl Gateway {
             SourceOptions::default().unacknowledged_bytes.min(options.buffer_bytes / 2);
         settings.buffer_bytes -= unacknowledged_bytes;
         let lane = async |name: &str, input| {
-            let options = SourceOptions { range: Some(settings.antennas.clone()), unacknowledged_bytes };
+            let options = SourceOptions {
+                range: Some(settings.antennas.clone()),
+                unacknowledged_bytes,
+                ..SourceOptions::default()
+            };
             Ok::<_, Error>(Lane { input, source: client.source(name, options).await? })
         };
         let (mut samples, flags) = tokio::try_join!(lane(input, inputs.0), lane(&options.flags, inputs.1))?;

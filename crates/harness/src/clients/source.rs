@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use retune_client::{Client, ClusterFile, Source, SourceOptions};
+use retune_client::{Client, ClusterFile, Packing, Source, SourceOptions};
 
 use super::gate::Gate;
 use super::{persist, recollect};
@@ -116,6 +116,7 @@ impl Sender<'_> {
             let options = SourceOptions {
                 range: tap.range(),
                 unacknowledged_bytes: room.max(SourceOptions::default().unacknowledged_bytes),
+                packing: if scenario.cluster.packing { Packing::IfShorter } else { Packing::Never },
             };
             let handle = client.source(&job.graph().inputs[tap.endpoint].name, options).await?;
             Ok((client, handle))

@@ -69,6 +69,7 @@ pub struct Cluster {
     pub tuner: bool,
     pub hedging: bool,
     pub forwarding: Forwarding,
+    pub packing: bool,
     pub fixed_tables: bool,
     /// Of the tables' horizon, in seconds.
     pub lead: f64,
@@ -95,6 +96,7 @@ impl Default for Cluster {
             tuner: true,
             hedging: true,
             forwarding: Forwarding::default(),
+            packing: true,
             fixed_tables: false,
             lead: Run::USUAL_LEAD.as_secs_f64(),
             plan: None,

@@ -8,6 +8,7 @@ use retune_compiler::{Compiled, Task};
 use retune_graph::{Fault, Part, Position, Slice};
 use serde::{Deserialize, Serialize};
 
+use crate::Parcel;
 use crate::block::{Hash, Label};
 use crate::machine::Net;
 use crate::view::{Head, RunId};
@@ -59,7 +60,7 @@ pub struct Work {
     pub run: RunId,
     pub plan: Arc<Compiled>,
     pub task: Arc<Task>,
-    pub given: Vec<Part>,
+    pub given: Vec<Parcel>,
     pub tables: Arc<TableIndex>,
 }
 

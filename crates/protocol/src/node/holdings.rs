@@ -64,7 +64,8 @@ impl Holdings {
         }
         if let Some(old) = self.latest(label.key).or(self.damaged.get(&label.key).copied()) {
             let is_fixed = old.settled == old.label.len || old.label.incarnation == label.incarnation;
-            let begins_alike = || bytes.get(..old.label.len).is_some_and(|start| old.label.describes(start));
+            let begins_alike =
+                || old.label.len <= label.len && old.label.describes(&label.unpack(&bytes, 0..old.label.len));
             if old.label != label
                 && !old.label.supersedes(&label)
                 && (label.len < old.settled || (is_fixed && !begins_alike()))
@@ -140,8 +141,8 @@ impl Holdings {
         self.held.get_mut(&label.key).into_iter().chain(writing).find(|held| held.item.label == label)
     }
 
-    /// The bytes of a held block if they are in memory. If not they are read, and the caller tries again then.
-    pub fn bytes(&mut self, key: Key) -> Option<Bytes> {
+    /// The body of a held block if it is in memory. If not it is read, and the caller tries again then.
+    pub fn body(&mut self, key: Key) -> Option<Bytes> {
         let label = self.held.get(&key)?.item.label;
         let bytes = self.cache.get(&key).cloned();
         if bytes.is_none() {
@@ -189,8 +190,10 @@ impl Holdings {
         }
     }
 
-    pub fn cached_in(&self, frame: u64) -> usize {
-        self.cache.range(keys(frame..frame + 1)).map(|(_, bytes)| bytes.len()).sum()
+    /// What a task reads of the frame where it lies, with no room of its own to unpack it in.
+    pub fn cached_plain_in(&self, frame: u64) -> usize {
+        let is_plain = |(key, body): &(&Key, &Bytes)| self.held[key].item.label.len == body.len();
+        self.cache.range(keys(frame..frame + 1)).filter(is_plain).map(|(_, body)| body.len()).sum()
     }
 
     pub fn uncache_frames(&mut self, frames: Range<u64>) {

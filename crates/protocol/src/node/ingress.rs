@@ -35,16 +35,11 @@ impl Node {
             }
     }
 
-    fn admit(&self, item: Item, is_intact: bool, bytes: &[u8]) -> Result<(), Refusal> {
+    fn admit(&self, item: Item, is_intact: bool) -> Result<(), Refusal> {
         let Item { label, settled } = item;
-        let is_roomy =
-            self.holdings.writing_bytes == 0 || self.holdings.writing_bytes + bytes.len() <= self.room() / 2;
-        if !self.is_current(label.run)
-            || !self.is_wanted(label)
-            || !is_roomy
-            || bytes.is_empty()
-            || bytes.len() != label.len
-            || !is_intact
+        let is_roomy = self.holdings.writing_bytes == 0
+            || self.holdings.writing_bytes.saturating_add(label.len) <= self.room() / 2;
+        if !self.is_current(label.run) || !self.is_wanted(label) || !is_roomy || label.len == 0 || !is_intact
         {
             return Err(Refusal::NotNow);
         }
@@ -67,8 +62,10 @@ impl Node {
     }
 
     /// Returns whether the block was taken.
-    pub(super) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, bytes: Bytes) -> bool {
-        let outcome = self.admit(item, is_intact, &bytes).and_then(|()| self.holdings.put(item, bytes, from));
+    pub(super) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, body: Bytes) -> bool {
+        let outcome = self
+            .admit(item, is_intact && item.label.fits(&body))
+            .and_then(|()| self.holdings.put(item, body, from));
         match (from, outcome, self.receipt()) {
             (Some(link), Ok(Some(label)), Some(receipt)) => {
                 self.up.send(link, Message::Stored { label, receipt })
@@ -207,7 +204,7 @@ impl Node {
             return;
         }
         let reply = match self.holdings.held.get(&key).map(|held| held.item) {
-            Some(item) => self.holdings.bytes(key).map(|bytes| (Message::Fetched(item), bytes)),
+            Some(item) => self.holdings.body(key).map(|body| (Message::Fetched(item), body)),
             None => Some((Message::Missing { key }, Bytes::new())),
         };
         if let Some((message, body)) = reply {

@@ -174,20 +174,26 @@ impl Node {
             (Message::Cancel { id }, _) => self.cancel((link, id)),
             (Message::Answer { id, crc, .. }, Link::Node(from)) => {
                 match self.work.puller.answer(&mut self.up, from, id, is_intact(crc), body) {
-                    Some((Tag::Snapshot(key), part)) => {
-                        self.snapshots.arrived(&self.up, &self.work.puller, &mut self.holdings, key, part)
-                    }
-                    Some((tag, part)) => self.work.arrived(&mut self.up, tag, part),
+                    Some((Tag::Snapshot(key), parcel)) => self.snapshots.arrived(
+                        &self.up,
+                        &self.work.puller,
+                        &mut self.holdings,
+                        key,
+                        parcel.open(),
+                    ),
+                    Some((tag, parcel)) => self.work.arrived(&mut self.up, tag, parcel),
                     None => {}
                 }
             }
             // A new placement has passed it over, so whoever wants the result no longer asks it.
             (Message::Word(word), _) if !self.is_candidate(word.by, word.job) => {}
             (Message::Word(word), _) if is_current(word.run) => self.work.heard(&mut self.up, word),
-            (Message::Put(item), _) => _ = self.put(Some(link), item, is_intact(item.label.crc), body),
-            (Message::Forward { label, to }, _) => self.forward(link, to, label, is_intact(label.crc), body),
+            (Message::Put(item), _) => _ = self.put(Some(link), item, is_intact(item.label.body_crc), body),
+            (Message::Forward { label, to }, _) => {
+                self.forward(link, to, label, is_intact(label.body_crc), body)
+            }
             (Message::Fetched(item), Link::Node(_)) => {
-                _ = self.put(None, item, is_intact(item.label.crc), body)
+                _ = self.put(None, item, is_intact(item.label.body_crc), body)
             }
             (Message::Settled { label, holders }, _) => self.settled(label, holders),
             (Message::Stored { label, receipt }, Link::Node(node)) => self.stored(node, label, receipt),
@@ -333,7 +339,8 @@ impl Node {
         let spoken_for = self.work.bytes() + self.results.bytes() + self.holdings.writing_bytes;
         if spoken_for + self.holdings.cached_bytes > self.room() {
             let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
-            let counted_twice: usize = frames.into_iter().map(|frame| self.holdings.cached_in(frame)).sum();
+            let counted_twice: usize =
+                frames.into_iter().map(|frame| self.holdings.cached_plain_in(frame)).sum();
             let frame = self.up.outlook.run.as_ref().map_or(1, |run| run.graph.frame);
             let cold = self.work.oldest().map_or(0, |start| (start.0 / frame).saturating_sub(1));
             self.holdings.shrink_cache(

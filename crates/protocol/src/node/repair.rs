@@ -276,7 +276,7 @@ impl Repair {
             if let Some(item) =
                 holdings.held.get(&key).map(|held| held.item).filter(|_| self.worries.contains_key(&key))
             {
-                let Some(bytes) = holdings.bytes(key) else { return };
+                let Some(bytes) = holdings.body(key) else { return };
                 let pause = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
                 self.next_copy = self.next_copy.max(up.now.saturating_sub(ms(100))).min(up.now) + pause;
                 self.copying.insert(item.label, (to, up.now));

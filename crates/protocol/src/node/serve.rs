@@ -188,17 +188,34 @@ impl Node {
         {
             return;
         }
-        let Some(bytes) = self.holdings.bytes(key) else { return };
-        let part = Part { name: whole, bytes };
+        let (Some(body), label) = (self.holdings.body(key), held.item.label) else { return };
+        let offset =
+            |token: u64| (token - whole.tokens.start) as usize * (label.len / whole.token_count() as usize);
+        // The shards of a team want the same tokens, which are then unpacked once.
+        let mut unpacked: Option<Part> = None;
         for asker in askers {
-            self.answer(asker, cut_out(&part, &self.demand.wants[&asker].name), None);
+            let name = &self.demand.wants[&asker].name;
+            if *name == whole {
+                self.send_answer(asker, body.clone(), label.body_crc, None);
+                continue;
+            }
+            unpacked.take_if(|part| !part.name.contains(name));
+            let part = unpacked.get_or_insert_with(|| Part {
+                name: Name { tokens: name.tokens.clone(), ..whole.clone() },
+                bytes: label.unpack(&body, offset(name.tokens.start)..offset(name.tokens.end)),
+            });
+            self.answer(asker, cut_out(part, name), None);
         }
     }
 
     fn answer(&mut self, asker: Asker, bytes: Bytes, epoch: Option<u64>) {
+        let crc = if asker.0 == MYSELF { 0 } else { checksum(&bytes) };
+        self.send_answer(asker, bytes, crc, epoch);
+    }
+
+    fn send_answer(&mut self, asker: Asker, body: Bytes, crc: u32, epoch: Option<u64>) {
         let (link, id) = asker;
-        let crc = if link == MYSELF { 0 } else { checksum(&bytes) };
-        self.up.send_with(link, Message::Answer { id, crc, epoch }, bytes);
+        self.up.send_with(link, Message::Answer { id, crc, epoch }, body);
         self.cancel(asker);
     }
 }

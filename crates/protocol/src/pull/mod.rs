@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
-use retune_graph::{Name, Part, StreamId};
+use retune_graph::{Name, StreamId};
+use retune_packing::is_sound;
 
 use self::ask::Ask;
 use crate::block::Key;
@@ -19,7 +20,7 @@ use crate::report::Waiting;
 use crate::route::{Origin, Route, Router};
 use crate::uplink::{News, Uplink};
 use crate::view::CANDIDATES;
-use crate::{Time, Via};
+use crate::{Parcel, Time, Via};
 
 /// An answer is late once it trails its peers by this, plus a multiple of what is usual.
 const LEAST_PATIENCE: Duration = ms(250);
@@ -133,12 +134,12 @@ impl<T: Copy + Ord> Puller<T> {
         from: NodeId,
         id: u64,
         is_intact: bool,
-        bytes: Bytes,
-    ) -> Option<(T, Part)> {
+        body: Bytes,
+    ) -> Option<(T, Parcel)> {
         let ask = self.asks.get_mut(&id)?;
         ask.forget(from);
-        let expected = up.outlook.run.as_ref()?.graph.bytes(&ask.route.name);
-        if bytes.len() != expected || !is_intact {
+        let len = up.outlook.run.as_ref()?.graph.bytes(&ask.route.name);
+        if !is_intact || !is_sound(&body, len) {
             tracing::warn!(node = up.view().roster.name(from), "an answer arrived damaged");
             ask.send(up);
             return None;
@@ -152,7 +153,7 @@ impl<T: Copy + Ord> Puller<T> {
         let lateness = ask.overtaken.map_or(Duration::ZERO, |since| up.now - since);
         lane.usual_lateness = (lane.usual_lateness * 31 + lateness) / 32;
         self.hedges = HEDGE_BURST.min(self.hedges + HEDGE_RATE);
-        Some((ask.tag, Part { name: ask.route.name, bytes }))
+        Some((ask.tag, Parcel { name: ask.route.name, len, body }))
     }
 
     pub fn hear(&mut self, up: &mut Uplink, news: &News) {

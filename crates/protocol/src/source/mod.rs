@@ -25,7 +25,7 @@ use crate::request::{Reply, Request};
 use crate::rounds::Rounds;
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
-use crate::{Link, Machine, Message, Net, Time};
+use crate::{Link, Machine, Message, Net, Packing, Time};
 
 /// What earlier incarnations left.
 #[derive(Clone, Debug)]
@@ -42,6 +42,7 @@ pub struct Source {
     input: String,
     range: Option<Range<usize>>,
     most_bytes: usize,
+    packing: Packing,
     run: Option<RunId>,
     phase: Phase,
     mark: Mark,
@@ -78,6 +79,7 @@ impl Source {
             input: input.into(),
             range,
             most_bytes,
+            packing: Packing::default(),
             run: None,
             phase: Phase::Opening(None),
             mark: Mark::Done,
@@ -85,6 +87,10 @@ impl Source {
             stirred: true,
             failure: None,
         }
+    }
+
+    pub fn with_packing(self, packing: Packing) -> Source {
+        Source { packing, ..self }
     }
 
     pub fn outlook(&self) -> &Outlook {
@@ -172,7 +178,7 @@ impl Source {
             let unknown =
                 || Failure::Refused("the controller opened a source that is not in its view".into());
             let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
-            let id = Identity { run, graph, input, source, incarnation, token_bytes };
+            let id = Identity { run, graph, input, source, incarnation, token_bytes, packing: self.packing };
             self.phase = Phase::Surveying(id, Survey::default());
         }
         let id = match &self.phase {

@@ -17,7 +17,7 @@ use crate::frames::{frame_of, frame_tokens};
 use crate::machine::ms;
 use crate::uplink::Uplink;
 use crate::view::{RunId, View};
-use crate::{Link, Message, Time};
+use crate::{Link, Message, Packing, Time};
 
 const FETCH_AGAIN: Duration = ms(500);
 const FETCHES: usize = 4;
@@ -33,6 +33,7 @@ pub(super) struct Identity {
     pub source: SourceId,
     pub incarnation: u32,
     pub token_bytes: usize,
+    pub packing: Packing,
 }
 
 pub(super) struct Writer {
@@ -152,14 +153,16 @@ impl Writer {
         }
     }
 
-    pub fn fetched(&mut self, frame: u64, label: Label, bytes: Bytes) {
+    pub fn fetched(&mut self, frame: u64, label: Label, body: Bytes) {
         // A block that we have since made longer still begins with what was found.
         if let Some(found) =
             self.found.get(&frame).map(|finding| finding.label).filter(|found| found.len <= label.len)
-            && bytes.get(..found.len).is_some_and(|start| found.describes(start))
+            && label.fits(&body)
+            && let start = label.unpack(&body, 0..found.len)
+            && found.describes(&start)
             && self.fetching.remove(&frame).is_some()
         {
-            self.fetched.insert(frame, bytes.slice(..found.len));
+            self.fetched.insert(frame, start);
         }
     }
 
@@ -235,11 +238,9 @@ impl Writer {
 
     fn put(&mut self, frame: u64, bytes: Bytes) {
         if self.copies.label(frame).is_none_or(|sent| sent.len < bytes.len()) {
-            self.copies.add(
-                frame,
-                Label::new(self.id.run, self.id.key(frame), self.id.incarnation, &bytes),
-                bytes,
-            );
+            let mut label = Label::new(self.id.run, self.id.key(frame), self.id.incarnation, &bytes);
+            let body = label.pack(&bytes, self.id.packing);
+            self.copies.add(frame, label, body);
         }
     }
 

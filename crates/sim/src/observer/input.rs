@@ -148,20 +148,23 @@ fn copies(
     nodes: impl Iterator<Item = usize>,
 ) -> BTreeSet<usize> {
     let has = |&node: &usize| {
-        let (image, first) = (&disks[node].image, Label { incarnation: 0, len: 0, crc: 0, ..label });
+        let (image, first) =
+            (&disks[node].image, Label { incarnation: 0, len: 0, crc: 0, body_crc: 0, ..label });
         let mut alike = image
             .blocks
             .range(first..)
             .take_while(|(other, _)| (other.run, other.key) == (label.run, label.key));
         alike.any(|(other, theirs)| {
-            theirs.starts_with(bytes) && (counts_rotten || !image.rotten.contains(other))
+            other.unpack(theirs, 0..other.len).starts_with(bytes)
+                && (counts_rotten || !image.rotten.contains(other))
         })
     };
     nodes.filter(has).collect()
 }
 
 impl Observer {
-    pub fn synced(&mut self, node: usize, label: Label, bytes: Bytes) {
+    pub fn synced(&mut self, node: usize, label: Label, body: &Bytes) {
+        let bytes = label.unpack(body, 0..label.len);
         self.synced.entry((label.run, label.key)).or_default().push((node, bytes));
     }
 
@@ -287,6 +290,7 @@ impl Observer {
         else {
             return Loss::Nothing;
         };
+        let ours = label.unpack(ours, 0..label.len);
         let others = || history.iter().map(|&(other, _)| other).filter(|&other| other != node);
         let is_last =
             |bytes: &[u8]| ours.starts_with(bytes) && copies(label, bytes, disks, false, others()).is_empty();
@@ -306,7 +310,7 @@ impl Observer {
             history.iter().any(|(second, other)| second != first && other.starts_with(bytes))
         };
         match view.run_id() == Some(label.run) && is_kept {
-            true if is_acknowledged || (is_relied_on && is_last(ours)) => Loss::Certain,
+            true if is_acknowledged || (is_relied_on && is_last(&ours)) => Loss::Certain,
             true if history.iter().any(|entry| was_on_two(entry) && is_last(&entry.1)) => Loss::Perhaps,
             _ => Loss::Nothing,
         }

@@ -12,7 +12,7 @@ use retune_protocol::block::Hash;
 use retune_protocol::node::{Effect, Event, Node, Outcome, TableIndex, Work};
 use retune_protocol::report::Meters;
 use retune_protocol::view::{Profile, RunId};
-use retune_protocol::{Machine, Time};
+use retune_protocol::{Machine, Parcel, Time};
 
 use super::memory::Memory;
 use super::{Input, Pid, Shell, Turn, build};
@@ -114,7 +114,7 @@ impl NodeShell {
         let usual = world.observer.run(work.run).workload.cost.mul_f64(frames * share) * self.slowness / 100;
         let slowdown = world.slowdown(self.index);
         let duration = usual * slowdown + world.chance.heavy(Duration::from_micros(200), world.weather.worst);
-        world.observer.computed_from(work.run, &work.given);
+        world.observer.computed_from(work.run, &opened(&work));
         let alike = self.running.values().filter(|other| other.work.overtakes == work.overtakes).count();
         if alike >= if work.overtakes { 1 } else { self.cores } {
             world.observer.violate(Promise::Conduct, "a node ran more tasks than it has cores".into());
@@ -134,7 +134,7 @@ impl NodeShell {
         let tables = StoredTables(&work.tables, image);
         let outcome =
             match workshop
-                .run(&work.plan, &work.task, &work.given, &tables, &mut self.scratch, &|| is_abandoned)
+                .run(&work.plan, &work.task, &opened(&work), &tables, &mut self.scratch, &|| is_abandoned)
             {
                 Ok(parts) => Outcome::Made(
                     parts
@@ -222,4 +222,8 @@ impl Shell for NodeShell {
     fn allegiance(&self) -> Option<(u64, bool)> {
         Some((self.node.outlook().view.version(), self.node.refusal().is_some()))
     }
+}
+
+fn opened(work: &Work) -> Vec<Part> {
+    work.given.iter().map(Parcel::open).collect()
 }

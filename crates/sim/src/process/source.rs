@@ -1,10 +1,11 @@
 //! One incarnation of a source: it sends by the clock, and then ends the stream.
 
-use retune_protocol::{Failure, Machine, Source, Time};
+use retune_protocol::{Failure, Machine, Packing, Source, Time};
 
 use super::{Input, Seat, Shell, Turn, build};
 use crate::chance::ms;
 use crate::observer::Promise;
+use crate::scenario::AMPLE;
 use crate::world::{Event, World};
 
 /// Where an incarnation begins, and what it sends.
@@ -40,13 +41,15 @@ impl SourceShell {
         let (graph, plan) = (record.graph.clone(), record.workload.feeds[feed].clone());
         let frame = 0..graph.input_before(plan.input, retune_graph::Position(graph.frame)) + 1;
         let most_bytes = record.sent(feed, frame, 0).len() * plan.buffered_frames;
-        let source = Source::new(
-            &graph.inputs[plan.input].name,
-            Some(plan.range),
-            most_bytes,
-            build,
-            world.chance.number(),
-        );
+        let seed = world.chance.number();
+        // Blocks this small grow when they are packed, which a node that is short of memory does not allow for.
+        let packing = if seed.is_multiple_of(2) && world.scenario.memory_bytes == AMPLE {
+            Packing::Always
+        } else {
+            Packing::Never
+        };
+        let source = Source::new(&graph.inputs[plan.input].name, Some(plan.range), most_bytes, build, seed)
+            .with_packing(packing);
         let variant = record.feeds[feed].incarnate(habit == Habit::Contradicts);
         let inherited = record.feeds[feed].acknowledged;
         SourceShell {

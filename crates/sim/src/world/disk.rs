@@ -111,7 +111,7 @@ impl World {
         }
         disk.ghosts.clear();
         disk.store(label, bytes.clone());
-        self.observer.synced(node, label, bytes);
+        self.observer.synced(node, label, &bytes);
         Ok(())
     }
 
@@ -121,7 +121,7 @@ impl World {
         disk.used -= label.len as u64;
         if !disk.image.rotten.remove(&label) {
             disk.ghosts.push((label, bytes.clone()));
-            self.observer.freed(node, label, &bytes, &self.disks);
+            self.observer.freed(node, label, &label.unpack(&bytes, 0..label.len), &self.disks);
         }
     }
 
@@ -137,7 +137,7 @@ impl World {
         for (label, bytes) in std::mem::take(&mut disk.ghosts).into_iter().chain(unreported) {
             if self.chance.odds(0.5) {
                 disk.store(label, bytes.clone());
-                self.observer.synced(node, label, bytes);
+                self.observer.synced(node, label, &bytes);
             }
         }
     }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use retune_compiler::{Bounds, Compiled, Task, TaskId};
-use retune_graph::{Name, Part, Position};
+use retune_graph::{Name, Position};
 
 use self::claims::Hint;
 pub(super) use self::running::{Made, Tally};
@@ -28,7 +28,7 @@ use crate::plausible::LAST_TOKEN;
 use crate::pull::Puller;
 use crate::route::Origin;
 use crate::uplink::Uplink;
-use crate::{Job, Time};
+use crate::{Job, Parcel, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Tag {
@@ -56,10 +56,10 @@ struct Entry {
     since: Time,
     /// Of all that it needs and makes.
     bytes: usize,
-    needs: Vec<Part>,
+    needs: Vec<Parcel>,
     /// The needs that it neither has nor is asking for.
     unasked: Vec<Name>,
-    carry: Vec<Part>,
+    carry: Vec<Parcel>,
     /// Only for a task that goes to holders.
     home: Option<stealing::Home>,
 }
@@ -246,7 +246,7 @@ impl Work {
             lane.admitted.remove(&job.task);
             lane.bytes -= entry.bytes;
             // Its requests stand. Older work may exist only because of them, and that is what it was evicted for.
-            entry.unasked.extend(entry.needs.drain(..).map(|part| part.name));
+            entry.unasked.extend(entry.needs.drain(..).map(|parcel| parcel.name));
         } else if is_admitted(phase) && !is_admitted(old) {
             lane.admitted.insert(job.task);
             lane.bytes += entry.bytes;
@@ -272,13 +272,13 @@ impl Work {
         }
     }
 
-    pub fn arrived(&mut self, up: &mut Uplink, tag: Tag, part: Part) {
+    pub fn arrived(&mut self, up: &mut Uplink, tag: Tag, parcel: Parcel) {
         let (Tag::Needs(job) | Tag::Carry(job)) = tag else { return };
         let entry = self.entries.get_mut(&job).expect("a task's asks go with it");
         match (tag, entry.phase) {
-            (Tag::Needs(_), Phase::Gathering) => entry.needs.push(part),
-            (Tag::Needs(_), _) => entry.unasked.push(part.name),
-            _ => entry.carry.push(part),
+            (Tag::Needs(_), Phase::Gathering) => entry.needs.push(parcel),
+            (Tag::Needs(_), _) => entry.unasked.push(parcel.name),
+            _ => entry.carry.push(parcel),
         }
         self.check_gathered(up, job);
     }

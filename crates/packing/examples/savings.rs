@@ -1,0 +1,41 @@
+//! What packing saves and costs, for noise at several levels. The bytes are too many for any cache.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use retune_packing::{Packing, unpack};
+
+const BLOCK: usize = 8 << 20;
+const BLOCKS: usize = 64;
+
+fn main() {
+    let mut random = rand::rngs::SmallRng::seed_from_u64(1);
+    println!("samples                 size   core-s/GB to pack, unpack");
+    report("the load test's", || (random.random_range(-32..32) + random.random_range(0..2)) as f32);
+    for rms in [3.0, 6.0, 10.0, 14.0, 18.5, 24.0, 32.0] {
+        report(&format!("Gaussian, rms {rms}"), || {
+            let (radius, turn) =
+                ((-2.0 * (1.0 - random.random::<f32>()).ln()).sqrt(), random.random::<f32>());
+            rms * radius * (turn * std::f32::consts::TAU).cos()
+        });
+    }
+}
+
+fn report(name: &str, mut sample: impl FnMut() -> f32) {
+    let block: Vec<u8> = (0..BLOCK).map(|_| sample().round() as i8 as u8).collect();
+    let blocks: Vec<Bytes> = (0..BLOCKS).map(|_| block.clone().into()).collect();
+    retune_buffer::reserve(2 * BLOCK * BLOCKS);
+    let timed = |blocks: &[Bytes], work: &dyn Fn(&Bytes) -> Bytes| {
+        let start = Instant::now();
+        let done: Vec<Bytes> = blocks.iter().map(work).collect();
+        (done, start.elapsed().as_secs_f64() * 1e9 / (BLOCK * BLOCKS) as f64)
+    };
+    let (bodies, packing) = timed(&blocks, &|block| Packing::IfShorter.pack(block));
+    let (again, unpacking) = timed(&bodies, &|body| unpack(body, BLOCK, 0..BLOCK));
+    assert!(again == blocks);
+    println!(
+        "{name:22} {:5.1}%  {packing:.3}, {unpacking:.3}",
+        100.0 * bodies[0].len() as f64 / BLOCK as f64
+    );
+}

@@ -1,0 +1,69 @@
+use bytes::Bytes;
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng};
+use retune_packing::{Packing, is_sound, unpack};
+
+/// Stretches of any length, each with a size of its own and some rate of wild bytes.
+fn signal() -> impl Strategy<Value = Bytes> {
+    let stretch =
+        (prop_oneof![0..3000usize, 60_000..70_000usize], 0..=127i8, prop_oneof![Just(0.0), 0.0..0.3]);
+    (prop::collection::vec(stretch, 0..5), any::<u64>()).prop_map(|(stretches, seed)| {
+        let (mut random, mut bytes) = (rand::rngs::SmallRng::seed_from_u64(seed), Vec::new());
+        for (len, size, wild) in stretches {
+            let size = size >> random.random_range(0..7);
+            let draw = |_| {
+                if random.random_bool(wild) { random.random() } else { random.random_range(!size..=size) }
+            };
+            bytes.extend((0..len).map(draw).map(i8::cast_unsigned));
+        }
+        bytes.into()
+    })
+}
+
+proptest! {
+    #[test]
+    fn any_part_comes_back_as_it_was(plain in signal(), ends in any::<[prop::sample::Index; 2]>()) {
+        let [a, b] = ends.map(|end| end.index(plain.len() + 1));
+        for packing in [Packing::Never, Packing::IfShorter, Packing::Always] {
+            let body = packing.pack(&plain);
+            prop_assert!(is_sound(&body, plain.len()));
+            prop_assert!(packing == Packing::Always || body.len() <= plain.len());
+            prop_assert!(unpack(&body, plain.len(), 0..plain.len()) == plain);
+            prop_assert!(unpack(&body, plain.len(), a.min(b)..a.max(b)) == plain[a.min(b)..a.max(b)]);
+        }
+    }
+
+    #[test]
+    fn a_forged_body_is_unsound_or_has_one_meaning(
+        plain in signal(),
+        harm in prop::collection::vec((prop_oneof![0..3usize, 0..1usize << 17], any::<u8>()), 1..9),
+        cut in 0..3usize,
+    ) {
+        let mut body = Packing::Always.pack(&plain).to_vec();
+        harm.into_iter().for_each(|(place, value)| body.get_mut(place).into_iter().for_each(|it| *it = value));
+        body.truncate(body.len().saturating_sub(cut / 2));
+        let (body, len) = (Bytes::from(body), plain.len());
+        if is_sound(&body, len) {
+            prop_assert!(unpack(&body, len, 0..len)[len / 3..] == unpack(&body, len, len / 3..len));
+        }
+        prop_assert!(!is_sound(&body, usize::MAX));
+    }
+}
+
+#[test]
+fn the_ends_of_each_width_fit_and_their_neighbours_are_patched() {
+    for width in 1..8 {
+        let high = (1i8 << (width - 1)) - 1;
+        let mut plain: Vec<u8> = [high, !high].repeat(1 << 15).into_iter().map(i8::cast_unsigned).collect();
+        (plain[5000], plain[65535]) = ((high + 1) as u8, (!high - 1) as u8);
+        let body = Packing::IfShorter.pack(&plain.clone().into());
+        assert_eq!(body.len(), 3 + 8192 * width + 2 * 3);
+        assert_eq!(unpack(&body, plain.len(), 0..plain.len()), plain);
+    }
+}
+
+#[test]
+fn loud_bytes_are_passed_on_without_a_copy() {
+    let plain = Bytes::from_iter(rand::rngs::SmallRng::seed_from_u64(1).random_iter::<u8>().take(1 << 18));
+    assert_eq!(Packing::IfShorter.pack(&plain).as_ptr(), plain.as_ptr());
+}
