@@ -1,5 +1,6 @@
 //! The product of a panel of unsigned weights and trimmed voltages. With AVX2 the chain spends most of its time here.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 
 use bytemuck::{cast, cast_slice};
@@ -26,15 +27,7 @@ pub fn product(weights: &[Wide<S>], voltages: &Trimmed, sums: &mut [Wide<S>], pr
     }
     for (sums, (tile, starts)) in sums.as_chunks_mut().0.iter_mut().zip(tiles.zip(starts)) {
         (0..prefetch_steps(weights.len())).for_each(|_| prefetch.step());
-        match chunk {
-            1 => add_tile::<1>(sums, starts, octets, tile),
-            2 => add_tile::<2>(sums, starts, octets, tile),
-            3 => add_tile::<3>(sums, starts, octets, tile),
-            4 => add_tile::<4>(sums, starts, octets, tile),
-            6 => add_tile::<6>(sums, starts, octets, tile),
-            8 => add_tile::<8>(sums, starts, octets, tile),
-            _ => unreachable!("no other length has limits"),
-        }
+        add_tile(sums, starts, octets, tile, chunk);
     }
 
     for outlier in voltages.outliers() {
@@ -46,41 +39,76 @@ pub fn product(weights: &[Wide<S>], voltages: &Trimmed, sums: &mut [Wide<S>], pr
     }
 }
 
-#[inline(never)]
+/// Repeats lines of assembly with `\s` from 0 to 3.
+macro_rules! for_each_spectrum {
+    ($($line:literal),*) => { concat!(".irp s, 0, 1, 2, 3\n", $($line, "\n",)* ".endr") };
+}
+
+/// In assembly, because the compiler regroups these sums until they spill, and on AMD Zen that doubled their time.
+///
+/// Registers 0 to 3 hold each spectrum's lanes for the first vector of beams, and 10 to 13 for the second. The outer
+/// loop starts a chunk, and widens it at the end. The inner one adds an octet; `at` counts bytes of voltages.
+#[inline]
 #[target_feature(enable = "avx2")]
-fn add_tile<const CHUNK: usize>(
+fn add_tile(
     sums: &mut [Wide<S>; TILE],
     starts: &[Column],
     weights: &[[Wide<S>; 2]],
     voltages: &[[Column; 2]],
+    chunk: usize,
 ) {
-    let ((weights, last_weights), (voltages, last_voltages)) =
-        (weights.as_chunks::<CHUNK>(), voltages.as_chunks::<CHUNK>());
-    for ((weights, voltages), start) in weights.iter().zip(voltages).zip(starts) {
-        add_chunk(sums, start, weights, voltages);
-    }
-    if let Some(start) = starts.get(weights.len()) {
-        add_chunk(sums, start, last_weights, last_voltages);
-    }
-}
-
-#[inline]
-#[target_feature(enable = "avx2")]
-fn add_chunk(sums: &mut [Wide<S>; TILE], start: &Column, weights: &[[Wide<S>; 2]], voltages: &[[Column; 2]]) {
-    let mut lanes = [[_mm256_setzero_si256(); 2]; TILE];
-    for (lanes, &start) in lanes.iter_mut().zip(start) {
-        *lanes = [_mm256_set1_epi32(start); 2];
-    }
-    for (weights, columns) in weights.iter().zip(voltages) {
-        for (weights, column) in weights.iter().zip(columns) {
-            for (lanes, &quad) in lanes.iter_mut().zip(column) {
-                for (lanes, &weights) in lanes.iter_mut().zip(weights) {
-                    *lanes = _mm256_add_epi16(*lanes, _mm256_maddubs_epi16(weights, _mm256_set1_epi32(quad)));
-                }
-            }
-        }
-    }
-    for (sum, &lanes) in sums.as_flattened_mut().iter_mut().zip(lanes.as_flattened()) {
-        *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(lanes, _mm256_set1_epi16(1)));
+    assert!(voltages.len() == weights.len() && (1..=starts.len() * chunk).contains(&weights.len()));
+    // SAFETY: it reads each octet of weights and voltages and a start for each chunk, and writes only `sums`.
+    unsafe {
+        asm!(
+            "2:",
+            for_each_spectrum!(
+                r"vbroadcastss ymm\s, dword ptr [{starts} + 4 * \s]",
+                r"vmovdqa ymm1\s, ymm\s"
+            ),
+            "lea {stop}, [{at} + {chunk}]",
+            "cmp {stop}, {end}",
+            "cmova {stop}, {end}",
+            ".p2align 5",
+            "3:",
+            ".irp quad, 0, 1",
+            r"vmovdqa ymm4, [{weights} + 4 * {at} + 64 * \quad]",
+            r"vmovdqa ymm5, [{weights} + 4 * {at} + 64 * \quad + 32]",
+            for_each_spectrum!(
+                r"vbroadcastss ymm6, dword ptr [{voltages} + {at} + 16 * \quad + 4 * \s]",
+                "vpmaddubsw ymm7, ymm4, ymm6",
+                "vpmaddubsw ymm6, ymm5, ymm6",
+                r"vpaddw ymm\s, ymm\s, ymm7",
+                r"vpaddw ymm1\s, ymm1\s, ymm6"
+            ),
+            ".endr",
+            "add {at}, 32",
+            "cmp {at}, {stop}",
+            "jb 3b",
+            for_each_spectrum!(
+                r"vpmaddwd ymm\s, ymm\s, ymm8",
+                r"vpmaddwd ymm1\s, ymm1\s, ymm8",
+                r"vpaddd ymm\s, ymm\s, [{sums} + 64 * \s]",
+                r"vpaddd ymm1\s, ymm1\s, [{sums} + 64 * \s + 32]",
+                r"vmovdqa [{sums} + 64 * \s], ymm\s",
+                r"vmovdqa [{sums} + 64 * \s + 32], ymm1\s"
+            ),
+            "add {starts}, 16",
+            "cmp {at}, {end}",
+            "jb 2b",
+            sums = in(reg) sums,
+            starts = inout(reg) starts.as_ptr() => _,
+            weights = in(reg) weights.as_ptr(),
+            voltages = in(reg) voltages.as_ptr(),
+            at = inout(reg) 0usize => _,
+            chunk = in(reg) chunk * size_of::<[Column; 2]>(),
+            end = in(reg) size_of_val(voltages),
+            stop = out(reg) _,
+            in("ymm8") _mm256_set1_epi16(1),
+            out("ymm0") _, out("ymm1") _, out("ymm2") _, out("ymm3") _,
+            out("ymm4") _, out("ymm5") _, out("ymm6") _, out("ymm7") _,
+            out("ymm10") _, out("ymm11") _, out("ymm12") _, out("ymm13") _,
+            options(nostack),
+        );
     }
 }

@@ -4,7 +4,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{Simd, TILE, intrinsics};
+use super::{Simd, TILE, align_stack, intrinsics};
 
 pub type Avx2 = Bits256<false>;
 pub type AvxVnni = Bits256<true>;
@@ -36,10 +36,12 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     fn enter<R>(self, code: impl FnOnce() -> R) -> R {
         #[target_feature(enable = "avx2,fma")]
         fn compiled<R>(code: impl FnOnce() -> R) -> R {
+            align_stack::<__m256>();
             code()
         }
         #[target_feature(enable = "avx2,fma,avxvnni")]
         fn compiled_with_vnni<R>(code: impl FnOnce() -> R) -> R {
+            align_stack::<__m256>();
             code()
         }
         // SAFETY: `detect` found these features.

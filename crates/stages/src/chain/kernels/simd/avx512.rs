@@ -4,7 +4,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{Simd, TILE, intrinsics};
+use super::{Simd, TILE, align_stack, intrinsics};
 
 #[derive(Clone, Copy)]
 pub struct Avx512(());
@@ -34,6 +34,7 @@ impl Simd for Avx512 {
     fn enter<R>(self, code: impl FnOnce() -> R) -> R {
         #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
         fn compiled<R>(code: impl FnOnce() -> R) -> R {
+            align_stack::<__m512>();
             code()
         }
         // SAFETY: `detect` found these features.

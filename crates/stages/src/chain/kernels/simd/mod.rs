@@ -93,3 +93,10 @@ macro_rules! intrinsics {
 }
 #[cfg(target_arch = "x86_64")]
 use intrinsics;
+
+/// Makes the caller align its stack. Otherwise the vectors that it spills may straddle cache lines.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn align_stack<Vector>() {
+    std::hint::black_box(&mut std::mem::MaybeUninit::<Vector>::uninit());
+}
