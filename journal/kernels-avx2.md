@@ -44,24 +44,36 @@ Of the 388 ms, about 250 are the products, 85 the filter bank, 20 trimming and 1
 for 32 complex terms where halves take 12, and 6 is the least that these instructions allow. Working out the weights' limits
 adds about 40 ms to packing them. The costs in `by_pairs/costs.rs` were fitted on this core.
 
-### On Zen 3 the gain is much smaller
+### On Zen 3 it was a loss, until we read the assembly
 
-MB/s on one core of an idle EPYC, in three runs of the levels in `bench/chain.sh`, each the best of 2 frames. Before, the median
-was 150 in nearly every case, with single runs from 98 to 152.
+One idle Zen core gained only 1.14 times (171 MB/s against 150), and single runs ranged from 143 to 213. We blamed its small cache,
+and shipped it. In a cluster a GB then cost **11.2 to 11.7 core-seconds against 8.1 to 10.1 before**, in three runs each in turn.
+A profile of the nodes put the whole rise in the new product: 465 ms a frame, where the halves that it replaced took 380.
 
-| rms of voltages | default weights | full-scale random weights |
-|---|--:|--:|
-| 10 | 179, 213, 194 | 189, 181, 143 |
-| 18.5 | 182, 171, 161 | 170, 163, 172 |
-| 28 | 168, 166, 159 | 155, 150, 149 |
-| 40 | 155, 150, 152 | 142, 143, 141 |
-| 80 | 152, 149, 145 | 152, 150, 152 |
+The compiler had regrouped the 16-bit sums until they no longer fitted the registers, and spilled them to a stack that it had
+not aligned. Zen stores one vector a cycle, and fewer across a 32-byte boundary. The Xeon hardly minds, so nothing showed there.
 
-That is 1.14 times at the usual level. We have no profile from there, and do not know why it is less, or why runs differ so much.
-The 512 KiB cache and the cost of widening are our suspects. Full-scale weights at rms 40 were slower than before, so we now give
-up at a quarter as many saturating pairs, which sends that case to halves. Both tables are from before that change.
-After it, one run on the Emerald Rapids core gave 195, 171, 149, 140 and 131 MB/s with default weights, and 168, 157, 140, 130
-and 131 with full-scale ones, against 130 for halves. Zen has not been measured again.
+Milliseconds for a frame on each of 12 threads at once on Zen 3, 36 times each, taking turns in one process. From the fourth on,
+each row changes one thing in the third. The tag `tried/avx2-knobs` has the switches.
+
+| | least | median | most |
+|---|--:|--:|--:|
+| as it was | 444 | 453 | 493 |
+| with the stack aligned | 425 | 433 | 485 |
+| and the inner loop in assembly | 354 | 367 | 462 |
+| both multiplications before both additions (**kept**, in a like order) | 340 | 352 | 459 |
+| `vpbroadcastd` for `vbroadcastss` | 351 | 360 | 441 |
+| the stack not aligned, for the FFT's spills | 371 | 383 | 520 |
+| two rounds of the FFT in a pass | 351 | 364 | 497 |
+| prefetching weights four panels ahead, not a channel | 351 | 358 | 552 |
+| no prefetch of weights | 360 | 369 | 498 |
+| voltages stored through the caches | 366 | 378 | 505 |
+
+So the cache, our suspect, was innocent. We then timed 160 orders of the loop's instructions alone. The best take 179 to 183 ms for a
+frame's products and the worst 200; unrolling gains nothing. Without any widening it is 158, which we take for the limit of two
+multiplications a cycle. What is left of a frame: the products 230, the filter bank 80, trimming 23, outliers 17.
+
+With 30 threads at once a frame takes 549 ms (635 before), so we suppose that those 32 cores are 16 with two threads each.
 
 ## Options
 
@@ -94,8 +106,7 @@ Built and measured:
 | storing voltages through the caches | 392 | 409 | no |
 | forbidding the compiler to regroup the sums of halves, which makes it spill | 508 | 502 | no |
 
-The next panel and `vbroadcastss` were meant for Zen, which has a quarter of this core's cache, and may yet pay there. Neither
-the next panel nor fewer prefetches helped AVX-512.
+Neither the next panel nor fewer prefetches helped AVX-512.
 
 **Wrong guess:** we expected chunks of 16 pairs. The bound must hold for the worst of 256 beams, and a beam whose phase hardly
 turns along the array has up to twice the mean energy in one part. Outliers also cost more to find than we thought: the first
