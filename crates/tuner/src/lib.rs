@@ -17,6 +17,7 @@ mod trial;
 mod tuner;
 mod usage;
 mod watch;
+mod window;
 mod words;
 
 pub use situation::*;

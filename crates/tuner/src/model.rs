@@ -85,7 +85,7 @@ impl Model {
 
     pub fn receipts(&mut self, puts: &PutUsage) {
         if let Some(watch) = self.nodes.get_mut(&puts.node) {
-            watch.traffic.receipts(puts);
+            watch.windows.receipts(puts);
         }
     }
 

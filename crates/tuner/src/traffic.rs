@@ -1,16 +1,16 @@
 //! Follows one node's link and disk, and tells them from each other and from a lack of processor time.
 //!
 //! Both look slow when they are merely idle, or share something with all the others. So each counts as ample
-//! until sources wait for it *and* its rate stands out from that of a good node, or a link is plainly full.
-//! From then on it gets less input and is no longer late, so it stays scarce for as long as it stands out.
+//! until sources wait for it *and* it stands out from a good node's. From then on it gets less input and is no
+//! longer late, so it stays scarce for as long as its rate stands out.
 
 use std::time::Duration;
 
 use retune_compiler::Resource;
 
 use crate::level::Level;
-use crate::watch::since;
-use crate::{PutUsage, Usage, quantile};
+use crate::quantile;
+use crate::window::Window;
 
 /// Bytes a second that no plan will ask of a link or a disk.
 pub(crate) const AMPLE: f64 = 1e11;
@@ -18,14 +18,16 @@ pub(crate) const AMPLE: f64 = 1e11;
 pub(crate) const GOOD: f64 = 0.8;
 const MOST_GONE_BAD: f64 = 2.0;
 
-const WINDOW: Duration = Duration::from_secs(1);
+/// The first windows with input show new connections and untouched memory.
+const COLD_WINDOWS: usize = 3;
 /// By now sources have begun to send third copies.
 const LATE_SECONDS: f64 = 0.25;
+/// A wait that is less than this many times a good node's may be for the sources' own links.
+const LATER: f64 = 1.7;
 /// A node that takes longer than this to store a frame, where others do not, should hold none.
 const PROMPT_SECONDS: f64 = 0.5;
 /// A resource that accounts for this part of the time is what the others wait for.
 const DISK_BOUND: f64 = 0.5;
-const PROCESSOR_BOUND: f64 = 0.5;
 const LINK_BOUND: f64 = 0.7;
 const SEND_BOUND: f64 = 0.8;
 /// A node that uses less than this part of its processor is waiting for its input.
@@ -42,20 +44,15 @@ pub(crate) struct Traffic {
     pub disk: Level,
     /// However seldom a frame went there it would be late, and so would the next, which goes there too.
     pub is_too_slow: bool,
-    /// What each did when it was last tried. It may be able to do more.
-    shown: Rates,
-    /// What sources then waited for and its rate, whatever other nodes do.
+    /// What sources last waited for and its rate, whatever other nodes do.
     pub bound: Option<(Resource, f64)>,
-    /// Of the last window: the rate in the busier direction, and the part of it for which sends could not go on.
+    /// These three are as in the last [`Window`].
     pub carried: f64,
     blocked: f64,
-    from: Usage,
-    /// Since then: receipts, their seconds in all, and blocks that sources took elsewhere.
-    puts: (u64, f64, u64),
-    /// Since then, of bytes that wait to be written.
-    longest_queue: u64,
-    /// When the disk was last idle or finished a write, by the node's clock, and how much it had written.
-    moved: (Duration, u64),
+    wait: f64,
+    /// What each did when it was last tried. It may be able to do more.
+    shown: Rates,
+    cold_windows: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +66,7 @@ pub(crate) struct Rates {
 pub(crate) struct Yardstick {
     pub good: Rates,
     blocked: f64,
+    wait: f64,
     pub frame_bytes: f64,
     /// What a usual node can store, and do its part of the work on.
     pub intake: f64,
@@ -85,8 +83,13 @@ impl Yardstick {
             (middle, upper) if upper > MOST_GONE_BAD * middle => upper,
             (middle, _) => middle,
         };
-        let good = Rates { link: good(|it| it.shown.link), disk: good(|it| it.shown.disk) };
-        Yardstick { good, blocked: of(0.5, |it| it.blocked), frame_bytes, intake }
+        Yardstick {
+            good: Rates { link: good(|it| it.shown.link), disk: good(|it| it.shown.disk) },
+            blocked: of(0.5, |it| it.blocked),
+            wait: of(1.0 - GOOD, |it| it.wait),
+            frame_bytes,
+            intake,
+        }
     }
 }
 
@@ -96,95 +99,45 @@ pub(crate) fn scarce(level: &Level) -> Option<f64> {
 }
 
 impl Traffic {
-    pub fn new(usage: &Usage) -> Traffic {
+    pub fn new() -> Traffic {
         Traffic {
             link: Level::new(AMPLE),
             disk: Level::new(AMPLE),
-            shown: Rates { link: 0.0, disk: 0.0 },
+            is_too_slow: false,
             bound: None,
             carried: 0.0,
             blocked: 0.0,
-            from: usage.clone(),
-            puts: Default::default(),
-            longest_queue: 0,
-            is_too_slow: false,
-            moved: (usage.clock, usage.disk_bytes),
+            wait: 0.0,
+            shown: Rates { link: 0.0, disk: 0.0 },
+            cold_windows: COLD_WINDOWS,
         }
     }
 
-    pub fn receipts(&mut self, puts: &PutUsage) {
-        let (count, seconds, diverted) = self.puts;
-        self.puts = (count + puts.blocks, seconds + puts.elapsed.as_secs_f64(), diverted + puts.diverted);
-    }
-
-    /// `granted` is the part of a core that the node gets, and `slowness` how many times slower than usual its
-    /// processor is, which excuses as much waiting.
-    pub fn observe(&mut self, now: Duration, new: &Usage, usual: &Yardstick, granted: f64, slowness: f64) {
-        if new.disk_queue == 0 || new.disk_bytes != self.moved.1 {
-            self.moved = (new.clock, new.disk_bytes);
+    /// `slowness` is how many times slower than usual the node's processor is, which excuses as much waiting.
+    pub fn observe(&mut self, now: Duration, window: &Window, usual: &Yardstick, slowness: f64) {
+        (self.carried, self.blocked) = (window.carried, window.blocked);
+        let is_stuck = window.stuck > LATE_SECONDS;
+        if window.written > 0.0 {
+            self.shown.disk = (window.written / window.disk_busy).min(AMPLE);
+        } else if is_stuck {
+            self.shown.disk = self.shown.disk.min(window.longest_queue / window.stuck);
         }
-        self.longest_queue = self.longest_queue.max(new.disk_queue);
-        if new.clock < self.from.clock + WINDOW {
+        // A slow receiver would block everybody alike.
+        let is_blocked = window.blocked > SEND_BOUND + UNUSUAL * usual.blocked && !window.is_starved;
+        let samples = match window.wait {
+            _ if is_blocked => Rates { link: window.carried, disk: AMPLE },
+            Some(wait) => self.weigh(wait, window, usual, slowness),
+            None if is_stuck || window.is_passed_over => {
+                self.weigh(window.seconds.max(window.stuck), window, usual, slowness)
+            }
+            None => return,
+        };
+        if self.cold_windows > 0 {
+            self.cold_windows -= 1;
             return;
         }
-        let old = std::mem::replace(&mut self.from, new.clone());
-        let longest_queue = std::mem::replace(&mut self.longest_queue, new.disk_queue);
-        let seconds = since(new.clock, old.clock);
-        let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(&old)) as f64 / seconds;
-        let part = |time: fn(&Usage) -> Duration| since(time(new), time(&old)) / seconds;
-        let active = part(|it| it.meters.processor) / granted;
-        let serving = active - part(|it| it.meters.workers.processor) / granted;
-        let is_starved = serving > PROCESSOR_BOUND;
-        self.carried = rate(|it| it.meters.received_bytes).max(rate(|it| it.meters.sent_bytes));
-        self.blocked = part(|it| it.meters.send_blocked);
-
-        let (written, stuck) = (rate(|it| it.disk_bytes), since(new.clock, self.moved.0));
-        if written > 0.0 {
-            self.shown.disk = (written / part(|it| it.meters.disk_busy)).min(AMPLE);
-        } else if stuck > LATE_SECONDS {
-            self.shown.disk = self.shown.disk.min(new.disk_queue as f64 / stuck);
-        }
-        let wait = match std::mem::take(&mut self.puts) {
-            // A slow receiver would block everybody alike.
-            _ if self.blocked > SEND_BOUND + UNUSUAL * usual.blocked && !is_starved => {
-                return self.record(now, Rates { link: self.carried, disk: AMPLE });
-            }
-            (0, _, 0) if stuck <= LATE_SECONDS => return,
-            (0, ..) => seconds.max(stuck),
-            (count, total, _) => total / count as f64,
-        };
-        // A frame arrives all at once, so even a link that is idle in between shows its rate.
-        let apparent = usual.frame_bytes / (2.0 * wait);
-        self.shown.link = apparent.max(self.carried).min(AMPLE);
-        let is_late = wait > LATE_SECONDS * slowness;
-        let sample = |level: &Level, rate: f64, good: f64| match scarce(level) {
-            _ if rate > PLENTY * usual.intake => AMPLE,
-            Some(known) if rate * STILL_UNUSUAL * slowness < good => {
-                if is_late {
-                    rate
-                } else {
-                    rate.max(known)
-                }
-            }
-            None if rate * UNUSUAL * slowness < good && is_late => rate,
-            _ => AMPLE,
-        };
-        let mut samples = Rates { link: AMPLE, disk: AMPLE };
-        let asked = apparent.max(written).max(longest_queue as f64 / wait);
-        if self.shown.disk > 0.0 && self.shown.disk * DISK_BOUND < asked {
-            self.bound = (is_late && self.shown.disk < PLENTY * usual.intake)
-                .then_some((Resource::Disk, self.shown.disk));
-            samples.disk = sample(&self.disk, self.shown.disk, usual.good.disk);
-        } else {
-            let is_full = is_late && active < IDLE && self.carried > LINK_BOUND * apparent;
-            self.bound = is_full.then_some((Resource::Link, self.shown.link));
-            samples.link = match is_full {
-                true => self.shown.link,
-                false if is_starved => AMPLE,
-                false => sample(&self.link, self.shown.link, usual.good.link),
-            };
-        }
-        self.record(now, samples);
+        self.link.record(now, samples.link.max(1.0));
+        self.disk.record(now, samples.disk.max(1.0));
         let (unusual, longest) = match self.is_too_slow {
             true => (STILL_UNUSUAL, PROMPT_SECONDS / STILL_UNUSUAL),
             false => (UNUSUAL, PROMPT_SECONDS),
@@ -195,8 +148,33 @@ impl Traffic {
             is_too_slow(&self.link, usual.good.link) || is_too_slow(&self.disk, usual.good.disk);
     }
 
-    fn record(&mut self, now: Duration, samples: Rates) {
-        self.link.record(now, samples.link.max(1.0));
-        self.disk.record(now, samples.disk.max(1.0));
+    /// Lays a wait for receipts at the door of the disk, the link or neither. Returns a sample of each.
+    fn weigh(&mut self, wait: f64, window: &Window, usual: &Yardstick, slowness: f64) -> Rates {
+        // A frame arrives all at once, so even a link that is idle in between shows its rate.
+        let apparent = usual.frame_bytes / (2.0 * wait);
+        (self.wait, self.shown.link) = (wait, apparent.max(window.carried).min(AMPLE));
+        let Rates { link, disk } = self.shown;
+        let sample = |level: &Level, rate: f64, good: f64, is_late: bool| match scarce(level) {
+            _ if rate > PLENTY * usual.intake => AMPLE,
+            Some(_) if rate * STILL_UNUSUAL * slowness < good && is_late => rate,
+            Some(known) if rate * STILL_UNUSUAL * slowness < good => rate.max(known),
+            None if rate * UNUSUAL * slowness < good && is_late => rate,
+            _ => AMPLE,
+        };
+        let is_late = wait > LATE_SECONDS * slowness;
+        let asked = apparent.max(window.written).max(window.longest_queue / wait);
+        if disk > 0.0 && disk * DISK_BOUND < asked {
+            self.bound = (is_late && disk < PLENTY * usual.intake).then_some((Resource::Disk, disk));
+            return Rates { link: AMPLE, disk: sample(&self.disk, disk, usual.good.disk, is_late) };
+        }
+        let is_full = is_late && window.active < IDLE && window.carried > LINK_BOUND * apparent;
+        let is_later = is_late && wait > LATER * usual.wait;
+        self.bound = is_full.then_some((Resource::Link, link));
+        let link = match is_full && is_later {
+            true => link,
+            false if window.is_starved => AMPLE,
+            false => sample(&self.link, link, usual.good.link, is_later),
+        };
+        Rates { link, disk: AMPLE }
     }
 }

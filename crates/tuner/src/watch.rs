@@ -8,6 +8,7 @@ use retune_compiler::Resource;
 use crate::Usage;
 use crate::level::Level;
 use crate::traffic::{AMPLE, Traffic, Yardstick, scarce};
+use crate::window::Windows;
 
 /// A processor or a link below this part of the usual speed is worth naming.
 const SLOW: f64 = 0.7;
@@ -30,6 +31,7 @@ pub(crate) struct Watch {
     /// Of each core, where a median node with the core to itself has 1.
     pub speed: Level,
     pub traffic: Traffic,
+    pub windows: Windows,
     pub latest: Usage,
     /// Recent work, and the processor seconds that it took.
     pieces: BTreeMap<PieceId, (f64, f64)>,
@@ -52,7 +54,8 @@ impl Watch {
     pub fn new(usage: &Usage) -> Watch {
         Watch {
             speed: Level::unknown(),
-            traffic: Traffic::new(usage),
+            traffic: Traffic::new(),
+            windows: Windows::new(usage),
             latest: usage.clone(),
             pieces: BTreeMap::new(),
             efficiency: 1.0,
@@ -66,8 +69,10 @@ impl Watch {
         if worked >= ENOUGH_WORK || (worked >= LITTLE_WORK && usage.clock >= self.speed_from.clock + WINDOW) {
             self.time_work(now, usage, norms);
         }
-        let slowness = norms.speed.map_or(1.0, |usual| (usual / self.speed.present()).max(1.0));
-        self.traffic.observe(now, usage, &norms.traffic, self.granted, slowness);
+        if let Some(window) = self.windows.observe(usage, self.granted) {
+            let slowness = norms.speed.map_or(1.0, |usual| (usual / self.speed.present()).max(1.0));
+            self.traffic.observe(now, &window, &norms.traffic, slowness);
+        }
         self.latest.clone_from(usage);
     }
 

@@ -19,7 +19,8 @@ use crate::{Link, Time};
 /// Longer than nearly any pause, which hedging rides out more cheaply.
 const DOWN_AFTER: Duration = ms(3000);
 /// Stand-ins do a silent node's shards for this long before a switch takes them away, and another gives them back.
-const LONGEST_PAUSE: Duration = ms(4500);
+/// It outlasts two long pauses in a row, which a day of noise brings now and then.
+const LONGEST_PAUSE: Duration = ms(6500);
 /// A process that has only lost its connection is back within this time.
 const RECONNECT: Duration = ms(500);
 /// A new leader gives the nodes this long to notice that the old one is gone.

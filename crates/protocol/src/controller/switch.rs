@@ -165,13 +165,15 @@ impl Controller {
         let circuit = plan.and_then(|plan| plan.circuit).or(Circuit::of(shares.len()));
         if self.view().placements.0.last().is_none_or(|last| last.shares != shares || last.circuit != circuit)
         {
-            let sent = self.flow.next_frame.max(marks.ingested.0.div_ceil(run.graph.frame));
+            let acknowledged = marks.ingested.0.div_ceil(run.graph.frame);
+            let sent = self.flow.next_frame.max(acknowledged);
             let (from, first) = (
                 sent + self.flow.ingress.over(self.lead(PLACEMENT_LEAD)).div_ceil(run.graph.frame),
                 marks.first_frame,
             );
             let placements = edit!(self, placements);
             placements.append(Placement::new(from, shares, circuit));
+            placements.relieve(acknowledged);
             let log = &mut placements.0;
             log.drain(..log.partition_point(|old| old.from_frame < first).saturating_sub(1));
         }

@@ -39,6 +39,8 @@ pub struct Placement {
     pub circuit: Option<Circuit>,
     /// The place in the ring of frame zero.
     offset: u64,
+    /// Nodes that were found too slow before these frames were stored. Spares take their turns.
+    passed_over: Vec<NodeId>,
     #[serde(skip)]
     ring: Arc<OnceLock<Vec<NodeId>>>,
     #[serde(skip)]
@@ -51,7 +53,8 @@ pub struct Placements(pub Vec<Placement>);
 
 impl Placement {
     pub fn new(from_frame: u64, shares: Vec<(NodeId, u32)>, circuit: Option<Circuit>) -> Placement {
-        Placement { from_frame, shares, circuit, offset: 0, ring: Arc::default(), on_trial: Arc::default() }
+        let (ring, on_trial) = Default::default();
+        Placement { from_frame, shares, circuit, offset: 0, passed_over: Vec::new(), ring, on_trial }
     }
 
     /// They are left out of the ring, since frames that had to go round them would bunch on others.
@@ -164,8 +167,31 @@ impl Placements {
         self.0.push(placement);
     }
 
+    /// Takes the frames from `from` on away from the nodes that are now on trial. Sources go beyond a frame's
+    /// candidates only for a node that is gone, so with two slow ones all that they hold would have to wait.
+    pub fn relieve(&mut self, from: u64) {
+        let (first, Some(newest)) = (self.index(from), self.0.last()) else { return };
+        let slow = newest.on_trial().to_vec();
+        for index in (first..self.0.len() - 1).rev() {
+            let mut relieved = self.0[index].clone();
+            let is_dealt =
+                |node: &NodeId| !relieved.is_on_trial(*node) && !relieved.passed_over.contains(node);
+            let dealt: Vec<NodeId> = slow.iter().copied().filter(is_dealt).collect();
+            relieved.passed_over.extend(&dealt);
+            if relieved.from_frame >= from {
+                self.0[index] = relieved;
+            } else if !dealt.is_empty() {
+                self.0.insert(index + 1, Placement { from_frame: from, ..relieved });
+            }
+        }
+    }
+
+    fn index(&self, frame: u64) -> usize {
+        self.0.partition_point(|placement| placement.from_frame <= frame).saturating_sub(1)
+    }
+
     fn of(&self, frame: u64) -> Option<&Placement> {
-        self.0.get(self.0.partition_point(|placement| placement.from_frame <= frame).saturating_sub(1))
+        self.0.get(self.index(frame))
     }
 
     fn ring(&self, frame: u64) -> &[NodeId] {
@@ -198,7 +224,9 @@ impl Placements {
             self.dealt_to(frame).into_iter().chain(frame.checked_sub(1).and_then(|k| self.dealt_to(k)));
         let tried = self.of(frame).and_then(|placement| placement.tried(frame));
         let spares = tried.into_iter().chain(after.iter().chain(before).copied());
-        partners.chain(spares).filter(|&node| roster.serves(node)).chain(roster.serving())
+        let passed_over = self.of(frame).map_or(&[][..], |placement| &placement.passed_over);
+        let is_willing = |node: &NodeId| roster.serves(*node) && !passed_over.contains(node);
+        partners.chain(spares).filter(is_willing).chain(roster.serving())
     }
 
     /// Up to three serving nodes, on different hosts if there are any nearby in the order.

@@ -1,0 +1,88 @@
+//! A second of one node's traffic, from its own counters and from what sources say of it.
+
+use std::time::Duration;
+
+use crate::watch::since;
+use crate::{PutUsage, Usage, median};
+
+const LENGTH: Duration = Duration::from_secs(1);
+/// A node that spends this part of its processor outside its workers is too busy to show what its link can do.
+const STARVED: f64 = 0.5;
+
+/// Rates are bytes a second, and parts are of the window's length.
+pub(crate) struct Window {
+    pub seconds: f64,
+    /// The part of the processor time that it could have had which it used.
+    pub active: f64,
+    pub is_starved: bool,
+    /// In the busier direction.
+    pub carried: f64,
+    /// The part for which sends could not go on.
+    pub blocked: f64,
+    pub written: f64,
+    pub disk_busy: f64,
+    /// Of bytes that wait to be written.
+    pub longest_queue: f64,
+    /// Seconds since the disk was last idle or finished a write.
+    pub stuck: f64,
+    /// Seconds for a receipt, at the median source. A few whose own links are full say nothing of the node.
+    pub wait: Option<f64>,
+    /// Whether sources took any block elsewhere because this node was late.
+    pub is_passed_over: bool,
+}
+
+/// Gathers the next window.
+pub(crate) struct Windows {
+    from: Usage,
+    waits: Vec<f64>,
+    is_passed_over: bool,
+    longest_queue: u64,
+    /// When the disk last moved, by the node's clock, and how much it had written.
+    moved: (Duration, u64),
+}
+
+impl Windows {
+    pub fn new(usage: &Usage) -> Windows {
+        Windows {
+            from: usage.clone(),
+            waits: Vec::new(),
+            is_passed_over: false,
+            longest_queue: usage.disk_queue,
+            moved: (usage.clock, usage.disk_bytes),
+        }
+    }
+
+    pub fn receipts(&mut self, puts: &PutUsage) {
+        self.waits.extend((puts.blocks > 0).then(|| puts.elapsed.as_secs_f64() / puts.blocks as f64));
+        self.is_passed_over |= puts.diverted > 0;
+    }
+
+    /// Returns a window once one is complete. `granted` is the part of a core that the node gets.
+    pub fn observe(&mut self, new: &Usage, granted: f64) -> Option<Window> {
+        if new.disk_queue == 0 || new.disk_bytes != self.moved.1 {
+            self.moved = (new.clock, new.disk_bytes);
+        }
+        self.longest_queue = self.longest_queue.max(new.disk_queue);
+        if new.clock < self.from.clock + LENGTH {
+            return None;
+        }
+        let done = std::mem::replace(self, Windows { moved: self.moved, ..Windows::new(new) });
+        let seconds = since(new.clock, done.from.clock);
+        let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(&done.from)) as f64 / seconds;
+        let part = |time: fn(&Usage) -> Duration| since(time(new), time(&done.from)) / seconds;
+        let active = part(|it| it.meters.processor) / granted;
+        Some(Window {
+            seconds,
+            active,
+            is_starved: active - part(|it| it.meters.workers.processor) / granted > STARVED,
+            carried: rate(|it| it.meters.received_bytes).max(rate(|it| it.meters.sent_bytes)),
+            blocked: part(|it| it.meters.send_blocked),
+            written: rate(|it| it.disk_bytes),
+            disk_busy: part(|it| it.meters.disk_busy),
+            longest_queue: done.longest_queue as f64,
+            stuck: since(new.clock, done.moved.0),
+            wait: median(done.waits.iter().copied()),
+            is_passed_over: done.is_passed_over,
+        })
+    }
+}
