@@ -6,10 +6,12 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use retune_buffer::PAGE;
-use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags, fadvise, fallocate, fstatfs};
 use rustix::io::{Errno, pwritev};
 
 use crate::space::Extent;
+
+const TMPFS: FsWord = 0x0102_1994;
 
 /// Every slice is whole pages, and begins on a page in memory.
 pub trait Disk: Send + Sync {
@@ -20,6 +22,7 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Gives the pages back to the file system, if it can take them.
     fn discard(&self, extent: Extent);
+    fn is_in_memory(&self) -> bool;
 }
 
 /// Opens for direct I/O where the file system has it: that saves a copy, and keeps a backlog out of memory.
@@ -85,6 +88,10 @@ impl Disk for File {
     fn discard(&self, extent: Extent) {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         let _ = fallocate(self, punch, offset(extent.start), offset(extent.end - extent.start));
+    }
+
+    fn is_in_memory(&self) -> bool {
+        fstatfs(self).is_ok_and(|system| system.f_type == TMPFS)
     }
 }
 

@@ -132,9 +132,13 @@ impl Store {
         }
     }
 
-    /// Grows the file to `bytes` now, as a first write is several times slower than the ones over it.
+    /// Keeps `bytes` of the file for good. In memory they are written now, as a first touch costs several times a
+    /// later one. A disk gains nothing by that, and may stall for seconds after such a burst.
     pub fn reserve(&mut self, bytes: u64) -> Result<()> {
         self.reserved = bytes / PAGE as u64;
+        if !self.reader.disk.is_in_memory() {
+            return Ok(());
+        }
         self.write(&[])?;
         let (end, zeros) = (self.reader.disk.pages()?, Buffer::zeroed(RESERVE_STEP * PAGE));
         for gap in self.space.gaps().map(|gap| gap.start.max(end)..gap.end.min(self.reserved)) {

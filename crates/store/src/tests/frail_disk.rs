@@ -68,6 +68,10 @@ impl State {
 }
 
 impl Disk for FrailDisk {
+    fn is_in_memory(&self) -> bool {
+        true
+    }
+
     fn pages(&self) -> io::Result<u64> {
         Ok((self.state().cache.len() / PAGE) as u64)
     }
