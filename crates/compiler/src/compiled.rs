@@ -143,6 +143,13 @@ impl Compiled {
         &self.order
     }
 
+    /// Those of a piece's shards, in all its teams.
+    pub fn slices(&self, piece: usize) -> impl Iterator<Item = &Slice> {
+        let teams = self.plan.pieces[piece].crew.teams();
+        let shards = teams.iter().flat_map(|team| &team.shards);
+        shards.map(|shard| &shard.slice).chain(teams.is_empty().then_some(&WHOLE))
+    }
+
     pub(crate) fn slice(&self, id: TaskId) -> Option<&Slice> {
         match self.team(id.piece, id.unit) {
             Some(shards) => Some(&shards.get(id.shard)?.slice),

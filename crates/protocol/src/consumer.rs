@@ -269,7 +269,13 @@ impl Consumer {
             let newest = graph.written(ingested, graph.outputs[output].stream);
             return Ok(Some(self.from.map_or(newest, |from| from.min(newest))));
         };
-        let request = || Request::Subscribe { run, name: name.clone(), output, from: self.from };
+        let request = || Request::Subscribe {
+            run,
+            name: name.clone(),
+            output,
+            slice: self.slice.clone(),
+            from: self.from,
+        };
         let id = *self.subscribing.get_or_insert_with(|| self.up.request(request()));
         match self.up.reply(id).transpose().map_err(Failure::Refused)? {
             Some(Reply::Subscribed { from }) => Ok(Some(from)),

@@ -3,6 +3,7 @@
 //! There are six machines: [`node::Node`], [`controller::Controller`], and for clients [`Source`],
 //! [`Consumer`], [`Operator`] and [`Retriever`]. Shells, real or simulated, drive them through [`Machine`].
 
+mod awaited;
 pub mod block;
 mod consumer;
 pub mod controller;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use retune_compiler::Plan;
-use retune_graph::Position;
+use retune_graph::{Position, Slice};
 use serde::{Deserialize, Serialize};
 
 use crate::Right;
@@ -73,6 +73,7 @@ pub enum Request {
         run: RunId,
         name: String,
         output: usize,
+        slice: Slice,
         from: Option<u64>,
     },
     Confirm {

@@ -1,9 +1,7 @@
 //! Whom to ask for a name. This is all that a plan means to anyone who wants something.
 
-use std::collections::BTreeSet;
-
-use retune_compiler::{Compiled, NodeId, TaskId};
-use retune_graph::{Name, Position, StageId, StreamId, Writer, overlap};
+use retune_compiler::{NodeId, TaskId};
+use retune_graph::{Name, Position, Writer, overlap};
 
 use crate::block::Key;
 use crate::frames::{frame_of, frame_tokens, input_width, source_region};
@@ -153,17 +151,4 @@ impl Router<'_> {
         });
         routes.collect()
     }
-}
-
-/// The stages that must run before `plan` gives a stream. A piece runs as a whole.
-pub(crate) fn awaited(plan: &Compiled, stream: StreamId) -> BTreeSet<StageId> {
-    let (graph, mut streams, mut stages) = (&plan.graph, vec![stream], BTreeSet::new());
-    while let Some(stream) = streams.pop() {
-        let Writer::Stage(writer) = graph[stream].writer else { continue };
-        let pieces = plan.plan.pieces.iter().filter(|piece| piece.stages.contains(&writer));
-        for &stage in pieces.flat_map(|piece| &piece.stages).filter(|&&stage| stages.insert(stage)) {
-            streams.extend(graph[stage].reads.iter().map(|read| read.stream));
-        }
-    }
-    stages
 }

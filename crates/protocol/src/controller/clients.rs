@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use retune_graph::{StreamId, overlap};
+use retune_graph::{Slice, StreamId, overlap};
 
 use super::Controller;
 use super::log::edit;
@@ -166,6 +166,7 @@ impl Controller {
         run: RunId,
         name: String,
         output: usize,
+        slice: Slice,
         from: Option<u64>,
     ) -> Outcome {
         let run = self.current(Some(run))?;
@@ -181,8 +182,10 @@ impl Controller {
         }
         let subscriptions = edit!(self, subscriptions);
         match old {
-            Some(old) => subscriptions[old].confirmed = confirmed.min(from),
-            None => subscriptions.push(Subscription { name, output, confirmed: from }),
+            Some(old) => {
+                subscriptions[old] = Subscription { name, output, slice, confirmed: confirmed.min(from) }
+            }
+            None => subscriptions.push(Subscription { name, output, slice, confirmed: from }),
         }
         Ok(Some(Reply::Subscribed { from }))
     }

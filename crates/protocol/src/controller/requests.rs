@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use retune_compiler::{NodeId, Proposal};
-use retune_graph::Position;
+use retune_graph::{Position, Slice};
 
 use super::log::edit;
 use super::switch::MOST_PLANS;
@@ -69,7 +69,9 @@ impl Controller {
             Request::Mark { run, source, incarnation, acknowledged, note, end } => {
                 self.mark(run, source, incarnation, acknowledged, note, end)
             }
-            Request::Subscribe { run, name, output, from } => self.subscribe(run, name, output, from),
+            Request::Subscribe { run, name, output, slice, from } => {
+                self.subscribe(run, name, output, slice, from)
+            }
             Request::Confirm { run, name, output, confirmed } => {
                 self.current(Some(run))?;
                 self.confirm(&name, output, confirmed);
@@ -127,7 +129,7 @@ impl Controller {
             .collect();
         *edit!(self, subscriptions) = subscriptions
             .into_iter()
-            .map(|(name, output)| Subscription { name, output, confirmed: 0 })
+            .map(|(name, output)| Subscription { name, output, slice: Slice::default(), confirmed: 0 })
             .collect();
         edit!(self, plans).tune = tune;
         self.log.draft.refresh();

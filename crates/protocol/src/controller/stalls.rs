@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_compiler::{Choices, Compiled};
-use retune_graph::{Position, StageId};
+use retune_graph::{Position, Slice, StageId};
 
 use super::Controller;
+use crate::awaited::{Awaited, makers};
 use crate::machine::ms;
-use crate::route::awaited;
 
 /// What a new plan may add to the wait for an output. The rest of the promise's 500 ms is for the work itself.
 const BEARABLE: Duration = ms(350);
@@ -31,26 +31,34 @@ impl Controller {
         if (bearable == 0 && !is_fed) || !graph.is_sequential() {
             return None;
         }
-        let confirmed = self.view().subscriptions.iter().map(|subscription| {
+        let readers = self.view().subscriptions.iter().map(|subscription| {
             let stream = graph.outputs[subscription.output].stream;
-            (stream, graph.position_of(stream, subscription.confirmed))
+            let answered = self.consumer_of(subscription).map(|consumer| consumer.answered);
+            let at = graph.position_of(stream, subscription.confirmed).max(answered.unwrap_or_default());
+            (subscription, Awaited::new(present, stream, &subscription.slice), at)
         });
-        let reading = || self.consumers().map(|(consumer, stream)| (stream, consumer.answered));
-        let readers: Vec<_> =
-            reading().chain(confirmed).map(|(stream, at)| (awaited(present, stream), at)).collect();
-        let reached = |stage| {
-            let drawing = readers.iter().filter(|(stages, _)| stages.contains(&stage));
-            drawing.map(|&(_, at)| at).fold(self.view().marks.floor, Position::max)
-        };
-        let unit = present.plan.pieces.iter().map(|piece| piece.span).max()?;
-        reading().find_map(|(stream, at)| {
+        let readers: Vec<_> = readers.collect();
+        let (marks, unit) = (&self.view().marks, present.plan.pieces.iter().map(|piece| piece.span).max()?);
+        readers.iter().find_map(|(subscription, tied, _)| {
+            let (stream, at) = (graph.outputs[subscription.output].stream, self.consumer_of(subscription)?.answered);
             // At the start of a backlog, a reader that waits for no state runs ahead faster than we hear of it.
-            let (marks, tied) = (&self.view().marks, awaited(present, stream));
             let may_be_at = if is_fed && at.0 < marks.window { at.max(marks.ingested) } else { at };
-            let lags = |stage: StageId| graph[stage].is_sequential() && reached(stage).0 + unit + bearable < may_be_at.0;
-            let stage = awaited(new, stream).into_iter().find(|&stage| !tied.contains(&stage) && lags(stage))?;
+            let is_near = |at: Position| at.0 + unit + bearable >= may_be_at.0;
+            let near = || readers.iter().filter(|reader| is_near(reader.2)).map(|reader| &reader.1).chain([tied]);
+            // Each shard has a state of its own, which only those who read its part of an output draw on.
+            let lags = |stage: StageId, slice: &Slice| {
+                let written = graph[stage].writes[0].stream;
+                let piece = present.piece_of(written).expect("every stage is in a piece");
+                graph[stage].is_sequential()
+                    && !is_near(marks.floor)
+                    && !makers(present, written, slice).all(|shard| near().any(|it| it.includes(piece, shard)))
+            };
+            let stage = Awaited::new(new, stream, &subscription.slice).0.iter().find_map(|(&piece, slices)| {
+                let mut stages = new.plan.pieces[piece].stages.iter().copied();
+                stages.find(|&stage| slices.iter().any(|slice| lags(stage, slice)))
+            })?;
             Some(format!(
-                "`{}` would stall until the state of `{}` had caught up; first read the outputs that follow from it",
+                "`{}` would stall until the state of `{}` had caught up; first read the whole of the outputs that follow from it",
                 graph[stream].name, graph[stage].name
             ))
         })

@@ -142,7 +142,7 @@ impl Controller {
         }
         let position = |it: &&Subscription| graph.position_of(graph.outputs[it.output].stream, it.confirmed);
         let whom = match view.subscriptions.iter().min_by_key(position) {
-            Some(Subscription { name, output, confirmed }) => {
+            Some(Subscription { name, output, confirmed, .. }) => {
                 format!(
                     "the subscription `{name}` to confirm `{}` beyond {confirmed}",
                     graph.outputs[*output].name

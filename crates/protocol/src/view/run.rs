@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{NodeId, Plan};
-use retune_graph::{Fault, Position, Program};
+use retune_graph::{Fault, Position, Program, Slice};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Hash, TABLE_CHUNK};
@@ -143,6 +143,8 @@ impl TableEntry {
 pub struct Subscription {
     pub name: String,
     pub output: usize,
+    /// What its last consumer asked for.
+    pub slice: Slice,
     /// Every token before this is safe with its consumer.
     pub confirmed: u64,
 }

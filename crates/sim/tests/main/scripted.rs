@@ -174,3 +174,10 @@ fn status_tells_nothing_that_the_store_may_never_have() {
     let faults: Vec<_> = (1..8).map(|round| (round * 500, Fault::UncertainCommits(ms(100)))).collect();
     holds(0..8, |seed| script(seed, 3, &faults));
 }
+
+#[test]
+fn the_reader_of_a_slice_does_not_wait_for_the_state_of_the_rest() {
+    // Under a backlog. A new plan joins the slices, or the rest catches up for a snapshot on the reader's node.
+    let scenario = Scenario::draw(23_737, None);
+    holds(280..360, |seed| varied(&scenario, seed));
+}

@@ -1,6 +1,6 @@
 //! One memory budget for the tasks of all plans, so that an overlap cannot double it.
 //!
-//! Each piece may always admit its oldest task, and evicts its youngest to pay for it. The oldest work in the
+//! Each lane may always admit its oldest task, and evicts its youngest to pay for it. The oldest work in the
 //! cluster therefore always has memory, which is why pulling cannot deadlock.
 
 use super::{Lane, Phase, Work};
@@ -21,7 +21,7 @@ impl Work {
     pub fn admit(&mut self, up: &mut Uplink, most_bytes: usize) {
         let share = most_bytes / self.lanes.len().max(1);
         let lanes = self.lanes.iter().filter(|(_, lane)| !lane.waiting.is_empty()).map(|(&key, _)| key);
-        for key @ (epoch, _) in lanes.collect::<Vec<_>>() {
+        for key @ (epoch, ..) in lanes.collect::<Vec<_>>() {
             if up.view().plans.log.iter().skip(1).any(|entry| entry.epoch == epoch && entry.held) {
                 continue;
             }
@@ -31,7 +31,7 @@ impl Work {
                 let entry = &self.entries[&Job { epoch, task }];
                 let ahead = if entry.home.is_some() { HOLDER_READ_AHEAD } else { MOST_AHEAD };
                 let is_deep = lane.admitted.len() >= self.cores + ahead;
-                let fits = lane.bytes + lane.carry_bytes() + entry.bytes <= share && !is_deep;
+                let fits = lane.bytes + lane.carry_bytes + entry.bytes <= share && !is_deep;
                 // State that lags must catch up, and only what it has asked for is being computed meanwhile.
                 let is_sequential = entry.plan.is_sequential(task.piece);
                 let is_crowded = entry.home.is_none() && !is_sequential && self.is_crowded(epoch, lane);

@@ -64,20 +64,17 @@ struct Entry {
     home: Option<stealing::Home>,
 }
 
-/// The tasks of one piece of one plan.
+/// An epoch, a piece, and with state a shard: one that lags must not crowd out another that is being read.
+type LaneId = (u64, usize, Option<usize>);
+
+/// The tasks that are admitted in turn.
 #[derive(Default)]
 struct Lane {
     waiting: BTreeSet<TaskId>,
     admitted: BTreeSet<TaskId>,
     bytes: usize,
-    /// By shard. Its tasks follow one another, so however many are admitted, one has the carry.
-    carries: BTreeMap<usize, usize>,
-}
-
-impl Lane {
-    fn carry_bytes(&self) -> usize {
-        self.carries.values().sum()
-    }
+    /// Tasks with state follow one another, so however many are admitted, one has the carry.
+    carry_bytes: usize,
 }
 
 pub(super) struct Work {
@@ -87,7 +84,7 @@ pub(super) struct Work {
     cores: usize,
     entries: BTreeMap<Job, Entry>,
     by_start: BTreeSet<(Position, Job)>,
-    lanes: BTreeMap<(u64, usize), Lane>,
+    lanes: BTreeMap<LaneId, Lane>,
     ready: BTreeSet<(Position, Job)>,
     running: BTreeMap<u64, running::Started>,
     next_ticket: u64,
@@ -136,7 +133,7 @@ impl Work {
     }
 
     pub fn bytes(&self) -> usize {
-        self.lanes.values().map(|lane| lane.bytes + lane.carry_bytes()).sum()
+        self.lanes.values().map(|lane| lane.bytes + lane.carry_bytes).sum()
     }
 
     pub fn queue(&self) -> u64 {
@@ -186,7 +183,6 @@ impl Work {
         self.by_start.insert((entry.task.positions.start, job));
         let home = entry.home.as_ref().map(|home| home.frame);
         self.entries.insert(job, entry);
-        self.trace_outputs(up, job);
         match home {
             Some(frame) => drop(self.by_home.insert((frame, job))),
             None => self.enter(up, job, Phase::Waiting),
@@ -224,7 +220,9 @@ impl Work {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist change phase");
         let (old, start) = (std::mem::replace(&mut entry.phase, phase), entry.task.positions.start);
         let is_admitted = |phase| matches!(phase, Phase::Gathering | Phase::Ready | Phase::Running { .. });
-        let lane = self.lanes.entry((job.epoch, job.task.piece)).or_default();
+        let id =
+            (job.epoch, job.task.piece, entry.plan.is_sequential(job.task.piece).then_some(job.task.shard));
+        let lane = self.lanes.entry(id).or_default();
         if old != phase {
             tracing::trace!(unit = job.task.unit, piece = job.task.piece, ?phase, pace = ?self.pace.ours(entry.kind), "a task moves on");
         }
@@ -251,7 +249,7 @@ impl Work {
             lane.admitted.insert(job.task);
             lane.bytes += entry.bytes;
             let carry = entry.task.carry_in.iter().chain(&entry.task.carry_out);
-            lane.carries.insert(job.task.shard, carry.map(|name| entry.plan.graph.bytes(name)).sum());
+            lane.carry_bytes = carry.map(|name| entry.plan.graph.bytes(name)).sum();
             let origin = Origin::Need { epoch: job.epoch };
             entry.unasked.drain(..).for_each(|name| self.puller.want(up, Tag::Needs(job), origin, &name));
         }
@@ -260,7 +258,7 @@ impl Work {
             self.puller.cancel(up, Tag::Needs(job));
         }
         if lane.waiting.is_empty() && lane.admitted.is_empty() {
-            self.lanes.remove(&(job.epoch, job.task.piece));
+            self.lanes.remove(&id);
         }
         self.check_gathered(up, job);
     }
@@ -286,6 +284,7 @@ impl Work {
     /// Drops the tasks that the view has changed or retired, and returns who wanted them.
     /// Unless `all`, only the floor has moved, which can change only tasks that start before it.
     pub fn revise(&mut self, up: &mut Uplink, all: bool) -> Vec<Asker> {
+        self.turns.follow(up);
         let floor = up.view().marks.floor;
         let suspects =
             self.by_start.iter().take_while(|&&(start, _)| all || start <= floor).map(|&(_, job)| job);

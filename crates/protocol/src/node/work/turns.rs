@@ -3,12 +3,14 @@
 //!
 //! So whatever time an oldest task takes is owed to each subscription that it kept waiting.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use retune_graph::Slice;
 
 use super::Work;
 use crate::Job;
-use crate::route::awaited;
+use crate::awaited::Awaited;
 use crate::uplink::Uplink;
 
 /// The seconds for which a subscription lets older work go first, beyond the length of its own last task.
@@ -18,38 +20,44 @@ const PATIENCE: f64 = 0.05;
 pub(super) struct Turns {
     /// Seconds, for each subscription.
     owed: Vec<f64>,
-    /// The outputs that wait for each piece of each plan.
-    outputs: BTreeMap<(u64, usize), BTreeSet<usize>>,
+    /// Each subscription's output and slice, and by epoch what it waits for.
+    read: Vec<(usize, Slice)>,
+    awaited: BTreeMap<u64, Vec<Awaited>>,
+}
+
+impl Turns {
+    /// Must be called for each new view.
+    pub fn follow(&mut self, up: &Uplink) {
+        let Some(run) = &up.outlook.run else { return };
+        let read = up.view().subscriptions.iter().map(|it| (it.output, it.slice.clone())).collect();
+        if std::mem::replace(&mut self.read, read) != self.read {
+            self.awaited.clear();
+        }
+        self.awaited.retain(|epoch, _| run.plans.contains_key(epoch));
+        for (&epoch, plan) in &run.plans {
+            let awaited =
+                |(output, slice): &(usize, _)| Awaited::new(plan, run.graph.outputs[*output].stream, slice);
+            self.awaited.entry(epoch).or_insert_with(|| self.read.iter().map(awaited).collect());
+        }
+    }
 }
 
 impl Work {
-    /// Must be called for each new task.
-    pub(super) fn trace_outputs(&mut self, up: &Uplink, job: Job) {
-        let (plan, key) = (&self.entries[&job].plan, (job.epoch, job.task.piece));
-        if self.turns.outputs.contains_key(&key) {
-            return;
-        }
-        let is_live = |epoch| up.outlook.run.as_ref().is_some_and(|run| run.plans.contains_key(&epoch));
-        self.turns.outputs.retain(|&(epoch, _), _| is_live(epoch));
-        let (outputs, stage) = (&plan.graph.outputs, plan.plan.pieces[job.task.piece].stages[0]);
-        let waits = |&output: &usize| awaited(plan, outputs[output].stream).contains(&stage);
-        self.turns.outputs.insert(key, (0..outputs.len()).filter(waits).collect());
-    }
-
-    fn leads_to(&self, job: Job, output: usize) -> bool {
-        self.turns.outputs.get(&(job.epoch, job.task.piece)).is_some_and(|outputs| outputs.contains(&output))
+    fn leads_to(&self, job: Job, subscription: usize) -> bool {
+        let awaited = self.turns.awaited.get(&job.epoch).and_then(|all| all.get(subscription));
+        awaited.is_some_and(|awaited| awaited.includes(job.task.piece, &self.entries[&job].task.slice))
     }
 
     /// If not, the task is wanted only for a snapshot or a cut.
     pub(super) fn is_read(&self, up: &Uplink, job: Job) -> bool {
-        up.view().subscriptions.iter().any(|subscription| self.leads_to(job, subscription.output))
+        (0..up.view().subscriptions.len()).any(|subscription| self.leads_to(job, subscription))
     }
 
     /// Whether the task leads to output that the subscription has yet to confirm.
-    pub(super) fn serves(&self, up: &Uplink, job: Job, subscription: usize) -> bool {
-        let (entry, subscription) = (&self.entries[&job], &up.view().subscriptions[subscription]);
+    pub(super) fn serves(&self, up: &Uplink, job: Job, index: usize) -> bool {
+        let (entry, subscription) = (&self.entries[&job], &up.view().subscriptions[index]);
         let graph = &entry.plan.graph;
-        self.leads_to(job, subscription.output)
+        self.leads_to(job, index)
             && graph.position_of(graph.outputs[subscription.output].stream, subscription.confirmed)
                 < entry.task.positions.end
     }
