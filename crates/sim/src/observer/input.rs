@@ -11,7 +11,7 @@ use retune_protocol::block::{Key, Label};
 use retune_protocol::view::{RunId, View};
 
 use super::{Observer, Promise, Record, end_of};
-use crate::world::Disk;
+use crate::world::{Disk, Image};
 
 /// What is known of one source.
 pub struct Fed {
@@ -139,27 +139,17 @@ impl Record {
     }
 }
 
+/// A disk's blocks of the same place that begin with `bytes`.
 /// A node cannot know of a flipped bit before it reads it, so for some purposes a rotten copy counts.
-fn copies(
-    label: Label,
-    bytes: &[u8],
-    disks: &[Disk],
-    counts_rotten: bool,
-    nodes: impl Iterator<Item = usize>,
-) -> BTreeSet<usize> {
-    let has = |&node: &usize| {
-        let (image, first) =
-            (&disks[node].image, Label { incarnation: 0, len: 0, crc: 0, body_crc: 0, ..label });
-        let mut alike = image
-            .blocks
-            .range(first..)
-            .take_while(|(other, _)| (other.run, other.key) == (label.run, label.key));
-        alike.any(|(other, theirs)| {
+fn alike(label: Label, bytes: &[u8], image: &Image, counts_rotten: bool) -> impl Iterator<Item = Label> {
+    let blocks = image.blocks.range(Label { incarnation: 0, len: 0, crc: 0, body_crc: 0, ..label }..);
+    blocks
+        .take_while(move |(other, _)| (other.run, other.key) == (label.run, label.key))
+        .filter(move |(other, theirs)| {
             other.unpack(theirs, 0..other.len).starts_with(bytes)
                 && (counts_rotten || !image.rotten.contains(other))
         })
-    };
-    nodes.filter(has).collect()
+        .map(|(&other, _)| other)
 }
 
 impl Observer {
@@ -270,9 +260,13 @@ impl Observer {
         let record = self.run(label.run);
         let Some((feed, tokens)) = record.needed(label) else { return };
         let bytes = &bytes[..(tokens.end - tokens.start) as usize * record.token_bytes(feed)];
-        let nodes = || self.history(label).iter().map(|&(node, _)| node);
-        let (believed, holders) =
-            (copies(label, bytes, disks, true, nodes()), copies(label, bytes, disks, false, nodes()));
+        let copies = |counts_rotten| -> BTreeSet<usize> {
+            let nodes = self.history(label).iter().map(|&(node, _)| node);
+            nodes
+                .filter(|&node| alike(label, bytes, &disks[node].image, counts_rotten).next().is_some())
+                .collect()
+        };
+        let (believed, holders) = (copies(true), copies(false));
         // A node that has a longer block in its place cannot know that this has rotted since.
         let is_short = holders.is_empty() || (holders.len() < 2 && !believed.contains(&node));
         if is_short && record.is_accepted(feed, tokens.clone(), bytes) {
@@ -292,8 +286,14 @@ impl Observer {
         };
         let ours = label.unpack(ours, 0..label.len);
         let others = || history.iter().map(|&(other, _)| other).filter(|&other| other != node);
-        let is_last =
-            |bytes: &[u8]| ours.starts_with(bytes) && copies(label, bytes, disks, false, others()).is_empty();
+        // An older incarnation's block on one node alone may never have been acknowledged, so it is no copy.
+        let is_last = |bytes: &[u8]| {
+            let labels = |&other: &usize| alike(label, bytes, &disks[other].image, false).collect::<Vec<_>>();
+            let copies: Vec<Label> = others().collect::<BTreeSet<_>>().iter().flat_map(labels).collect();
+            let is_paired = |copy: &Label| copies.iter().filter(|&other| other == copy).count() > 1;
+            ours.starts_with(bytes)
+                && !copies.iter().any(|copy| copy.incarnation >= label.incarnation || is_paired(copy))
+        };
         let (is_kept, is_relied_on) = match label.key {
             Key::Input { frame, .. } => (frame >= view.marks.first_frame, false),
             Key::Snapshot { position, .. } => (position >= view.marks.floor, position == view.marks.floor),
