@@ -20,6 +20,7 @@ pub struct Outlook {
     pub(crate) build: Build,
 }
 
+#[derive(Clone)]
 pub struct Running {
     pub id: RunId,
     pub graph: Arc<Graph>,
@@ -38,6 +39,13 @@ pub struct Running {
 impl Outlook {
     pub(crate) fn new(view: View, build: Build) -> Outlook {
         let mut outlook = Outlook { view, run: None, build };
+        outlook.refresh();
+        outlook
+    }
+
+    /// Builds only what this one lacks.
+    pub(crate) fn with_view(&self, view: View) -> Outlook {
+        let mut outlook = Outlook { view, run: self.run.clone(), build: self.build };
         outlook.refresh();
         outlook
     }

@@ -204,9 +204,10 @@ impl Controller {
 
     fn attempt(&mut self, mut pending: Pending) {
         let Some(reply) = self.carry_out(&mut pending).transpose() else { return self.pending.push(pending) };
-        // A query speaks of the draft too, so it waits like any other reply, but only for the next regular commit.
-        self.is_commit_due |= !matches!(pending.request, Request::Status | Request::Why);
-        self.owed.push((self.view().version(), pending.link, pending.id, reply));
+        let is_query = matches!(pending.request, Request::Status | Request::Why);
+        let version = if is_query { self.term_began } else { self.view().version() };
+        self.is_commit_due |= !is_query;
+        self.owed.push((version, pending.link, pending.id, reply));
         self.pay();
     }
 

@@ -12,7 +12,17 @@ use crate::status::{NodeStatus, PlanStatus, RunStatus, SourceStatus, Status, Sub
 use crate::view::{Member, State};
 
 impl Controller {
-    pub(super) fn status(&self) -> Status {
+    /// People act on it, so it speaks of what is committed. The draft may never be, and to wait and see would leave
+    /// them without an answer just when the control store hangs.
+    pub(super) fn status(&mut self) -> Status {
+        let committed = self.log.draft.with_view(self.log.committed.clone());
+        let draft = std::mem::replace(&mut self.log.draft, committed);
+        let status = self.describe();
+        self.log.draft = draft;
+        status
+    }
+
+    fn describe(&self) -> Status {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
         let shares = view.placements.0.last().map_or(&[][..], |placement| &placement.shares);
         let total = shares.iter().map(|&(_, share)| f64::from(share)).sum::<f64>().max(1.0);
