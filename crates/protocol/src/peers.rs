@@ -14,6 +14,8 @@ const QUIET: Duration = ms(60);
 const SILENT: Duration = ms(200);
 /// Where links are full, every ping queues behind data. To ask elsewhere then would only fill them further.
 const SILENT_IN_A_CROWD: Duration = ms(1000);
+/// Whoever stands in for state must do all since the snapshot again, which is not worth it for a hiccup.
+const ABSENT: Duration = ms(1000);
 /// After a partition TCP can take minutes to try again; a fresh connection does not.
 const HOPELESS: Duration = ms(4000);
 const REDIAL: Duration = ms(200);
@@ -36,6 +38,7 @@ struct Peer {
     /// When to dial again.
     lost: Option<Time>,
     silent_since: Option<Time>,
+    is_absent: bool,
 }
 
 pub(crate) enum Chore {
@@ -51,6 +54,11 @@ impl Peers {
 
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.silent_since.is_some())
+    }
+
+    /// Lost, or silent for so long that it is worth much work to do without it.
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_absent || peer.lost.is_some())
     }
 
     pub fn silent_for(&self, now: Time, node: NodeId) -> Duration {
@@ -119,6 +127,8 @@ impl Peers {
                     chores.push(Chore::HangUp(node));
                 } else if now >= *pinged + patience && peer.silent_since.is_none() {
                     peer.silent_since = Some(now);
+                    chores.push(Chore::FellSilent(node));
+                } else if now >= *pinged + ABSENT && !std::mem::replace(&mut peer.is_absent, true) {
                     chores.push(Chore::FellSilent(node));
                 }
             } else if peer.lost.is_some_and(|redial| now >= redial) && is_alive(node) {

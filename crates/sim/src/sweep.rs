@@ -21,6 +21,8 @@ pub struct Tally {
     /// The times that input was shared out anew under the same plan and nodes, which only the tuner does.
     pub sharings: u64,
     pub table_updates: u64,
+    /// Tasks with state that ran on another node than the plan's first choice.
+    pub stood_in: u64,
     /// Tokens that consumers took, each of which was checked.
     pub outputs: u64,
     /// During a switch in a calm scenario.
@@ -63,6 +65,7 @@ impl Tally {
         self.sharings += other.sharings;
         self.last_switch = self.last_switch.max(other.last_switch);
         self.table_updates += other.table_updates;
+        self.stood_in += other.stood_in;
         self.outputs += other.outputs;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.most_peers = self.most_peers.max(other.most_peers);

@@ -5,6 +5,7 @@ use retune_graph::Position;
 use smallvec::SmallVec;
 
 use crate::dice::mix;
+use crate::outlook::Running;
 use crate::route::{Origin, Route};
 use crate::uplink::Uplink;
 use crate::{Link, Message, Nodes, Time, Via, Want};
@@ -51,6 +52,12 @@ impl<T> Ask<T> {
         (name.stream.0 < graph.streams.len()).then(|| graph.position_of(name.stream, name.tokens.start))
     }
 
+    /// Whoever stands in for a task with state must first do all since the snapshot, and so must those that it asks.
+    pub fn is_costly(&self, run: &Running) -> bool {
+        let Some(Via::Job(job)) = self.route.via else { return false };
+        run.plans.get(&job.epoch).is_some_and(|plan| plan.is_sequential(job.task.piece))
+    }
+
     pub fn relied_on(&self) -> Option<NodeId> {
         self.nodes.get(self.given_up).copied()
     }
@@ -73,8 +80,12 @@ impl<T> Ask<T> {
     /// Passes over silent nodes, and brings what each node has been told up to date.
     pub fn send(&mut self, up: &mut Uplink) {
         let (Some(via), Some(run)) = (self.route.via, &up.outlook.run) else { return };
-        let (run, hedging) = (run.id, run.hedging);
-        let is_out = |node| if hedging { up.peers.is_silent(node) } else { up.peers.is_lost(node) };
+        let (run, hedging, is_costly) = (run.id, run.hedging, self.is_costly(run));
+        let is_out = |node| match (hedging, is_costly) {
+            (false, _) => up.peers.is_lost(node),
+            (true, false) => up.peers.is_silent(node),
+            (true, true) => up.peers.is_absent(node),
+        };
         if let (Via::Job(job), true) = (via, self.nodes.iter().all(|&node| is_out(node))) {
             // Any node can run any task. All who want this shard try the same stand-ins in the same order.
             let others = up.view().roster.serving().filter(|node| !is_out(*node));

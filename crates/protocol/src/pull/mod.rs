@@ -26,8 +26,9 @@ use crate::{Parcel, Time, Via};
 const LEAST_PATIENCE: Duration = ms(250);
 /// With no peers to compare with, by this.
 const LONGEST_PATIENCE: Duration = ms(2000);
-/// For a task with state, as long as its node answers pings.
-const STATEFUL_PATIENCE: Duration = ms(8000);
+/// For a task with state, as long as its node answers pings. Most likely it is catching up, or waits for one that
+/// is, and a stand-in would only send that one back to the snapshot.
+const STATEFUL_PATIENCE: Duration = ms(60_000);
 /// How long a block that was due on this node is waited for before its other candidates are asked.
 const LOCAL_PATIENCE: Duration = ms(120);
 /// Hedges earned by each answer, and the most that can be saved up. Overload must not breed more work.
@@ -221,8 +222,7 @@ impl<T: Copy + Ord> Puller<T> {
                 }
                 // Nobody else could do better with input that is still on its way.
                 let is_late = exists && ask.overtaken.is_some_and(|since| now >= since + patience);
-                // Whoever stands in for a task with state must first do all since the snapshot, and so must those that it asks.
-                let is_costly = matches!(ask.route.via, Some(Via::Job(job)) if run.plans.get(&job.epoch).is_some_and(|plan| plan.is_sequential(job.task.piece)));
+                let is_costly = ask.is_costly(run);
                 let is_stuck =
                     now >= head_since + if is_costly { STATEFUL_PATIENCE } else { LONGEST_PATIENCE };
                 if is_stuck && exists && token == first {

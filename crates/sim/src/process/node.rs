@@ -114,6 +114,9 @@ impl NodeShell {
         let usual = world.observer.run(work.run).workload.cost.mul_f64(frames * share) * self.slowness / 100;
         let slowdown = world.slowdown(self.index);
         let duration = usual * slowdown + world.chance.heavy(Duration::from_micros(200), world.weather.worst);
+        let me = self.node.outlook().view.roster.find(&format!("n{}", self.index));
+        let is_ours = plan.nodes(task.id).is_none_or(|nodes| nodes.first().copied() == me);
+        world.tally.stood_in += u64::from(plan.is_sequential(task.id.piece) && !is_ours);
         world.observer.computed_from(work.run, &opened(&work));
         let alike = self.running.values().filter(|other| other.work.overtakes == work.overtakes).count();
         if alike >= if work.overtakes { 1 } else { self.cores } {
