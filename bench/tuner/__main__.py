@@ -13,7 +13,7 @@ from runs import ROOT, Lab, Run
 def main():
     parser = argparse.ArgumentParser(prog="bench/tuner", description=__doc__)
     parser.add_argument("rows", nargs="*", metavar="ROW", help=f"of {', '.join(ROWS)} [default: all]")
-    parser.add_argument("--scale", type=int, default=1, choices=(1, 2, 4), help="hold nodes to 1/SCALE of a core")
+    parser.add_argument("--scale", type=int, default=1, choices=(1, 2, 4, 8), help="hold nodes to 1/SCALE of a core")
     parser.add_argument("--channels", type=int, default=1024, help="at scale 1; 256 suits a processor without AVX-512")
     parser.add_argument("--lanes", type=int, default=1, help="runs side by side; each wants 16 cores, or 5 at scale 4")
     parser.add_argument("--seeds", type=int, default=3, help="runs of each case")

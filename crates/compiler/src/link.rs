@@ -6,11 +6,23 @@ use retune_graph::{Chain, Graph, Position, Recipe, Slice, StageId, StreamId};
 
 use crate::Piece;
 use crate::check::{is_output, readers};
+use crate::waits::ratio;
 
 pub struct Link {
     /// A [`Chain`]. Without a recipe there is one.
     pub stages: Vec<StageId>,
     pub recipe: Option<Box<dyn Recipe>>,
+}
+
+/// The fewest positions in a tile with which every kernel reaches its speed, and something fires.
+pub(crate) fn least_tile(graph: &Graph, links: &[Link]) -> u64 {
+    let for_kernels = links.iter().filter_map(|link| {
+        // A kernel that is content with one firing can just as well fire in one tile of several.
+        let batch = Some(link.recipe.as_ref()?.best_batch()).filter(|&batch| batch > 1)?;
+        Some((batch as f64 / ratio(graph[link.last()].rate)).round() as u64)
+    });
+    let one_firing = links.iter().map(|link| graph[link.last()].rate).map(|rate| rate.per / rate.count).min();
+    for_kernels.chain(one_firing).fold(1, u64::max)
 }
 
 /// Covers a piece's stages with the longest kernels on offer, writers before readers. None goes on past

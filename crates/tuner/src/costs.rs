@@ -9,7 +9,7 @@ use retune_graph::StageId;
 const STAGE_RANGE: f64 = 1e6;
 const PRICE_RANGE: f64 = 5.0;
 /// How much of the prices' error one second of measurements mends.
-const GAIN: f64 = 0.3;
+const GAIN: f64 = 0.5;
 
 /// Each is the measured time over the guess.
 #[derive(Clone, Debug)]
@@ -53,7 +53,7 @@ impl Costs {
         Machines { corrections: self.stages.clone(), prices: self.prices(), ..machines }
     }
 
-    /// `measured` gives a piece's processor seconds for one position.
+    /// `measured` gives a piece's processor seconds for one position of the units that ran.
     pub fn learn_stages(
         &mut self,
         plan: &Compiled,
@@ -62,6 +62,7 @@ impl Costs {
     ) {
         for (index, (piece, &guess)) in plan.plan.pieces.iter().zip(&predicted.piece_seconds).enumerate() {
             let Some(seconds) = measured(index).filter(|_| guess > 0.0) else { continue };
+            let seconds = seconds * predicted.piece_busy[index];
             for &stage in &piece.stages {
                 let correction = self.stages.entry(stage).or_insert(1.0);
                 *correction = (*correction * seconds / guess).clamp(STAGE_RANGE.recip(), STAGE_RANGE);

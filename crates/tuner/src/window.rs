@@ -15,7 +15,7 @@ pub(crate) struct Window {
     /// The part of the processor time that it could have had which it used.
     pub active: f64,
     pub is_starved: bool,
-    /// In the busier direction.
+    /// In the busier direction. Input counts as unpacked, as it does in the cost model.
     pub carried: f64,
     /// The part for which sends could not go on.
     pub blocked: f64,
@@ -71,13 +71,14 @@ impl Windows {
         let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(&done.from)) as f64 / seconds;
         let part = |time: fn(&Usage) -> Duration| since(time(new), time(&done.from)) / seconds;
         let active = part(|it| it.meters.processor) / granted;
+        let (written, sent) = (rate(|it| it.disk_bytes), rate(|it| it.meters.sent_bytes));
         Some(Window {
             seconds,
             active,
             is_starved: active - part(|it| it.meters.workers.processor) / granted > STARVED,
-            carried: rate(|it| it.meters.received_bytes).max(rate(|it| it.meters.sent_bytes)),
+            carried: rate(|it| it.meters.received_bytes).max(written).max(sent),
             blocked: part(|it| it.meters.send_blocked),
-            written: rate(|it| it.disk_bytes),
+            written,
             disk_busy: part(|it| it.meters.disk_busy),
             longest_queue: done.longest_queue as f64,
             stuck: since(new.clock, done.moved.0),

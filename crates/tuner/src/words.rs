@@ -78,9 +78,13 @@ pub(crate) fn state(
 }
 
 pub(crate) fn change(old: &Compiled, new: &Compiled) -> String {
-    match structure(Choices::of(old)) == structure(Choices::of(new)) {
-        true => "Placing the same pieces again".into(),
-        false => format!("Changing to [{}]", new.summary()),
+    let tiles = |plan: &Compiled| plan.plan.pieces.iter().map(|piece| piece.tile).collect::<Vec<_>>();
+    if structure(Choices::of(old)) != structure(Choices::of(new)) {
+        format!("Changing to [{}]", new.summary())
+    } else if tiles(old) != tiles(new) {
+        format!("Changing the pieces' tiles from {:?} to {:?} positions", tiles(old), tiles(new))
+    } else {
+        "Placing the same pieces again".into()
     }
 }
 

@@ -30,6 +30,8 @@ pub(crate) struct PieceCost {
     pub load: Load,
     /// The part of that which is in kernels.
     pub seconds: f64,
+    /// The part of its units that have anything to do.
+    pub busy: f64,
     /// The node whose shard takes the most real time, and that time.
     pub slowest: Option<(usize, f64)>,
 }
@@ -80,6 +82,7 @@ impl Ledger {
 
         for (index, posts) in posts.iter().enumerate() {
             let piece = &mut ledger.pieces[index];
+            piece.busy = clerk.units[index].busy;
             if plan.plan.pieces[index].crew == Crew::Holders {
                 (piece.load, piece.seconds) = clerk.charge(index, &Slice::default(), None, 1.0);
                 ledger.holding += piece.load;

@@ -33,6 +33,8 @@ pub struct Prediction {
     pub seconds_per_byte: f64,
     /// For each piece, the core-seconds at speed 1 that its kernels take for one position.
     pub piece_seconds: Vec<f64>,
+    /// For each piece, the part of its units that have anything to do. Only those are ever timed.
+    pub piece_busy: Vec<f64>,
     /// In the order of [`Machines::nodes`].
     pub nodes: Vec<NodeLoad>,
 }
@@ -169,6 +171,7 @@ impl Ledger {
             wire_ratio: (total.received + self.delivered) / input,
             seconds_per_byte: total.processor / input,
             piece_seconds: self.pieces.iter().map(|piece| piece.seconds).collect(),
+            piece_busy: self.pieces.iter().map(|piece| piece.busy).collect(),
             nodes,
         }
     }

@@ -2,8 +2,9 @@
 
 use retune_graph::{Graph, Position, Slice, StageId, StreamId};
 
+use crate::link::least_tile;
 use crate::waits::ratio;
-use crate::{Compiled, Crew, Link, Machines, TaskId, links};
+use crate::{Compiled, Crew, Link, Machines, Piece, TaskId, links};
 
 /// Enough to average over units that are shorter than a firing, or out of step with the frames.
 const SAMPLES: u64 = 16;
@@ -13,6 +14,11 @@ const SAMPLED_FRAME: u64 = 1 << 12;
 
 /// What passes between links beyond this many bytes in a tile does not stay in cache.
 const CACHE_BYTES: f64 = (1 << 20) as f64;
+
+/// A tile that touches more than half of that, and is longer than its kernels need, is slower than they claim:
+/// by so many copies of what it touches for each doubling, until all of it comes from memory.
+const COPIES_A_DOUBLING: f64 = 2.0;
+const MOST_DOUBLINGS: f64 = 4.0;
 
 /// The part of a kernel's time, at its best batch, that a smaller batch does not save.
 const FIXED_PART: f64 = 0.03;
@@ -118,7 +124,19 @@ impl Unit {
             });
             firings * (firing_seconds(graph, link, slice, machines) * slowdown + written.sum::<f64>())
         };
-        links(graph, &piece.stages, slice, &[]).iter().map(link_seconds).sum()
+        let links = links(graph, &piece.stages, slice, &[]);
+        let spilt = self.spilt_bytes(graph, piece, slice, &links);
+        links.iter().map(link_seconds).sum::<f64>() + spilt * machines.prices.copy
+    }
+
+    fn spilt_bytes(&self, graph: &Graph, piece: &Piece, slice: &Slice, links: &[Link]) -> f64 {
+        let written = links.iter().flat_map(|link| &graph[link.last()].writes).map(|write| write.stream);
+        let streams = self.needs.iter().map(|need| need.stream).chain(written);
+        let bytes: f64 =
+            streams.map(|stream| bytes_per_position(graph, stream) * fraction(graph, stream, slice)).sum();
+        let longest = (CACHE_BYTES / 2.0 / bytes).max(least_tile(graph, links) as f64);
+        let doublings = (piece.tile.min(piece.span) as f64 / longest).log2().clamp(0.0, MOST_DOUBLINGS);
+        bytes * piece.span as f64 * doublings * COPIES_A_DOUBLING
     }
 
     fn need(&mut self, stream: StreamId) -> &mut Need {

@@ -11,7 +11,7 @@ use super::choices::on_one_node;
 use super::fuse::{Groups, is_sequential};
 use crate::check::{exports, writer};
 use crate::cost::{bytes_per_position, seconds_per_position};
-use crate::waits::ratio;
+use crate::link::least_tile;
 use crate::{
     Choices, Machines, PieceChoice, PlanError, SNAPSHOT_FRAMES, Split, USUAL_TEAM, independent_axes, links,
 };
@@ -210,14 +210,8 @@ fn tile(graph: &Graph, stages: &[StageId], split: &Split, machines: &Machines) -
     let written = links.iter().flat_map(|link| &graph[link.last()].writes).map(|write| write.stream);
     let bytes: f64 =
         imports(graph, stages).chain(written).map(|stream| bytes_per_position(graph, stream)).sum();
-    let for_kernels = links.iter().filter_map(|link| {
-        // A kernel that is content with one firing can just as well fire in one tile of several.
-        let batch = Some(link.recipe.as_ref()?.best_batch()).filter(|&batch| batch > 1)?;
-        Some((batch as f64 / ratio(graph[link.last()].rate)).round() as u64)
-    });
     let cached = ((TILE_BYTES * shards as f64 / bytes) as u64).max(1);
-    let one_firing = links.iter().map(|link| graph[link.last()].rate).map(|rate| rate.per / rate.count).min();
-    for_kernels.chain(one_firing).fold(1 << cached.ilog2(), u64::max)
+    least_tile(graph, &links).max(1 << cached.ilog2())
 }
 
 /// Gives each stage of a loop a piece, if there is slack for as many units as there are stages, so that all

@@ -187,6 +187,7 @@ impl Local<'_> {
                         self.trial,
                         now,
                         follower.position(Role::Consumer),
+                        conductor.unit_frames(),
                     ))?;
                     (now > load.window().end).then_some("it was a probe")
                 }
@@ -218,10 +219,11 @@ impl Local<'_> {
 struct Pacer(VecDeque<(f64, u64)>);
 
 impl Pacer {
-    fn frames(&mut self, trial: &Trial, now: f64, delivered: u64) -> u64 {
+    fn frames(&mut self, trial: &Trial, now: f64, delivered: u64, unit_frames: u64) -> u64 {
         let (cluster, frame) = (&trial.scenario.cluster, delivered / trial.job.graph().frame);
         self.0.push_back((now, frame));
         while self.0.pop_front_if(|(time, _)| *time < now - 1.0).is_some() {}
-        frame + frame.saturating_sub(self.0[0].1).max(2 * (cluster.nodes * cluster.cores) as u64 + 4)
+        let units = 2 * (cluster.nodes * cluster.cores) as u64 + 4;
+        frame + frame.saturating_sub(self.0[0].1).max(units * unit_frames)
     }
 }

@@ -165,6 +165,13 @@ impl<'a> Conductor<'a> {
         self.advance(SwitchStep::Commit, SwitchStep::Overlap);
     }
 
+    /// How many frames the longest unit of the newest plan spans.
+    pub fn unit_frames(&self) -> u64 {
+        let view = self.client.view();
+        let spans = view.plans.log.last().into_iter().flat_map(|it| &it.plan.pieces).map(|piece| piece.span);
+        spans.max().map_or(1, |span| span.div_ceil(self.trial.job.graph().frame))
+    }
+
     /// The process of the controller that last answered.
     pub fn leader(&self) -> u32 {
         self.leader.get()

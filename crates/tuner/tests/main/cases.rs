@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use retune_compiler::{Layout, best};
+use retune_compiler::{Choices, Layout, PieceChoice, Proposal, Style, best};
 use retune_tuner::Tuner;
 
 use crate::plant::{Condition, Plant, SOUND, program, truth};
@@ -109,6 +109,30 @@ fn a_bad_plan_is_left_for_the_best_and_the_gain_is_checked() {
     }
 }
 
+#[test]
+fn tiles_and_spans_of_the_wrong_size_are_changed() {
+    let troubles: [fn(&mut PieceChoice); 2] = [|piece| piece.tile = piece.span, |piece| piece.span /= 16];
+    for (trouble, words) in troubles.into_iter().zip(["Changing the pieces' tiles", "Changing to"]) {
+        let (mut plant, mut tuner) = start("receiver", Layout::Dealt, 1.0);
+        let (graph, mut choices) = (program("receiver"), Choices::of(&plant.present.compiled));
+        choices.pieces.iter_mut().for_each(trouble);
+        plant.present = Proposal::new(&graph, &choices, &truth(&graph, &[SOUND; NODES])).unwrap();
+        plant.run(&mut tuner, 30.0, |_, _| SOUND);
+        assert!(matches!(&plant.switches[..], [(_, why)] if why.contains(words)), "{:#?}", plant.switches);
+        assert!(plant.limit > 0.97 * plant.demand, "{}", plant.last_stay);
+    }
+}
+
+#[test]
+fn units_with_nothing_to_do_do_not_make_the_others_look_dear() {
+    let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 0.8);
+    let (graph, machines) = (program("kestrel"), truth(&program("kestrel"), &[SOUND; NODES]));
+    let choices = Style { doublings: -2, ..Layout::Dealt.into() }.choices(&graph, &machines);
+    (plant.present, plant.paused) = (Proposal::new(&graph, &choices, &machines).unwrap(), true);
+    plant.run(&mut tuner, 20.0, |_, _| SOUND);
+    assert!((tuner.estimate(1).unwrap().present / plant.limit - 1.0).abs() < 0.05);
+}
+
 fn scarce_disks(node: usize, _: f64) -> Condition {
     Condition { disk: if node < 4 { 4e9 } else { 20e6 }, link: 4e9, ..SOUND }
 }
@@ -119,7 +143,7 @@ fn scarce_disks_change_the_structure() {
     let (graph, before) = (plant.present.compiled.graph.clone(), plant.present.compiled.summary());
     let conditions: Vec<_> = (0..NODES).map(|node| scarce_disks(node, 0.0)).collect();
     let dealt = Plant::new(&graph, NODES, Layout::Dealt, 1.0).present.compiled;
-    let dealt = retune_compiler::Proposal::of(dealt, &truth(&graph, &conditions)).unwrap();
+    let dealt = Proposal::of(dealt, &truth(&graph, &conditions)).unwrap();
     plant.run(&mut tuner, 60.0, scarce_disks);
     assert_ne!(plant.present.compiled.summary(), before);
     assert!(plant.limit > 1.5 * dealt.prediction.rate && plant.switches.len() <= 3, "{:#?}", plant.switches);

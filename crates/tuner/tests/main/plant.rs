@@ -143,8 +143,9 @@ impl Plant {
         for (node, (usage, it)) in self.usages.iter_mut().zip(conditions).enumerate() {
             usage.pieces.resize_with(parts.len(), PieceUsage::default);
             for (index, piece) in usage.pieces.iter_mut().enumerate() {
-                let work = bytes / position_bytes * parts[index][node];
-                let processor = seconds(work * predicted.piece_seconds[index] / it.efficiency);
+                let positions = bytes / position_bytes * parts[index][node];
+                let processor = seconds(positions * predicted.piece_seconds[index] / it.efficiency);
+                let work = positions * predicted.piece_busy[index];
                 let elapsed = processor.div_f64(it.granted);
                 (piece.epoch, piece.piece, piece.work) = (self.epoch, index, piece.work + work);
                 (piece.processor, piece.elapsed) = (piece.processor + processor, piece.elapsed + elapsed);
