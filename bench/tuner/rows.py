@@ -10,8 +10,8 @@ from runs import NODES, ROOT, scenario_file
 LEAST_CAPACITY = (NODES - 4 * 0.7) / NODES
 ONE_SLOW = (NODES - 0.7) / NODES
 LOAD = 0.8
-PLANS = 53
-SECONDS_A_PLAN = 7
+PLANS = 56
+SECONDS_A_PLAN = 5
 
 
 def together(function, items):
@@ -138,8 +138,8 @@ def structure(lab):
 
 def in_turn(lab, name, program, plans, seconds):
     """Runs each plan flat out for so long. Gives its rate, its forecast, and the model's last word on it."""
-    switches = {"count": len(plans), "first": 10, "every": seconds, "plans": [str(plan) for plan in plans]}
-    load = {"rate": "flat-out", "warm_up": 0, "hold": 12 + seconds * len(plans)}
+    switches = {"count": len(plans), "first": 6, "every": seconds, "plans": [str(plan) for plan in plans]}
+    load = {"rate": "flat-out", "warm_up": 0, "hold": 8 + seconds * len(plans)}
     run = lab.run(name, "calm.toml", program, ["--no-tuner"], switches=switches, load=load)
     steps, commits = run.events("switch"), run.events("epoch")
     found = {}
@@ -160,9 +160,11 @@ def survey(lab, program):
             words = [lab.retune.parent / "examples/many_plans", ROOT / f"programs/{program}.toml"]
             defines = [f"{name}={value}" for name, value in lab.defines(program).items()]
             subprocess.run([*words, str(NODES), str(PLANS), folder, *defines], check=True)
-    # The receiver has no large tables to prepare for each plan.
-    seconds = SECONDS_A_PLAN - 2 * (program == "receiver")
-    return in_turn(lab, f"survey-{program}", program, sorted(folder.iterdir()), seconds)
+    plans = sorted(folder.iterdir())
+    found = in_turn(lab, f"survey-{program}", program, plans, SECONDS_A_PLAN)
+    # A slow switch takes the time of the plans after it.
+    skipped = [plan for plan in plans if plan not in found]
+    return found | (in_turn(lab, f"rest-{program}", program, skipped, SECONDS_A_PLAN + 3) if skipped else {})
 
 
 def bad_plan(lab, program):
@@ -171,8 +173,8 @@ def bad_plan(lab, program):
         [lambda: seeded(lab, f"bad-{program}", "tuner/bad-plan.toml", program), lambda: survey(lab, program)],
     )
     # The best of many short runs is partly luck, so the leaders run again for longer.
-    leaders = sorted(plans, key=plans.get)[-4:]
-    winner, (best, *_) = max(in_turn(lab, f"final-{program}", program, leaders, 16).items(), key=lambda it: it[1])
+    leaders = sorted(plans, key=plans.get)[-3:]
+    winner, (best, *_) = max(in_turn(lab, f"final-{program}", program, leaders, 14).items(), key=lambda it: it[1])
     parts = [100 * run.rate(60, 79) / best for run in runs]
     switches = [run.switches() for run in runs]
     last = [max((at for at, _ in run.events("epoch")), default=None) for run in runs]

@@ -71,7 +71,13 @@ impl Sharing {
         (self.changed, self.wrong_since) = (at.now, BTreeMap::new());
         let moves = errors.iter().take(MOST_NAMED).map(|&(_, node)| {
             let (from, to) = (100.0 * held(node), 100.0 * new[&node]);
-            format!("{}, so its share goes from {from:.1}% to {to:.1}%", words::condition(at, model, node))
+            let cause = match model.blame(node) {
+                None if to > from && at.shares.contains(&(node, 1)) => {
+                    format!("{} is not slow now", (at.name)(node))
+                }
+                _ => words::condition(at, model, node),
+            };
+            format!("{cause}, so its share goes from {from:.1}% to {to:.1}%")
         });
         let instead = match before > 0.0 {
             true => format!("instead of {}", words::rate(model, before)),
