@@ -188,7 +188,7 @@ impl Workload {
             hedging: chance.odds(0.9),
             // Drawn apart, so that all else in a seed is as it was before there was a choice.
             forwarding: Chance::new(case.seed, 7).pick(&[
-                Forwarding::Auto,
+                Forwarding::Never,
                 Forwarding::Auto,
                 Forwarding::Always,
             ]),

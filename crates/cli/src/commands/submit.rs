@@ -35,7 +35,7 @@ pub struct Submit {
     #[arg(long)]
     no_hedging: bool,
     /// When a holder, and not the source, sends a block's second copy: never, always, or auto for a source whose link is full
-    #[arg(long, value_name = "WHEN", default_value = "auto")]
+    #[arg(long, value_name = "WHEN", default_value = "never")]
     forwarding: Forwarding,
     #[command(flatten)]
     plan: PlanArgs,

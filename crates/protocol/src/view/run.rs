@@ -32,9 +32,9 @@ pub struct Run {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Forwarding {
+    #[default]
     Never,
     /// While its own link seems to be the limit.
-    #[default]
     Auto,
     Always,
 }

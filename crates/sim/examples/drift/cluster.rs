@@ -17,6 +17,7 @@ use retune_protocol::view::{Profile, Run, RunId, TableEntry, View};
 use retune_protocol::{Consumer, Machine, Operator, Source, Time};
 
 use crate::Options;
+use crate::links::Links;
 use crate::node::{ModelNode, zeros};
 use crate::wires::{CONTROLLER, Wires};
 
@@ -63,6 +64,16 @@ fn build(program: &Program) -> Result<Arc<Graph>, String> {
     retune_stages::build(program).map(Arc::new).map_err(|diagnostic| diagnostic.to_string())
 }
 
+fn links(scenario: &Scenario, options: &Options, usual: f64, seed: u64) -> Links {
+    let (nodes, sources) = (scenario.cluster.nodes, scenario.sources[0].shares.len());
+    let hosted = (0..nodes).chain(0..sources).map(|number| Some(number % nodes));
+    let machines =
+        [None; FIRST_NODE].into_iter().chain(hosted).chain(scenario.consumers.iter().map(|_| None));
+    let drawn = |machine| usual * (1.0 + options.spread * dice(seed, machine).random_range(-1.0..1.0));
+    let rates = (options.odd_links.len()..nodes).map(drawn).chain(options.odd_links.iter().copied());
+    Links::new(machines.collect(), rates.map(|rate| rate * 1e9).collect(), usual * 1e9)
+}
+
 impl<'a> Cluster<'a> {
     pub fn new(scenario: &'a Scenario, options: &'a Options, rate: f64, seed: u64) -> Cluster<'a> {
         let program = retune_stages::load(&scenario.program, []).expect("the program loads").program;
@@ -94,7 +105,10 @@ impl<'a> Cluster<'a> {
             frames_a_second: rate / frame_bytes as f64,
             now: Time::ZERO,
             start: None,
-            wires: Wires::new(FIRST_NODE + allowed.nodes + clients),
+            wires: Wires::new(
+                FIRST_NODE + allowed.nodes + clients,
+                options.link.map(|link| links(scenario, options, link, seed)),
+            ),
             controller: Controller::new(View::default(), "0".into(), 0, build, seed, Time::ZERO),
             operator: Operator::new(build, seed),
             nodes: nodes.collect(),
@@ -262,6 +276,7 @@ impl<'a> Cluster<'a> {
     fn step(&mut self) {
         self.now += STEP;
         let (now, time, wires) = (self.now, self.time(), &mut self.wires);
+        wires.step(STEP);
         wires.deliver(now, CONTROLLER, &mut self.controller);
         while let Some(effect) = self.controller.poll(now) {
             match effect {

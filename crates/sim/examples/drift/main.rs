@@ -6,6 +6,7 @@
 //!     cargo run --release -p retune-sim --example drift -- scenarios/main.toml --rates 2.4,2.6 --seeds 8
 
 mod cluster;
+mod links;
 mod node;
 mod wires;
 
@@ -14,6 +15,7 @@ use std::path::PathBuf;
 use clap::Parser;
 use rayon::prelude::*;
 use retune_harness::scenario::Scenario;
+use retune_protocol::view::Forwarding;
 
 use crate::cluster::Cluster;
 
@@ -40,6 +42,17 @@ pub struct Options {
     /// Neighbours take up to this part of each core, by an amount that changes four times a second.
     #[arg(long, default_value_t = 0.0)]
     noise: f64,
+    /// GB/s of a machine's link, each way. Each node then has a machine, and the sources are dealt over those.
+    #[arg(long)]
+    link: Option<f64>,
+    /// GB/s of the last few machines' links, which differ.
+    #[arg(long, value_delimiter = ',', requires = "link")]
+    odd_links: Vec<f64>,
+    /// Each link is faster or slower by up to this part.
+    #[arg(long, default_value_t = 0.0, requires = "link")]
+    spread: f64,
+    #[arg(long)]
+    forwarding: Option<Forwarding>,
     /// A line for each half second, and the controller's decisions.
     #[arg(long)]
     timeline: bool,
@@ -52,6 +65,7 @@ fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let mut scenario = Scenario::read(&options.scenario)?;
     scenario.cluster.tuner &= !options.no_tuner;
+    scenario.cluster.forwarding = options.forwarding.unwrap_or(scenario.cluster.forwarding);
     if options.undisturbed {
         (scenario.slowdowns, scenario.pauses) = (Vec::new(), None);
     }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_protocol::{Link, Machine, Message, Net, Time};
 
+use crate::links::Links;
+
 pub const CONTROLLER: usize = 0;
 /// Seconds that a byte takes to leave its sender.
 const SENDING: f64 = 0.3e-9;
@@ -26,13 +28,21 @@ pub struct Wires {
     /// By which link a caller knows the process that it dialled.
     dialled: BTreeMap<(usize, usize), Link>,
     busy_until: Vec<Time>,
+    /// Without them only a sender's own pace limits it.
+    links: Option<Links>,
     pub bytes: usize,
 }
 
 impl Wires {
-    pub fn new(processes: usize) -> Wires {
+    pub fn new(processes: usize, links: Option<Links>) -> Wires {
         let inboxes = (0..processes).map(|_| Inbox::new()).collect();
-        Wires { inboxes, dialled: BTreeMap::new(), busy_until: vec![Time::ZERO; processes], bytes: 0 }
+        Wires { inboxes, dialled: BTreeMap::new(), busy_until: vec![Time::ZERO; processes], links, bytes: 0 }
+    }
+
+    pub fn step(&mut self, step: Duration) {
+        for (to, known_as, letter) in self.links.iter_mut().flat_map(|links| links.step(step.as_secs_f64())) {
+            self.inboxes[to].entry(known_as).or_default().push_back(letter);
+        }
     }
 
     pub fn perform(&mut self, now: Time, from: usize, effect: Net, machine: &impl Machine) {
@@ -49,6 +59,9 @@ impl Wires {
             self.dialled.insert((from, to), link);
         }
         self.bytes += body.len();
+        if let Some(links) = &mut self.links {
+            return links.send(from, to, known_as, Letter { arrives: now, message, body, received: 0.0 });
+        }
         let mut arrives = now;
         if !body.is_empty() {
             arrives = now.max(self.busy_until[from]) + Duration::from_secs_f64(body.len() as f64 * SENDING);
