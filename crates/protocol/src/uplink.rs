@@ -8,7 +8,7 @@ use retune_compiler::NodeId;
 
 use crate::dice::Dice;
 use crate::machine::ms;
-use crate::outlook::{Build, Outlook};
+use crate::outlook::{Build, Outlook, Running};
 use crate::peers::{Chore, Peers};
 use crate::report::ClientReport;
 use crate::request::{Reply, Request};
@@ -296,6 +296,12 @@ impl Uplink {
 
     pub fn has_controller(&self) -> bool {
         self.controller.heard.is_some_and(|heard| self.now < heard + CONTROLLER_SILENT)
+    }
+
+    /// Whether some source is known to be still at work on the frame.
+    pub fn is_arriving(&self, frame: u64) -> bool {
+        let is_ahead = |run: &Running| (frame + 1) * run.graph.frame > self.view().marks.ingested.0;
+        self.has_controller() && self.outlook.run.as_ref().is_some_and(is_ahead)
     }
 
     pub fn controller_silence(&self) -> Duration {

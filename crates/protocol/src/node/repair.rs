@@ -11,7 +11,6 @@ use retune_compiler::NodeId;
 use super::holdings::{Held, Holdings};
 use crate::block::{Holder, Item, Key, Label, Receipt};
 use crate::machine::ms;
-use crate::outlook::Running;
 use crate::uplink::Uplink;
 use crate::{Link, Message, Nodes, Time};
 
@@ -53,12 +52,6 @@ struct Worry {
 
 fn frame(key: Key) -> Option<u64> {
     if let Key::Input { frame, .. } = key { Some(frame) } else { None }
-}
-
-/// Whether some source is known to be still at work on the frame.
-fn is_arriving(up: &Uplink, frame: u64) -> bool {
-    let is_ahead = |run: &Running| (frame + 1) * run.graph.frame > up.view().marks.ingested.0;
-    up.has_controller() && up.outlook.run.as_ref().is_some_and(is_ahead)
 }
 
 fn live_partner(up: &Uplink, held: &Held) -> Option<NodeId> {
@@ -226,7 +219,7 @@ impl Repair {
         for key in due {
             let frame = frame(key).expect("only input is worried about");
             let until = self.worries[&key].awaited_until;
-            if up.now < until && is_arriving(up, frame) {
+            if up.now < until && up.is_arriving(frame) {
                 self.await_source(key, up.now + COMPARE_AGAIN, until);
                 continue;
             }

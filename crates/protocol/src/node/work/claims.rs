@@ -83,7 +83,9 @@ impl Work {
             else {
                 continue;
             };
-            if matches!(entry.phase, Phase::Waiting | Phase::Ready) {
+            // Nobody could run a task that waits for a late source, and its taker would fetch the rest in vain.
+            let has_input = home.is_whole || !up.is_arriving(home.frame);
+            if entry.phase == Phase::Ready || (entry.phase == Phase::Waiting && has_input) {
                 home.is_offered = true;
                 tell_others(up, home.frame, job, self.pace.ours(entry.kind), Stand::Spare);
             }

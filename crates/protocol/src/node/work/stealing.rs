@@ -38,6 +38,7 @@ pub(super) struct Home {
     /// Whether most of the frame is here, and which other nodes have it.
     pub is_here: bool,
     pub rivals: Nodes,
+    pub is_whole: bool,
     pub is_offered: bool,
     taken: Option<Time>,
     pub claimed: Option<Time>,
@@ -126,6 +127,8 @@ impl Work {
                 if up.now >= claimed + RENEW {
                     self.claim(up, job);
                 }
+            } else if phase == Phase::Waiting && !home.is_whole {
+                self.locate(up, holdings, job);
             } else if phase == Phase::StandingBy {
                 match self.duty(up, holdings, demand, job) {
                     Duty::Ours => self.enter(up, job, Phase::Waiting),
@@ -145,7 +148,7 @@ impl Work {
             let shared = settled_bytes(holdings, home.frame, Some(node));
             Some(node) != up.me && up.view().roster.is_alive(node) && (shared * 2 >= here || here * 2 < whole)
         };
-        home.is_here = here * 2 >= whole;
+        (home.is_here, home.is_whole) = (here * 2 >= whole, here >= whole);
         if up.outlook.run.as_ref().is_some_and(|run| run.hedging) {
             home.rivals = up.outlook.candidates(home.frame).into_iter().filter(has_it_too).collect();
         }
