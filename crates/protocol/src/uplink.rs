@@ -336,7 +336,10 @@ impl Uplink {
     }
 
     pub fn beat_as_client(&mut self, report: ClientReport) {
-        self.beat(Message::Watch { have: self.view().head(), report }, CLIENT_BEAT);
+        // Sources may be as many as nodes.
+        let sources = if matches!(report, ClientReport::Source(_)) { self.view().sources.len() } else { 0 };
+        let interval = ms(3 * sources as u64).clamp(CLIENT_BEAT, CLIENT_BEAT * 2);
+        self.beat(Message::Watch { have: self.view().head(), report }, interval);
     }
 
     /// It is sent again to each new leader until one replies. The view is at least as new as the reply.

@@ -13,9 +13,9 @@ const REMEMBER_EVERY: Duration = ms(5000);
 /// A disk in trouble is given no snapshots, so it might otherwise never show that it has recovered.
 const TROUBLE_LASTS: Duration = ms(5000);
 
-/// The controller's load stays level as the cluster grows beyond 400 nodes.
+/// The controller's load stays level from 200 nodes to 1,000. Any rarer, and one late beat would look like a death.
 pub(crate) fn beat_interval(nodes: usize) -> Duration {
-    ms(200.max(nodes as u64 / 2))
+    ms((nodes as u64).clamp(200, 1000))
 }
 
 pub(super) struct Chores {
