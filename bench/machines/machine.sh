@@ -13,7 +13,7 @@ read -ra hosts <<<"${HOSTS:?list the machines, in the same order everywhere}"
 : "${ME:?give the place of this machine in HOSTS, from 0}" "${KEYS:?name the folder that retune init wrote}"
 : "${STORE:?name a folder for data}" "${WORK:=/dev/shm/retune-bench}" "${RETUNE:=retune}"
 : "${SERVING:=0-$((${#hosts[@]} - 1))}" "${FEEDING:=$SERVING}" "${READING:=$FEEDING}"
-: "${CONDUCTING:=${READING##*[-,]}}" "${NODES_EACH:=1}" "${NODE_FLAGS:=}"
+: "${CONTROLLING:=0-2}" "${CONDUCTING:=${READING##*[-,]}}" "${NODES_EACH:=1}" "${NODE_FLAGS:=}"
 
 retune=("$RETUNE" -c "$KEYS/cluster.toml")
 mkdir -p "$WORK/logs" "$WORK/pids"
@@ -50,8 +50,10 @@ up() {
             --listen-client-urls http://0.0.0.0:2379 --advertise-client-urls "http://${hosts[ME]}:2379" \
             --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls "http://${hosts[ME]}:2380" \
             --logger zap --log-level warn
-        launch "controller$ME" "${retune[@]}" controller --name "controller$ME" --listen 0.0.0.0:7400 --etcd "${urls#,}"
     fi
+    for index in $(mine 3 "$CONTROLLING"); do
+        launch "controller$index" "${retune[@]}" controller --name "controller$index" --listen 0.0.0.0:7400 --etcd "${urls#,}"
+    done
     for index in $(mine $((NODES_EACH * $(each "$SERVING" | wc -l))) "$SERVING"); do
         # shellcheck disable=SC2086
         launch "node$index" "${retune[@]}" node --name "node$index" --dir "$STORE/node$index" --host "${hosts[ME]}" \
