@@ -42,6 +42,9 @@ part of the core. Now 16 of 16 hold 0.8 and 10 of 16 hold 0.9, where the mean ca
 - **Every word between a frame's three candidates carries the speaker's pace,** and a claim says what is left. A free core takes the
   oldest task, unless another would otherwise be half a second later than its neighbours. Then it steals that one.
 - **A slow node takes its youngest task,** which can best afford the wait, and leaves the old ones to its partners.
+- **A taken task whose look-ahead has not come in 200 ms is given back,** in so many words. On full links it used to be held for 700 ms
+  and a lease, and then passed to the third candidate, who did the same. In the model of 64 nodes on uneven links, p99 delay went from
+  1.5 to 2.7 s in four seeds to 1.0 to 1.1 s. The main job's did not change (1.62 and 1.65 s at 2.8 GB/s).
 - **The third candidate may fetch a whole frame** when both holders are late, for at most 8% of its tasks.
 - **Shares follow within a second,** since they cost no switch. A node that swings is followed only while capacity is tight.
 - **Shares are as even as the processors allow.** On real machines the links were the limit, and shares by processor speed choked
@@ -72,5 +75,7 @@ A profile of a node with its folder in memory: 58% arithmetic, 13% receiving, 18
 
 - **Summing a body in stretches of 256 KiB as it arrives,** while they are in cache, took checksums from 4.6% to 0.8%.
 - **Writing** is a copy only when the folder is in memory. Mapping the file might halve that, but would help no real installation.
-- **Memory and disk are touched before a run's input comes.** In a virtual machine a first touch costs far more than the copy, so a cold
-  node built a backlog, which needed more fresh memory still.
+- **Memory is touched before a run's input comes,** and so is a folder in memory. In a virtual machine a first touch costs far more than
+  the copy, so a cold node built a backlog, which needed more fresh memory still.
+- **Doing the same to a real disk was a mistake.** Twelve nodes wrote 18 GB of zeros, which put the start off by 9 s. In two of four runs of the
+  main job on the EPYC the disk then stalled, and delay reached 9 and 12 s. It did in neither of two runs without.

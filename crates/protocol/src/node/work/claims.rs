@@ -25,6 +25,7 @@ const CLEAR_LEAD: Duration = ms(60);
 pub(super) struct Hint {
     pub heard: Time,
     pub claimed_until: Time,
+    claimant: Option<NodeId>,
     /// When its claimant expects to be done.
     pub due: Time,
     pub is_spare: bool,
@@ -33,7 +34,7 @@ pub(super) struct Hint {
 
 impl Hint {
     pub fn open(now: Time) -> Hint {
-        Hint { heard: now, claimed_until: now, due: now, is_spare: true, is_done: false }
+        Hint { heard: now, claimed_until: now, claimant: None, due: now, is_spare: true, is_done: false }
     }
 }
 
@@ -47,12 +48,19 @@ impl Work {
         let open = Hint::open(now);
         let hint = match stand {
             // Whoever else has claimed it has more to say than a holder that has not.
-            Stand::Spare if self.hints.get(&job).is_some_and(|hint| now < hint.claimed_until) => return,
+            Stand::Spare
+                if self
+                    .hints
+                    .get(&job)
+                    .is_some_and(|hint| now < hint.claimed_until && hint.claimant != Some(by)) =>
+            {
+                return;
+            }
             Stand::Spare => open,
             Stand::Claimed { left_ms } if self.outruns(up, job, by, ms(left_ms.into())) => return,
             // A claim that lapses unfinished is as good as an offer.
             Stand::Claimed { left_ms } => {
-                Hint { claimed_until: now + LEASE, due: now + ms(left_ms.into()), ..open }
+                Hint { claimed_until: now + LEASE, claimant: Some(by), due: now + ms(left_ms.into()), ..open }
             }
             Stand::Done => Hint { claimed_until: now + DONE_LEASE, is_spare: false, is_done: true, ..open },
         };
@@ -98,6 +106,14 @@ impl Work {
             home.claimed = Some(up.now);
             tell_others(up, home.frame, job, self.pace.ours(*kind), Stand::Claimed { left_ms });
         }
+    }
+
+    /// It goes on gathering, but the others may have it if they can start first.
+    pub(super) fn give_back(&mut self, up: &mut Uplink, job: Job) {
+        let entry = self.entries.get_mut(&job).expect("taken tasks exist");
+        let home = entry.home.as_mut().expect("only holders take");
+        (home.taken, home.claimed) = (None, None);
+        tell_others(up, home.frame, job, self.pace.ours(entry.kind), Stand::Spare);
     }
 
     /// We have the result, and are about to answer whoever asks.

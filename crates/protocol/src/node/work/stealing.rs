@@ -21,6 +21,8 @@ use crate::{Job, Nodes, Time};
 const RENEW: Duration = ms(80);
 /// A task that was taken but could not start is then given back.
 const TAKEN_PATIENCE: Duration = ms(700);
+/// Sooner if only its look-ahead is missing, for then a link is full, and its first holder needs none.
+const LOOK_AHEAD_PATIENCE: Duration = ms(200);
 /// How long the rest of a frame is waited for before it is fetched from the other holders.
 const PARTIAL_PATIENCE: Duration = ms(150);
 const ABSENT_PATIENCE: Duration = ms(400);
@@ -40,7 +42,7 @@ pub(super) struct Home {
     pub rivals: Nodes,
     pub is_whole: bool,
     pub is_offered: bool,
-    taken: Option<Time>,
+    pub taken: Option<Time>,
     pub claimed: Option<Time>,
 }
 
@@ -107,7 +109,9 @@ impl Work {
             let may_steal = hedging && hint.is_some_and(|hint| !hint.is_done);
             home.runnable = home.runnable.or(hint.map(|hint| hint.heard));
             let is_running = matches!(phase, Phase::Running { .. });
-            let is_stale = !is_running && home.taken.is_some_and(|taken| up.now > taken + TAKEN_PATIENCE);
+            let lacks_look_ahead = phase == Phase::Gathering && home.is_here;
+            let patience = if lacks_look_ahead { LOOK_AHEAD_PATIENCE } else { TAKEN_PATIENCE };
+            let is_stale = !is_running && home.taken.is_some_and(|taken| up.now > taken + patience);
             self.spare.remove(&(start, job));
             self.watched.insert(job);
             let is_probing = is_running && self.ready.is_empty() && up.now < entry.since + PROBE;
@@ -121,8 +125,7 @@ impl Work {
                     self.spare.insert((start, job));
                 }
             } else if is_stale {
-                // It goes on gathering, but the others may have it if they can start first.
-                (home.taken, home.claimed) = (None, None);
+                self.give_back(up, job);
             } else if let Some(claimed) = home.claimed {
                 if up.now >= claimed + RENEW {
                     self.claim(up, job);
