@@ -73,7 +73,10 @@ So the cache, our suspect, was innocent. We then timed 160 orders of the loop's 
 frame's products and the worst 200; unrolling gains nothing. Without any widening it is 158, which we take for the limit of two
 multiplications a cycle. What is left of a frame: the products 230, the filter bank 80, trimming 23, outliers 17.
 
-With 30 threads at once a frame takes 549 ms (635 before), so we suppose that those 32 cores are 16 with two threads each.
+The sum of parts nearly always goes in chunks of one octet, where adding to sums in memory costs most. A loop of its own, with those sums in
+registers, took a frame from 454 and 418 ms to 441 and 409 on a busier host, and from 628 to 594 with 30 threads. One thread showed no clear gain.
+
+With 30 threads at once a frame takes half as long again, so we suppose that those 32 cores are 16 with two threads each.
 
 ## Options
 

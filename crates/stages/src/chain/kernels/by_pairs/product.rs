@@ -27,7 +27,10 @@ pub fn product(weights: &[Wide<S>], voltages: &Trimmed, sums: &mut [Wide<S>], pr
     }
     for (sums, (tile, starts)) in sums.as_chunks_mut().0.iter_mut().zip(tiles.zip(starts)) {
         (0..prefetch_steps(weights.len())).for_each(|_| prefetch.step());
-        add_tile(sums, starts, octets, tile, chunk);
+        match chunk {
+            1 => add_tile_of_octets(sums, starts, octets, tile),
+            _ => add_tile(sums, starts, octets, tile, chunk),
+        }
     }
 
     for outlier in voltages.outliers() {
@@ -37,6 +40,30 @@ pub fn product(weights: &[Wide<S>], voltages: &Trimmed, sums: &mut [Wide<S>], pr
             *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(_mm256_maddubs_epi16(quad, only_antenna), value));
         }
     }
+}
+
+/// With chunks of one octet the lanes are short-lived, so the sums can have the registers.
+#[inline(never)]
+#[target_feature(enable = "avx2")]
+fn add_tile_of_octets(
+    sums: &mut [Wide<S>; TILE],
+    starts: &[Column],
+    weights: &[[Wide<S>; 2]],
+    voltages: &[[Column; 2]],
+) {
+    let mut totals = *sums;
+    for (([first, second], columns), start) in weights.iter().zip(voltages).zip(starts) {
+        for (spectrum, totals) in totals.iter_mut().enumerate() {
+            let [a, b, start] =
+                [columns[0][spectrum], columns[1][spectrum], start[spectrum]].map(|it| _mm256_set1_epi32(it));
+            let lanes = first.map(|weights| _mm256_add_epi16(_mm256_maddubs_epi16(weights, a), start));
+            for ((total, lanes), &weights) in totals.iter_mut().zip(lanes).zip(second) {
+                let lanes = _mm256_add_epi16(lanes, _mm256_maddubs_epi16(weights, b));
+                *total = _mm256_add_epi32(*total, _mm256_madd_epi16(lanes, _mm256_set1_epi16(1)));
+            }
+        }
+    }
+    *sums = totals;
 }
 
 /// Repeats lines of assembly with `\s` from 0 to 3.
