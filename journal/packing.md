@@ -1,0 +1,57 @@
+# Packing input
+
+## The problem
+
+On one machine the main job ran at 1.13 GB/s while the processors could have done twice that. The disk takes 2.2 to 2.4 GB/s from
+twelve writers whatever the size of their writes, the size of their files, or whether they sync. So no tuning of the store could help.
+On real machines the limit was the links, in the same way. Promise 1 wants two whole copies, which rules out erasure codes. What is left is
+to make a copy smaller.
+
+A digitiser is set so that noise fills only the lower bits, to leave room for interference. So there are bits to spare, and they are the top ones.
+
+## The choice
+
+The source keeps the low 1 to 8 bits of each signed byte, and lists the few bytes that do not fit. Each page of 64 KiB has its own width,
+chosen from its first 1,024 bytes. A block that would shrink by less than a twelfth goes as it is, with no copy.
+
+The block stays packed on the wire, on disk and in the cache. Only the worker that computes from it unpacks it, so the second copy is
+never unpacked at all. A label has the checksum of the plain bytes, which is the block's identity, and that of its body.
+
+`cargo run --release -p retune-packing --example savings`, on the Xeon while it was busy:
+
+| samples | size | core-s a GB to pack | to unpack |
+|---|--:|--:|--:|
+| the load test's: even within ±32, rms 18.5 | 77% | 0.42 | 0.27 |
+| Gaussian, rms 3 | 53% | 0.32 | 0.17 |
+| rms 6 | 65% | 0.35 | 0.19 |
+| rms 10 | 75% | 0.27 | 0.22 |
+| rms 14 | 82% | 0.37 | 0.23 |
+| rms 18.5 | 88% | 0.27 | 0.22 |
+| rms 24 | 90% | 0.33 | 0.23 |
+| rms 32 | 100% | 0.01 | 0 |
+
+**The gain depends on the data, and the load test is a kind case.** Its noise has no tails, so it packs like Gaussian noise of rms 11. Real noise at the load
+test's level saves only half as much, and loud noise or floats save nothing. `retune bench --no-packing` measures that last case, and
+[performance.md](../docs/performance.md) gives both. The load test's samples were fixed before we thought of packing.
+
+## Options
+
+| where | for | against |
+|---|---|---|
+| **at the source** (built) | packed once; helps links, disks and cache | labels and answers must allow for it |
+| in the store | the protocol never knows | packed twice, on the nodes, and no help to links |
+| on each link | the same | unpacked on both holders, and no help to disks |
+
+The last two were not built. Nor was an entropy coder: at rms 18.5 it could reach 78%, but the fastest that we know of decode at 1 to 2 GB/s a core, which
+would add a fifth to the nodes' work. A reserved code in place of the list of patches would give 84% there, and needs byte shuffles that differ by processor.
+
+Prefetching, and storing past the caches, took unpacking from 0.17-0.19 to 0.14 core-seconds a GB. That is 1% of a node's time, and not worth the `unsafe`.
+Unpacking inside the filter bank, a tile at a time, would save most of the rest, about 6% of a node's time. It needs blocks in strips of antennas
+and kernels that take packed parts, and is the next thing to try where processors are the limit.
+
+## What it costs
+
+Where the data folders are in memory a node gains more in receiving and writing than it loses in unpacking. On a disk with direct I/O, writing
+costs little to begin with, so a node about breaks even. The source packs, and sends less.
+
+The simulator's blocks are too small to shrink, so half of its sources pack regardless, unless the seed makes memory scarce.
