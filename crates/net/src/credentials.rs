@@ -12,47 +12,18 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::SetupError;
+use crate::{Right, SetupError};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Right {
-    /// To see the cluster's status and its data, and to change nothing.
-    Watch,
-    /// To be a source.
-    Feed,
-    /// To be a consumer, whose subscription holds output back and lets it go.
-    Read,
-    /// To submit, switch, set, drain and stop.
-    Control,
-    /// To be a node or a controller.
-    Member,
+pub(crate) fn subject(right: Right) -> ServerName<'static> {
+    format!("{right}.retune").try_into().expect("a valid host name")
 }
 
-impl Right {
-    pub const ALL: [Right; 5] = [Right::Watch, Right::Feed, Right::Read, Right::Control, Right::Member];
-
-    /// Feeding, reading and controlling exclude each other. None of them can be done blind, so each may watch.
-    pub fn allows(self, needed: Right) -> bool {
-        self == needed || self == Right::Member || needed == Right::Watch
-    }
-
-    pub(crate) fn subject(self) -> ServerName<'static> {
-        format!("{self}.retune").try_into().expect("a valid host name")
-    }
-
-    /// Says nothing of whether the certificate is to be trusted.
-    pub(crate) fn of(certificate: &CertificateDer) -> Option<Right> {
-        let parsed = ParsedCertificate::try_from(certificate).ok()?;
-        let is_named = |it: &Right| rustls::client::verify_server_name(&parsed, &it.subject()).is_ok();
-        // A member's also names hosts, which may be called anything.
-        Right::ALL.into_iter().rfind(is_named)
-    }
-}
-
-impl fmt::Display for Right {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(["watch", "feed", "read", "control", "member"][*self as usize])
-    }
+/// Says nothing of whether the certificate is to be trusted.
+pub(crate) fn right_of(certificate: &CertificateDer) -> Option<Right> {
+    let parsed = ParsedCertificate::try_from(certificate).ok()?;
+    let is_named = |&right: &Right| rustls::client::verify_server_name(&parsed, &subject(right)).is_ok();
+    // A member's also names hosts, which may be called anything.
+    Right::ALL.into_iter().rfind(is_named)
 }
 
 /// All in PEM.
@@ -100,7 +71,7 @@ impl Authority {
 
     /// The certificate also names `hosts`. Only web browsers and their like care.
     pub fn issue_at(&self, right: Right, hosts: &[String]) -> Result<Credentials, SetupError> {
-        let names = [&[right.subject().to_str().into()], hosts].concat();
+        let names = [&[subject(right).to_str().into()], hosts].concat();
         let mut params = CertificateParams::new(names).map_err(unusable)?;
         params.use_authority_key_identifier_extension = true;
         params.distinguished_name.push(DnType::CommonName, format!("retune {right}"));
@@ -126,7 +97,7 @@ impl Tls {
     fn build(credentials: &Credentials) -> Result<Tls, Box<dyn std::error::Error>> {
         let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
-        let right = Right::of(&certificate).ok_or("the certificate names no right")?;
+        let right = right_of(&certificate).ok_or("the certificate names no right")?;
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
         let roots = Arc::new(roots);

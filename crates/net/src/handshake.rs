@@ -12,6 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use crate::credentials::{right_of, subject};
 use crate::transport::Transport;
 use crate::{LinkError, Right, Security};
 
@@ -37,7 +38,7 @@ pub async fn dial(address: &str, security: &Security, version: u32) -> Result<Tr
     }
     greet(&mut tcp, security, version).await?;
     let Some(tls) = &security.tls else { return Ok(Transport::plain(tcp)) };
-    let mut stream = tls.connector.connect(Right::Member.subject(), tcp).await?;
+    let mut stream = tls.connector.connect(subject(Right::Member), tcp).await?;
     // If our certificate was refused this write may fail, but it is the read that will say why.
     let _ = stream.write_u8(security.plain_bulk.into()).await;
     let _ = stream.flush().await;
@@ -57,7 +58,7 @@ pub async fn answer(
     let Some(tls) = &security.tls else { return Ok((Transport::plain(tcp), Right::Member)) };
     let mut stream = tls.acceptor.accept(tcp).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let right = certificate.and_then(Right::of).ok_or(LinkError::Malformed("a certificate with no right"))?;
+    let right = certificate.and_then(right_of).ok_or(LinkError::Malformed("a certificate with no right"))?;
     let plain = stream.read_u8().await? == 1 && security.plain_bulk;
     stream.write_u8(plain.into()).await?;
     stream.flush().await?;

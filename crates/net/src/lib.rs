@@ -19,9 +19,10 @@ mod switchboard;
 mod transport;
 
 pub use cluster_file::ClusterFile;
-pub use credentials::{Authority, Credentials, Right};
+pub use credentials::{Authority, Credentials};
 pub use error::{LinkError, SetupError};
 pub use listener::Listener;
 pub use meter::Traffic;
+pub use retune_rights::Right;
 pub use settings::{Limits, Security};
 pub use switchboard::{Event, Switchboard};

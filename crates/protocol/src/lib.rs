@@ -39,4 +39,5 @@ pub use outlook::{Build, Outlook, Running};
 pub use parcel::Parcel;
 pub use retriever::Retriever;
 pub use retune_packing::Packing;
+pub use retune_rights::Right;
 pub use source::{Found, Source};

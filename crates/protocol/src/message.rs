@@ -5,6 +5,7 @@ use retune_graph::Name;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::Right;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::report::{ClientReport, NodeReport};
 use crate::request::{Reply, Request};
@@ -176,22 +177,6 @@ pub enum Message {
         id: u64,
         reply: Box<Result<Reply, String>>,
     },
-}
-
-/// What a caller's credentials must allow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Right {
-    Watch,
-    Feed,
-    Read,
-    Control,
-    Member,
-}
-
-impl Right {
-    pub fn allows(self, needed: Right) -> bool {
-        self == needed || self == Right::Member || needed == Right::Watch
-    }
 }
 
 impl Message {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use retune_graph::{Graph, Program};
-use retune_net::{Limits, Listener, Right, Security, Switchboard, Traffic};
+use retune_net::{Limits, Listener, Security, Switchboard, Traffic};
 use retune_protocol::{Link, Machine, Message, Net, Time};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -45,13 +45,7 @@ impl Links {
     }
 
     pub fn listen(&mut self, listener: Listener) {
-        self.board.listen(listener, Link::Caller, |message| match message.right() {
-            retune_protocol::Right::Watch => Right::Watch,
-            retune_protocol::Right::Feed => Right::Feed,
-            retune_protocol::Right::Read => Right::Read,
-            retune_protocol::Right::Control => Right::Control,
-            retune_protocol::Right::Member => Right::Member,
-        });
+        self.board.listen(listener, Link::Caller, Message::right);
     }
 
     pub fn clock(&self) -> Clock {
