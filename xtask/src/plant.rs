@@ -78,7 +78,7 @@ const BUGS: &[Bug] = &[
                 let reading = self.reading.as_mut()?;
                 let first = reading.delivered.checked_sub(1)?;
                 let again = Delivery { first, count: 1, bytes: body, epoch: 0 };
-                reading.ready.push(now, self.up.view(), Position(u64::MAX), again);
+                reading.ready.push(self.up.now, self.up.view(), Position(u64::MAX), again);
                 None
             })",
     },

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_buffer::Buffer;
 use retune_compiler::NodeId;
-use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId, gather};
+use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId};
 
 use crate::block::checksum;
+use crate::client::Client;
 use crate::failure::{Failure, check_run, find_endpoint};
 use crate::frames::input_width;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook, Running};
+use crate::parcel::assemble;
 use crate::playout::Playout;
 use crate::pull::Puller;
 use crate::report::{ClientReport, ConsumerReport};
@@ -20,7 +21,7 @@ use crate::request::{Reply, Request};
 use crate::route::Origin;
 use crate::uplink::Uplink;
 use crate::view::{RunId, SourceEntry, View};
-use crate::{Link, Machine, Message, Net, Time};
+use crate::{Message, Time};
 
 const MOST_ASKS: usize = 32768;
 /// After a stage has failed, outputs from before the failure get this long to stop coming.
@@ -283,7 +284,7 @@ impl Consumer {
         }
     }
 
-    fn report(&self) -> Option<ConsumerReport> {
+    fn progress(&self) -> Option<ConsumerReport> {
         let (reading, run) = (self.reading.as_ref()?, self.up.outlook.run.as_ref()?);
         let subscription = self.subscription.clone()?;
         self.failure.is_none().then(|| ConsumerReport {
@@ -296,17 +297,6 @@ impl Consumer {
             waiting: self.puller.waiting(&self.up),
             silent: self.up.peers.accused(self.up.now),
         })
-    }
-
-    fn digest(&mut self) {
-        if self.failure.is_none()
-            && let Err(failure) = check_run(&self.up, &mut self.run)
-        {
-            self.fail(failure);
-        }
-        while let Some(news) = self.up.news.pop_front() {
-            self.puller.hear(&mut self.up, &news);
-        }
     }
 
     fn fail(&mut self, failure: Failure) {
@@ -346,12 +336,7 @@ impl Reading {
             let epoch = here().map(|&(_, epoch)| epoch).max().expect("there are parts");
             let name = Name { stream: self.stream, tokens: self.delivered..end, region: self.region.clone() };
             let parts: Vec<Part> = here().map(|(part, _)| part.clone()).collect();
-            let bytes = parts[0].stretch(&name).unwrap_or_else(|| {
-                let mut buffer =
-                    Buffer::new(name.elements() * (parts[0].bytes.len() / parts[0].name.elements()));
-                gather(&parts, &name, &mut buffer);
-                buffer.freeze()
-            });
+            let bytes = assemble(&parts, &name);
             let delivery = Delivery { first: self.delivered, count: name.token_count(), bytes, epoch };
             self.ready.push(up.now, up.view(), run.graph.position_of(self.stream, self.delivered), delivery);
             let used: Vec<u64> = self.parts.range(..=self.delivered).map(|(&first, _)| first).collect();
@@ -367,13 +352,28 @@ impl Reading {
     }
 }
 
-impl Machine for Consumer {
-    type Effect = Net;
+impl Client for Consumer {
+    fn up(&self) -> &Uplink {
+        &self.up
+    }
 
-    fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
-        let message = self.up.receive(now, link, message);
-        self.digest();
-        if let (Link::Node(node), Some(Message::Answer { id, crc, epoch })) = (link, message)
+    fn up_mut(&mut self) -> &mut Uplink {
+        &mut self.up
+    }
+
+    fn digest(&mut self) {
+        if self.failure.is_none()
+            && let Err(failure) = check_run(&self.up, &mut self.run)
+        {
+            self.fail(failure);
+        }
+        while let Some(news) = self.up.news.pop_front() {
+            self.puller.hear(&mut self.up, &news);
+        }
+    }
+
+    fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
+        if let Message::Answer { id, crc, epoch } = message
             && let Some(((), parcel)) =
                 self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
             && let Some(reading) = &mut self.reading
@@ -382,36 +382,20 @@ impl Machine for Consumer {
         }
     }
 
-    fn lost(&mut self, now: Time, link: Link) {
-        self.up.lost(now, link);
-        self.digest();
-    }
-
-    fn tick(&mut self, now: Time) {
-        self.up.tick(now);
-        self.digest();
+    fn watch(&mut self) {
         self.puller.tick(&mut self.up);
-        if self.up.beat_is_due() {
-            self.up.beat_as_client(self.report().map_or(ClientReport::Nothing, ClientReport::Consumer));
-        }
     }
 
-    fn next_tick(&self) -> Time {
-        self.up.next_tick()
+    fn report(&mut self) -> ClientReport {
+        self.progress().map_or(ClientReport::Nothing, ClientReport::Consumer)
     }
 
-    fn poll(&mut self, now: Time) -> Option<Net> {
-        self.up.advance(now);
+    fn act(&mut self) {
         if self.up.out.is_empty()
             && self.failure.is_none()
             && let Err(failure) = self.advance()
         {
             self.fail(failure);
         }
-        self.up.out.pop_front()
-    }
-
-    fn address(&self, node: NodeId) -> Option<&str> {
-        self.up.address(node)
     }
 }

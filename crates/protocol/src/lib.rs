@@ -5,6 +5,7 @@
 
 mod awaited;
 pub mod block;
+mod client;
 mod consumer;
 pub mod controller;
 mod dice;

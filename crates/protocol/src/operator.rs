@@ -7,13 +7,13 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 use crate::block::{Hash, Item, Key, Label, TABLE_CHUNK};
+use crate::client::Client;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
-use crate::report::ClientReport;
 use crate::request::{Reply, Request};
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
-use crate::{Link, Machine, Message, Net, Time};
+use crate::{Link, Message, Time};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
 /// A node that has stored nothing for this long is passed over.
@@ -118,49 +118,36 @@ impl Operator {
     }
 }
 
-impl Machine for Operator {
-    type Effect = Net;
-
-    fn receive(&mut self, now: Time, link: Link, message: Message, _: Bytes) {
-        let (Some(message), Link::Node(node)) = (self.up.receive(now, link, message), link) else { return };
-        let (Message::Stored { label, .. } | Message::Refused { label, .. }) = message else { return };
-        let Some(upload) = self.uploads.get_mut(&label) else { return };
-        upload.sent.remove(&node);
-        match message {
-            Message::Stored { .. } => drop(upload.stored.insert(node)),
-            _ => drop(self.shunned.insert(node, now + RETRY)),
-        }
+impl Client for Operator {
+    fn up(&self) -> &Uplink {
+        &self.up
     }
 
-    fn lost(&mut self, now: Time, link: Link) {
-        self.up.lost(now, link);
+    fn up_mut(&mut self) -> &mut Uplink {
+        &mut self.up
     }
 
-    fn tick(&mut self, now: Time) {
-        self.up.tick(now);
-        if self.up.beat_is_due() {
-            self.up.beat_as_client(ClientReport::Nothing);
-        }
-    }
-
-    fn next_tick(&self) -> Time {
-        self.up.next_tick()
-    }
-
-    fn poll(&mut self, now: Time) -> Option<Net> {
-        self.up.advance(now);
+    fn digest(&mut self) {
         while let Some(news) = self.up.news.pop_front() {
             if let News::Lost(node) = news {
                 self.uploads.values_mut().for_each(|upload| _ = upload.sent.remove(&node));
             }
         }
+    }
+
+    fn hear(&mut self, node: NodeId, message: Message, _: Bytes) {
+        let (Message::Stored { label, .. } | Message::Refused { label, .. }) = message else { return };
+        let Some(upload) = self.uploads.get_mut(&label) else { return };
+        upload.sent.remove(&node);
+        match message {
+            Message::Stored { .. } => drop(upload.stored.insert(node)),
+            _ => drop(self.shunned.insert(node, self.up.now + RETRY)),
+        }
+    }
+
+    fn act(&mut self) {
         if self.up.out.is_empty() && !self.uploads.is_empty() {
             self.send_chunks();
         }
-        self.up.out.pop_front()
-    }
-
-    fn address(&self, node: NodeId) -> Option<&str> {
-        self.up.address(node)
     }
 }

@@ -7,21 +7,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_buffer::Buffer;
 use retune_compiler::NodeId;
-use retune_graph::{Name, Part, Writer, gather};
+use retune_graph::{Name, Part, Writer};
 
 use crate::block::{Hash, Key, checksum};
+use crate::client::Client;
 use crate::failure::{Failure, check_run};
 use crate::frames::frame_tokens;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
+use crate::parcel::assemble;
 use crate::pull::Puller;
-use crate::report::ClientReport;
 use crate::route::Origin;
 use crate::uplink::Uplink;
 use crate::view::RunId;
-use crate::{Link, Machine, Message, Net, Time};
+use crate::{Link, Message, Time};
 
 const CHUNKS_IN_FLIGHT: usize = 4;
 const FETCH_AGAIN: Duration = ms(1000);
@@ -81,11 +81,7 @@ impl Retriever {
             return Err(Failure::Refused(why));
         }
         let (name, parts) = self.stretches.remove(&ticket).expect("it was just seen");
-        Ok(Some(parts[0].stretch(&name).unwrap_or_else(|| {
-            let mut buffer = Buffer::new(run.graph.bytes(&name));
-            gather(&parts, &name, &mut buffer);
-            buffer.freeze()
-        })))
+        Ok(Some(assemble(&parts, &name)))
     }
 
     /// Asks for a version of a table, until its chunks are here. It is `Some(None)` if the nodes have let it go.
@@ -121,6 +117,16 @@ impl Retriever {
             }
         }
     }
+}
+
+impl Client for Retriever {
+    fn up(&self) -> &Uplink {
+        &self.up
+    }
+
+    fn up_mut(&mut self) -> &mut Uplink {
+        &mut self.up
+    }
 
     fn digest(&mut self) {
         if self.is_ready().is_err() {
@@ -130,56 +136,30 @@ impl Retriever {
             self.puller.hear(&mut self.up, &news);
         }
     }
-}
 
-impl Machine for Retriever {
-    type Effect = Net;
-
-    fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
-        let message = self.up.receive(now, link, message);
-        self.digest();
-        match (link, message) {
-            (Link::Node(node), Some(Message::Answer { id, crc, .. })) => {
+    fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
+        match message {
+            Message::Answer { id, crc, .. } => {
                 if let Some((ticket, parcel)) =
                     self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
                 {
                     self.stretches.entry(ticket).and_modify(|(_, parts)| parts.push(parcel.open()));
                 }
             }
-            (_, Some(Message::Fetched(item))) if item.label.describes(&body) => {
+            Message::Fetched(item) if item.label.describes(&body) => {
                 self.chunks.entry(item.label.key).and_modify(|chunk| *chunk = Chunk::Here(body));
             }
             _ => {}
         }
     }
 
-    fn lost(&mut self, now: Time, link: Link) {
-        self.up.lost(now, link);
-        self.digest();
-    }
-
-    fn tick(&mut self, now: Time) {
-        self.up.tick(now);
-        self.digest();
+    fn watch(&mut self) {
         self.puller.tick(&mut self.up);
-        if self.up.beat_is_due() {
-            self.up.beat_as_client(ClientReport::Nothing);
-        }
     }
 
-    fn next_tick(&self) -> Time {
-        self.up.next_tick()
-    }
-
-    fn poll(&mut self, now: Time) -> Option<Net> {
-        self.up.advance(now);
+    fn act(&mut self) {
         if self.up.out.is_empty() {
             self.fetch_chunks();
         }
-        self.up.out.pop_front()
-    }
-
-    fn address(&self, node: NodeId) -> Option<&str> {
-        self.up.address(node)
     }
 }

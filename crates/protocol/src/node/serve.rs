@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use retune_buffer::Buffer;
 use retune_compiler::NodeId;
 use retune_graph::{Name, Part};
 
@@ -11,6 +10,7 @@ use super::Node;
 use super::work::Made;
 use crate::block::{Key, checksum};
 use crate::frames::block_name;
+use crate::parcel::assemble;
 use crate::uplink::MYSELF;
 use crate::{Job, Link, Message, Via, Want};
 
@@ -221,9 +221,5 @@ impl Node {
 }
 
 fn cut_out(part: &Part, name: &Name) -> Bytes {
-    part.stretch(name).unwrap_or_else(|| {
-        let mut buffer = Buffer::new(part.bytes.len() / part.name.elements() * name.elements());
-        part.copy_into(name, &mut buffer);
-        buffer.freeze()
-    })
+    assemble(std::slice::from_ref(part), name)
 }

@@ -17,6 +17,7 @@ use retune_compiler::NodeId;
 use self::survey::Survey;
 use self::writer::{Identity, Writer};
 use crate::block::{Key, Refusal};
+use crate::client::Client;
 use crate::failure::{Failure, check_run, find_endpoint};
 use crate::frames::{input_width, source_token_bytes};
 use crate::outlook::{Build, Outlook};
@@ -25,7 +26,7 @@ use crate::request::{Reply, Request};
 use crate::rounds::Rounds;
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
-use crate::{Link, Machine, Message, Net, Packing, Time};
+use crate::{Message, Packing};
 
 /// What earlier incarnations left.
 #[derive(Clone, Debug)]
@@ -247,20 +248,15 @@ impl Source {
         }
         Ok(())
     }
+}
 
-    fn report(&mut self) -> ClientReport {
-        let (Phase::Writing(writer), None) = (&mut self.phase, &self.failure) else {
-            return ClientReport::Nothing;
-        };
-        ClientReport::Source(SourceReport {
-            run: writer.id.run,
-            source: writer.id.source,
-            incarnation: writer.id.incarnation,
-            acknowledged: writer.settled,
-            next_frame: writer.copies.next_frame,
-            puts: writer.copies.take_usage(),
-            silent: self.up.peers.accused(self.up.now),
-        })
+impl Client for Source {
+    fn up(&self) -> &Uplink {
+        &self.up
+    }
+
+    fn up_mut(&mut self) -> &mut Uplink {
+        &mut self.up
     }
 
     fn digest(&mut self) {
@@ -271,15 +267,8 @@ impl Source {
             }
         }
     }
-}
 
-impl Machine for Source {
-    type Effect = Net;
-
-    fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
-        let message = self.up.receive(now, link, message);
-        self.digest();
-        let (Some(message), Link::Node(node)) = (message, link) else { return };
+    fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
         match (message, &mut self.phase) {
             (
                 Message::Surveyed { incarnation, items, writing, damaged, receipt, first_frame },
@@ -314,37 +303,31 @@ impl Machine for Source {
         }
     }
 
-    fn lost(&mut self, now: Time, link: Link) {
-        self.up.lost(now, link);
-        self.digest();
-    }
-
-    fn tick(&mut self, now: Time) {
-        self.up.tick(now);
-        self.digest();
+    fn watch(&mut self) {
         if let Phase::Writing(writer) = &mut self.phase {
             writer.copies.watch(&mut self.up);
             self.rounds.tick(&mut self.up, |up| up.view().roster.serving().collect());
         }
-        if self.up.beat_is_due() {
-            let report = self.report();
-            self.up.beat_as_client(report);
-        }
     }
 
-    fn next_tick(&self) -> Time {
-        self.up.next_tick()
+    fn report(&mut self) -> ClientReport {
+        let (Phase::Writing(writer), None) = (&mut self.phase, &self.failure) else {
+            return ClientReport::Nothing;
+        };
+        ClientReport::Source(SourceReport {
+            run: writer.id.run,
+            source: writer.id.source,
+            incarnation: writer.id.incarnation,
+            acknowledged: writer.settled,
+            next_frame: writer.copies.next_frame,
+            puts: writer.copies.take_usage(),
+            silent: self.up.peers.accused(self.up.now),
+        })
     }
 
-    fn poll(&mut self, now: Time) -> Option<Net> {
-        self.up.advance(now);
+    fn act(&mut self) {
         if std::mem::take(&mut self.stirred) && self.failure.is_none() {
             self.failure = self.advance().err();
         }
-        self.up.out.pop_front()
-    }
-
-    fn address(&self, node: NodeId) -> Option<&str> {
-        self.up.address(node)
     }
 }
