@@ -72,6 +72,10 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | A deposed leader had missed the start of a run, and still answered | a consumer was told that its program was stopped | a leader of an older term is hung up on |
 | A switch that stops the world came one unit after another switch, with no output between the cuts | the oldest plan was never retired, and the run hung; 1 in 48,000 | it is retired once drained, if any later plan is held |
 | A node at the root of the tables' tree had refused an upload, and waited for it all the same | output reached the new version first, and stalled for 0.5 s | it fetches at once a version that has its position |
+| One source ended its input early, and another input carried the floor past that end | a longer source's surplus was dropped and acknowledged, against promise 1; 1 in 48,000 | it is refused, and so is a new incarnation, since nothing shows how far the last one got |
+| `status` spoke of the controller's draft | it said "idle, no single copies" of a `stop` that was never committed | it speaks of the committed view |
+| A subscription did not say which slice it read | a plan that joined the slices waited for the state of the rest, and that state's catching up kept the reader's task from memory; stalls of up to 3 s in 15 of 400 runs of one program | the slice is in the view, `awaited.rs` follows it shard by shard, and each shard with state is admitted by itself; none in 1,000 |
+| Every silence of 0.2 s set a stand-in for state going from the snapshot. Its needs sent those before it back too, and the waits for them set more going | with little memory, exact output that crawled; 3 of 120 runs of one scenario | see below |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an
@@ -87,9 +91,32 @@ scenarios, and all but one were the three real stalls above. The last of the eas
 spacing, is gone too: without it 3,000 calm scenarios failed no more often. Nor does a rotten copy on another node
 count towards two any more when a block is freed. An acknowledgement still counts a copy that has rotted since its sync.
 
-Against slow recovery we also tried calling off stand-ins for state once the silent node spoke again, and waiting
-300 ms longer before asking them. Over 144 runs of two hard scenarios the first changed 3 failures to 2, where thinned
-carry changed 7 to 2. The second, over 72 runs, was no quicker. Neither was kept.
+## Slow recovery
+
+Thinned carry made the crawl rarer, and we took what was left for a want of memory. It was stand-ins. Runs of seed 3015's
+scenario that missed the deadline:
+
+| a task with state gets a stand-in | failed |
+|---|--:|
+| after 0.2 s of silence, or 8 s without an answer (as it was) | 3 of 120 |
+| after 0.2 s of silence only | 3 of 120 |
+| when the link is lost, or after 8 s without an answer | 0 of 120 |
+| after 1 s of silence, or 8 s without an answer | 1 of 240 |
+| after 1.5 s of silence, or 8 s without an answer | 2 of 240 |
+| after 1 s of silence only | 0 of 240 |
+
+We took the last, with 60 s without an answer as a last resort. The 8 s had never been of use: they moved one unit at a
+time. The price is that output with state now waits 1 s for a node that loses its power or hangs, where it waited 0.2 s.
+A killed process closes its links, and is replaced at once as before. Calling off stand-ins once the node spoke again had
+changed 3 failures in 144 to 2, and waiting 0.5 s had changed nothing.
+
+## Where the simulator was wrong
+
+It took an older incarnation's lone block with the same bytes for a third copy, which the cluster rightly does not trust, and
+so destroyed both true ones (9705). Such a block now counts only if it is on two nodes. Over 400 runs of that scenario 262
+disks are destroyed, as before.
+
+Our first cure for `status` made it wait for the commit. Then it said nothing while the control store hung, which is when it is wanted.
 
 ## Planted bugs
 
@@ -110,18 +137,5 @@ four of them (22645, 25215, 38283 and 41617) no longer failed on the next build,
 
 ## Still open
 
-- **A stall for the reader of a slice** (23737, 614 ms). The controller sees which outputs are read, but not which
-  slices. If nobody reads the rest, its state lags, and a plan that joins the slices must wait for it. This breaks
-  promise 3. The cure would be for consumers to report their slices to `controller/stalls.rs`.
-- **Slow recovery** (3015). With little memory, long network delays and no snapshot yet, a chain of stateful pieces
-  still evicts and recomputes, and stand-ins add to it. Output is exact but crawls. The seed passes on later commits
-  by chance alone.
-- **Input beyond the end is acknowledged unstored** (49108). Once the floor has passed the end that the shortest
-  source set, a longer source's surplus before the floor is dropped and acknowledged. No output can need it, but by
-  its letter promise 1 does not allow that.
-- **Status may run ahead of the store** (22854). While a `stop` was not yet committed, it said "idle", with no single
-  copies, though the committed run had a table on one node.
-- **The simulator can destroy both copies** (9705). It takes an older incarnation's block with the same bytes for a
-  third copy, which the cluster rightly does not trust. Output then waits, and status says for what.
 - A damaged, unacknowledged block together with a node that never returns holds a restarted source until that node is
   forgotten. This is read from the code; no seed has shown it.

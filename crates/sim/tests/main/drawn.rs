@@ -30,6 +30,13 @@ fn a_thousand_nodes_keep_every_promise() {
 }
 
 #[test]
+fn a_circuit_keeps_every_promise_under_faults() {
+    // The fewest nodes that have one, so that losing a node also takes it away, and a few more.
+    let tally = holds(2..18, |seed| Scenario::draw(seed, Some(if seed < 8 { 65 } else { 72 })));
+    assert!(tally.disks_destroyed > 0 && tally.seeds_with_a_fault_in_a_switch > 4);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(holds(24..48, draw), holds(24..48, draw));
 }
