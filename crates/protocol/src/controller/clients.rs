@@ -39,7 +39,7 @@ impl Controller {
         })
     }
 
-    pub(super) fn watch(&mut self, report: &ClientReport) {
+    pub(super) fn watch(&mut self, report: &ClientReport, version: u64) {
         match report {
             ClientReport::Source(source)
                 if self
@@ -53,7 +53,7 @@ impl Controller {
                 self.measure_source(source);
             }
             ClientReport::Consumer(consumer) if self.view().run_id() == Some(consumer.run) => {
-                self.confirm(&consumer.subscription, consumer.output, consumer.confirmed);
+                self.confirm(&consumer.subscription, consumer.output, consumer.confirmed, version);
             }
             _ => {}
         }
@@ -180,21 +180,28 @@ impl Controller {
                 "output {from} is gone: all before {oldest} were confirmed, and their input was released"
             ));
         }
+        let since = self.log.next();
         let subscriptions = edit!(self, subscriptions);
         match old {
             Some(old) => {
-                subscriptions[old] = Subscription { name, output, slice, confirmed: confirmed.min(from) }
+                subscriptions[old] =
+                    Subscription { name, output, slice, since, confirmed: confirmed.min(from) }
             }
-            None => subscriptions.push(Subscription { name, output, slice, confirmed: from }),
+            None => subscriptions.push(Subscription { name, output, slice, since, confirmed: from }),
         }
         Ok(Some(Reply::Subscribed { from }))
     }
 
-    pub(super) fn confirm(&mut self, name: &str, output: usize, confirmed: u64) {
-        let is_behind =
-            |old: &Subscription| old.name == name && old.output == output && old.confirmed < confirmed;
-        if let Some(index) = self.view().subscriptions.iter().position(is_behind) {
+    /// `version` is that of the sender's view. Returns false if it is too old to be believed.
+    pub(super) fn confirm(&mut self, name: &str, output: usize, confirmed: u64, version: u64) -> bool {
+        let mut subscriptions = self.view().subscriptions.iter().enumerate();
+        let Some((index, old)) = subscriptions.find(|(_, it)| it.name == name && it.output == output) else {
+            return true;
+        };
+        let is_believed = version >= old.since;
+        if is_believed && old.confirmed < confirmed {
             edit!(self, subscriptions)[index].confirmed = confirmed;
         }
+        is_believed
     }
 }

@@ -95,6 +95,8 @@ struct Caller {
 
 struct Client {
     heard: Time,
+    /// Of the view that it had then.
+    version: u64,
     report: ClientReport,
 }
 
@@ -248,8 +250,8 @@ impl Machine for Controller {
             }
             Message::Watch { have, report } => {
                 self.greet(link, have);
-                self.watch(&report);
-                self.clients.insert(link, Client { heard: self.now, report });
+                self.watch(&report, have.version);
+                self.clients.insert(link, Client { heard: self.now, version: have.version, report });
                 self.tell(link);
             }
             Message::Request { id, request } => {

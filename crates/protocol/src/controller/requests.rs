@@ -74,8 +74,8 @@ impl Controller {
             }
             Request::Confirm { run, name, output, confirmed } => {
                 self.current(Some(run))?;
-                self.confirm(&name, output, confirmed);
-                DONE
+                let version = self.clients.get(&pending.link).map_or(0, |client| client.version);
+                Ok(self.confirm(&name, output, confirmed, version).then_some(Reply::Done))
             }
             Request::Unsubscribe { name } => {
                 edit!(self, subscriptions).retain(|subscription| subscription.name != name);
@@ -129,7 +129,13 @@ impl Controller {
             .collect();
         *edit!(self, subscriptions) = subscriptions
             .into_iter()
-            .map(|(name, output)| Subscription { name, output, slice: Slice::default(), confirmed: 0 })
+            .map(|(name, output)| Subscription {
+                name,
+                output,
+                slice: Slice::default(),
+                since: 0,
+                confirmed: 0,
+            })
             .collect();
         edit!(self, plans).tune = tune;
         self.log.draft.refresh();

@@ -145,6 +145,8 @@ pub struct Subscription {
     pub output: usize,
     /// What its last consumer asked for.
     pub slice: Slice,
+    /// The version in which that one took it up. It may have gone back, so confirmations from before do not count.
+    pub since: u64,
     /// Every token before this is safe with its consumer.
     pub confirmed: u64,
 }
