@@ -242,6 +242,7 @@ impl Node {
             || view.placements.changed != old.placements.changed
         {
             self.repair.review(&self.up, &self.holdings);
+            self.work.forget_passed_over(&self.up);
         }
         if is_new_run || view.tables.changed != old.tables.changed {
             self.tables.take_stock(&self.up, &self.holdings);
@@ -331,8 +332,13 @@ impl Node {
 
     /// Blocks stay in memory with whatever tasks and results leave of the budget.
     fn keep_to_budget(&mut self) {
-        let free = self.room().saturating_sub(self.work.bytes() + self.holdings.writing_bytes);
-        self.results.shrink(free.clamp(self.room() / 10, self.room() * 3 / 10));
+        let (room, busy) = (self.room(), self.work.bytes() + self.holdings.writing_bytes);
+        // Results keep a tenth, unless the oldest tasks of several plans, which are always admitted, need that too.
+        self.results.shrink(
+            (room + room / 10)
+                .saturating_sub(busy)
+                .min(room.saturating_sub(busy).clamp(room / 10, room * 3 / 10)),
+        );
         for frame in self.work.take_spent_frames() {
             self.holdings.uncache_frames(frame..frame + 1);
         }

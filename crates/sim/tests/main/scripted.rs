@@ -94,6 +94,8 @@ fn a_controller_that_has_forgotten_tells_no_source_that_the_stream_is_empty() {
 fn nobody_waits_for_a_holder_that_a_new_placement_has_passed_over() {
     // A switch at the very start, before the controller knows how far the sources have got.
     holds(0..1, |_| Scenario::draw(19_081, None));
+    // Here the holder has finished, and said so, a moment before it is passed over.
+    holds(3336..3337, |seed| Scenario::draw(seed, None));
     holds(0..40, |seed| {
         let mut scenario = Scenario::without_faults(seed, Some(8), true);
         scenario.programs.truncate(1);
@@ -196,4 +198,22 @@ fn the_reader_of_a_slice_does_not_wait_for_the_state_of_the_rest() {
     // Under a backlog. A new plan joins the slices, or the rest catches up for a snapshot on the reader's node.
     let scenario = Scenario::draw(23_737, None);
     holds(280..360, |seed| varied(&scenario, seed));
+}
+
+#[test]
+fn a_dead_consumers_late_confirmation_does_not_undo_its_successors_place() {
+    // The controller hears the old one again only when the new one has begun further back.
+    let target = Target::Consumer(0);
+    let faults = [
+        (500, Fault::CutLink(target, Target::Leader, ms(1500))),
+        (1810, Fault::Crash { target, has_power: true, disk: Return::Intact, duration: ms(100) }),
+        (1950, Fault::StopReading(0, ms(1000))),
+    ];
+    holds(0..16, |seed| script(2 * seed, 3, &faults));
+}
+
+#[test]
+fn results_give_way_when_three_plans_with_state_fill_a_nodes_memory() {
+    let scenario = Scenario::draw(25_215, None);
+    holds(25_210..25_220, |seed| varied(&scenario, seed));
 }

@@ -62,10 +62,25 @@ impl Work {
             Stand::Claimed { left_ms } => {
                 Hint { claimed_until: now + LEASE, claimant: Some(by), due: now + ms(left_ms.into()), ..open }
             }
-            Stand::Done => Hint { claimed_until: now + DONE_LEASE, is_spare: false, is_done: true, ..open },
+            Stand::Done => Hint {
+                claimed_until: now + DONE_LEASE,
+                claimant: Some(by),
+                is_spare: false,
+                is_done: true,
+                ..open
+            },
         };
         self.hints.insert(job, hint);
         self.stirred.insert(job);
+    }
+
+    /// Nobody asks a holder that a new placement has passed over, so its claims and its results hold us off no longer.
+    pub fn forget_passed_over(&mut self, up: &Uplink) {
+        let is_void = |job: &Job, hint: &mut Hint| {
+            let home = self.entries.get(job).and_then(|entry| entry.home.as_ref());
+            home.zip(hint.claimant).is_some_and(|(home, by)| !up.outlook.candidates(home.frame).contains(&by))
+        };
+        self.stirred.extend(self.hints.extract_if(.., is_void).map(|(job, _)| job));
     }
 
     /// Whether we have claimed the task too, and should be the one to keep it.
