@@ -1,0 +1,53 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and what failed.
+Figures are those of the day and the machine that each file names. [docs/performance.md](../docs/performance.md) has the present ones,
+and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
+
+## Programs and their arithmetic
+
+- [The program file](program-file.md): a tree of values that keep their places, so that every error points at a line.
+- [The general stages](general-stages.md): one definition that takes a batch is both the reference and the kernel.
+- [Written stages](written-stages.md): a function is written for one lane, so its independence cannot be false.
+- [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
+- [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.
+- [The Python package](python-package.md): flat bytes cross the boundary, and one checker serves files and scripts.
+
+## Plans
+
+- [Naming tasks](tasks.md): work back from what a unit must make, and prove that no tasks wait in a cycle.
+- [The schedule inside a piece](schedule.md): tiles count firings, and buffers are not rings.
+- [Making plans](planning.md): fuse the heaviest streams first, and bisect on the rate for shares.
+
+## Keeping input
+
+- [One content for ever](one-content-for-ever.md): how a restarted source is kept from contradicting what was acknowledged.
+- [The block store](block-store.md): direct I/O from recycled buffers, with one sync for each group of blocks.
+- [What a byte costs on the wire](network.md): no copies, few wake-ups, and the price of encryption.
+- [Who sends the second copy](forwarding.md): the source does, since forwarding lost on real links.
+- [The gateway](gateway.md): one process decides once what arrived, and its decision is input.
+
+## Changing a running cluster
+
+- [State by name](state-by-name.md): one definition, the carry, serves switches, crashes and the floor.
+- [The switch](switch.md): four reasons for a stall that have nothing to do with the handover.
+- [Switches with hundreds of nodes](hundreds-of-nodes.md): standing requests were the load, and not handshakes.
+- [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
+- [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
+- [The tuner](tuner.md): shares follow the present, and switches go by what a node can be depended on for.
+
+## Processes
+
+- [The control store](control-store.md): election, fencing and the version are one compare-and-swap, with no leases.
+- [The node and the local cluster](node-and-local-cluster.md): which threads a node has, and how a cluster runs on one machine.
+- [Watching](watching.md): the web server is an ordinary client.
+
+## How we know
+
+- [The simulator](simulator.md): production state machines under seeded faults, and the bugs that it found.
+- [The harness](harness.md): a load that is never the bottleneck, and faults from outside.
+- [Failures on real processes](failures.md): what the simulator could not see.
+- [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.
+- [The baseline](baseline.md): the first whole version, against which later ones are measured.
+- [On real machines](real-machines.md): rates and faults beyond one host.
+- [Against Apache Flink](flink.md): the same kernels and cores under another runtime.
