@@ -73,7 +73,7 @@ impl Client {
 fn history(graph: &Graph, view: &View) -> History {
     let run = view.run.as_ref().expect("the view has a run");
     History {
-        run: format!("{:016x}", run.id.0),
+        run: run.id.to_string(),
         program: run.program.file.clone(),
         defines: run.program.defines.clone(),
         horizon: run.lead.map(|_| view.marks.horizon),

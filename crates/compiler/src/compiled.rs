@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use retune_graph::{Graph, Name, Position, Slice, StreamId, Writer};
+use retune_graph::{Graph, Name, Position, Slice, StreamId};
 
 use crate::circuit::scatter;
 use crate::{Circuit, Crew, NodeId, Plan, PlanError, Shard, TaskId, check, links, waits};
@@ -38,10 +38,8 @@ impl Compiled {
         plan.pieces.iter().try_for_each(|piece| check::piece(&graph, piece))?;
         let order = waits::order(&graph, &plan, &piece_of_stage)?;
 
-        let writers = graph.streams.iter().map(|stream| match stream.writer {
-            Writer::Input(_) => None,
-            Writer::Stage(stage) | Writer::State(stage) => Some(piece_of_stage[stage.0]),
-        });
+        let writers = (0..graph.streams.len())
+            .map(|stream| check::writer(&graph, StreamId(stream)).map(|stage| piece_of_stage[stage.0]));
         let pieces = plan.pieces.iter().map(|piece| {
             let shares = piece.crew.teams().iter().scan(0, |sum, team| {
                 *sum += u64::from(team.share);

@@ -98,23 +98,12 @@ impl Layout {
         Layout { launcher: words.into_iter().map(Into::into).collect(), ..self }
     }
 
-    /// Lays out one more node, without starting it.
-    pub fn add_node(&mut self) -> Result<Process> {
-        let wish = Wish { nodes: self.saved.nodes.len() + 1, ..Wish::default() };
-        self.saved = Layout::create(&self.dir, &wish)?.saved;
-        Ok(self.node(wish.nodes - 1))
-    }
-
     pub fn dir(&self) -> &Path {
         &self.dir
     }
 
     pub fn cluster_file(&self) -> PathBuf {
         self.dir.join("cluster.toml")
-    }
-
-    pub fn allowance(&self) -> Allowance {
-        self.saved.allowance
     }
 
     /// Members of etcd, then controllers, then nodes. They may be started in any order.

@@ -121,9 +121,10 @@ mod tests {
         let words = |layout: &Layout| layout.processes().into_iter().map(|it| it.words).collect::<Vec<_>>();
         let first =
             words(&Layout::create(dir.path(), &Wish { nodes: 3, etcd: true, ..Wish::default() }).unwrap());
-        let mut again = Layout::create(dir.path(), &Wish { nodes: 2, ..Wish::default() }).unwrap();
+        let again = Layout::create(dir.path(), &Wish { nodes: 2, ..Wish::default() }).unwrap();
         assert_eq!((first.len(), &first), (9, &words(&again)));
-        assert_eq!(again.add_node().unwrap().name, "node3");
+        let grown = Layout::create(dir.path(), &Wish { nodes: 4, ..Wish::default() }).unwrap();
+        assert_eq!(grown.processes().last().unwrap().name, "node3");
         assert_eq!(first, words(&Layout::open(dir.path()).unwrap())[..9]);
     }
 

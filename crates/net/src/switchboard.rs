@@ -145,11 +145,6 @@ where
         }
     }
 
-    /// What the peer on an open link may do.
-    pub fn right(&self, link: L) -> Option<Right> {
-        self.open.get(&link).map(|open| open.connection.right)
-    }
-
     /// Each open link, since it opened.
     pub fn links(&self) -> impl Iterator<Item = (L, Traffic)> {
         let connections = self.open.values().map(|open| &open.connection);

@@ -40,7 +40,7 @@ use bytes::Bytes;
 pub use lock::Lock;
 pub use memo::Memo;
 pub use recover::Found;
-pub use store::{Reader, Store, Usage};
+pub use store::{Reader, Store};
 
 pub const MAX_LABEL: usize = 128;
 

@@ -46,13 +46,6 @@ pub struct Reader {
     places: Arc<Mutex<BTreeMap<Label, Place>>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Usage {
-    pub records: usize,
-    /// What counts against the allowance: payloads in whole pages, and the journal.
-    pub bytes: u64,
-}
-
 impl Store {
     /// Opens or creates the store in `dir`, which it locks. Its file never grows beyond `allowance` bytes, or
     /// the 256 KiB of an empty one. The journal takes about 1% of that, and more if records are tiny.
@@ -93,11 +86,6 @@ impl Store {
 
     pub fn read(&self, label: &[u8]) -> Result<Record> {
         self.reader.read(label)
-    }
-
-    pub fn usage(&self) -> Usage {
-        let bytes = (self.live_pages + pages(&self.head.extents)) * PAGE as u64;
-        Usage { records: self.reader.places().len(), bytes }
     }
 
     /// Writes a group of records, and returns once all are synced. A record replaces any with its label.

@@ -71,7 +71,7 @@ pub async fn submit(site: Site, body: Bytes) -> Answer {
     let (loaded, options) = block_in_place(|| parse::<Submission>(&body)?.load())?;
     drop(body);
     let run = site.client()?.submit(&loaded, options).await?;
-    Ok(Json(json!({ "run": format!("{:016x}", run.0) })))
+    Ok(Json(json!({ "run": run.to_string() })))
 }
 
 pub async fn stop(site: Site) -> Answer {

@@ -1,11 +1,10 @@
 //! `retune check`
 
-use std::io::Write;
-
-use miette::{IntoDiagnostic, Result};
+use miette::Result;
 use retune_graph::TableId;
 
 use crate::program::ProgramArgs;
+use crate::text::print;
 
 #[derive(clap::Args)]
 pub struct Check {
@@ -22,6 +21,6 @@ impl Check {
         {
             loaded.table(table)?;
         }
-        write!(std::io::stdout(), "{} is valid\n\n{}", loaded.program.file, loaded.graph).into_diagnostic()
+        print(&format!("{} is valid\n\n{}", loaded.program.file, loaded.graph))
     }
 }

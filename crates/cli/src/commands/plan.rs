@@ -1,13 +1,14 @@
 //! `retune plan`
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use miette::{IntoDiagnostic, Result, WrapErr};
 use retune_compiler::{Compiled, Layout, Machine, Machines, NodeId, Proposal, best_where};
 
+use super::switch::read_plan;
 use crate::program::ProgramArgs;
+use crate::text::print;
 use crate::units::{bytes, rate};
 
 #[derive(clap::Args)]
@@ -52,13 +53,11 @@ impl Plan {
         let machines = self.machines()?;
         let (heading, proposal) = match &self.from {
             Some(path) => {
-                let plan = std::fs::read_to_string(path).into_diagnostic().and_then(|text| {
-                    let plan = retune_compiler::Plan::parse(&text, &graph).into_diagnostic()?;
-                    Compiled::new(graph.clone(), plan)
-                        .and_then(|plan| Proposal::of(plan, &machines))
-                        .into_diagnostic()
-                });
-                (path.display().to_string(), plan.wrap_err_with(|| format!("cannot use {}", path.display()))?)
+                let proposal = Compiled::new(graph.clone(), read_plan(path, &graph)?)
+                    .and_then(|plan| Proposal::of(plan, &machines))
+                    .into_diagnostic()
+                    .wrap_err_with(|| format!("cannot use {}", path.display()))?;
+                (path.display().to_string(), proposal)
             }
             None => {
                 let layouts = self.layout.map_or(Layout::ALL.to_vec(), |layout| vec![layout]);
@@ -74,8 +73,7 @@ impl Plan {
                 .into_diagnostic()
                 .wrap_err_with(|| format!("cannot write {}", path.display()))?;
         }
-        let text = if self.dot { proposal.compiled.dot() } else { format!("{heading}\n\n{proposal}") };
-        std::io::stdout().write_all(text.as_bytes()).into_diagnostic()
+        print(&if self.dot { proposal.compiled.dot() } else { format!("{heading}\n\n{proposal}") })
     }
 
     fn machines(&self) -> Result<Machines> {

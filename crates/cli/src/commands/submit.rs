@@ -57,7 +57,7 @@ impl Submit {
         };
         cluster.with_client(async |client| match waiting(&client, client.submit(&loaded, options)).await {
             Err(retune_client::Error::Program(diagnostic)) => bail!(*diagnostic),
-            result => result.map(|run| println!("run {:016x} has started", run.0)).into_diagnostic(),
+            result => result.map(|run| println!("run {run} has started")).into_diagnostic(),
         })
     }
 }

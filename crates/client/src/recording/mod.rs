@@ -55,7 +55,7 @@ impl Recording {
         let (run, graph) = client.run().await?;
         let (index, whole) = find_output(&graph, output)?;
         check_slice(whole, &options.slice)?;
-        let (run, slice) = (format!("{:016x}", run.0), options.slice.clone());
+        let (run, slice) = (run.to_string(), options.slice.clone());
         let target = match format {
             Format::Npy => Target::Npy(path.into(), whole.sliced(&slice)),
             Format::Filterbank(observation) => {
@@ -93,7 +93,7 @@ impl Recording {
                 (consumer, sink, first)
             }
         };
-        if format!("{:016x}", consumer.run().0) != run {
+        if consumer.run().to_string() != run {
             return Err(retune_protocol::Failure::Stopped.into());
         }
         Ok(Recording { consumer, sink, first, _lock: Some(lock) })

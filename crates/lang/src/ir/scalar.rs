@@ -116,7 +116,7 @@ impl Type {
         }
     }
 
-    pub fn of_tokens() -> impl Iterator<Item = Type> {
+    fn of_tokens() -> impl Iterator<Item = Type> {
         ELEMS.into_iter().map(|(_, scalar, complex)| Type { scalar, complex })
     }
 

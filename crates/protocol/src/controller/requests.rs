@@ -121,7 +121,7 @@ impl Controller {
         if self.view().roster.serving().count() < 2 {
             return Err("input is kept on two nodes, and fewer than two are up".into());
         }
-        tracing::info!(run = format!("{:016x}", run.id.0), program = run.program.file, "submitted");
+        tracing::info!(run = run.id.to_string(), program = run.program.file, "submitted");
         *edit!(self, run) = Some(run);
         *edit!(self, tables) = tables
             .into_iter()

@@ -116,7 +116,7 @@ impl Controller {
         });
         let subscriptions: Vec<SubscriptionStatus> = subscriptions.collect();
         RunStatus {
-            id: format!("{:016x}", run.id.0),
+            id: run.id.to_string(),
             program: settings.program.file.clone(),
             frame: graph.frame,
             ingested: view.marks.ingested.0,
