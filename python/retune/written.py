@@ -65,7 +65,8 @@ class Stage:
                 if _is_own_function(value):
                     if value.__name__ != name:
                         raise ProgramError(f"a stage must call {value.__name__} by that name, not as {name}")
-                    pending += [value] * (name not in functions)
+                    if name not in functions:
+                        pending.append(value)
                 elif (literal := _literal(value)) not in (None, name):
                     if constants.setdefault(name, str(literal)) != literal:
                         raise ProgramError(

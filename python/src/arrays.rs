@@ -1,5 +1,5 @@
 //! Bytes between NumPy and Rust.
-#![allow(unsafe_code)]
+#![allow(unsafe_code)] // NumPy lends us its buffers.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -11,7 +11,11 @@ pub fn narrow(estimate: f64, mut holds: impl FnMut(f64) -> Result<bool>) -> Resu
     let (mut held, mut failed) = (None::<f64>, None::<f64>);
     let (mut rate, mut stride) = (0.92 * estimate, 1.1);
     for _ in (0..MOST_TRIES).filter(|_| estimate > 0.0) {
-        *(if holds(rate)? { &mut held } else { &mut failed }) = Some(rate);
+        if holds(rate)? {
+            held = Some(rate);
+        } else {
+            failed = Some(rate);
+        }
         rate = match (held, failed) {
             (Some(held), Some(failed)) if failed / held <= RESOLUTION => break,
             (Some(held), Some(failed)) => (held * failed).sqrt(),

@@ -67,9 +67,11 @@ pub(super) fn start(
         fail(Some(io::Error::other("the listening thread has panicked")));
         let mut receiver = Receiver::new(settings, first);
         let outcome = listen(socket, &mut receiver, &sender, &shared, obeys_stop);
-        while let Some(last) = receiver.settle(Duration::MAX)
-            && sender.blocking_send(last).is_ok()
-        {}
+        while let Some(last) = receiver.settle(Duration::MAX) {
+            if sender.blocking_send(last).is_err() {
+                break;
+            }
+        }
         shared.publish(&receiver);
         fail(outcome.err());
     });
@@ -90,8 +92,11 @@ fn listen(
         receiver.follow(batch.now, shared.others.load(Relaxed));
         while sender.capacity() > 0
             && let Some(settled) = receiver.settle(batch.now)
-            && sender.try_send(settled).is_ok()
-        {}
+        {
+            if sender.try_send(settled).is_err() {
+                break;
+            }
+        }
         shared.publish(receiver);
         if sender.is_closed() || (obeys_stop && receiver.has_stopped(batch.now)) {
             return Ok(());

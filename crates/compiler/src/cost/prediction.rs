@@ -182,7 +182,7 @@ fn bisect(mut high: f64, is_below: impl Fn(f64) -> bool) -> (f64, f64) {
     let mut low = 0.0;
     for _ in 0..30 {
         let middle = f64::midpoint(low, high);
-        *(if is_below(middle) { &mut low } else { &mut high }) = middle;
+        (low, high) = if is_below(middle) { (middle, high) } else { (low, middle) };
     }
     (low, high)
 }

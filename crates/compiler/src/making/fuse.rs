@@ -47,7 +47,12 @@ impl<'a> Groups<'a> {
             pairs.extend(readers.windows(2).map(|pair| (pair[0], pair[1])));
         }
         // One merge can clear the way for another that was refused.
-        while pairs.iter().filter(|&&(a, b)| self.join(a, b, &wanted)).count() > 0 {}
+        let mut merged = true;
+        while std::mem::take(&mut merged) {
+            for &(a, b) in &pairs {
+                merged |= self.join(a, b, &wanted);
+            }
+        }
     }
 
     /// Merges the groups of two stages, unless that would make an unsound plan or `wanted` objects.

@@ -167,12 +167,15 @@ impl Window {
                 is_used |= has_room && self.put(first, column, samples);
             }
         }
-        *match (is_used, has_room) {
-            (true, _) => &mut counts.heaps,
-            (_, false) => &mut counts.overflowed,
-            _ if positions.end <= self.settled => &mut counts.late,
-            _ => &mut counts.repeated,
-        } += 1;
+        if is_used {
+            counts.heaps += 1;
+        } else if !has_room {
+            counts.overflowed += 1;
+        } else if positions.end <= self.settled {
+            counts.late += 1;
+        } else {
+            counts.repeated += 1;
+        }
     }
 
     /// The youngest frame gives way, or else strays from the future could fill the buffer for good.

@@ -154,7 +154,7 @@ impl<'a> Loop<'a> {
         let mut short = enough / 2;
         while enough - short > 1 {
             let middle = short.midpoint(enough);
-            *(if lives(middle) { &mut enough } else { &mut short }) = middle;
+            (short, enough) = if lives(middle) { (short, middle) } else { (middle, enough) };
         }
         Some(enough)
     }

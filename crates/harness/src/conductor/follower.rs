@@ -82,10 +82,12 @@ impl<'a> Follower<'a> {
         let overdue =
             |role| (now - DEADLINE).min(load.window().end) - (now - self.lag(role, now)).max(load.warm_up);
         let tolerated = 0.01 * load.hold * self.trial.job.consumers.len() as f64;
-        match () {
-            () if overdue(Role::Source) > 0.1 => Some("acknowledgements fell behind"),
-            () if overdue(Role::Consumer) > 0.1 + tolerated => Some("output fell behind"),
-            () => None,
+        if overdue(Role::Source) > 0.1 {
+            Some("acknowledgements fell behind")
+        } else if overdue(Role::Consumer) > 0.1 + tolerated {
+            Some("output fell behind")
+        } else {
+            None
         }
     }
 }

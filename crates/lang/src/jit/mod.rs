@@ -2,7 +2,7 @@
 //!
 //! A vector holds one value for each of [`WIDTH`] lanes, and every lane performs the scalar sequence, so the
 //! bits are the interpreter's. Where lanes take different paths, both run, under a mask.
-#![allow(unsafe_code)]
+#![allow(unsafe_code)] // Calls to generated code.
 
 mod compute;
 mod convert;
