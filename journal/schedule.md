@@ -4,8 +4,8 @@
 
 **Tiles count firings, not fronts.** The obvious schedule steps from one front to the next. But a task's history
 would all fall into its first step (57 of the standard chain's 64 spectra), and batches would be out of step with
-the kernels' own. So each link starts at its own first firing, and in each step does a tile's worth, or as much as
-has been written for it. Loops need nothing more: links take turns until none can move.
+the kernels' own. So each segment starts at its own first firing, and in each step does a tile's worth, or as much as
+has been written for it. Loops need nothing more: segments take turns until none can move.
 
 **Buffers** are linear, and drop their oldest tokens only when room runs out. Rings would save that move, but a
 window that wraps must be copied or cut in two. A stream that the task makes is written straight into its result.

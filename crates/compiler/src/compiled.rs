@@ -6,7 +6,7 @@ use std::sync::Arc;
 use retune_graph::{Graph, Name, Position, Slice, StreamId};
 
 use crate::circuit::scatter;
-use crate::{Circuit, Crew, NodeId, Plan, PlanError, Shard, TaskId, check, links, waits};
+use crate::{Circuit, Crew, NodeId, Plan, PlanError, Shard, TaskId, check, segments, waits};
 
 static WHOLE: Slice = Slice(std::collections::BTreeMap::new());
 
@@ -117,8 +117,11 @@ impl Compiled {
     /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.
     pub fn resident_bytes(&self, piece: usize, slice: &Slice) -> usize {
         let (graph, piece) = (&*self.graph, &self.plan.pieces[piece]);
-        let links = links(graph, &piece.stages, slice, &[]);
-        links.iter().map(|link| link.table_bytes(graph, slice) + link.worker_bytes(graph, slice, piece)).sum()
+        let segments = segments(graph, &piece.stages, slice, &[]);
+        segments
+            .iter()
+            .map(|segment| segment.table_bytes(graph, slice) + segment.worker_bytes(graph, slice, piece))
+            .sum()
     }
 
     /// The piece that writes `stream`. `None` for an input.

@@ -1,11 +1,11 @@
 //! Runs one task of a plan, or all of them in one process. It does no I/O.
 
-mod lane;
+mod inlet;
 mod local;
 mod plain;
 mod schedule;
-mod source;
 mod step;
+mod tape;
 mod versions;
 mod workshop;
 

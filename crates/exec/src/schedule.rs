@@ -1,4 +1,4 @@
-//! The static schedule: each link in turn does a tile's worth of firings, so that what passes between links
+//! The static schedule: each segment in turn does a tile's worth of firings, so that what passes between segments
 //! stays in cache.
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,15 +8,15 @@ use retune_compiler::Task;
 use retune_graph::{Graph, Name, Part, Write, Writer};
 
 use crate::Stopped;
-use crate::lane::Lane;
 use crate::step::{Bench, Step};
+use crate::tape::Tape;
 
 /// One worker's buffers, reused from task to task.
 #[derive(Default)]
 pub struct Scratch {
     kernel: Option<Buffer>,
     /// In the order in which the last task took them, reversed, so that a like task finds the right sizes.
-    lanes: Vec<Buffer>,
+    tapes: Vec<Buffer>,
 }
 
 pub(crate) fn run(
@@ -37,36 +37,36 @@ pub(crate) fn run(
         gave_up.load(Ordering::Relaxed)
     };
 
-    let mut lanes: Vec<Option<Lane>> = graph.streams.iter().map(|_| None).collect();
+    let mut tapes: Vec<Option<Tape>> = graph.streams.iter().map(|_| None).collect();
     for step in steps.iter() {
-        for write in &graph[step.link.last()].writes {
-            lanes[write.stream.0] = Some(open_lane(graph, task, given, step, write, scratch));
+        for write in &graph[step.segment.last()].writes {
+            tapes[write.stream.0] = Some(open_tape(graph, task, given, step, write, scratch));
         }
     }
 
     let mut reach: u64 = 0;
     while steps.iter().any(|step| step.next < step.firings.end) {
         let held_back = |step: &Step| step.goal(graph, reach) < step.firings.end;
-        assert!(steps.iter().any(held_back), "the links of {task:?} wait on each other");
+        assert!(steps.iter().any(held_back), "the segments of {task:?} wait on each other");
         reach = reach.saturating_add(tile);
-        // Round a loop, a link gets only as far as the initial tokens let it, so it takes many turns.
+        // Round a loop, a segment gets only as far as the initial tokens let it, so it takes many turns.
         let mut moved = true;
         while std::mem::take(&mut moved) {
             for index in 0..steps.len() {
                 let step = &steps[index];
-                let batch = step.batch(graph, &lanes, step.goal(graph, reach));
+                let batch = step.batch(graph, &tapes, step.goal(graph, reach));
                 if batch.is_empty() {
                     continue;
                 }
-                for write in &graph[step.link.last()].writes {
+                for write in &graph[step.segment.last()].writes {
                     let first_read =
                         || steps.iter().filter_map(|step| step.first_read(graph, write.stream)).min();
-                    let lane = lanes[write.stream.0].as_mut().expect("every write has a lane");
-                    lane.make_room((batch.end - batch.start) * write.push, || {
+                    let tape = tapes[write.stream.0].as_mut().expect("every write has a tape");
+                    tape.make_room((batch.end - batch.start) * write.push, || {
                         first_read().unwrap_or(u64::MAX)
                     });
                 }
-                let bench = Bench { lanes: &mut lanes, scratch: &mut scratch.kernel, abandoned };
+                let bench = Bench { tapes: &mut tapes, scratch: &mut scratch.kernel, abandoned };
                 let result = steps[index].run(graph, batch, bench);
                 if abandoned() {
                     return Err(Stopped::Abandoned);
@@ -77,21 +77,21 @@ pub(crate) fn run(
         }
     }
 
-    let results = results(graph, task, steps, &lanes);
-    let written = steps.iter().flat_map(|step| &graph[step.link.last()].writes);
-    scratch.lanes = written.rev().filter_map(|write| lanes[write.stream.0].take()?.into_buffer()).collect();
+    let results = results(graph, task, steps, &tapes);
+    let written = steps.iter().flat_map(|step| &graph[step.segment.last()].writes);
+    scratch.tapes = written.rev().filter_map(|write| tapes[write.stream.0].take()?.into_buffer()).collect();
     Ok(results)
 }
 
 /// A stream that the task makes is written straight into the buffer that its result will own.
-fn open_lane(
+fn open_tape(
     graph: &Graph,
     task: &Task,
     given: &[Part],
     step: &Step,
     write: &Write,
     scratch: &mut Scratch,
-) -> Lane {
+) -> Tape {
     let first_of =
         |names: &[Name]| names.iter().find(|name| name.stream == write.stream).map(|name| name.tokens.start);
     let shape = &graph[write.stream].shape;
@@ -101,23 +101,23 @@ fn open_lane(
     let first = first_of(&task.carry_in).unwrap_or(written.start);
     let buffer = match first_of(&task.makes) {
         Some(_) => Buffer::new((written.end - first) as usize * token_bytes),
-        None => scratch.lanes.pop().unwrap_or_else(|| Buffer::new(retune_buffer::PAGE)),
+        None => scratch.tapes.pop().unwrap_or_else(|| Buffer::new(retune_buffer::PAGE)),
     };
     let name = Name { stream: write.stream, tokens: first..written.start, region };
-    Lane::new(name, token_bytes, buffer, first_of(&task.carry_out).unwrap_or(u64::MAX), given)
+    Tape::new(name, token_bytes, buffer, first_of(&task.carry_out).unwrap_or(u64::MAX), given)
 }
 
-fn results(graph: &Graph, task: &Task, steps: &mut [Step], lanes: &[Option<Lane>]) -> Vec<Part> {
-    let lane = |name: &Name| lanes[name.stream.0].as_ref().expect("a task writes what it makes");
-    let made = task.makes.iter().map(|name| lane(name).share(name.tokens.clone()));
+fn results(graph: &Graph, task: &Task, steps: &mut [Step], tapes: &[Option<Tape>]) -> Vec<Part> {
+    let tape = |name: &Name| tapes[name.stream.0].as_ref().expect("a task writes what it makes");
+    let made = task.makes.iter().map(|name| tape(name).share(name.tokens.clone()));
     let carried = task.carry_out.iter().map(|name| {
         let buffer = match graph[name.stream].writer {
             Writer::State(stage) => {
-                let step = steps.iter_mut().find(|step| step.link.first() == stage);
+                let step = steps.iter_mut().find(|step| step.segment.first() == stage);
                 step.and_then(|step| step.state.take()).expect("a task carries only its own state")
             }
             // Copied, so that a small carry does not keep a large result alive.
-            _ => Buffer::copy_of(lane(name).tokens(&name.tokens)),
+            _ => Buffer::copy_of(tape(name).tokens(&name.tokens)),
         };
         Part { name: name.clone(), bytes: buffer.freeze() }
     });

@@ -1,32 +1,32 @@
-//! One link within one task: where its reads come from, and how far it has got.
+//! One segment within one task: where its reads come from, and how far it has got.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use retune_buffer::Buffer;
-use retune_compiler::{Link, Task};
+use retune_compiler::{Segment, Task};
 use retune_graph::{Batch, Fault, Graph, Kernel, Part, Read, StreamId, Window, Write, gather};
 
-use crate::lane::Lane;
+use crate::inlet::Inlet;
 use crate::plain::{Plain, Ports};
-use crate::source::Source;
+use crate::tape::Tape;
 use crate::workshop::Tool;
 
 pub(crate) struct Step {
-    pub link: Link,
+    pub segment: Segment,
     /// The firings of the last stage in the whole task, and the next one to run.
     pub firings: Range<u64>,
     pub next: u64,
     pub state: Option<Buffer>,
     /// Each with the firing at which the next takes over.
     tools: Vec<(u64, Arc<Tool>)>,
-    sources: Vec<Source>,
+    inlets: Vec<Inlet>,
 }
 
 /// What a batch reads and writes besides the task's given parts.
 pub(crate) struct Bench<'a> {
     /// For each stream.
-    pub lanes: &'a mut [Option<Lane>],
+    pub tapes: &'a mut [Option<Tape>],
     pub scratch: &'a mut Option<Buffer>,
     pub abandoned: &'a (dyn Fn() -> bool + Sync),
 }
@@ -37,13 +37,13 @@ const ALIGNMENT: usize = 64;
 impl Step {
     pub fn new(
         graph: &Graph,
-        link: Link,
+        segment: Segment,
         firings: Range<u64>,
         tools: Vec<(u64, Arc<Tool>)>,
         task: &Task,
         given: &[Part],
     ) -> Step {
-        let stage = &graph[link.first()];
+        let stage = &graph[segment.first()];
         let state = stage.state.map(|state| match task.carry_in.iter().find(|name| name.stream == state) {
             None => Buffer::zeroed(graph[state].shape.sliced(&task.slice).bytes()),
             Some(name) => {
@@ -52,38 +52,38 @@ impl Step {
                 buffer
             }
         });
-        let sources = stage.reads.iter().map(|read| Source::new(graph, stage, read, task, given)).collect();
-        Step { next: firings.start, link, firings, state, tools, sources }
+        let inlets = stage.reads.iter().map(|read| Inlet::new(graph, stage, read, task, given)).collect();
+        Step { next: firings.start, segment, firings, state, tools, inlets }
     }
 
-    /// The first token of `stream` that this link has yet to read, if there is one.
+    /// The first token of `stream` that this segment has yet to read, if there is one.
     pub fn first_read(&self, graph: &Graph, stream: StreamId) -> Option<u64> {
-        let firings = self.link.firings_at(graph, 0, self.next..self.firings.end);
-        let reads = graph[self.link.first()].reads.iter();
+        let firings = self.segment.firings_at(graph, 0, self.next..self.firings.end);
+        let reads = graph[self.segment.first()].reads.iter();
         let reads = reads.filter(|read| read.stream == stream && self.next < self.firings.end);
         reads.map(|read| read.tokens(&firings).start).min()
     }
 
-    /// How far the link should have got once the schedule has covered this many positions.
+    /// How far the segment should have got once the schedule has covered this many positions.
     pub fn goal(&self, graph: &Graph, positions: u64) -> u64 {
-        self.firings.start.saturating_add(self.link.firings_in(graph, positions))
+        self.firings.start.saturating_add(self.segment.firings_in(graph, positions))
     }
 
     /// The next batch, which stops at `goal`, at the end of what has been written, or at a new table.
-    pub fn batch(&self, graph: &Graph, lanes: &[Option<Lane>], goal: u64) -> Range<u64> {
-        let reads = graph[self.link.first()].reads.iter();
-        let written = reads.filter_map(|read| Some(read.firings_given(lanes[read.stream.0].as_ref()?.end())));
-        let possible = written.min().map_or(goal, |firings| self.link.firings_given(graph, 0, firings));
+    pub fn batch(&self, graph: &Graph, tapes: &[Option<Tape>], goal: u64) -> Range<u64> {
+        let reads = graph[self.segment.first()].reads.iter();
+        let written = reads.filter_map(|read| Some(read.firings_given(tapes[read.stream.0].as_ref()?.end())));
+        let possible = written.min().map_or(goal, |firings| self.segment.firings_given(graph, 0, firings));
         let same_tool = self.tools.iter().map(|(end, _)| *end).find(|&end| end > self.next);
         self.next..goal.min(possible).min(same_tool.unwrap_or(self.next))
     }
 
-    /// Runs a [`Step::batch`], for whose writes the lanes have room.
+    /// Runs a [`Step::batch`], for whose writes the tapes have room.
     pub fn run(&mut self, graph: &Graph, firings: Range<u64>, bench: Bench<'_>) -> Result<(), Fault> {
-        let (first, last) = (&graph[self.link.first()], &graph[self.link.last()]);
-        let first_firings = self.link.firings_at(graph, 0, firings.clone());
-        for (source, read) in self.sources.iter_mut().zip(&first.reads) {
-            source.window.tokens = read.items(&first_firings);
+        let (first, last) = (&graph[self.segment.first()], &graph[self.segment.last()]);
+        let first_firings = self.segment.firings_at(graph, 0, firings.clone());
+        for (inlet, read) in self.inlets.iter_mut().zip(&first.reads) {
+            inlet.window.tokens = read.items(&first_firings);
         }
         self.next = firings.end;
         let (_, tool) =
@@ -102,18 +102,18 @@ impl Step {
         firings: Range<u64>,
         bench: Bench<'_>,
     ) -> Result<(), Fault> {
-        let Bench { lanes, scratch, abandoned } = bench;
+        let Bench { tapes, scratch, abandoned } = bench;
         let count = firings.end - firings.start;
-        let ports = self.sources.iter().zip(&graph[self.link.first()].reads);
+        let ports = self.inlets.iter().zip(&graph[self.segment.first()].reads);
         let seen: Ports<_> =
-            ports.map(|(source, read)| source.parts(read, lanes[read.stream.0].as_ref())).collect();
-        let windows = self.sources.iter().zip(&seen);
+            ports.map(|(inlet, read)| inlet.parts(read, tapes[read.stream.0].as_ref())).collect();
+        let windows = self.inlets.iter().zip(&seen);
         let reads: &Ports<_> =
-            &windows.map(|(source, parts)| Window { name: source.window.clone(), parts }).collect();
+            &windows.map(|(inlet, parts)| Window { name: inlet.window.clone(), parts }).collect();
         let scratch =
-            room(scratch, self.link.recipe.as_ref().map_or(0, |recipe| recipe.scratch_bytes(count)));
+            room(scratch, self.segment.recipe.as_ref().map_or(0, |recipe| recipe.scratch_bytes(count)));
         let state = self.state.as_deref_mut().unwrap_or_default();
-        writing(&graph[self.link.last()].writes, count, lanes, |writes, _| {
+        writing(&graph[self.segment.last()].writes, count, tapes, |writes, _| {
             // A batch borrows its list of writes for good, which only a plain array or vector allows.
             let writes: &mut [&mut [u8]] = match writes {
                 [only] => &mut [&mut **only],
@@ -130,43 +130,43 @@ impl Step {
         firings: Range<u64>,
         bench: Bench<'_>,
     ) -> Result<(), Fault> {
-        let Bench { lanes, scratch, abandoned } = bench;
-        let stage = &graph[self.link.first()];
-        let ports = || self.sources.iter().zip(&stage.reads);
-        let copy_bytes = |(source, read): (&Source, &Read)| match source.in_place(read, lanes) {
+        let Bench { tapes, scratch, abandoned } = bench;
+        let stage = &graph[self.segment.first()];
+        let ports = || self.inlets.iter().zip(&stage.reads);
+        let copy_bytes = |(inlet, read): (&Inlet, &Read)| match inlet.in_place(read, tapes) {
             Some(_) => 0,
-            None => source.bytes().next_multiple_of(ALIGNMENT),
+            None => inlet.bytes().next_multiple_of(ALIGNMENT),
         };
         let sizes: Ports<usize> = ports().map(copy_bytes).collect();
         let mut scratch = room(scratch, sizes.iter().sum());
-        let copies = ports().zip(sizes).map(|((source, read), bytes)| {
+        let copies = ports().zip(sizes).map(|((inlet, read), bytes)| {
             let place = scratch.split_off_mut(..bytes).filter(|place| !place.is_empty())?;
-            Some(source.copy(read, lanes[read.stream.0].as_ref(), place))
+            Some(inlet.copy(read, tapes[read.stream.0].as_ref(), place))
         });
         let copies: Ports<_> = copies.collect();
         let state = self.state.as_deref_mut().unwrap_or_default();
-        writing(&stage.writes, firings.end - firings.start, lanes, |writes, lanes| {
+        writing(&stage.writes, firings.end - firings.start, tapes, |writes, tapes| {
             let reads = ports()
                 .zip(copies)
-                .filter_map(|((source, read), copy)| copy.or_else(|| source.in_place(read, lanes)));
+                .filter_map(|((inlet, read), copy)| copy.or_else(|| inlet.in_place(read, tapes)));
             plain.run(graph, firings, &reads.collect::<Ports<_>>(), writes, state, abandoned)
         })
     }
 }
 
-/// Calls `work` with the places for this many firings' writes, and with the other lanes to read.
+/// Calls `work` with the places for this many firings' writes, and with the other tapes to read.
 fn writing<T>(
     writes: &[Write],
     firings: u64,
-    lanes: &mut [Option<Lane>],
-    work: impl FnOnce(&mut [&mut [u8]], &[Option<Lane>]) -> T,
+    tapes: &mut [Option<Tape>],
+    work: impl FnOnce(&mut [&mut [u8]], &[Option<Tape>]) -> T,
 ) -> T {
-    let taken = writes.iter().map(|write| lanes[write.stream.0].take().expect("every write has a lane"));
-    let mut taken: Ports<Lane> = taken.collect();
-    let places = taken.iter_mut().zip(writes).map(|(lane, write)| lane.extend(firings * write.push));
-    let result = work(&mut places.collect::<Ports<_>>(), lanes);
-    for (lane, write) in taken.into_iter().zip(writes) {
-        lanes[write.stream.0] = Some(lane);
+    let taken = writes.iter().map(|write| tapes[write.stream.0].take().expect("every write has a tape"));
+    let mut taken: Ports<Tape> = taken.collect();
+    let places = taken.iter_mut().zip(writes).map(|(tape, write)| tape.extend(firings * write.push));
+    let result = work(&mut places.collect::<Ports<_>>(), tapes);
+    for (tape, write) in taken.into_iter().zip(writes) {
+        tapes[write.stream.0] = Some(tape);
     }
     result
 }

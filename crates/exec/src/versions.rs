@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use retune_compiler::Link;
+use retune_compiler::Segment;
 use retune_graph::{Graph, Position, StageId, TableId, TableVersion};
 
 pub(crate) type Hash = [u8; 32];
@@ -42,11 +42,11 @@ impl<'a> Versions<'a> {
         Versions { graph, tables: used.map(|&table| (table, tables.versions(table))).collect() }
     }
 
-    /// The hashes of a link's tables for one firing of its last stage. A table with no version has zeros.
-    pub fn hashes(&self, link: &Link, firing: u64) -> Vec<Hash> {
+    /// The hashes of a segment's tables for one firing of its last stage. A table with no version has zeros.
+    pub fn hashes(&self, segment: &Segment, firing: u64) -> Vec<Hash> {
         let mut hashes = Vec::new();
-        for (index, &stage) in link.stages.iter().enumerate() {
-            let firing = link.firings_at(self.graph, index, firing..firing + 1).start;
+        for (index, &stage) in segment.stages.iter().enumerate() {
+            let firing = segment.firings_at(self.graph, index, firing..firing + 1).start;
             for table in &self.graph[stage].tables {
                 let versions = &self.tables[table];
                 let begun = versions
@@ -57,11 +57,11 @@ impl<'a> Versions<'a> {
         hashes
     }
 
-    /// Cuts firings of a link's last stage into stretches, each of which starts with other tables.
-    pub fn stretches(&self, link: &Link, firings: &Range<u64>) -> Vec<Range<u64>> {
+    /// Cuts firings of a segment's last stage into stretches, each of which starts with other tables.
+    pub fn stretches(&self, segment: &Segment, firings: &Range<u64>) -> Vec<Range<u64>> {
         let mut edges = vec![firings.start, firings.end];
-        for (index, change) in self.changes(link) {
-            let first_new = link.firings_given(self.graph, index, change);
+        for (index, change) in self.changes(segment) {
+            let first_new = segment.firings_given(self.graph, index, change);
             edges.extend(firings.contains(&first_new).then_some(first_new));
         }
         edges.sort_unstable();
@@ -69,29 +69,29 @@ impl<'a> Versions<'a> {
         edges.windows(2).map(|pair| pair[0]..pair[1]).collect()
     }
 
-    /// Firings of a link's last stage that between them use every set of tables that lasts for long.
-    pub fn samples(&self, link: &Link) -> Vec<u64> {
-        let after = self.changes(link).map(|(index, change)| {
-            let reach = link.firings_at(self.graph, index, 0..1).end;
-            link.firings_given(self.graph, index, change.saturating_add(reach)).min(u64::MAX - 1)
+    /// Firings of a segment's last stage that between them use every set of tables that lasts for long.
+    pub fn samples(&self, segment: &Segment) -> Vec<u64> {
+        let after = self.changes(segment).map(|(index, change)| {
+            let reach = segment.firings_at(self.graph, index, 0..1).end;
+            segment.firings_given(self.graph, index, change.saturating_add(reach)).min(u64::MAX - 1)
         });
         after.chain([0]).collect()
     }
 
-    /// A stage whose tables change in the middle of one of these firings of the link's last stage.
-    pub fn torn(&self, link: &Link, firings: &Range<u64>) -> Option<StageId> {
-        let mut changes = self.changes(link);
+    /// A stage whose tables change in the middle of one of these firings of the segment's last stage.
+    pub fn torn(&self, segment: &Segment, firings: &Range<u64>) -> Option<StageId> {
+        let mut changes = self.changes(segment);
         let (index, _) = changes.find(|&(index, change)| {
-            let first_new = link.firings_given(self.graph, index, change).max(firings.start);
+            let first_new = segment.firings_given(self.graph, index, change).max(firings.start);
             first_new < firings.end
-                && link.firings_at(self.graph, index, first_new..first_new + 1).start < change
+                && segment.firings_at(self.graph, index, first_new..first_new + 1).start < change
         })?;
-        Some(link.stages[index])
+        Some(segment.stages[index])
     }
 
-    /// Each stage of a link, by its place there, with each firing at which one of its tables changes.
-    fn changes(&self, link: &Link) -> impl Iterator<Item = (usize, u64)> {
-        link.stages.iter().enumerate().flat_map(move |(index, &stage)| {
+    /// Each stage of a segment, by its place there, with each firing at which one of its tables changes.
+    fn changes(&self, segment: &Segment) -> impl Iterator<Item = (usize, u64)> {
+        segment.stages.iter().enumerate().flat_map(move |(index, &stage)| {
             let later = self.graph[stage].tables.iter().flat_map(|table| self.tables[table].iter().skip(1));
             later.map(move |(from, _)| (index, self.graph.first_firing_from(stage, *from)))
         })

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
-use retune_compiler::{Compiled, Link, Task, links};
+use retune_compiler::{Compiled, Segment, Task, segments};
 use retune_graph::{Fault, Graph, Kernel, Name, Part, Region, Shape, Slice, StageId, StreamId};
 
 use crate::plain::Plain;
@@ -25,7 +25,7 @@ pub enum Stopped {
     Fault(Fault),
 }
 
-/// A link, made ready for one slice and one version of each table.
+/// A segment, made ready for one slice and one version of each table.
 pub(crate) enum Tool {
     Kernel(Box<dyn Kernel>),
     Plain(Plain),
@@ -61,9 +61,9 @@ impl Workshop {
         slice: &Slice,
         tables: &dyn Tables,
     ) -> Result<(), Stopped> {
-        for (link, keys) in lasting_keys(plan, piece, slice, tables) {
+        for (segment, keys) in lasting_keys(plan, piece, slice, tables) {
             for key in keys {
-                self.tool(&self.slot(&key), &plan.graph, &link, &key, tables)?;
+                self.tool(&self.slot(&key), &plan.graph, &segment, &key, tables)?;
             }
         }
         Ok(())
@@ -95,30 +95,31 @@ impl Workshop {
     ) -> Result<Vec<Part>, Stopped> {
         let (graph, piece) = (&*plan.graph, &plan.plan.pieces[task.id.piece]);
         let versions = Versions::new(graph, &piece.stages, tables);
-        let firings = |link: &Link| -> Range<u64> {
-            task.firings[piece.stages.binary_search(&link.last()).expect("a link lies in its piece")].clone()
+        let firings = |segment: &Segment| -> Range<u64> {
+            task.firings[piece.stages.binary_search(&segment.last()).expect("a segment lies in its piece")]
+                .clone()
         };
 
         // A kernel has one version of each table, so a chain is broken where a firing would need two.
         let mut breaks = Vec::new();
-        let mut chosen = links(graph, &piece.stages, &task.slice, &breaks);
-        let usual: Vec<_> = chosen.iter().map(|link| link.stages.clone()).collect();
-        while let Some(stage) = chosen.iter().find_map(|link| versions.torn(link, &firings(link))) {
+        let mut chosen = segments(graph, &piece.stages, &task.slice, &breaks);
+        let usual: Vec<_> = chosen.iter().map(|segment| segment.stages.clone()).collect();
+        while let Some(stage) = chosen.iter().find_map(|segment| versions.torn(segment, &firings(segment))) {
             breaks.push(stage);
-            chosen = links(graph, &piece.stages, &task.slice, &breaks);
+            chosen = segments(graph, &piece.stages, &task.slice, &breaks);
         }
 
         let mut steps = Vec::with_capacity(chosen.len());
-        for link in chosen {
-            let firings = firings(&link);
+        for segment in chosen {
+            let firings = firings(&segment);
             let mut tools = Vec::new();
-            for stretch in versions.stretches(&link, &firings) {
-                let key = Key::new(graph, &link, &task.slice, versions.hashes(&link, stretch.start));
+            for stretch in versions.stretches(&segment, &firings) {
+                let key = Key::new(graph, &segment, &task.slice, versions.hashes(&segment, stretch.start));
                 // The shorter chains serve only this task, and are not worth their memory afterwards.
-                let slot = if usual.contains(&link.stages) { self.slot(&key) } else { Slot::default() };
-                tools.push((stretch.end, self.tool(&slot, graph, &link, &key, tables)?));
+                let slot = if usual.contains(&segment.stages) { self.slot(&key) } else { Slot::default() };
+                tools.push((stretch.end, self.tool(&slot, graph, &segment, &key, tables)?));
             }
-            steps.push(Step::new(graph, link, firings, tools, task, given));
+            steps.push(Step::new(graph, segment, firings, tools, task, given));
         }
         schedule::run(graph, piece.tile, task, given, &mut steps, scratch, abandoned)
     }
@@ -127,19 +128,25 @@ impl Workshop {
         &self,
         slot: &Slot,
         graph: &Graph,
-        link: &Link,
+        segment: &Segment,
         key: &Key,
         tables: &dyn Tables,
     ) -> Result<Arc<Tool>, Stopped> {
         let mut slot = lock(slot);
         match &*slot {
             Some(tool) => Ok(tool.clone()),
-            None => Ok(slot.insert(Arc::new(self.build(graph, link, key, tables)?)).clone()),
+            None => Ok(slot.insert(Arc::new(self.build(graph, segment, key, tables)?)).clone()),
         }
     }
 
-    fn build(&self, graph: &Graph, link: &Link, key: &Key, tables: &dyn Tables) -> Result<Tool, Stopped> {
-        let used = link
+    fn build(
+        &self,
+        graph: &Graph,
+        segment: &Segment,
+        key: &Key,
+        tables: &dyn Tables,
+    ) -> Result<Tool, Stopped> {
+        let used = segment
             .stages
             .iter()
             .flat_map(|&stage| graph[stage].tables.iter().map(move |&table| (stage, table)));
@@ -151,8 +158,8 @@ impl Workshop {
             });
             contents.collect::<Result<Vec<_>, _>>()
         };
-        let Some(recipe) = &link.recipe else {
-            return Ok(Tool::Plain(Plain::new(graph, link.first(), &key.slice, read(&used)?)));
+        let Some(recipe) = &segment.recipe else {
+            return Ok(Tool::Plain(Plain::new(graph, segment.first(), &key.slice, read(&used)?)));
         };
         let Some((&(stage, shape, hash), others)) = used.split_last() else {
             return Ok(Tool::Kernel(recipe.build(&[])));
@@ -177,22 +184,27 @@ impl Workshop {
 }
 
 impl Key {
-    fn new(graph: &Graph, link: &Link, slice: &Slice, tables: Vec<Hash>) -> Key {
+    fn new(graph: &Graph, segment: &Segment, slice: &Slice, tables: Vec<Hash>) -> Key {
         let mut slice = slice.clone();
-        for axis in graph[link.last()].writes.iter().flat_map(|write| &graph[write.stream].shape.axes) {
+        for axis in graph[segment.last()].writes.iter().flat_map(|write| &graph[write.stream].shape.axes) {
             slice.0.retain(|name, range| *name != axis.name || range.len() < axis.len);
         }
-        Key { stages: link.stages.clone(), slice, tables }
+        Key { stages: segment.stages.clone(), slice, tables }
     }
 }
 
-fn lasting_keys(plan: &Compiled, piece: usize, slice: &Slice, tables: &dyn Tables) -> Vec<(Link, Vec<Key>)> {
+fn lasting_keys(
+    plan: &Compiled,
+    piece: usize,
+    slice: &Slice,
+    tables: &dyn Tables,
+) -> Vec<(Segment, Vec<Key>)> {
     let (graph, stages) = (&*plan.graph, &plan.plan.pieces[piece].stages);
     let versions = Versions::new(graph, stages, tables);
-    let keyed = links(graph, stages, slice, &[]).into_iter().map(|link| {
-        let key = |firing| Key::new(graph, &link, slice, versions.hashes(&link, firing));
-        let keys = versions.samples(&link).into_iter().map(key).collect();
-        (link, keys)
+    let keyed = segments(graph, stages, slice, &[]).into_iter().map(|segment| {
+        let key = |firing| Key::new(graph, &segment, slice, versions.hashes(&segment, firing));
+        let keys = versions.samples(&segment).into_iter().map(key).collect();
+        (segment, keys)
     });
     keyed.collect()
 }

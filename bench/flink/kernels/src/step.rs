@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use retune_buffer::Buffer;
-use retune_compiler::{Link, links};
+use retune_compiler::{Segment, segments};
 use retune_graph::{Batch, Graph, Kernel, Name, Part, Slice, StageId, StreamId, Window};
 use retune_stages::Loaded;
 
@@ -13,7 +13,7 @@ thread_local! {
 }
 
 pub struct Step {
-    link: Link,
+    segment: Segment,
     slice: Slice,
     kernel: Box<dyn Kernel>,
     /// Of the last stage, in each unit.
@@ -24,26 +24,26 @@ pub struct Step {
 impl Step {
     pub fn new(loaded: &Loaded, stages: Range<usize>, slice: Slice) -> Step {
         let (graph, stages) = (&loaded.graph, Vec::from_iter(stages.map(StageId)));
-        let link = links(graph, &stages, &slice, &[]).remove(0);
-        assert_eq!(link.stages, stages, "one kernel should cover these stages");
+        let segment = segments(graph, &stages, &slice, &[]).remove(0);
+        assert_eq!(segment.stages, stages, "one kernel should cover these stages");
         let tables = stages.iter().flat_map(|&stage| &graph[stage].tables).map(|&table| {
             let (shape, name) =
                 (&graph[table].shape, |region| Name { stream: StreamId(0), tokens: 0..1, region });
             let whole = Part { name: name(shape.whole()), bytes: loaded.table(table).unwrap() };
             whole.extract(&name(shape.region(&slice))).bytes
         });
-        let (recipe, firings) = (link.recipe.as_ref().unwrap(), link.firings_in(graph, graph.frame));
+        let (recipe, firings) = (segment.recipe.as_ref().unwrap(), segment.firings_in(graph, graph.frame));
         let (kernel, scratch_bytes) = (recipe.build(&Vec::from_iter(tables)), recipe.scratch_bytes(firings));
-        Step { link, slice, kernel, firings, scratch_bytes }
+        Step { segment, slice, kernel, firings, scratch_bytes }
     }
 
     pub fn needs(&self, graph: &Graph, unit: u64) -> Name {
-        let read = &graph[self.link.first()].reads[0];
-        self.name(graph, read.stream, read.tokens(&self.link.firings_at(graph, 0, self.firings(unit))))
+        let read = &graph[self.segment.first()].reads[0];
+        self.name(graph, read.stream, read.tokens(&self.segment.firings_at(graph, 0, self.firings(unit))))
     }
 
     pub fn makes(&self, graph: &Graph, unit: u64) -> Name {
-        self.name(graph, graph[self.link.last()].writes[0].stream, self.firings(unit))
+        self.name(graph, graph[self.segment.last()].writes[0].stream, self.firings(unit))
     }
 
     pub fn run(&self, graph: &Graph, unit: u64, parts: &[Part], into: &mut [u8]) {

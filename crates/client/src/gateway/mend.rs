@@ -10,14 +10,14 @@ use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_formats::spead::Settings;
 
-use super::Lane;
+use super::Supply;
 use crate::{Client, Result, Retrieval, Retriever};
 
 /// Brings both inputs up to position `end`.
 pub(super) async fn mend(
     client: &Client,
-    samples: &mut Lane,
-    flags: &mut Lane,
+    samples: &mut Supply,
+    flags: &mut Supply,
     settings: &Settings,
     end: u64,
 ) -> Result<()> {
@@ -43,7 +43,7 @@ pub(super) async fn mend(
     flags.source.flush().await
 }
 
-impl Lane {
+impl Supply {
     /// What the cluster lacks before token `end`, each with the tokens that it has just after. A source cannot
     /// skip those, but may send them again. They are read now, while the first gap keeps them from being released.
     async fn gaps(

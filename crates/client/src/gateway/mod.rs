@@ -51,8 +51,8 @@ pub struct GatewayOptions {
 /// Opening one ends any earlier gateway of the same antennas. Once open, it waits out any outage.
 pub struct Gateway {
     client: Client,
-    samples: Lane,
-    flags: Lane,
+    samples: Supply,
+    flags: Supply,
     settings: Settings,
     close: bool,
     first: u64,
@@ -61,7 +61,7 @@ pub struct Gateway {
 }
 
 /// One of the two inputs.
-struct Lane {
+struct Supply {
     input: usize,
     source: Source,
 }
@@ -91,15 +91,16 @@ impl Gateway {
         let unacknowledged_bytes =
             SourceOptions::default().unacknowledged_bytes.min(options.buffer_bytes / 2);
         settings.buffer_bytes -= unacknowledged_bytes;
-        let lane = async |name: &str, input| {
+        let supply = async |name: &str, input| {
             let options = SourceOptions {
                 range: Some(settings.antennas.clone()),
                 unacknowledged_bytes,
                 ..SourceOptions::default()
             };
-            Ok::<_, Error>(Lane { input, source: client.source(name, options).await? })
+            Ok::<_, Error>(Supply { input, source: client.source(name, options).await? })
         };
-        let (mut samples, flags) = tokio::try_join!(lane(input, inputs.0), lane(&options.flags, inputs.1))?;
+        let (mut samples, flags) =
+            tokio::try_join!(supply(input, inputs.0), supply(&options.flags, inputs.1))?;
         if noted.is_none() {
             samples.source.mark(&format!("{ORIGIN_NOTE}{}", settings.origin)).await?;
         }
@@ -166,7 +167,7 @@ impl Gateway {
     }
 }
 
-impl Lane {
+impl Supply {
     /// The end of the last token that the cluster has, be it beyond a gap.
     fn reach(&self) -> u64 {
         self.source.strays().last().map_or(self.source.position(), |stray| stray.end)

@@ -2,9 +2,9 @@
 
 use retune_graph::{Graph, Position, Slice, StageId, StreamId};
 
-use crate::link::least_tile;
+use crate::segment::least_tile;
 use crate::waits::ratio;
-use crate::{Compiled, Crew, Link, Machines, Piece, TaskId, links};
+use crate::{Compiled, Crew, Machines, Piece, Segment, TaskId, segments};
 
 /// Enough to average over units that are shorter than a firing, or out of step with the frames.
 const SAMPLES: u64 = 16;
@@ -12,7 +12,7 @@ const SAMPLES: u64 = 16;
 /// Far enough on that initial tokens are used up.
 const SAMPLED_FRAME: u64 = 1 << 12;
 
-/// What passes between links beyond this many bytes in a tile does not stay in cache.
+/// What passes between segments beyond this many bytes in a tile does not stay in cache.
 const CACHE_BYTES: f64 = (1 << 20) as f64;
 
 /// A tile that touches more than half of that, and is longer than its kernels need, is slower than they claim:
@@ -48,21 +48,21 @@ pub(crate) fn bytes_per_position(graph: &Graph, stream: StreamId) -> f64 {
 /// A first guess at the arithmetic of whole stages, for choices that are made before there is a plan.
 pub(crate) fn seconds_per_position(graph: &Graph, stages: &[StageId], machines: &Machines) -> f64 {
     let whole = Slice::default();
-    let links = links(graph, stages, &whole, &[]);
-    links
+    let segments = segments(graph, stages, &whole, &[]);
+    segments
         .iter()
-        .map(|link| firing_seconds(graph, link, &whole, machines) * ratio(graph[link.last()].rate))
+        .map(|segment| firing_seconds(graph, segment, &whole, machines) * ratio(graph[segment.last()].rate))
         .sum()
 }
 
-fn firing_seconds(graph: &Graph, link: &Link, slice: &Slice, machines: &Machines) -> f64 {
-    let last = &graph[link.last()];
+fn firing_seconds(graph: &Graph, segment: &Segment, slice: &Slice, machines: &Machines) -> f64 {
+    let last = &graph[segment.last()];
     let fraction = last.writes.first().map_or(1.0, |write| fraction(graph, write.stream, slice));
-    let claimed = link.recipe.as_ref().map_or(last.op.seconds() * fraction, |recipe| recipe.seconds());
+    let claimed = segment.recipe.as_ref().map_or(last.op.seconds() * fraction, |recipe| recipe.seconds());
     // One kernel's time cannot be measured stage by stage, so each correction counts by its stage's size.
     let size = |stage: StageId| (graph[stage].op.seconds() * ratio(graph[stage].rate)).max(f64::MIN_POSITIVE);
-    let corrected: f64 = link.stages.iter().map(|&stage| size(stage) * machines.correction(stage)).sum();
-    claimed * (corrected / link.stages.iter().map(|&stage| size(stage)).sum::<f64>())
+    let corrected: f64 = segment.stages.iter().map(|&stage| size(stage) * machines.correction(stage)).sum();
+    claimed * (corrected / segment.stages.iter().map(|&stage| size(stage)).sum::<f64>())
 }
 
 /// How much of each token of `stream` a slice covers.
@@ -108,33 +108,35 @@ impl Unit {
     /// The seconds that the kernels of one shard take on a core of speed 1.
     pub fn seconds(&self, plan: &Compiled, index: usize, slice: &Slice, machines: &Machines) -> f64 {
         let (graph, piece) = (&*plan.graph, &plan.plan.pieces[index]);
-        let link_seconds = |link: &Link| {
-            let place = piece.stages.binary_search(&link.last()).expect("a link lies in its piece");
+        let segment_seconds = |segment: &Segment| {
+            let place = piece.stages.binary_search(&segment.last()).expect("a segment lies in its piece");
             let firings = self.firings[place];
-            let batch = (link.firings_in(graph, piece.tile) as f64).min(firings / self.busy).max(1.0);
-            let best = link.recipe.as_ref().map_or(1.0, |recipe| recipe.best_batch() as f64);
+            let batch = (segment.firings_in(graph, piece.tile) as f64).min(firings / self.busy).max(1.0);
+            let best = segment.recipe.as_ref().map_or(1.0, |recipe| recipe.best_batch() as f64);
             let slowdown = 1.0 + FIXED_PART * (best / batch - 1.0).max(0.0);
             // A kernel's own guess counts the memory that it writes.
-            let written = graph[link.last()].writes.iter().filter(|_| link.recipe.is_none()).map(|write| {
-                let bytes = write.push as f64
-                    * graph[write.stream].shape.bytes() as f64
-                    * fraction(graph, write.stream, slice);
-                let cached = bytes * batch <= CACHE_BYTES && !plan.exports(index).contains(&write.stream);
-                if cached { 0.0 } else { bytes * machines.prices.copy }
-            });
-            firings * (firing_seconds(graph, link, slice, machines) * slowdown + written.sum::<f64>())
+            let written =
+                graph[segment.last()].writes.iter().filter(|_| segment.recipe.is_none()).map(|write| {
+                    let bytes = write.push as f64
+                        * graph[write.stream].shape.bytes() as f64
+                        * fraction(graph, write.stream, slice);
+                    let cached = bytes * batch <= CACHE_BYTES && !plan.exports(index).contains(&write.stream);
+                    if cached { 0.0 } else { bytes * machines.prices.copy }
+                });
+            firings * (firing_seconds(graph, segment, slice, machines) * slowdown + written.sum::<f64>())
         };
-        let links = links(graph, &piece.stages, slice, &[]);
-        let spilt = self.spilt_bytes(graph, piece, slice, &links);
-        links.iter().map(link_seconds).sum::<f64>() + spilt * machines.prices.copy
+        let segments = segments(graph, &piece.stages, slice, &[]);
+        let spilt = self.spilt_bytes(graph, piece, slice, &segments);
+        segments.iter().map(segment_seconds).sum::<f64>() + spilt * machines.prices.copy
     }
 
-    fn spilt_bytes(&self, graph: &Graph, piece: &Piece, slice: &Slice, links: &[Link]) -> f64 {
-        let written = links.iter().flat_map(|link| &graph[link.last()].writes).map(|write| write.stream);
+    fn spilt_bytes(&self, graph: &Graph, piece: &Piece, slice: &Slice, segments: &[Segment]) -> f64 {
+        let written =
+            segments.iter().flat_map(|segment| &graph[segment.last()].writes).map(|write| write.stream);
         let streams = self.needs.iter().map(|need| need.stream).chain(written);
         let bytes: f64 =
             streams.map(|stream| bytes_per_position(graph, stream) * fraction(graph, stream, slice)).sum();
-        let longest = (CACHE_BYTES / 2.0 / bytes).max(least_tile(graph, links) as f64);
+        let longest = (CACHE_BYTES / 2.0 / bytes).max(least_tile(graph, segments) as f64);
         let doublings = (piece.tile.min(piece.span) as f64 / longest).log2().clamp(0.0, MOST_DOUBLINGS);
         bytes * piece.span as f64 * doublings * COPIES_A_DOUBLING
     }

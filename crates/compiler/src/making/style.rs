@@ -11,9 +11,9 @@ use super::choices::on_one_node;
 use super::fuse::{Groups, is_sequential};
 use crate::check::{exports, writer};
 use crate::cost::{bytes_per_position, seconds_per_position};
-use crate::link::least_tile;
+use crate::segment::least_tile;
 use crate::{
-    Choices, Machines, PieceChoice, PlanError, SNAPSHOT_FRAMES, Split, USUAL_TEAM, independent_axes, links,
+    Choices, Machines, PieceChoice, PlanError, SNAPSHOT_FRAMES, Split, USUAL_TEAM, independent_axes, segments,
 };
 
 /// What one tile may touch, to stay within a core's own cache.
@@ -206,12 +206,12 @@ fn sequential_team(graph: &Graph, stages: &[StageId], machines: &Machines) -> us
 /// As many positions as stay in cache, unless a kernel needs more to reach its speed or nothing would fire.
 fn tile(graph: &Graph, stages: &[StageId], split: &Split, machines: &Machines) -> u64 {
     let shards = if let Split::Axis { team, .. } = split { machines.nodes.len().min(*team) } else { 1 };
-    let links = links(graph, stages, &Slice::default(), &[]);
-    let written = links.iter().flat_map(|link| &graph[link.last()].writes).map(|write| write.stream);
+    let segments = segments(graph, stages, &Slice::default(), &[]);
+    let written = segments.iter().flat_map(|segment| &graph[segment.last()].writes).map(|write| write.stream);
     let bytes: f64 =
         imports(graph, stages).chain(written).map(|stream| bytes_per_position(graph, stream)).sum();
     let cached = ((TILE_BYTES * shards as f64 / bytes) as u64).max(1);
-    least_tile(graph, &links).max(1 << cached.ilog2())
+    least_tile(graph, &segments).max(1 << cached.ilog2())
 }
 
 /// Gives each stage of a loop a piece, if there is slack for as many units as there are stages, so that all

@@ -44,10 +44,10 @@ pub(super) fn check(graph: &Graph, order: &[usize], builder: &Builder) -> Result
     let mut patience = PATIENCE;
     let groups = order.chunk_by(|&a, &b| graph.stages[a].on_loop == graph.stages[b].on_loop);
     for stages in groups.filter(|stages| graph.stages[stages[0]].on_loop.is_some()) {
-        let circuit = Loop::new(graph, stages);
-        match circuit.run((0, 0), &mut patience) {
+        let feedback = Loop::new(graph, stages);
+        match feedback.run((0, 0), &mut patience) {
             Outcome::Live => {}
-            Outcome::Stuck(firings) => return Err(circuit.deadlock(builder, &firings, &mut patience)),
+            Outcome::Stuck(firings) => return Err(feedback.deadlock(builder, &firings, &mut patience)),
             Outcome::Unknown => {
                 return Err(Diagnostic::new(
                     "this loop's period is too long to show that it never deadlocks",

@@ -1,4 +1,4 @@
-//! Lanes: where the tokens of a stream lie between the link that writes them and those that read them.
+//! Tapes: where the tokens of a stream lie between the segment that writes them and those that read them.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use retune_buffer::Buffer;
 use retune_graph::{Name, Part, gather};
 
 /// Consecutive tokens of one stream in one buffer. The oldest are dropped when room runs out.
-pub(crate) struct Lane {
+pub(crate) struct Tape {
     /// What it holds now.
     name: Name,
     token_bytes: usize,
@@ -18,7 +18,7 @@ pub(crate) struct Lane {
     results_from: u64,
 }
 
-/// Lends a lane's buffer out as [`Bytes`] without giving it up.
+/// Lends a tape's buffer out as [`Bytes`] without giving it up.
 struct Loan(Arc<Buffer>);
 
 impl AsRef<[u8]> for Loan {
@@ -27,15 +27,15 @@ impl AsRef<[u8]> for Loan {
     }
 }
 
-impl Lane {
-    /// A lane that starts with the tokens of `name`, which are among `given`.
-    pub fn new(name: Name, token_bytes: usize, buffer: Buffer, results_from: u64, given: &[Part]) -> Lane {
+impl Tape {
+    /// A tape that starts with the tokens of `name`, which are among `given`.
+    pub fn new(name: Name, token_bytes: usize, buffer: Buffer, results_from: u64, given: &[Part]) -> Tape {
         let Range { start, end } = name.tokens;
         let empty = Name { tokens: start..start, ..name.clone() };
-        let mut lane = Lane { name: empty, token_bytes, buffer: Arc::new(buffer), results_from };
-        lane.make_room(end - start, || start);
-        gather(given, &name, lane.extend(end - start));
-        lane
+        let mut tape = Tape { name: empty, token_bytes, buffer: Arc::new(buffer), results_from };
+        tape.make_room(end - start, || start);
+        gather(given, &name, tape.extend(end - start));
+        tape
     }
 
     /// The number of the next token to be written.
@@ -43,7 +43,7 @@ impl Lane {
         self.name.tokens.end
     }
 
-    /// Makes room for `tokens` more. `first_read` is the first token that any link has yet to read.
+    /// Makes room for `tokens` more. `first_read` is the first token that any segment has yet to read.
     pub fn make_room(&mut self, tokens: u64, first_read: impl FnOnce() -> u64) {
         let end = self.end();
         if self.offset(end + tokens) <= self.buffer.len() {
@@ -74,7 +74,7 @@ impl Lane {
         &self.buffer[self.offset(tokens.start)..self.offset(tokens.end)]
     }
 
-    /// Some of the tokens, uncopied. The lane cannot be written until the part is dropped.
+    /// Some of the tokens, uncopied. The tape cannot be written until the part is dropped.
     pub fn share(&self, tokens: Range<u64>) -> Part {
         let place = self.offset(tokens.start)..self.offset(tokens.end);
         let bytes = Bytes::from_owner(Loan(self.buffer.clone())).slice(place);

@@ -1,4 +1,4 @@
-//! What a batch sees on one port: initial tokens, and then either a lane or the parts that the task was given.
+//! What a batch sees on one port: initial tokens, and then either a tape or the parts that the task was given.
 
 use std::ops::Range;
 
@@ -6,27 +6,27 @@ use retune_buffer::Buffer;
 use retune_compiler::Task;
 use retune_graph::{Graph, Name, Part, Read, Stage, gather};
 
-use crate::lane::Lane;
 use crate::plain::Ports;
+use crate::tape::Tape;
 
 /// What feeds one read. Token numbers here count the port's delay in.
-pub(crate) struct Source {
+pub(crate) struct Inlet {
     /// Its tokens are those of the current batch.
     pub window: Name,
     token_bytes: usize,
     /// Empty if the stream is written within the piece.
     given: Vec<Part>,
-    /// Whether the link writes this stream too, so that it must read a copy.
+    /// Whether the segment writes this stream too, so that it must read a copy.
     own: bool,
 }
 
-impl Source {
-    pub fn new(graph: &Graph, stage: &Stage, read: &Read, task: &Task, given: &[Part]) -> Source {
+impl Inlet {
+    pub fn new(graph: &Graph, stage: &Stage, read: &Read, task: &Task, given: &[Part]) -> Inlet {
         let shape = &graph[read.stream].shape;
         let need = task.needs.iter().find(|need| need.stream == read.stream);
         let parts = given.iter().filter(|part| need.is_some_and(|need| need.overlap(&part.name).is_some()));
         let window = Name { stream: read.stream, tokens: 0..0, region: shape.region(&task.slice) };
-        Source {
+        Inlet {
             token_bytes: window.region.elements() * shape.elem.bytes(),
             window,
             given: parts.map(|part| delayed(part.clone(), read)).collect(),
@@ -48,10 +48,10 @@ impl Source {
     }
 
     /// The window, if it already lies dense and aligned somewhere.
-    pub fn in_place<'a>(&'a self, read: &Read, lanes: &'a [Option<Lane>]) -> Option<&'a [u8]> {
+    pub fn in_place<'a>(&'a self, read: &Read, tapes: &'a [Option<Tape>]) -> Option<&'a [u8]> {
         let (0, tokens) = self.split(read) else { return None };
-        if let Some(lane) = &lanes[read.stream.0] {
-            return (!self.own).then(|| lane.tokens(&tokens));
+        if let Some(tape) = &tapes[read.stream.0] {
+            return (!self.own).then(|| tape.tokens(&tokens));
         }
         let part = self
             .given
@@ -64,13 +64,13 @@ impl Source {
     }
 
     /// Puts the window together at the start of `place`.
-    pub fn copy<'a>(&self, read: &Read, lane: Option<&Lane>, place: &'a mut [u8]) -> &'a [u8] {
+    pub fn copy<'a>(&self, read: &Read, tape: Option<&Tape>, place: &'a mut [u8]) -> &'a [u8] {
         let (initial, tokens) = self.split(read);
         let (head, rest) = place[..self.bytes()].split_at_mut(initial as usize * self.token_bytes);
         fill(head, read);
-        match lane {
+        match tape {
             _ if tokens.is_empty() => {}
-            Some(lane) => rest.copy_from_slice(lane.tokens(&tokens)),
+            Some(tape) => rest.copy_from_slice(tape.tokens(&tokens)),
             None => {
                 let tokens = self.window.tokens.start + initial..self.window.tokens.end;
                 gather(&self.given, &Name { tokens, ..self.window.clone() }, rest);
@@ -80,7 +80,7 @@ impl Source {
     }
 
     /// Lists parts that cover the window.
-    pub fn parts(&self, read: &Read, lane: Option<&Lane>) -> Ports<Part> {
+    pub fn parts(&self, read: &Read, tape: Option<&Tape>) -> Ports<Part> {
         let mut parts = Ports::new();
         let (initial, tokens) = self.split(read);
         if initial > 0 {
@@ -89,8 +89,8 @@ impl Source {
             let tokens = self.window.tokens.start..self.window.tokens.start + initial;
             parts.push(Part { name: Name { tokens, ..self.window.clone() }, bytes: buffer.freeze() });
         }
-        if let Some(lane) = lane.filter(|_| !tokens.is_empty()) {
-            let Part { name, bytes } = delayed(lane.share(tokens), read);
+        if let Some(tape) = tape.filter(|_| !tokens.is_empty()) {
+            let Part { name, bytes } = delayed(tape.share(tokens), read);
             parts.push(Part { name, bytes: if self.own { Buffer::copy_of(&bytes).freeze() } else { bytes } });
         }
         parts.extend(self.given.iter().filter(|part| part.name.overlap(&self.window).is_some()).cloned());

@@ -1,4 +1,4 @@
-//! Links: the runs of a piece's stages that one kernel, or one plain definition, carries out.
+//! Segments: the runs of a piece's stages that one kernel, or one plain definition, carries out.
 
 use std::ops::Range;
 
@@ -8,29 +8,30 @@ use crate::Piece;
 use crate::check::{is_output, readers};
 use crate::waits::ratio;
 
-pub struct Link {
+pub struct Segment {
     /// A [`Chain`]. Without a recipe there is one.
     pub stages: Vec<StageId>,
     pub recipe: Option<Box<dyn Recipe>>,
 }
 
 /// The fewest positions in a tile with which every kernel reaches its speed, and something fires.
-pub(crate) fn least_tile(graph: &Graph, links: &[Link]) -> u64 {
-    let for_kernels = links.iter().filter_map(|link| {
+pub(crate) fn least_tile(graph: &Graph, segments: &[Segment]) -> u64 {
+    let for_kernels = segments.iter().filter_map(|segment| {
         // A kernel that is content with one firing can just as well fire in one tile of several.
-        let batch = Some(link.recipe.as_ref()?.best_batch()).filter(|&batch| batch > 1)?;
-        Some((batch as f64 / ratio(graph[link.last()].rate)).round() as u64)
+        let batch = Some(segment.recipe.as_ref()?.best_batch()).filter(|&batch| batch > 1)?;
+        Some((batch as f64 / ratio(graph[segment.last()].rate)).round() as u64)
     });
-    let one_firing = links.iter().map(|link| graph[link.last()].rate).map(|rate| rate.per / rate.count).min();
+    let one_firing =
+        segments.iter().map(|segment| graph[segment.last()].rate).map(|rate| rate.per / rate.count).min();
     for_kernels.chain(one_firing).fold(1, u64::max)
 }
 
 /// Covers a piece's stages with the longest kernels on offer, writers before readers. None goes on past
 /// a stage of `breaks`.
-pub fn links(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[StageId]) -> Vec<Link> {
-    let mut links: Vec<Link> = Vec::new();
+pub fn segments(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[StageId]) -> Vec<Segment> {
+    let mut segments: Vec<Segment> = Vec::new();
     for &first in stages {
-        if links.iter().any(|link| link.stages.contains(&first)) {
+        if segments.iter().any(|segment| segment.stages.contains(&first)) {
             continue;
         }
         let next = |&stage: &StageId| {
@@ -39,9 +40,9 @@ pub fn links(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[StageId
         let mut chain: Vec<StageId> = std::iter::successors(Some(first), next).collect();
         let recipe = graph[first].op.recipe(&Chain { graph, stages: &chain, slice });
         chain.truncate(recipe.as_ref().map_or(1, |recipe| recipe.stages()));
-        links.push(Link { stages: chain, recipe });
+        segments.push(Segment { stages: chain, recipe });
     }
-    links
+    segments
 }
 
 /// The stage that can follow `id` in a chain.
@@ -54,7 +55,7 @@ fn follower(graph: &Graph, id: StageId) -> Option<StageId> {
     (read.delay == 0 && !sequential && !is_output(graph, write.stream)).then_some(next)
 }
 
-impl Link {
+impl Segment {
     pub fn first(&self) -> StageId {
         self.stages[0]
     }
@@ -93,7 +94,7 @@ impl Link {
         }
     }
 
-    /// The memory that each worker needs for one tile: scratch, and room for what the link writes.
+    /// The memory that each worker needs for one tile: scratch, and room for what the segment writes.
     pub fn worker_bytes(&self, graph: &Graph, slice: &Slice, piece: &Piece) -> usize {
         let firings = self.firings_in(graph, piece.tile.min(piece.span));
         let bytes = |stream: StreamId, tokens: u64| {
@@ -106,7 +107,7 @@ impl Link {
                 reads.map(|read| bytes(read.stream, read.items(&(0..firings)).end)).sum()
             }
         };
-        let lanes = graph[self.last()].writes.iter().map(|write| {
+        let tapes = graph[self.last()].writes.iter().map(|write| {
             let reads = piece.stages.iter().flat_map(|&stage| &graph[stage].reads);
             let history =
                 reads.filter(|read| read.stream == write.stream).map(|read| read.peek + read.delay).max();
@@ -114,6 +115,6 @@ impl Link {
                 bytes(write.stream, firings.saturating_mul(write.push).saturating_add(2 * history))
             })
         });
-        lanes.fold(scratch, usize::saturating_add)
+        tapes.fold(scratch, usize::saturating_add)
     }
 }
