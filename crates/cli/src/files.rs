@@ -49,6 +49,9 @@ impl FileArgs {
             Some(folder) => replay(&Folder(folder.clone()), loaded, &files.inputs)?,
             None => loaded.table_versions()?,
         };
+        if self.outputs.is_empty() {
+            eprintln!("note: nothing will be saved; add --output {}=FILE.npy", graph.outputs[0].name);
+        }
         let mut used: Vec<&str> = inputs.into_iter().flatten().collect();
         for (output, path) in graph.outputs.iter().zip(outputs) {
             if let Some(path) = path.filter(|path| used.iter().any(|other| same_file(path, other))) {

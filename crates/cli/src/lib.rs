@@ -14,9 +14,12 @@ mod units;
 use std::ffi::OsString;
 
 use clap::Parser;
+use miette::MietteHandlerOpts;
 
 /// Runs one command line, whose first word is the program's own name, and returns the exit status.
 pub fn main(words: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
+    // Wrapping would break paths and commands in the middle, where they could no longer be copied.
+    let _ = miette::set_hook(Box::new(|_| Box::new(MietteHandlerOpts::new().wrap_lines(false).build())));
     match commands::Cli::try_parse_from(words).map(commands::Cli::run) {
         Ok(Ok(())) => 0,
         Ok(Err(report)) => {

@@ -91,7 +91,8 @@ impl Process {
     /// The last few lines of its log.
     pub fn last_words(&self) -> String {
         let log = String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into_owned();
-        let lines: Vec<_> = log.lines().filter(|line| !line.trim().is_empty()).collect();
+        let mut lines: Vec<_> = log.lines().filter(|line| !line.trim().is_empty()).collect();
+        lines.dedup();
         lines[lines.len().saturating_sub(6)..].join("\n")
     }
 }

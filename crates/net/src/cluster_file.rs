@@ -49,10 +49,15 @@ impl ClusterFile {
 
     pub fn read(path: &Path) -> Result<ClusterFile, SetupError> {
         let problem = |reason: String| SetupError::File { path: path.into(), reason };
+        if path.is_dir() {
+            return Err(problem("it is a folder; name the cluster.toml in it".into()));
+        }
         let text = std::fs::read_to_string(path)
             .map_err(|error| problem(format!("{error}; `retune up` or `retune init` writes one")))?;
         // The message alone, because the full report would quote a line that may hold a key.
-        let file: ClusterFile = toml::from_str(&text).map_err(|error| problem(error.message().into()))?;
+        let file: ClusterFile = toml::from_str(&text).map_err(|error| {
+            problem(format!("{}; `retune up` or `retune init` writes one", error.message()))
+        })?;
         if file.version != version() {
             return Err(problem(format!("it has version {}, which needs a newer retune", file.version)));
         }

@@ -49,6 +49,6 @@ pub enum SetupError {
     Exposed(SocketAddr),
     #[error("these credentials are for `{0}`, and only a member may serve; use the cluster's cluster.toml")]
     NotMember(crate::Right),
-    #[error("cannot listen on {address}: {reason}")]
+    #[error("cannot listen on {address}: {reason}; choose a free port on an address of this machine")]
     Listen { address: String, reason: io::Error },
 }

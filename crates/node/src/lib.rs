@@ -24,7 +24,7 @@ use std::path::PathBuf;
 
 use retune_protocol::node::Event;
 
-pub use settings::{Settings, host_name};
+pub use settings::{Settings, check_allowance, host_name};
 pub use shell::serve;
 
 /// How the other threads answer. A send fails only while the node is stopping.

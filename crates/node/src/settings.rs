@@ -35,16 +35,17 @@ pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-impl Settings {
-    pub(crate) fn check(&self) -> Result<(), Error> {
-        let demands = [
-            (self.cores >= 1, "a node needs at least one core"),
-            (self.memory_bytes >= 48 * MIB, "a node needs at least 48 MiB of memory"),
-            (self.disk_bytes >= 4 * MIB, "a node needs at least 4 MiB of disk"),
-        ];
-        demands.into_iter().find(|(met, _)| !met).map_or(Ok(()), |(_, demand)| Err(Error::Allowance(demand)))
-    }
+/// Refuses less than any node can start with.
+pub fn check_allowance(cores: usize, memory_bytes: u64, disk_bytes: u64) -> Result<(), Error> {
+    let demands = [
+        (cores >= 1, "a node needs at least one core; raise --cores"),
+        (memory_bytes >= 48 * MIB, "a node needs at least 48 MiB of memory; raise --memory"),
+        (disk_bytes >= 4 * MIB, "a node needs at least 4 MiB of disk; raise --disk"),
+    ];
+    demands.into_iter().find(|(met, _)| !met).map_or(Ok(()), |(_, demand)| Err(Error::Allowance(demand)))
+}
 
+impl Settings {
     /// The memory and the disk that a busy node keeps in use for this program.
     pub(crate) fn working_set(&self, graph: &Graph) -> (usize, u64) {
         let frames =

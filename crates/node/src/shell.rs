@@ -24,7 +24,7 @@ const METER_EVERY: Duration = Duration::from_millis(50);
 ///
 /// There is no orderly shutdown, because whatever a node has promised is already on its disk.
 pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
-    settings.check()?;
+    crate::check_allowance(settings.cores, settings.memory_bytes, settings.disk_bytes)?;
     let security = Security::new(&settings.cluster)?;
     let memo_file = retune_store::Memo::in_folder(&settings.dir);
     let (store, labels, memo) = recover(&settings, &memo_file)

@@ -46,7 +46,10 @@ impl Demo {
             "The pulse is in beam {beam}, as it should be, at {strength:.0} sigma: see {}",
             self.picture.display()
         );
-        println!("{} of {} outputs matched the reference, bit for bit.", outputs.matched, outputs.delivered);
+        println!(
+            "{} of {} outputs matched a run in one process, bit for bit; {} were also checked against the plain reference.",
+            outputs.matched, outputs.delivered, outputs.matched_plain
+        );
         Ok(())
     }
 }

@@ -11,6 +11,14 @@ pub struct Unsubscribe {
 
 impl Unsubscribe {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        cluster.with_client(async |client| client.unsubscribe(&self.subscription).await.into_diagnostic())
+        let name = self.subscription;
+        cluster.with_client(async |client| {
+            let run = client.status().await.into_diagnostic()?.run;
+            // No error, so that it can be repeated. But after a slip the disks would go on filling.
+            if run.is_some_and(|run| run.subscriptions.iter().all(|it| it.name != name)) {
+                eprintln!("note: there is no subscription `{name}`; `retune status` lists them");
+            }
+            client.unsubscribe(&name).await.into_diagnostic()
+        })
     }
 }

@@ -39,6 +39,10 @@ impl Up {
             memory_bytes: self.memory.map(|size| size.0),
             disk_bytes: self.disk.map(|size| size.0),
         };
+        // The layout keeps what it is given, and a node that is running would meet it only after its next crash.
+        let [memory_bytes, disk_bytes] =
+            [wish.memory_bytes, wish.disk_bytes].map(|it| it.unwrap_or(u64::MAX));
+        retune_node::check_allowance(wish.cores.unwrap_or(1), memory_bytes, disk_bytes).into_diagnostic()?;
         let layout = Layout::create(&self.dir, &wish).into_diagnostic()?;
         let started = layout.up().into_diagnostic()?;
         let nodes = layout.processes().iter().filter(|process| process.role == Role::Node).count();

@@ -5,6 +5,7 @@ mod clients;
 mod cluster;
 mod compiled;
 mod local;
+mod mistakes;
 mod operating;
 mod security;
 mod trickle;
