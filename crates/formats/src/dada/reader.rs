@@ -40,6 +40,11 @@ impl Reader {
             on_file(path, || find_segments(path, shape, &mut segments))?;
         }
         segments.sort_by_key(|segment| segment.bytes.start);
+        // Each is about to be cut off where the next begins, which would lose all that lies beyond a shorter one.
+        segments.dedup_by(|after, before| {
+            let is_within = before.bytes.start < after.bytes.start && after.bytes.end < before.bytes.end;
+            is_within && after.observation == before.observation
+        });
         for next in 1..segments.len() {
             let [before, after] = &mut segments[next - 1..=next] else { unreachable!("these are two") };
             let other = before.path.display();

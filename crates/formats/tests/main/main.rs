@@ -1,3 +1,4 @@
+mod dada;
 mod history;
 mod noise;
 mod npy;

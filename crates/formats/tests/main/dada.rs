@@ -1,0 +1,19 @@
+use retune_formats::{Observation, Reader, Timestamp, dada};
+use retune_graph::{Elem, Shape};
+
+#[test]
+fn a_file_that_lies_within_another_does_not_cut_it_short() {
+    let (dir, shape) = (tempfile::tempdir().unwrap(), Shape::new(Elem::I8, &[("antenna", 1)]));
+    let observation = Observation { sample_rate: 1e6, frequency: 1e9, start: Timestamp::UNIX_EPOCH };
+    let paths = [0..100, 10..20, 90..120, 100..110].map(|samples: std::ops::Range<u8>| {
+        let path = dir.path().join(format!("{}.dada", samples.start));
+        let mut file = dada::Writer::create(&path, &shape, observation, samples.start.into()).unwrap();
+        file.append(&samples.collect::<Vec<_>>()).unwrap();
+        file.commit().unwrap();
+        path
+    });
+    for (files, end) in [(2, 100), (4, 120)] {
+        let reader = Reader::open(&paths[..files], &shape).unwrap();
+        assert_eq!(reader.read(0..reader.tokens()).unwrap(), (0..end).collect::<Vec<u8>>());
+    }
+}
