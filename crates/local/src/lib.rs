@@ -36,7 +36,9 @@ pub enum Error {
     NoCluster(PathBuf),
     #[error("the cluster in {} was made without --etcd; leave that out, or choose another folder", .0.display())]
     NotEtcd(PathBuf),
-    #[error("cannot run `etcd`; install it (on Debian: apt-get install etcd-server), or leave out --etcd")]
+    #[error(
+        "cannot run `etcd`; install it (on Debian: apt-get install etcd-server), or use another folder without --etcd"
+    )]
     NoEtcd,
     #[error("no port is free on {0}")]
     NoPort(std::net::Ipv4Addr),
