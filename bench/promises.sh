@@ -31,6 +31,7 @@ stop-the-world      70%turned  switches/twenty --stop-the-world
 two-hundred         70%turned  switches/two-hundred
 backlog            100%four    switches/backlog
 large-state         70%large   switches/large-state
+large-layouts       70%large   switches/large-state-layouts
 kill                70%dealt   faults/kill
 kill-search         70%dealt   faults/kill-search
 kill-at-95          95%dealt   faults/kill

@@ -15,6 +15,8 @@ use crate::schedule::{self, Scratch};
 use crate::step::Step;
 use crate::versions::{Hash, Tables, Versions};
 
+const RUN_BYTES: usize = 16 << 20;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Stopped {
     #[error("the task was abandoned")]
@@ -154,7 +156,7 @@ impl Workshop {
             used.zip(&key.tables).map(|((stage, table), &hash)| (stage, &graph[table].shape, hash)).collect();
         let read = |used: &[(StageId, &Shape, Hash)]| {
             let contents = used.iter().map(|&(_, shape, hash)| {
-                sliced(tables, &hash, shape, &key.slice).ok_or(Stopped::NoTable(hash))
+                sliced(tables, &hash, shape, shape.region(&key.slice)).ok_or(Stopped::NoTable(hash))
             });
             contents.collect::<Result<Vec<_>, _>>()
         };
@@ -171,11 +173,22 @@ impl Workshop {
         {
             return Ok(Tool::Kernel(kernel));
         }
-        let kernel = recipe.build(&read(&used)?);
+        let mut is_missing = false;
+        let runs = runs_of_rows(shape, &last.1).map(|region| sliced(tables, &hash, shape, region));
+        let mut runs = runs.inspect(|run| is_missing |= run.is_none()).map_while(|run| run);
+        let Some(arrangement) = recipe.arrange(&mut runs) else {
+            return Ok(Tool::Kernel(recipe.build(&read(&used)?)));
+        };
+        drop(runs);
+        if is_missing {
+            return Err(Stopped::NoTable(hash));
+        }
         let mut arrangements = lock(&self.arrangements);
         arrangements.retain(|_, arrangement| arrangement.strong_count() > 0);
-        arrangements.extend(kernel.arrangement().map(|arrangement| (last, Arc::downgrade(&arrangement))));
-        Ok(Tool::Kernel(kernel))
+        arrangements.insert(last, Arc::downgrade(&arrangement));
+        drop(arrangements);
+        let kernel = recipe.build_around(&read(others)?, arrangement);
+        Ok(Tool::Kernel(kernel.expect("a recipe can use its own arrangement")))
     }
 
     fn slot(&self, key: &Key) -> Slot {
@@ -209,11 +222,22 @@ fn lasting_keys(
     keyed.collect()
 }
 
-/// A table's slice, aligned for its elements. Only the rows that it touches are read, so that preparing a plan
+/// `region`, cut along a table's first axis so that little of the table is in memory at a time.
+fn runs_of_rows(shape: &Shape, region: &Region) -> impl Iterator<Item = Region> + use<> {
+    let (region, rows) = (region.clone(), region.0.first().cloned().unwrap_or(0..1));
+    let count = (RUN_BYTES * shape.axes.first().map_or(1, |axis| axis.len)).div_ceil(shape.bytes());
+    rows.clone().step_by(count).map(move |first| {
+        let mut run = region.clone();
+        run.0.iter_mut().take(1).for_each(|range| *range = first..rows.end.min(first + count));
+        run
+    })
+}
+
+/// A table's region, aligned for its elements. Only the rows that it touches are read, so that preparing a plan
 /// of small shards does not take a whole table's time and memory.
-fn sliced(tables: &dyn Tables, hash: &Hash, shape: &Shape, slice: &Slice) -> Option<Bytes> {
+fn sliced(tables: &dyn Tables, hash: &Hash, shape: &Shape, region: Region) -> Option<Bytes> {
     let name = |region| Name { stream: StreamId(0), tokens: 0..1, region };
-    let (mut read, wanted) = (name(shape.whole()), name(shape.region(slice)));
+    let (mut read, wanted) = (name(shape.whole()), name(region));
     let mut stretch = 0..shape.bytes();
     if let Some((all, rows)) = read.region.0.first_mut().zip(wanted.region.0.first()) {
         let row_bytes = shape.bytes() / all.len();

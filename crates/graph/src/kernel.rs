@@ -35,7 +35,13 @@ pub trait Recipe: Send + Sync {
     /// `tables` are those of the covered stages, in order and already sliced.
     fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel>;
 
-    /// The same with `last` in place of the last table, if that is an arrangement which it can use.
+    /// Its own form of the last table, if that is so large that kernels should share it, and that it should never be
+    /// in memory twice. The table comes in runs of whole rows, which are read only as they are asked for.
+    fn arrange(&self, _rows: &mut dyn Iterator<Item = Bytes>) -> Option<Arrangement> {
+        None
+    }
+
+    /// Like `build`, with `last` in place of the last table, if that is an arrangement which it can use.
     fn build_around(&self, _others: &[Bytes], _last: Arrangement) -> Option<Box<dyn Kernel>> {
         None
     }
@@ -46,11 +52,6 @@ pub type Arrangement = Arc<dyn Any + Send + Sync>;
 
 pub trait Kernel: Send + Sync {
     fn run(&self, batch: Batch<'_>) -> Result<(), Fault>;
-
-    /// Its last table, if that is so large that kernels which differ only in other ways should share it.
-    fn arrangement(&self) -> Option<Arrangement> {
-        None
-    }
 }
 
 /// All that a batch reads on one port, possibly scattered, so that input is used where it arrived.

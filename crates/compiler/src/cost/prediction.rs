@@ -79,18 +79,24 @@ pub fn input_shares(plan: &Compiled, machines: &Machines) -> Shares {
     Ledger::new(plan, machines).shares(machines)
 }
 
+/// What of a node's memory its plans may use. The rest is for bytes on their way in and out, and for idle buffers.
+pub fn budget(memory_bytes: u64) -> u64 {
+    memory_bytes / 4 * 3
+}
+
 impl Prediction {
     /// Refuses a plan that some node has too little memory for.
     pub fn check_memory(&self, machines: &Machines) -> Result<(), PlanError> {
         let mut nodes = self.nodes.iter().zip(&machines.nodes);
-        let Some((load, node)) = nodes.find(|(load, node)| load.memory_bytes > node.memory_bytes) else {
+        let Some((load, node)) = nodes.find(|(load, node)| load.memory_bytes > budget(node.memory_bytes))
+        else {
             return Ok(());
         };
         Err(PlanError(format!(
-            "node {} would need {} for its tables and one unit of each piece, but has {}: \
+            "node {} would need {} for its tables, one unit of each piece and a quarter in reserve, but has {}: \
              allow it more memory, add nodes, or choose a shorter frame",
             node.id.0,
-            bytes_text(load.memory_bytes),
+            bytes_text(load.memory_bytes.saturating_add(load.memory_bytes / 3)),
             bytes_text(node.memory_bytes)
         )))
     }

@@ -1,13 +1,16 @@
 //! Decides what the next plan should be. Retuning, losing a node and gaining one are all this one step.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_compiler::{
-    Choices, Compiled, Layout, Machine, Machines, NodeId, Plan, Proposal, best, best_where,
+    Choices, Compiled, Layout, Machine, Machines, NodeId, Plan, Proposal, best, best_where, budget,
+    bytes_text,
 };
 
 use super::Controller;
 use crate::machine::ms;
+use crate::node::kernels_on;
 use crate::outlook::Running;
 use crate::request::Target;
 
@@ -60,8 +63,7 @@ impl Controller {
         let present = self.view().plans.log.last().filter(|_| self.view().plans.basis == nodes);
         let proposal = match target {
             Target::Best => best_where(graph, &machines, &Layout::ALL, |new| {
-                present.is_none_or(|old| *old.plan != *new.plan())
-                    && self.lagging_state(&new.compiled).is_none()
+                present.is_none_or(|old| *old.plan != *new.plan()) && self.obstacle(new).is_none()
             })
             .or_else(|_| best(graph, &machines))
             .map(|(_, proposal)| proposal),
@@ -83,6 +85,44 @@ impl Controller {
             }),
         };
         proposal.map_err(|error| error.to_string())
+    }
+
+    /// Why the stream cannot go on through a switch to this plan now, if it cannot.
+    pub(super) fn obstacle(&self, new: &Proposal) -> Option<String> {
+        self.lagging_state(&new.compiled).or_else(|| self.crowded_node(new))
+    }
+
+    /// While plans overlap, a node keeps the kernels of all. Only that may use half of its reserve.
+    fn crowded_node(&self, new: &Proposal) -> Option<String> {
+        let view = self.view();
+        let old = || view.plans.log.iter().filter_map(|entry| self.running().plans.get(&entry.epoch));
+        // Sizing a kernel takes a while, and thousands of shards have a handful of sizes.
+        let mut sizes = BTreeMap::new();
+        new.prediction.nodes.iter().find_map(|load| {
+            let mut kept: Vec<_> = kernels_on(&new.compiled, load.id).map(|(_, kernel)| kernel).collect();
+            let mut bytes = load.memory_bytes;
+            for plan in old() {
+                for (piece, kernel) in kernels_on(plan, load.id) {
+                    if !kept.contains(&kernel) {
+                        let lengths: Vec<_> =
+                            kernel.1.0.iter().map(|(axis, range)| (axis.clone(), range.len())).collect();
+                        bytes += *sizes
+                            .entry((kernel.0, lengths))
+                            .or_insert_with(|| plan.resident_bytes(piece, &kernel.1) as u64);
+                        kept.push(kernel);
+                    }
+                }
+            }
+            let (name, has) = (view.roster.name(load.id), view.roster.get(load.id)?.profile.memory_bytes);
+            (bytes > budget(has).midpoint(has)).then(|| {
+                format!(
+                    "{name} would need {} while both plans run, which leaves too little of its {}: \
+                     allow it more memory, or switch with --stop-the-world",
+                    bytes_text(bytes),
+                    bytes_text(has)
+                )
+            })
+        })
     }
 
     /// The structure of a plan that is in force, on other nodes; or else whatever fits them.

@@ -188,7 +188,7 @@ impl Controller {
             proposal = shorter;
             reason += "; its spans were cut to a frame, or at this rate filling them would stall output";
         }
-        if let Some(why) = self.lagging_state(&proposal.compiled).filter(|_| !switch.stop_the_world) {
+        if let Some(why) = self.obstacle(&proposal).filter(|_| !switch.stop_the_world) {
             return if can_wait { Ok(None) } else { Err(why) };
         }
         let plans = edit!(self, plans);

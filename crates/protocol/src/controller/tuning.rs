@@ -66,7 +66,7 @@ impl Controller {
                     self.place(shares, basis.clone());
                     self.note(DecisionKind::Shares, None, reason);
                 }
-                Action::Switch(proposal) => match self.lagging_state(&proposal.compiled) {
+                Action::Switch(proposal) => match self.obstacle(&proposal) {
                     Some(why) => self.note(DecisionKind::Stay, None, format!("{reason}; but {why}")),
                     None => {
                         edit!(self, plans).target = Target::Best;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{Circuit, Compiled, NodeId};
-use retune_graph::{Slice, TableId};
+use retune_graph::{Slice, StageId, TableId};
 
 use super::tables::Tables;
 use super::{Effect, TableIndex};
@@ -25,7 +25,7 @@ pub(super) struct Kernels {
     built: Order,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
-    /// While a new kernel is built, a whole table lies in memory beside it.
+    /// While a new kernel is built, a whole table may lie in memory beside it.
     pub passing_bytes: usize,
 }
 
@@ -96,13 +96,21 @@ impl Kernels {
     }
 }
 
+/// The pieces that `node` must be ready for, each with what makes its kernel the same under any plan.
+pub(crate) fn kernels_on(
+    plan: &Compiled,
+    node: NodeId,
+) -> impl Iterator<Item = (usize, (&[StageId], Slice))> {
+    plan.shards_on(node)
+        .into_iter()
+        .map(|(piece, slice)| (piece, (&plan.plan.pieces[piece].stages[..], slice)))
+}
+
 /// Whether a plan gives us a kernel that no plan in force does.
 fn needs_building(up: &Uplink, me: NodeId, epoch: u64) -> bool {
     let kernels = |epoch: u64| {
         let plan = up.outlook.run.as_ref().and_then(|run| run.plans.get(&epoch));
-        plan.into_iter().flat_map(move |plan| {
-            plan.shards_on(me).into_iter().map(|(piece, slice)| (&plan.plan.pieces[piece].stages, slice))
-        })
+        plan.into_iter().flat_map(move |plan| kernels_on(plan, me).map(|(_, kernel)| kernel))
     };
     let in_force: Vec<_> = up.view().plans.log.iter().flat_map(|entry| kernels(entry.epoch)).collect();
     kernels(epoch).any(|kernel| !in_force.contains(&kernel))

@@ -20,11 +20,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
+use retune_compiler::budget;
 
 pub use self::effect::*;
 use self::forwards::Forwards;
 use self::holdings::Holdings;
 use self::kernels::Kernels;
+pub(crate) use self::kernels::kernels_on;
 use self::repair::Repair;
 pub(crate) use self::report::beat_interval;
 use self::results::Results;
@@ -162,7 +164,7 @@ impl Node {
     fn room(&self) -> usize {
         let allowance = self.profile.memory_bytes as usize;
         let kernels = self.kernels.resident_bytes + self.kernels.passing_bytes;
-        (allowance / 4 * 3).saturating_sub(kernels).max(allowance / 8)
+        (budget(self.profile.memory_bytes) as usize).saturating_sub(kernels).max(allowance / 8)
     }
 
     /// `sum` is the checksum of a body that came from elsewhere.

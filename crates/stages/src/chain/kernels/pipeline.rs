@@ -48,6 +48,10 @@ impl<S: Multiplies> Pipeline<S> {
         self.integrate.unwrap_or(1) as u64
     }
 
+    fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Survey>>> {
+        Some(Arc::new(Weights::new(self.simd, rows, self.channels, self.antennas, self.beams?)))
+    }
+
     fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S, S::Survey>>>) -> Box<dyn Kernel> {
         let Pipeline { antennas, channels, .. } = *self;
         let filter = self.channelize().map(|op| Filter::new(op.coefficients()));
@@ -99,8 +103,11 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     }
 
     fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel> {
-        let weights = |beams| Weights::new(self.simd, &tables[tables.len() - 1], self.antennas, beams);
-        self.assemble(tables, self.beams.map(weights).map(Arc::new))
+        self.assemble(tables, self.weights(tables.last().cloned().into_iter()))
+    }
+
+    fn arrange(&self, rows: &mut dyn Iterator<Item = Bytes>) -> Option<Arrangement> {
+        Some(self.weights(rows)?)
     }
 
     fn build_around(&self, others: &[Bytes], last: Arrangement) -> Option<Box<dyn Kernel>> {
@@ -150,10 +157,6 @@ impl<S: Multiplies> Kernel for Built<S> {
         // Nothing here can fail, and an abandoned batch may leave anything behind.
         let (Ok(()) | Err(Abandoned)) = self.sweep_through(batch);
         Ok(())
-    }
-
-    fn arrangement(&self) -> Option<Arrangement> {
-        Some(self.weights.clone()?)
     }
 }
 

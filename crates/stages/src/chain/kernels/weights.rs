@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 
 use bytemuck::{cast_slice, cast_slice_mut};
+use bytes::Bytes;
 use retune_buffer::Buffer;
 
 use super::product::{UNROLL, Wide, width};
@@ -106,23 +107,32 @@ pub struct Weights<S, V> {
 }
 
 impl<S: Simd, V: Survey<S>> Weights<S, V> {
-    pub fn new(simd: S, table: &[u8], antennas: usize, beams: usize) -> Self {
+    /// The table comes in runs of whole channels.
+    pub fn new(
+        simd: S,
+        runs: impl Iterator<Item = Bytes>,
+        channels: usize,
+        antennas: usize,
+        beams: usize,
+    ) -> Self {
         let layout = Layout::new::<S>(antennas, beams);
-        let table = cast_slice::<u8, Complex<i8>>(table).chunks(beams * antennas);
-        let mut planes = Buffer::new(layout.bytes::<S>(table.len()));
+        let (mut planes, mut surveys) = (Buffer::new(layout.bytes::<S>(channels)), Vec::new());
         let mut rows = [vec![0; layout.quads * QUAD], vec![0; layout.quads * QUAD]];
-        let channels = table.zip(cast_slice_mut::<u8, Wide<S>>(&mut planes).chunks_mut(layout.channel_len()));
-        let surveys = channels.map(|(table, planes)| {
-            let panels = table.chunks(width::<S>() * antennas).zip(planes.chunks_mut(2 * layout.plane_len()));
-            for (table, planes) in panels {
-                simd.enter(
-                    #[inline(always)]
-                    || pack_panel::<S>(table, antennas, &mut rows, planes),
-                );
+        let mut unfilled = cast_slice_mut::<u8, Wide<S>>(&mut planes).chunks_mut(layout.channel_len());
+        for run in runs {
+            let tables = cast_slice::<u8, Complex<i8>>(&run).chunks(beams * antennas);
+            for (table, planes) in tables.zip(&mut unfilled) {
+                let panels =
+                    table.chunks(width::<S>() * antennas).zip(planes.chunks_mut(2 * layout.plane_len()));
+                for (table, planes) in panels {
+                    simd.enter(
+                        #[inline(always)]
+                        || pack_panel::<S>(table, antennas, &mut rows, planes),
+                    );
+                }
+                surveys.push(V::new(simd, Channel { layout, planes }));
             }
-            V::new(simd, Channel { layout, planes })
-        });
-        let surveys = surveys.collect();
+        }
         Weights { layout, planes, surveys, simd: PhantomData }
     }
 
