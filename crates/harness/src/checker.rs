@@ -14,12 +14,13 @@ use anyhow::{Context, Result, anyhow};
 use rand::Rng;
 use rayon::prelude::*;
 use retune_exec::{Local, Stretch};
-use retune_graph::{Name, Part, Position, TableVersion};
+use retune_graph::{Name, Part, Position, Stream, TableVersion};
 use retune_reference::Interpreter;
 
 use crate::digester::Digester;
 use crate::job::Job;
 use crate::outside::cores::Cores;
+use crate::outside::usage::available_memory;
 use crate::progress::{Observer, Progress};
 use crate::record::{Digest, Entry, Event, Log};
 use crate::scenario::dice;
@@ -64,14 +65,26 @@ impl Checker<'_> {
             let spots = self.run_compiled(frames, &tables, &log, observer)?;
             observer.tell(Progress::Heading("checking some against the plain reference".into()));
             let done = AtomicU64::new(0);
-            spots.par_iter().with_max_len(1).try_for_each(|spot| {
+            let check = |spot| {
                 observer.check_for_interruption()?;
                 self.run_plain(spot, &tables, &log)?;
                 let done = done.fetch_add(1, Ordering::Relaxed) + 1;
                 observer.tell(Progress::Checking { done, total: spots.len() as u64 });
                 Ok(())
-            })
+            };
+            let mut rounds = spots.chunks(self.plain_at_once(spots.len()));
+            rounds.try_for_each(|round| round.par_iter().with_max_len(1).try_for_each(check))
         })
+    }
+
+    /// The plain reference keeps a whole frame of every stream, which with many beams is gigabytes.
+    fn plain_at_once(&self, spots: usize) -> usize {
+        let graph = self.trial.job.graph();
+        let tokens = |stream: &Stream| (graph.frame * stream.rate.count).div_ceil(stream.rate.per) as usize;
+        let frame: usize = graph.streams.iter().map(|stream| tokens(stream) * stream.shape.bytes()).sum();
+        // Its buffers grow by doubling.
+        let fits = available_memory().map_or(usize::MAX, |bytes| bytes * 2 / 3 / (2 * frame).max(1));
+        if fits < rayon::current_num_threads() { fits.max(1) } else { spots.max(1) }
     }
 
     /// With each update where the cluster said that it would be.

@@ -9,9 +9,10 @@ use crate::machine::ms;
 use crate::view::{Ramp, View};
 use crate::{Delivery, Time};
 
-/// Behind a backlog, cores finish in bursts, and a little more delay costs nothing. So this much is kept in hand.
+/// Behind a backlog, cores finish in bursts, and a little more delay costs nothing. So an output is kept in
+/// hand until another has come this much later.
 const CUSHION: Duration = ms(500);
-/// The gaps by which the cushion is built up.
+/// While none comes, those in hand are doled out at this pace. The quicker the stream, the longer a gap they bridge.
 const PACE: Duration = ms(250);
 /// Once the new plan answers, outputs follow each other after this part of their natural spacing.
 const DESCENT: f64 = 0.9;
@@ -24,6 +25,8 @@ const EARLINESS: Duration = ms(150);
 pub(crate) struct Playout {
     queue: VecDeque<(Slot, Delivery)>,
     last: Option<Slot>,
+    /// When the last output was taken.
+    taken: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -32,6 +35,7 @@ struct Slot {
     arrived: Time,
     /// When it may be taken, which never falls from one output to the next.
     from: Time,
+    is_behind: bool,
 }
 
 impl Playout {
@@ -54,7 +58,7 @@ impl Playout {
     ) {
         let mut from = now;
         for (ramp, cut) in ramps.filter(|(ramp, _)| (ramp.from..ramp.until).contains(&position)) {
-            if position >= cut && !is_behind && self.last.is_some_and(|last| last.position < cut) {
+            if position >= cut && self.last.is_some_and(|last| last.position < cut) {
                 self.level_off(now, ramp);
             }
             let Some(last) = self.last else { continue };
@@ -67,11 +71,8 @@ impl Playout {
             let longest = (last.from - last.arrived + STEEPEST).min(ramp.height + EARLINESS);
             from = from.max((last.from + gap).min(now + longest));
         }
-        if let Some(last) = self.last {
-            let cushioned = if is_behind { (last.from + PACE).min(now + CUSHION) } else { now };
-            from = from.max(cushioned).max(last.from);
-        }
-        let slot = *self.last.insert(Slot { position, arrived: now, from });
+        let from = self.last.map_or(from, |last| from.max(last.from));
+        let slot = *self.last.insert(Slot { position, arrived: now, from, is_behind });
         self.queue.push_back((slot, delivery));
     }
 
@@ -86,12 +87,24 @@ impl Playout {
     }
 
     pub fn take(&mut self, now: Time) -> Option<Delivery> {
-        self.queue.pop_front_if(|(slot, _)| slot.from <= now).map(|(_, delivery)| delivery)
+        let (slot, _) = self.queue.front()?;
+        let is_overdue = self.taken.is_none_or(|taken| now >= taken + PACE);
+        if slot.from > now || (self.is_cushion(slot) && !is_overdue) {
+            return None;
+        }
+        self.taken = Some(now);
+        self.queue.pop_front().map(|(_, delivery)| delivery)
+    }
+
+    fn is_cushion(&self, slot: &Slot) -> bool {
+        self.last.is_some_and(|last| last.is_behind && last.arrived < slot.arrived + CUSHION)
     }
 
     /// The tokens that have arrived and may not be taken yet.
     pub fn held(&self, now: Time) -> u64 {
-        let first = self.queue.get(self.queue.partition_point(|(slot, _)| slot.from <= now));
+        let first = self
+            .queue
+            .get(self.queue.partition_point(|(slot, _)| slot.from <= now && !self.is_cushion(slot)));
         first
             .zip(self.queue.back())
             .map_or(0, |((_, first), (_, last))| last.first + last.count - first.first)
@@ -114,12 +127,15 @@ mod tests {
 
     /// Milliseconds at which outputs are handed on, given those at which they arrive. Each covers one position.
     fn played(arrivals: &[u64], ramp: Option<(Ramp, Position)>, is_behind: bool) -> Vec<u64> {
-        let mut playout = Playout::default();
-        for (first, &at) in (0..).zip(arrivals) {
-            let delivery = Delivery { first, count: 1, bytes: Default::default(), epoch: 1 };
-            playout.hold(ms(at), Position(first), ramp.into_iter(), is_behind, delivery);
+        let (mut playout, mut played) = (Playout::default(), Vec::new());
+        for now in 0..10_000 {
+            for (first, _) in (0..).zip(arrivals).filter(|&(_, &at)| at == now) {
+                let delivery = Delivery { first, count: 1, bytes: Default::default(), epoch: 1 };
+                playout.hold(ms(now), Position(first), ramp.into_iter(), is_behind, delivery);
+            }
+            played.extend(std::iter::from_fn(|| playout.take(ms(now))).map(|_| now));
         }
-        playout.queue.iter().map(|(slot, _)| (slot.from.as_secs_f64() * 1e3).round() as u64).collect()
+        played
     }
 
     fn ramp(rate: u64) -> Option<(Ramp, Position)> {
@@ -130,7 +146,15 @@ mod tests {
     fn only_a_backlog_is_smoothed() {
         let arrivals = [0, 10, 20, 30, 800, 810, 820, 830];
         assert_eq!(played(&arrivals, None, false), arrivals);
-        assert_eq!(played(&arrivals, None, true), [0, 250, 500, 530, 800, 1050, 1300, 1330]);
+        assert_eq!(played(&arrivals, None, true), [0, 250, 500, 750, 1000, 1250, 1500, 1750]);
+    }
+
+    #[test]
+    fn a_quick_backlog_bridges_a_gap_of_seconds_and_then_catches_up() {
+        let arrivals: Vec<u64> = (0..100).map(|index| index * 30 + index / 50 * 3000).collect();
+        let played = played(&arrivals, None, true);
+        assert!(played.windows(2).all(|pair| pair[1] - pair[0] <= 250));
+        assert_eq!(played[80] - arrivals[80], 510);
     }
 
     #[test]

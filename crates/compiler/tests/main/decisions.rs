@@ -51,6 +51,16 @@ fn a_plan_that_fits_nowhere_is_refused() {
 }
 
 #[test]
+fn a_plan_that_would_leave_no_reserve_is_refused() {
+    let (graph, roomy) = (sonar(None), Machines::alike(12));
+    let plan = || propose(&graph, Layout::Dealt, &roomy);
+    let needed = plan().prediction.nodes.iter().map(|node| node.memory_bytes).max().unwrap();
+    let with = |bytes| Proposal::of(plan().compiled, &machines(12, |_, node| node.memory_bytes = bytes));
+    assert!(with(needed * 5 / 4).unwrap_err().0.contains("a quarter in reserve"));
+    assert!(with(needed * 3 / 2).is_ok());
+}
+
+#[test]
 fn a_plan_is_placed_again_in_the_same_way() {
     let (graph, machines) = (sonar(Some(5e-2)), Machines::alike(12));
     for layout in Layout::ALL {

@@ -1,11 +1,13 @@
 //! How a workshop keeps kernels, and how a task stops.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use retune_compiler::{Bounds, Compiled, Layout, Machines, TaskId};
 use retune_exec::{Scratch, Stopped, Tables, Workshop};
-use retune_graph::{Part, Position, Slice, TableId, TableVersion};
+use retune_formats::Noise;
+use retune_graph::{Graph, Part, Position, Slice, TableId, TableVersion};
 
 use crate::chain::Telescope;
 use crate::cluster::input;
@@ -85,4 +87,20 @@ fn new_gains_need_no_second_copy_of_the_weights_even_in_the_middle_of_an_output(
             .map(|(workshop, tables)| run(workshop, &chain, &plan, unit, tables, false).unwrap());
         assert!(shared[0].bytes == afresh[0].bytes);
     }
+}
+
+#[test]
+fn weights_that_are_read_in_several_runs_give_the_reference_bits() {
+    let sizes = [("antennas", 70), ("channels", 1024), ("beams", 130), ("taps", 1), ("integrate", 1)];
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
+    let loaded =
+        retune_stages::load(path, sizes.map(|(name, size)| (name.into(), size.to_string()))).unwrap();
+    let (tables, graph) = (loaded.table_versions().unwrap(), Graph { frame: 1024, ..loaded.graph });
+    let shape = &graph[graph.inputs[0].stream].shape;
+    let inputs = vec![Noise::new(1, 0).make(shape, 0..1024, &shape.whole()).into()];
+    let chain = Telescope { graph: Arc::new(graph), inputs, tables };
+    let (plan, counted) = (chain.plan(Layout::Dealt, &Machines::alike(2)), Counted(&chain.tables, 0.into()));
+    let made = run(&Workshop::default(), &chain, &plan, 0, &counted, false).unwrap();
+    assert!(made[0].bytes == retune_reference::run(&chain.graph, &chain.tables, &chain.inputs).unwrap()[0]);
+    assert_eq!(counted.1.into_inner(), 3, "the gains, and two runs of weights");
 }

@@ -42,3 +42,10 @@ pub fn of_cores(cores: &Cores) -> f64 {
     let busy = columns.filter(|(column, _)| USER_NICE_SYSTEM_STOLEN.contains(column));
     busy.filter_map(|(_, ticks)| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS
 }
+
+/// The bytes that this machine could give to a process now.
+pub fn available_memory() -> Option<usize> {
+    let memory = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let line = memory.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
+    Some(line.trim_end_matches("kB").trim().parse::<usize>().ok()? * 1024)
+}
