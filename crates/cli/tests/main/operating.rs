@@ -63,7 +63,7 @@ fn a_plan_from_a_file_takes_over() {
 
 #[test]
 fn plans_that_fit_only_one_at_a_time_need_the_world_to_stop() {
-    let local = Local::up("--nodes 2 --memory 256MiB --cores 1");
+    let local = Local::up("--nodes 2 --memory 288MiB --cores 1");
     let program = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
     local.retune(&format!("submit {program} -D antennas=128 -D beams=448 -D integrate=4 --layout dealt"));
     let refusal = local.refusal("switch --layout corner-turn");

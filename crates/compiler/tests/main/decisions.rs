@@ -23,8 +23,8 @@ fn layouts_follow_from_the_axes() {
 fn the_best_structure_follows_what_is_scarce() {
     let cases = [
         ("plenty", sonar(None), Machines::alike(12)),
-        ("little memory", sonar(None), machines(12, |_, node| node.memory_bytes = 250 << 20)),
-        ("less memory", sonar(None), machines(12, |_, node| node.memory_bytes = 150 << 20)),
+        ("little memory", sonar(None), machines(12, |_, node| node.memory_bytes = 334 << 20)),
+        ("less memory", sonar(None), machines(12, |_, node| node.memory_bytes = 200 << 20)),
         (
             "two good disks",
             sonar(None),
