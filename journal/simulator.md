@@ -76,6 +76,10 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | `status` spoke of the controller's draft | it said "idle, no single copies" of a `stop` that was never committed | it speaks of the committed view |
 | A subscription did not say which slice it read | a plan that joined the slices waited for the state of the rest, and that state's catching up kept the reader's task from memory; stalls of up to 3 s in 15 of 400 runs of one program | the slice is in the view, `awaited.rs` follows it shard by shard, and each shard with state is admitted by itself; none in 1,000 |
 | Every silence of 0.2 s set a stand-in for state going from the snapshot. Its needs sent those before it back too, and the waits for them set more going | with little memory, exact output that crawled; 3 of 120 runs of one scenario | see below |
+| A dead consumer's last report arrived after its successor had begun further back | the floor passed the successor, which failed; 1 in 30,000 | a confirmation counts only from a view that has the newest subscribing |
+| A holder finished a task and said so just before a new placement passed it over | the others held off for 0.8 s | its word is forgotten with the placement |
+| Three plans with state overlapped on a node with little memory | 1.4% over its allowance | results give up their last tenth |
+| A claim on the first task of its kind said "0 ms", while its node reckoned with 100 ms | two claims crossed and both nodes gave way, twice; a stall of 0.6 s | both are reckoned alike |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an
@@ -113,7 +117,7 @@ changed 3 failures in 144 to 2, and waiting 0.5 s had changed nothing.
 ## Where the simulator was wrong
 
 It took an older incarnation's lone block with the same bytes for a third copy, which the cluster rightly does not trust, and
-so destroyed both true ones (9705). Such a block now counts only if it is on two nodes. Over 400 runs of that scenario 262
+so destroyed both true ones (9705). The simulator now relies on such a block only if it is on two nodes. For a while its check of `status` did the same, and blamed the cluster for a block that was settled and safe (64280). Over 400 runs of that scenario 262
 disks are destroyed, as before.
 
 Our first cure for `status` made it wait for the commit. Then it said nothing while the control store hung, which is when it is wanted.

@@ -286,10 +286,14 @@ impl Observer {
         };
         let ours = label.unpack(ours, 0..label.len);
         let others = || history.iter().map(|&(other, _)| other).filter(|&other| other != node);
-        // An older incarnation's block on one node alone may never have been acknowledged, so it is no copy.
-        let is_last = |bytes: &[u8]| {
+        let copies = |bytes: &[u8]| -> Vec<Label> {
             let labels = |&other: &usize| alike(label, bytes, &disks[other].image, false).collect::<Vec<_>>();
-            let copies: Vec<Label> = others().collect::<BTreeSet<_>>().iter().flat_map(labels).collect();
+            others().collect::<BTreeSet<_>>().iter().flat_map(labels).collect()
+        };
+        let is_last = |bytes: &[u8]| ours.starts_with(bytes) && copies(bytes).is_empty();
+        // An older incarnation's block on one node alone is trusted only if that node knows it to be settled.
+        let may_be_last = |bytes: &[u8]| {
+            let copies = copies(bytes);
             let is_paired = |copy: &Label| copies.iter().filter(|&other| other == copy).count() > 1;
             ours.starts_with(bytes)
                 && !copies.iter().any(|copy| copy.incarnation >= label.incarnation || is_paired(copy))
@@ -311,7 +315,7 @@ impl Observer {
         };
         match view.run_id() == Some(label.run) && is_kept {
             true if is_acknowledged || (is_relied_on && is_last(&ours)) => Loss::Certain,
-            true if history.iter().any(|entry| was_on_two(entry) && is_last(&entry.1)) => Loss::Perhaps,
+            true if history.iter().any(|entry| was_on_two(entry) && may_be_last(&entry.1)) => Loss::Perhaps,
             _ => Loss::Nothing,
         }
     }

@@ -210,10 +210,17 @@ fn a_dead_consumers_late_confirmation_does_not_undo_its_successors_place() {
         (1950, Fault::StopReading(0, ms(1000))),
     ];
     holds(0..16, |seed| script(2 * seed, 3, &faults));
+    holds(15_210..15_211, |seed| Scenario::draw(seed, None));
 }
 
 #[test]
 fn results_give_way_when_three_plans_with_state_fill_a_nodes_memory() {
     let scenario = Scenario::draw(25_215, None);
     holds(25_210..25_220, |seed| varied(&scenario, seed));
+}
+
+#[test]
+fn of_two_claims_that_cross_on_a_new_kind_of_task_one_stands() {
+    // The last plan's only task is offered to two idle holders at once.
+    holds(61_008..61_009, |seed| Scenario::draw(seed, None));
 }

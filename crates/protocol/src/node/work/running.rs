@@ -83,7 +83,8 @@ impl Work {
     /// Until a task that we have claimed will be done.
     pub(super) fn left(&self, job: Job) -> Duration {
         let started = self.running.values().rfind(|started| started.job == job);
-        let unstarted = || self.wait() + self.pace.ours(self.entries[&job].kind);
+        // Reckoned alike before and after the start, or of two claims that cross each could seem the later.
+        let unstarted = || self.wait() + self.pace.left(self.entries[&job].kind, self.pace.served);
         started.map_or_else(unstarted, |started| self.pace.left(started.kind, started.served))
     }
 
