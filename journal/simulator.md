@@ -80,6 +80,7 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | A holder finished a task and said so just before a new placement passed it over | the others held off for 0.8 s | its word is forgotten with the placement |
 | Three plans with state overlapped on a node with little memory | 1.4% over its allowance | results give up their last tenth |
 | A claim on the first task of its kind said "0 ms", while its node reckoned with 100 ms | two claims crossed and both nodes gave way, twice; a stall of 0.6 s | both are reckoned alike |
+| A source was much longer than its neighbour (the independent check, on real processes) | it waited for ever at the limit | it is refused there |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an

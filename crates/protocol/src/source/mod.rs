@@ -229,6 +229,11 @@ impl Source {
         if let Some(fault) = marks.fault.as_ref().filter(|_| is_at_limit) {
             return Err(Failure::Halted(fault.clone()));
         }
+        // The limit follows the floor, which may never pass the end.
+        let end = up.view().input_end(writer.id.input);
+        if is_at_limit && (end..writer.cursor).contains(&writer.settled) {
+            return Err(Failure::Ended { end });
+        }
         match &self.mark {
             Mark::Wanted { note, end }
                 if writer.checked == writer.cursor && writer.settled >= writer.cursor.max(writer.extent) =>

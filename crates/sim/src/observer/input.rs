@@ -101,14 +101,15 @@ impl Record {
         graph.first_needed(&front)[graph.inputs[self.workload.feeds[feed].input].stream.0]
     }
 
-    /// Whether another source ends this one's input after `end` tokens, while another input goes further.
+    /// Whether another source ends this one's input after `end` tokens, while it or another input goes further.
     pub fn is_cut_short(&self, feed: usize, end: u64) -> bool {
         let (feeds, graph) = (&self.workload.feeds, &self.graph);
         let ends_at =
             |input: usize| graph.position_of(graph.inputs[input].stream, end_of(&self.workload, input));
         let input = feeds[feed].input;
         feeds.iter().enumerate().any(|(other, it)| other != feed && (it.input, it.tokens) == (input, end))
-            && (0..graph.inputs.len()).any(|other| ends_at(other) > ends_at(input))
+            && (feeds[feed].tokens > end
+                || (0..graph.inputs.len()).any(|other| ends_at(other) > ends_at(input)))
     }
 
     fn frame_of(&self, feed: usize, token: u64) -> u64 {

@@ -224,3 +224,20 @@ fn of_two_claims_that_cross_on_a_new_kind_of_task_one_stands() {
     // The last plan's only task is offered to two idle holders at once.
     holds(61_008..61_009, |seed| Scenario::draw(seed, None));
 }
+
+#[test]
+fn a_source_far_longer_than_its_input_is_refused_and_does_not_wait_for_room_for_ever() {
+    let suits = |scenario: &Scenario| {
+        let feeds = &scenario.programs[0].feeds;
+        scenario.disk_bytes < 1 << 30 && feeds.len() > 1 && feeds.iter().all(|feed| feed.input == 0)
+    };
+    let drawn = (0..).map(|seed| Scenario::without_faults(seed, Some(3), false));
+    let scenarios: Vec<_> = drawn.filter(suits).take(6).collect();
+    holds(0..6, |index| {
+        let mut scenario = scenarios[index as usize].clone();
+        scenario.programs.truncate(1);
+        scenario.programs[0].lengthen(1000, ms(5));
+        scenario.programs[0].feeds[0].tokens /= 20;
+        scenario
+    });
+}
