@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::Shape;
-use retune_protocol::{Found, Packing, Source as Machine};
+use retune_protocol::{Draft, Found, Packing, Source as Machine};
 use retune_shell::build;
+use tokio::task::spawn_blocking;
 
 use crate::driver::Driver;
 use crate::{Client, Error, Result, find_input};
+
+/// Frames of this size are packed on another thread, so that the one before can be sent meanwhile.
+const LARGE_FRAME: usize = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct SourceOptions {
@@ -33,6 +37,7 @@ pub struct Source {
     shape: Shape,
     note: String,
     strays: Vec<Range<u64>>,
+    packing: Packing,
     position: u64,
     begun: bool,
 }
@@ -62,7 +67,7 @@ impl Client {
         let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await?;
         let receipts = Receipts(Arc::new(driver));
         let Found { extent, strays, note } = found;
-        Ok(Source { receipts, shape, note, strays, position: extent, begun: false })
+        Ok(Source { receipts, shape, note, strays, packing: options.packing, position: extent, begun: false })
     }
 }
 
@@ -123,14 +128,20 @@ impl Source {
             )));
         }
         while !tokens.is_empty() {
-            let push = |source: &mut Machine| {
-                Ok(sound(source)?.has_room().then(|| {
-                    let count = source.frame_rest().min((tokens.len() / token_bytes) as u64);
-                    source.push(tokens.split_to(count as usize * token_bytes));
-                    count
-                }))
+            let room = |source: &mut Machine| {
+                Ok(sound(source)?.has_room().then(|| (source.frame_rest(), source.is_between_frames())))
             };
-            self.position += self.begin().until(push).await?;
+            let (rest, is_between_frames) = self.begin().until(room).await?;
+            let count = rest.min((tokens.len() / token_bytes) as u64);
+            let (piece, packing) = (tokens.split_to(count as usize * token_bytes), self.packing);
+            if is_between_frames && count == rest && piece.len() >= LARGE_FRAME {
+                let draft =
+                    spawn_blocking(move || Draft::new(piece, packing)).await.expect("packing cannot fail");
+                self.begin().act(|source| source.push_draft(draft));
+            } else {
+                self.begin().act(|source| source.push(piece));
+            }
+            self.position += count;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
-use retune_packing::{Packing, is_sound, unpack};
+use retune_packing::{is_sound, unpack};
 use serde::{Deserialize, Serialize};
 
 use crate::view::RunId;
@@ -43,15 +43,6 @@ impl Label {
     pub fn new(run: RunId, key: Key, incarnation: u32, bytes: &[u8]) -> Label {
         let crc = checksum(bytes);
         Label { run, key, incarnation, len: bytes.len(), crc, body_crc: crc }
-    }
-
-    /// Turns the bytes that it describes into a body.
-    pub fn pack(&mut self, bytes: &Bytes, packing: Packing) -> Bytes {
-        let body = packing.pack(bytes);
-        if body.len() != self.len {
-            self.body_crc = checksum(&body);
-        }
-        body
     }
 
     pub fn unpack(&self, body: &Bytes, wanted: Range<usize>) -> Bytes {

@@ -41,4 +41,4 @@ pub use parcel::Parcel;
 pub use retriever::Retriever;
 pub use retune_packing::Packing;
 pub use retune_rights::Right;
-pub use source::{Found, Source};
+pub use source::{Draft, Found, Source};

@@ -1,10 +1,12 @@
 //! A source sends its slice by the clock, whatever the cluster does, and never sends again what was
 //! acknowledged.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use retune_client::{Client, ClusterFile, Packing, Source, SourceOptions};
 
 use super::gate::Gate;
@@ -15,6 +17,7 @@ use crate::record::{Event, Log};
 use crate::trial::Trial;
 use crate::who::Role;
 
+const LARGE_BLOCK: usize = 1 << 20;
 const MOST_UNACKNOWLEDGED: f64 = 4e9;
 const FORGERS_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -65,13 +68,22 @@ impl Sender<'_> {
         let (Trial { job, timetable, .. }, gate) = (self.trial, Gate::of(self.records));
         for frame in job.frame_of(self.tap(), handle.position())..self.trial.frames() {
             let tokens = handle.position()..job.tokens_in(self.tap(), frame).end;
-            let block = self.trial.block(self.tap(), tokens.clone());
+            let block = self.digitise(tokens.clone()).await?;
             self.log.clock.until(timetable.due((frame + 1) * job.graph().frame)).await;
             gate.pass(frame).await;
             handle.send(block).await?;
             self.log.note(Event::Sent { source: self.number, upto: tokens.end });
         }
         Ok(())
+    }
+
+    /// A digitiser takes no time from the thread that sends, so a large block is made on another.
+    async fn digitise(&self, tokens: Range<u64>) -> Result<Bytes> {
+        if (tokens.end - tokens.start) as usize * self.tap().shape.bytes() < LARGE_BLOCK {
+            return Ok(self.trial.block(self.tap(), tokens));
+        }
+        let (trial, tap) = (self.trial.clone(), self.tap().clone());
+        Ok(tokio::task::spawn_blocking(move || trial.block(&tap, tokens)).await?)
     }
 
     /// Offers other bytes for the last block that an earlier life had acknowledged.

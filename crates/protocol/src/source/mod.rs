@@ -4,6 +4,7 @@
 //! A new incarnation fences the old, surveys the nodes and adopts what it finds before it writes anything.
 
 mod copies;
+mod draft;
 mod load;
 mod strain;
 mod survey;
@@ -14,6 +15,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
+pub use self::draft::Draft;
 use self::survey::Survey;
 use self::writer::{Identity, Writer};
 use crate::block::{Key, Refusal};
@@ -141,8 +143,18 @@ impl Source {
         self.writer().map_or(0, Writer::frame_rest)
     }
 
+    /// Whether nothing of the current frame is waiting for the rest.
+    pub fn is_between_frames(&self) -> bool {
+        self.writer().is_some_and(Writer::is_between_frames)
+    }
+
     pub fn push(&mut self, tokens: Bytes) {
         self.writer_mut().push(tokens);
+    }
+
+    /// The same, with the heavy work done already. That is wasted unless the tokens are a whole frame.
+    pub fn push_draft(&mut self, draft: Draft) {
+        self.writer_mut().push_draft(draft);
     }
 
     /// Sends the frame that has been begun, so that it too will be acknowledged.

@@ -10,6 +10,7 @@ use retune_buffer::Buffer;
 use retune_graph::Graph;
 
 use super::copies::Copies;
+use super::draft::Draft;
 use super::survey::Finding;
 use crate::block::{Key, Label, SourceId};
 use crate::failure::Failure;
@@ -63,7 +64,7 @@ pub(super) struct Writer {
     /// Where the caller began.
     begun: u64,
     /// Frames, or their beginnings, in order.
-    sealed: VecDeque<(u64, Bytes)>,
+    sealed: VecDeque<(u64, Draft)>,
 }
 
 impl Writer {
@@ -127,7 +128,7 @@ impl Writer {
     }
 
     pub fn unsettled_bytes(&self) -> usize {
-        self.copies.bytes + self.sealed.iter().map(|(_, bytes)| bytes.len()).sum::<usize>()
+        self.copies.bytes + self.sealed.iter().map(|(_, draft)| draft.bytes.len()).sum::<usize>()
     }
 
     pub fn push(&mut self, mut bytes: Bytes) {
@@ -144,12 +145,25 @@ impl Writer {
         }
     }
 
+    pub fn is_between_frames(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn push_draft(&mut self, draft: Draft) {
+        let rest = self.frame_rest();
+        if !self.is_between_frames() || draft.bytes.len() != rest as usize * self.id.token_bytes {
+            return self.push(draft.bytes);
+        }
+        self.sealed.push_back((self.id.frame_of(self.cursor), draft));
+        self.cursor += rest;
+    }
+
     pub fn flush(&mut self) {
         if self.open.len() > 1 {
             self.open = vec![join(&self.open)];
         }
         if let Some(bytes) = self.open.first() {
-            self.sealed.push_back((self.id.frame_of(self.cursor - 1), bytes.clone()));
+            self.sealed.push_back((self.id.frame_of(self.cursor - 1), self.id.draft(bytes.clone())));
         }
     }
 
@@ -173,20 +187,20 @@ impl Writer {
             self.adopting = self.adopting.split_off(&first_frame);
             self.fetching = self.fetching.split_off(&first_frame);
         }
-        while let Some((frame, bytes)) = self.sealed.front().cloned() {
-            match if frame < first_frame { Ok(true) } else { self.write(up, frame, &bytes) } {
+        while let Some((frame, draft)) = self.sealed.front().cloned() {
+            match if frame < first_frame { Ok(true) } else { self.write(up, frame, &draft) } {
                 Ok(true) => {}
                 // What comes before is stored first. It may fill a gap, and let the next incarnation begin beyond this.
                 Err(failure) if self.copies.bytes == 0 => return Err(failure),
                 _ => break,
             }
             self.sealed.pop_front();
-            self.checked =
-                self.begun.max(self.id.tokens(frame).start) + (bytes.len() / self.id.token_bytes) as u64;
+            self.checked = self.begun.max(self.id.tokens(frame).start)
+                + (draft.bytes.len() / self.id.token_bytes) as u64;
         }
         for frame in self.adopting.iter().copied().take(FETCHES).collect::<Vec<_>>() {
             if let Some(bytes) = self.contents(up, frame) {
-                self.put(frame, bytes);
+                self.put(frame, self.id.draft(bytes));
                 self.adopting.remove(&frame);
                 self.adopted_last = Some(up.now);
             }
@@ -213,12 +227,12 @@ impl Writer {
     }
 
     /// Returns false if it must wait for a found block's bytes.
-    fn write(&mut self, up: &mut Uplink, frame: u64, ours: &Bytes) -> Result<bool, Failure> {
+    fn write(&mut self, up: &mut Uplink, frame: u64, draft: &Draft) -> Result<bool, Failure> {
         let Some(found) = self.found.get(&frame).map(|finding| finding.label) else {
-            self.put(frame, ours.clone());
+            self.put(frame, draft.clone());
             return Ok(true);
         };
-        let first = self.id.tokens(frame).start;
+        let (first, ours) = (self.id.tokens(frame).start, &draft.bytes);
         let skipped = self.begun.saturating_sub(first) as usize * self.id.token_bytes;
         let (agrees, whole) = if skipped == 0 && ours.len() >= found.len {
             (found.describes(&ours[..found.len]), ours.clone())
@@ -231,16 +245,18 @@ impl Writer {
             return Err(Failure::Different { first, end: first + (found.len / self.id.token_bytes) as u64 });
         }
         if whole.len() > found.len {
-            self.put(frame, whole);
+            self.put(frame, self.id.draft(whole));
         }
         Ok(true)
     }
 
-    fn put(&mut self, frame: u64, bytes: Bytes) {
-        if self.copies.label(frame).is_none_or(|sent| sent.len < bytes.len()) {
-            let mut label = Label::new(self.id.run, self.id.key(frame), self.id.incarnation, &bytes);
-            let body = label.pack(&bytes, self.id.packing);
-            self.copies.add(frame, label, body);
+    fn put(&mut self, frame: u64, draft: Draft) {
+        if self.copies.label(frame).is_none_or(|sent| sent.len < draft.bytes.len()) {
+            self.copies.add(
+                frame,
+                draft.label(self.id.run, self.id.key(frame), self.id.incarnation),
+                draft.body,
+            );
         }
     }
 
@@ -271,6 +287,10 @@ impl Identity {
 
     fn frame_of(&self, token: u64) -> u64 {
         frame_of(&self.graph, self.input, token)
+    }
+
+    fn draft(&self, bytes: Bytes) -> Draft {
+        Draft::new(bytes, self.packing)
     }
 
     fn key(&self, frame: u64) -> Key {

@@ -1,6 +1,6 @@
 //! One incarnation of a source: it sends by the clock, and then ends the stream.
 
-use retune_protocol::{Failure, Machine, Packing, Source, Time};
+use retune_protocol::{Draft, Failure, Machine, Packing, Source, Time};
 
 use super::{Input, Seat, Shell, Turn, build};
 use crate::chance::ms;
@@ -21,6 +21,7 @@ pub enum Habit {
 
 pub struct SourceShell {
     source: Source,
+    packing: Packing,
     run: usize,
     feed: usize,
     habit: Habit,
@@ -54,6 +55,7 @@ impl SourceShell {
         let inherited = record.feeds[feed].acknowledged;
         SourceShell {
             source,
+            packing,
             run,
             feed,
             habit,
@@ -78,7 +80,10 @@ impl SourceShell {
             if *cursor + count > due {
                 break;
             }
-            self.source.push(record.sent(self.feed, *cursor..*cursor + count, self.variant));
+            self.source.push_draft(Draft::new(
+                record.sent(self.feed, *cursor..*cursor + count, self.variant),
+                self.packing,
+            ));
             *cursor += count;
             if plan.is_uneven && chance.odds(0.3) {
                 self.source.flush();
