@@ -54,4 +54,8 @@ and kernels that take packed parts, and is the next thing to try where processor
 Where the data folders are in memory a node gains more in receiving and writing than it loses in unpacking. On a disk with direct I/O, writing
 costs little to begin with, so a node about breaks even. The source packs, and sends less.
 
+**That made the largest source the limit,** which we had not foreseen. It made its samples, summed, packed and sent them on one thread, at 1.3 to 1.5 core-seconds
+a GB. With 128 of the antennas that caps the whole job near 2.6 GB/s, and three trials of 2.2 to 2.5 GB/s were refused on a busy machine. The median
+acknowledgement was quick and one source's was not, which is how we knew. The library now packs large frames on another thread, and the harness makes samples on one.
+
 The simulator's blocks are too small to shrink, so half of its sources pack regardless, unless the seed makes memory scarce.
