@@ -19,7 +19,6 @@ declare -A yardsticks=(
   [turned]="calm --plan corner-turn"
   [four]="calm --plan corner-turn --nodes 4"
   [large]="switches/large-state-calm"
-  [unfused]="switches/large-state-calm --plan unfused"
 )
 
 # A name, the load, a scenario and its settings.
@@ -32,7 +31,7 @@ stop-the-world      70%turned  switches/twenty --stop-the-world
 two-hundred         70%turned  switches/two-hundred
 backlog            100%four    switches/backlog
 large-state         70%large   switches/large-state
-large-layouts       70%unfused switches/large-state-layouts
+large-unfused       14MB/s     switches/large-state-unfused
 kill                70%dealt   faults/kill
 kill-search         70%dealt   faults/kill-search
 kill-at-95          95%dealt   faults/kill

@@ -189,7 +189,10 @@ impl Controller {
             reason += "; its spans were cut to a frame, or at this rate filling them would stall output";
         }
         if let Some(why) = self.obstacle(&proposal).filter(|_| !switch.stop_the_world) {
-            return if can_wait { Ok(None) } else { Err(why) };
+            // State catches up and old plans retire, but the present plan stays as large as it is.
+            let may_pass =
+                self.view().plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
+            return if can_wait && may_pass { Ok(None) } else { Err(why) };
         }
         let plans = edit!(self, plans);
         (plans.without, plans.target) = (without, switch.to);
