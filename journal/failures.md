@@ -41,14 +41,22 @@ Machines A and B are those of [switch.md](switch.md). 70% is of about 1,230 MB/s
 | all of etcd down for a minute | nothing refused, output goes on | B: nothing refused; longest stall 92 ms |
 | a node cut off, one way or both, or on a bad link | | B: 248 to 331 ms. Down the middle, output waits for the 5 s that it lasts |
 
-These ran at an eighth of the size, on B's crowded cores:
+These ran once each on B, at full size, at commit 3627a68. Every output was exact, and nothing was lost.
 
-| scenario | measured |
-|---|---|
-| all controllers, or all of etcd, down for a minute | nothing refused; longest stalls of 0.14 and 0.52 s, and 0.94 s |
-| a second node lost after repair | nothing lost |
-| both copies out of reach | output waited 7.5 s, and `status` named the position and the nodes |
-| every fault of a disk; everything killed; every fault of a client | nothing lost or wrong |
-| every fault of control | nothing lost or wrong, but input was refused in all three runs. The harness's own readings stopped at those times too, so the machine is suspected and nothing is proven |
+| scenario | MB/s | measured |
+|---|--:|---|
+| all controllers down for a minute | 150 | nothing refused; longest stall 48 ms |
+| every fault of control | 1,000 | nothing refused; longest stall 213 ms, worst delay 479 ms |
+| a second node lost after repair | 500 | copies restored within 4.9 s; nothing refused |
+| both copies out of reach for 8 s | 750 | output waited 7.4 s, and `status` named the position and the nodes; 7 MB refused |
+| everything killed, then a power cut, each for 2 s | 500 | longest stall 4.2 s; delay under 2 s again after 4.8 s; 912 MB refused; peak memory 1,831 MB |
+| every fault of a client | 1,000 | output waits while a source or that consumer is away, and 10 GB are refused meanwhile |
+| a kill at 70% with state (a later commit) | 1,750 | stall 623 ms, worst delay 946 ms, nothing refused |
 
-In one such run, starved of processor time, a node of 250 MB peaked at 260.
+## Not explained
+
+- At an eighth of the size, `faults/control` once refused input in three runs out of three. The harness's own readings
+  stopped at those times too, which points at the machine, and the records are gone. We changed nothing for it. One run at that size, with
+  87% of its cores taken by other work, and the one above have since refused nothing.
+- The kill with state after which delay was over 2 s again 19 s later, beside a second cluster, has not recurred.
+- In one run that was starved of processor time, a node of 250 MB peaked at 260. In the run just named it peaked at 202.

@@ -5,18 +5,18 @@
 Change the plan under load, with state and with a backlog, and never stall output for 500 ms.
 
 Asking by name ([state-by-name.md](state-by-name.md)) makes a switch correct with no barrier, and we expected that to
-make it smooth as well. In the simulator and at small shapes it did. At full size it did not, for four reasons that
-have nothing to do with the handover. Three come from one fact: a standard frame keeps a core for 170 to 520 ms.
+make it smooth as well. In the simulator and at small shapes it did. At full size it did not, for five reasons that
+have nothing to do with the handover. Four come from one fact: a standard frame keeps a core for 170 to 800 ms.
 
 ## 1. The new plan answers later
 
 The corner turn spreads a frame over twelve cores, and the dealt plan gives it to one. Going from the first to the
 second, delay steps up by nearly a frame's time, and a step in delay is a gap in the output. No handover can avoid it.
 
-So the controller estimates the step from the cost model, corrected by the measured tasks, and commits a *ramp* with
-the cut. Consumers hold the last outputs of the old plan back by more and more, about 150 ms further for each unit. They
-reach the new plan's delay by steps, and no later than they would have anyway. Steps under 80 ms get no ramp.
-Commit a668a2b has none.
+So the controller forecasts the step from the cost model, corrected by the measured tasks, and commits a *ramp* with
+the cut. Consumers let delay rise by some 80 ms for each unit before the cut. The forecast is only an upper bound: the
+climb ends when the new plan's first output arrives. For two seconds more, delay may fall only slowly, so what is
+left in hand covers the new plan's uneven start. Steps under 80 ms get no ramp. Commit a668a2b has none.
 
 ## 2. A short task waits behind a long one
 
@@ -37,11 +37,16 @@ The first figure of the second row is at 80 MB/s and the others at 60. The ramp 
 ## 3. A backlog comes out in bursts
 
 With four saturated cores and ingress on them too, frames finish together. The dealt plan had gaps of up to 740 ms
-with no switch near, and two of ten switches happened to contain one of over 500. Behind a backlog half a second more
-delay costs nothing, so there consumers keep that much in hand, and play it out in gaps of 250 ms (`playout.rs`).
+with no switch near, and two of ten switches happened to contain one of over 500. Behind a backlog a little more
+delay costs nothing, so there consumers keep the last half second's outputs in hand (`playout.rs`).
 The longest stall went from 542 to 217 ms, and the first output of the new plan came after 1.6 s in place of 1.1.
 
-We did not do the same for live input. It would add that half second to every switch, to hide jitter that is the plan's own.
+At first each output was simply held for up to half a second. On 16 real machines with full links, `fetched` then
+delivered 48 frames at a time, 1.2 to 2.0 s apart, and that was the stall. Now an output stays in hand until another has
+come half a second later, and while none comes they are doled out, one every 250 ms. At that run's 30 frames a second
+this bridges 3.7 s for the same delay. A unit test shows that. The run on real machines has not been repeated.
+
+We did not do the same for live input. It would add that half second to every output, to hide jitter that is the plan's own.
 
 ## 4. State that lags could not catch up
 
@@ -52,45 +57,79 @@ under the reader, which began again from the snapshot. Keeping that plan was not
 counted once for each shard, the longest stall was 472 ms. Spaced carries and turns among subscriptions came in the
 same build, so their part in that is not known.
 
+## 5. Nodes misjudged their own pace
+
+With all of that in place, 33 of 100 switches to `dealt` still stalled for over 500 ms on the AVX2 machine. We blamed
+other work on the machine, then the forecast, then kernels and fresh memory. Printing each output's delay around each
+cut showed that none of the long gaps was *at* a cut. They came three to five units later, when the ramp had been let go,
+and the trace of tasks had two frames queued on one node each time.
+
+- A node kept one average for how long a holder's task takes. Under `held-turn` that is 150 to 250 ms, and under `dealt`
+  700. So a node that had just begun a frame thought that it was about to finish, and claimed the next as well. The
+  average is now kept for each kind of task, and so is what nodes tell each other (`node/work/pace.rs`).
+- Each plan has slightly different shares, and a new placement began anywhere in its ring. One node got three frames out of four.
+  The new ring is now turned to begin with the nodes that have waited longest (`Placements::append`).
+
+These are 24 switches, two thirds of them between `held-turn` and `dealt`, on machine B with `RETUNE_KERNELS=avx2` at 520 MB/s:
+
+| | longest stall, ms | worst rise in delay, ms |
+|---|--:|--:|
+| before | 943 | 1,381 |
+| the pace of whichever kind ran last, and no ramp | 976 | 951 |
+| a pace for each kind, and no ramp | 515 | 489 |
+| with a ramp high enough for a whole second frame | 216 | 1,091 |
+| with a lower one, which ends when the new plan answers | 231 | 1,016 |
+
+All but the first have the turned ring. The second row failed because idle nodes still quoted the old plan's pace, and
+stole from those that had begun. In the third the stragglers are gone, and only the step remains. The forecast was half
+again as high as that step, so the ramp is now 0.7 of it, and allows for a second frame only where one takes over 800 ms.
+
+## Memory
+
+With 64 MB of state a node peaked at 1.34 times its peak under one plan, because 512 MB of weights lay beside the
+kernel that was being built from them. They are now arranged 16 MB at a time (`Recipe::arrange`).
+
+The compiler let a plan have a node's whole allowance, where the node itself plans with three quarters. So it accepted an
+`unfused` plan of 1.7 GiB for a node of 2 GB. It now uses the node's figure, and for that program finds shorter units, of 1.17 GiB.
+A switch is refused, with the node and the sizes, if the old plan's kernels would not fit beside the new plan.
+
 ## Figures
 
-Machine A is a quiet 32-core AMD EPYC with AVX2 only. B is a 32-core Xeon with AVX-512, on which other work took
-15 to 70% of the cluster's cores. Data folders are in memory. `bench/promises.sh` has each scenario.
+Machine A is a quiet 32-core AMD EPYC with AVX2 only. B is a 32-core Xeon with AVX-512, which other work shared.
+Data folders are in memory. `bench/promises.sh` has each scenario.
 
 | switches | machine | MB/s | stall, median and worst | rise in delay, median and worst |
 |---|---|--:|--:|--:|
-| 20, before overtaking | A | 464 | 211, 343 | 519, 692 |
-| 20 with state | A, beside a second cluster | 520 | 155, 353 | 192, 805 |
+| 200 in one run | A | 500 | 113, **427** | 112, 772 |
+| 20 with state | A | 500 | 90, 291 | 274, 433 |
+| 10 behind 23 GB of backlog, on 4 nodes; the new plan's first output within 1.35 s | B | 600 | 232, 234 | 0, 121 |
+| 20 with 64 MB of state | B | 101 | worst **503** | |
+| *before section 5:* 200 in one run, at commit 4db3bb2 | A | 520 | 221, 885 | 263, 1,079 |
+| 201, as three runs of 67 | B | 900 | 200, 516 | 222, 987 |
 | 20 by stop, drain and restart | A, beside a second cluster | 520 | 541, 908 | 583, 1,016 |
-| 200 | A, beside a second cluster for the first 140 or so | 520 | 216, **991** | 269, 1,183 |
-| 200, at commit 4db3bb2 | A, alone | 520 | 221, **885** | 263, 1,079 |
-| 201, as three runs of 67 | B | 900 | 200, **516** | 222, 987 |
-| 10 behind 23 GB of backlog, on 4 nodes | B | | 210, 217 | |
-| 20 with 64 MB of state | B | 100 | worst 472 | worst 762 |
 
-The corner turn sustained 664 MB/s on A in short trials. The kernels then got a quarter faster, so 520 is an estimate of
-70%. On B, 900 is an estimate from processor time.
+Overloaded, the corner turn delivered 715 MB/s on A, and 500 is 70% of that. On B, 900 is an estimate from processor time.
 
-- **The promise is not kept** in any of the three long runs. We first blamed the other work on the machine, and the run
-  alone on A disproved that: 33 of the 100 switches to `dealt` stalled for over 500 ms, 27 of them from `held-turn`.
-  All 6,662 outputs were right. The cause is not established. The next things to try: `held-turn` gets a lower ramp,
-  since its first piece is a whole frame too; and its last shards, which are on every node, overtake the first dealt
-  tasks, which the ramp does not allow for. But the [model of the processors](drift.md) has both, and shows no gap of
-  500 ms in 30 such switches (`--kernels 3.2 --rates 0.52`). It knows nothing of building kernels or of fresh memory, so look there first.
-  On B, whose frames take under half as long, the three runs had 216, 499 and 516 ms.
-- **The aims** of 100 ms and a rise of 250 ms are missed. The dealt plan alone has stalls of 170 ms on B, and its
-  delay lies a frame's time above the corner turn's.
+- **The promise is kept** with the standard and search chains, but on A with only 73 ms to spare. Stalls of 345 to 427 ms came
+  in switches of every direction there, and we have not traced them. The long run on B has not been repeated.
+- **With 64 MB of state it was missed by 3 ms,** once, by one consumer of five; another switch stalled for 494 ms. Both gaps came
+  while `by-beam.plan` still served, before any ramp or cut. That plan alone had a gap of 630 ms in the same run's warm-up. A cushion
+  from the moment that a plan is proposed would cover this, at the price of a rise in delay in every switch.
+- **The aims** of 100 ms and a rise of 250 ms are met by the median switch away from `dealt` (64 and 91 ms on A, with no rise),
+  and missed by the median switch to it (147 and 157 ms, rising by 392 and 300). That plan's delay lies a frame's time above the
+  corner turn's, and no switch can change that. Only shorter frames would.
 - **Stop, drain and restart** (`--stop-the-world`) keeps its processes, connections and input, so it pays only for
   draining and for building kernels. It is a kind yardstick, and still stalls for over 500 ms in half of all switches.
-- **Memory** peaked at 1,502 MB in 201 switches, as under the hungrier plan alone, with no creep. That says less than
-  it seems to, since a node takes its working set at the start. With 64 MB of state the ratio is 1.34 (1,795 MB against
-  1,341), because 512 MB of weights lie beside the kernel that is being built from them.
-
+- **Memory** peaked at 1,497 MB in 200 switches, as under the hungrier plan alone, with no creep. That says less than
+  it seems to, since a node takes its working set at the start. With 64 MB of state the ratio is 1.08 on B and 1.13 on A
+  (1,232 MB, against 1,144 and 1,089 in the ten seconds before the first switch). `unfused` peaks at 1,253 MB.
+- **The runs with 64 MB of state were never checked.** Their figures are read from the records. On B the checker took 116 GB and was killed,
+  which is cured. On A it had not finished after three minutes. Seven other switches of that state, at 14 MB/s, were checked and exact.
 
 ## Wrong guesses
 
 - The first scenario for large state named three layouts. Two of them split the state in exactly the same way, and
-  the third needed 3.3 GB on a node of 2. It now names two plan files. The first scenario for a backlog let the backlog
+  the third needed 3.3 GB on a node of 2. We gave it two plan files instead, which hid that fault; `large-state-unfused` has that layout again. The first scenario for a backlog let the backlog
   drain before the switches began; now the harness measures it at each switch.
 - Preparing a shard read its whole table, to keep a twelfth. With 512 MB of weights, and a switch every few seconds,
   nodes of 2 GB peaked at 3.9 GB. Only the shard's rows are read now, and with the new plan files the peak is 1.8 GB.
