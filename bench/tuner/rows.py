@@ -37,7 +37,9 @@ def sustained(lab, name, program, *flags):
 
 
 def undisturbed(lab, program="kestrel"):
-    return sustained(lab, f"undisturbed-{program}", program, "--undisturbed")
+    """Flat out. That is a little more than can be sustained, so every load that is taken from it is on the high side."""
+    load = {"rate": "flat-out", "warm_up": 5, "hold": 15}
+    return lab.run(f"undisturbed-{program}", "calm.toml", program, load=load).report["delivered_rate"]
 
 
 def delays(runs):
@@ -119,15 +121,17 @@ def added(lab):
     return [(within(times, 15) and is_prompt, f"all four in use after {each(times)} s, {text}")]
 
 
-def structure(lab):
-    fault = scenario_file("tuner/scarce-disks.toml")["fault"][0] | {"rate": speed(undisturbed(lab) / 30)}
+def structure(lab, name):
+    scenario = f"tuner/{name}.toml"
+    fault = scenario_file(scenario)["fault"][0]
+    fault["rate"] = speed(1e6 * float(fault["rate"].removesuffix("MB/s")) / lab.scale)
     # The tuner leaves an operator's plan alone for a while, but goes on changing the shares.
     held = {"count": 4, "first": 5, "every": 20, "plans": ["dealt"]}
     runs, control = together(
         lambda job: job(),
         [
-            lambda: seeded(lab, "structure", "tuner/scarce-disks.toml", fault=[fault]),
-            lambda: lab.run("structure-shares", "tuner/scarce-disks.toml", fault=[fault], switches=held),
+            lambda: seeded(lab, name, scenario, fault=[fault]),
+            lambda: lab.run(f"{name}-shares", scenario, fault=[fault], switches=held),
         ],
     )
     gains = [run.rate(45, 69) / control.rate(45, 69) for run in runs]
@@ -200,6 +204,7 @@ ROWS = {
     "bad-plan": lambda lab: bad_plan(lab, "kestrel"),
     "bad-plan-search": lambda lab: bad_plan(lab, "search"),
     "bad-plan-receiver": lambda lab: bad_plan(lab, "receiver"),
-    "structure": structure,
+    "scarce-disks": lambda lab: structure(lab, "scarce-disks"),
+    "starved-disks": lambda lab: structure(lab, "starved-disks"),
     "added": added,
 }

@@ -20,6 +20,8 @@ const MOST_GONE_BAD: f64 = 2.0;
 
 /// The first windows with input show new connections and untouched memory.
 const COLD_WINDOWS: usize = 3;
+/// Receipts that a pause held up are reported in its own window and the next.
+const PAUSED_WINDOWS: usize = 2;
 /// By now sources have begun to send third copies.
 const LATE_SECONDS: f64 = 0.25;
 /// A wait that is less than this many times a good node's may be for the sources' own links.
@@ -52,7 +54,8 @@ pub(crate) struct Traffic {
     wait: f64,
     /// What each did when it was last tried. It may be able to do more.
     shown: Rates,
-    cold_windows: usize,
+    /// How many more windows are not to be believed.
+    ignored: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -109,7 +112,7 @@ impl Traffic {
             blocked: 0.0,
             wait: 0.0,
             shown: Rates { link: 0.0, disk: 0.0 },
-            cold_windows: COLD_WINDOWS,
+            ignored: COLD_WINDOWS,
         }
     }
 
@@ -132,8 +135,11 @@ impl Traffic {
             }
             None => return,
         };
-        if self.cold_windows > 0 {
-            self.cold_windows -= 1;
+        if window.has_paused {
+            self.ignored = self.ignored.max(PAUSED_WINDOWS);
+        }
+        if self.ignored > 0 {
+            self.ignored -= 1;
             return;
         }
         self.link.record(now, samples.link.max(1.0));

@@ -8,6 +8,8 @@ use crate::{PutUsage, Usage, median};
 const LENGTH: Duration = Duration::from_secs(1);
 /// A node that spends this part of its processor outside its workers is too busy to show what its link can do.
 const STARVED: f64 = 0.5;
+/// A node whose own clock shows so many times the last gap between two reports has not been running.
+const PAUSED: u32 = 3;
 
 /// Rates are bytes a second, and parts are of the window's length.
 pub(crate) struct Window {
@@ -29,6 +31,8 @@ pub(crate) struct Window {
     pub wait: Option<f64>,
     /// Whether sources took any block elsewhere because this node was late.
     pub is_passed_over: bool,
+    /// Whether the node stood still for as long as a window, which is no fault of its link or disk.
+    pub has_paused: bool,
 }
 
 /// Gathers the next window.
@@ -39,6 +43,8 @@ pub(crate) struct Windows {
     longest_queue: u64,
     /// When the disk last moved, by the node's clock, and how much it had written.
     moved: (Duration, u64),
+    /// The last report by that clock, and the gap before it.
+    reported: (Duration, Duration),
 }
 
 impl Windows {
@@ -49,6 +55,7 @@ impl Windows {
             is_passed_over: false,
             longest_queue: usage.disk_queue,
             moved: (usage.clock, usage.disk_bytes),
+            reported: (usage.clock, LENGTH),
         }
     }
 
@@ -63,10 +70,15 @@ impl Windows {
             self.moved = (new.clock, new.disk_bytes);
         }
         self.longest_queue = self.longest_queue.max(new.disk_queue);
+        let (gap, last_gap) = (new.clock - self.reported.0, self.reported.1);
+        self.reported = (new.clock, gap);
         if new.clock < self.from.clock + LENGTH {
             return None;
         }
-        let done = std::mem::replace(self, Windows { moved: self.moved, ..Windows::new(new) });
+        let done = std::mem::replace(
+            self,
+            Windows { moved: self.moved, reported: self.reported, ..Windows::new(new) },
+        );
         let seconds = since(new.clock, done.from.clock);
         let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(&done.from)) as f64 / seconds;
         let part = |time: fn(&Usage) -> Duration| since(time(new), time(&done.from)) / seconds;
@@ -84,6 +96,7 @@ impl Windows {
             stuck: since(new.clock, done.moved.0),
             wait: median(done.waits.iter().copied()),
             is_passed_over: done.is_passed_over,
+            has_paused: gap > LENGTH.max(last_gap * PAUSED),
         })
     }
 }
