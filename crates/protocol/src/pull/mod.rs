@@ -220,8 +220,12 @@ impl<T: Copy + Ord> Puller<T> {
                 if just_answered >= Some(token) {
                     ask.overtaken.get_or_insert(now);
                 }
+                // The others send a block that this node lacks without being urged. One that it has is held up
+                // only by the word that it is settled, which queues behind later blocks.
+                let is_own = is_input && ask.relied_on() == up.me;
                 // Nobody else could do better with input that is still on its way.
-                let is_late = exists && ask.overtaken.is_some_and(|since| now >= since + patience);
+                let is_late = exists && !is_own && ask.overtaken.is_some_and(|since| now >= since + patience);
+                let head_since = head_since.max(ask.awaited.filter(|_| is_own).unwrap_or_default());
                 let is_costly = ask.is_costly(run);
                 let is_stuck =
                     now >= head_since + if is_costly { STATEFUL_PATIENCE } else { LONGEST_PATIENCE };
