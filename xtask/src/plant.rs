@@ -42,16 +42,16 @@ const BUGS: &[Bug] = &[
         breaks: "ExactOutput",
         file: "node/work/running.rs",
         sound: "let given = entry.needs.iter().chain(&entry.carry).cloned().collect();",
-        broken: "let mut given: Vec<Part> = entry.needs.iter().chain(&entry.carry).cloned().collect();
+        broken: "let mut given: Vec<crate::Parcel> = entry.needs.iter().chain(&entry.carry).cloned().collect();
             let cuts = up.view().plans.log.iter().map(|entry| entry.cut);
             for cut in cuts.filter(|cut| cut.0 > 0 && task.positions.contains(cut)) {
                 let front = plan.graph.front(cut, &vec![u64::MAX; plan.graph.inputs.len()]);
                 for part in given.iter_mut().take(entry.needs.len()) {
                     let is_input = matches!(plan.graph[part.name.stream].writer, retune_graph::Writer::Input(_));
                     if !is_input && part.name.tokens.start < plan.graph.written(&front, part.name.stream) {
-                        let mut bytes = part.bytes.to_vec();
-                        bytes.rotate_right(part.bytes.len() / part.name.token_count() as usize);
-                        part.bytes = bytes.into();
+                        let mut bytes = part.body.to_vec();
+                        bytes.rotate_right(part.body.len() / part.name.token_count() as usize);
+                        part.body = bytes.into();
                     }
                 }
             }",
@@ -66,7 +66,7 @@ const BUGS: &[Bug] = &[
             let is_first = up.view().plans.log.iter().any(|plan| plan.cut == entry.task.positions.start);
             for new in parts.iter_mut().skip(entry.task.makes.len()).filter(|_| is_first) {
                 let old = entry.carry.iter().find(|old| old.name.stream == new.name.stream);
-                old.filter(|old| old.bytes.len() == new.bytes.len()).inspect(|old| new.bytes = old.bytes.clone());
+                old.filter(|old| old.body.len() == new.bytes.len()).inspect(|old| new.bytes = old.body.clone());
             }",
     },
     Bug {
