@@ -81,6 +81,8 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | Three plans with state overlapped on a node with little memory | 1.4% over its allowance | results give up their last tenth |
 | A claim on the first task of its kind said "0 ms", while its node reckoned with 100 ms | two claims crossed and both nodes gave way, twice; a stall of 0.6 s | both are reckoned alike |
 | A source was much longer than its neighbour (the independent check, on real processes) | it waited for ever at the limit | it is refused there |
+| A drain that still waited was tried again after it had been undone | the node stayed out of service, and the loss of another stopped the run | undoing it ends the wait |
+| A request of the last run was judged by the new run's plan | a process panicked; 1 in 80,000 | such a task is no task |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an
@@ -129,7 +131,7 @@ Of 120 seeds, these many broke the promise that the bug should break. With no bu
 
 | acknowledge on one copy | before the sync | trim too early | history off by one at a cut | stale state | no removal of repeats | a table before the horizon | other bytes accepted |
 |--:|--:|--:|--:|--:|--:|--:|--:|
-| 120 | 120 | 49 | 60 | 39 | 41 | 28 | 10 |
+| 120 | 120 | 45 | 58 | 44 | 39 | 29 | 9 |
 
 ## The long sweep
 

@@ -47,8 +47,13 @@ impl Controller {
             Request::Drain { node, undo: false } => {
                 Ok(self.drain(self.node_named(&node)?)?.then_some(Reply::Done))
             }
-            Request::Drain { node, undo: true } => {
-                let node = self.node_named(&node)?;
+            Request::Drain { node: name, undo: true } => {
+                let node = self.node_named(&name)?;
+                // One that still waits would be tried again, and drain the node once more.
+                let is_undone = |other: &mut Pending| matches!(&other.request, Request::Drain { node, .. } if *node == name);
+                for Pending { link, id, .. } in self.pending.extract_if(.., is_undone) {
+                    self.owed.push((self.term_began, link, id, Err("the drain was undone".into())));
+                }
                 if self.view().roster.is_alive(node) {
                     edit!(self, roster).0[node.0 as usize].state = State::Up;
                 }

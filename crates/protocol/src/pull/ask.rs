@@ -55,7 +55,9 @@ impl<T> Ask<T> {
     /// Whoever stands in for a task with state must first do all since the snapshot, and so must those that it asks.
     pub fn is_costly(&self, run: &Running) -> bool {
         let Some(Via::Job(job)) = self.route.via else { return false };
-        run.plans.get(&job.epoch).is_some_and(|plan| plan.is_sequential(job.task.piece))
+        // News of a node can come just before that of a new run, in whose plans the task means nothing.
+        let plan = run.plans.get(&job.epoch).filter(|plan| job.task.piece < plan.plan.pieces.len());
+        plan.is_some_and(|plan| plan.is_sequential(job.task.piece))
     }
 
     pub fn relied_on(&self) -> Option<NodeId> {

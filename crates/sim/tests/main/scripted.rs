@@ -241,3 +241,24 @@ fn a_source_far_longer_than_its_input_is_refused_and_does_not_wait_for_room_for_
         scenario
     });
 }
+
+#[test]
+fn a_drain_that_is_undone_before_it_ends_stays_undone() {
+    // Were it to go on, the later loss of a node would leave only one in service.
+    let faults = [
+        (500, Fault::Drain(0, ms(300))),
+        (510, crash(0, Return::Intact, 1000)),
+        (3500, crash(2, Return::Never, 100)),
+    ];
+    holds(0..8, |seed| {
+        let mut scenario = script(seed, 3, &faults);
+        scenario.programs[0].lengthen(150, ms(40));
+        scenario
+    });
+    holds(75_887..75_888, |seed| Scenario::draw(seed, None));
+}
+
+#[test]
+fn news_of_a_node_may_come_together_with_that_of_a_new_run() {
+    holds(79_029..79_030, |seed| Scenario::draw(seed, None));
+}
