@@ -101,6 +101,7 @@ Data folders are in memory. `bench/promises.sh` has each scenario.
 | switches | machine | MB/s | stall, median and worst | rise in delay, median and worst |
 |---|---|--:|--:|--:|
 | 200 in one run | A | 500 | 113, **427** | 112, 772 |
+| 120, one every 1.3 s, in a development build | B, with a load of over 100 | 900 | 168, **652** | 192, 643 |
 | 20 with state | A | 500 | 90, 291 | 274, 433 |
 | 10 behind 23 GB of backlog, on 4 nodes; the new plan's first output within 1.35 s | B | 600 | 232, 234 | 0, 121 |
 | 20 with 64 MB of state | B | 101 | worst **503** | |
@@ -110,8 +111,11 @@ Data folders are in memory. `bench/promises.sh` has each scenario.
 
 Overloaded, the corner turn delivered 715 MB/s on A, and 500 is 70% of that. On B, 900 is an estimate from processor time.
 
-- **The promise is kept** with the standard and search chains, but on A with only 73 ms to spare. Stalls of 345 to 427 ms came
-  in switches of every direction there, and we have not traced them. The long run on B has not been repeated.
+- **The promise is kept on A,** with only 73 ms to spare. Stalls of 345 to 427 ms came in switches of every direction there,
+  and we have not traced them.
+- **It was broken on B,** by two gaps, of 589 and 652 ms. Two more were 493 and 476. The longest, and that of 493, lay just past the cut from
+  `dealt` to `held-turn`. That switch has no ramp, as the new plan should answer sooner, so nothing is in hand when its first units
+  are late. Why they were is not known: acknowledgements paused for 0.2 to 0.4 s at those times too. A least height for every ramp is the next thing to try.
 - **With 64 MB of state it was missed by 3 ms,** once, by one consumer of five; another switch stalled for 494 ms. Both gaps came
   while `by-beam.plan` still served, before any ramp or cut. That plan alone had a gap of 630 ms in the same run's warm-up. A cushion
   from the moment that a plan is proposed would cover this, at the price of a rise in delay in every switch.
