@@ -37,6 +37,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
 - [The tuner](tuner.md): shares follow the present, and switches go by what a node can be depended on for.
+- [Full links](full-links.md): every cure for a straggler took a full link for one, and answered with more traffic.
 
 ## Processes
 

@@ -18,6 +18,13 @@ All runs below are scaled down: frames of 8 MiB, so that one takes 0.44 s on a g
 | a ping may take longer before its node is silent | 168 | 5.3 s | never: peaks of 2.6 s |
 | the ring has even phases | 161 to 166 | 3.7 to 5.5 s | 10, 24, 25, 46 s |
 | nodes on trial leave the ring, and a link's share has no step in it | 161 to 163 | 2.9 to 4.1 s | 7.6, 7.8, 10.8, 12.5 s |
+| holders no longer forward, and the load is 84 MB/s and not 80 | 172 to 203 | 4.1 to 14 s | 17, 25 s, never |
+| a node does not fetch a block that it has | 169 to 173 | 3.4 to 5.0 s | 8, 9, 16 s; but see below |
+
+Sources had begun to let holders forward by the time of the seventh row, and that hid the last cause. The word that a block is settled travels behind the source's later
+blocks, for seconds in a backlog. The node took its own copy for late, and fetched the block from the other holder.
+
+**What is left:** in two of the last three runs delay touched 2.0 and 2.1 s once more, half a minute after the cut. Where we looked, the largest source's block had taken 1.3 s and not 0.9.
 
 A fixed patience of 1.5 s before a source sends a third copy made it worse again (222 MB/s, 19 s).
 

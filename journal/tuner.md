@@ -44,7 +44,7 @@ or disk limited and then one cut to a fifth:
 | The *rate* must stand out, with the same small share for the slow node | Not run alone: with the rule before, the slow node's rare frames already made p99 2.6 s. A holder gets two frames in a row. |
 | The rate must stand out, and a node too slow for a frame is only on trial | Delay under 2 s after 7 s for a link, and 9 s for a disk. |
 
-The last row does not hold where a frame takes nearly half a second on a *good* link: there recovery took 35 to 56 s, and the cause is not yet known for sure.
+The last row did not hold where a frame takes nearly half a second on a *good* link: there recovery took 35 to 56 s. [Full links](full-links.md) has the cause.
 
 A probe must cost nothing, or it has to be rare, and then recovery is slow. Hence the trial: the slow node gets a third copy, and
 is measured as before.
@@ -59,7 +59,7 @@ would then only burden the slow processors.
 ## What a day of noise showed
 
 - One pause in 400 lasts the 3 s that mark a node down. Any plan that named it switched twice, about every three minutes. A silent node
-  now keeps its shards for 1.5 s more, and a returning one causes a switch only for a gain.
+  now keeps its shards for 3.5 s more, and a returning one causes a switch only for a gain. With 1.5 s more, two pauses in a row still caused two switches in a day.
 - The simulator at first charged a pause to the task as processor time. That is wrong for a stopped process, and we mended it. But it
   is what a stopped virtual machine does, and it caused 8 switches in 18 minutes. So one task now counts for at most 2.5 times the usual.
 - A second of backlog was taken to mean that a plan was at its limit, even where one unit takes a second. A sound switch was then undone.
@@ -77,6 +77,17 @@ such tasks, not in them. A task's way to its worker and back now counts.
 
 An offline search found a quarter of our tile to be faster for a wide receiver (6.4 ms a unit against 7.7). Its last stage fires
 once in 1,333 positions, and we had made the tile hold one firing, which it does not need.
+
+With a span shorter than a firing, most units have nothing to do and are never timed. We took the busy ones' cost for that of all, and the model fell to
+0.4 of the truth for such a plan and the one after it.
+
+A fit over some 90 plans showed that separate prices for bytes, tasks and messages would not help: the error in traffic's cost fell from 14.5 to 13.7% on the standard chain, and
+from 22 to 21% on the receiver. The price of a message is not fixed. Where they are many, one wake-up serves several, so such plans run up to twice as fast as predicted.
+Counting what teams that are cut alike keep on one node would mend the unfused plan's traffic (9.4 bytes a byte predicted, 5 to 7.7 measured). We built it and
+took it out, since placement then no longer kept unequal nodes busy.
+
+The model could not tell tiles apart. On the wide receiver a unit took 6.9, 5.4, 6.0, 7.0 and 9.8 ms with 1/16, 1/4, 1, 4 and 16 times our tile, and the model said 9.9 or 10.0 for
+all. A tile that outgrows the cache for no kernel's sake now has a price. Two other programs were within 4% from a quarter of the tile upwards.
 
 Where a team was the limit, input went to whichever node had most room: 98% of it, once. Shares are now as even as 1% of the rate allows.
 
