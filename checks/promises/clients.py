@@ -3,6 +3,7 @@
 Each uses only the public Python package, and notes what it is about to do before it does it.
 """
 
+import itertools
 import json
 import random
 import sys
@@ -27,22 +28,43 @@ def patiently(attempt):
 
 
 def source():
-    opened = patiently(lambda: connect().source(job.input, range(*job.slices[number])))
-    log("open", position=opened.position, life=life)
-    end = setup["end"] + number * 12345
+    """It cannot repeat an earlier life's bytes, so it fills the gap before any strays and opens anew."""
+    global log
+    # The last source has no end of its own, and must be told of the stream's.
+    end = setup["end"] + (number * 12345 if number < len(job.slices) - 1 else 10**12)
+    for opening in itertools.count(1):
+        opened = patiently(lambda: connect().source(job.input, range(*job.slices[number])))
+        strays = [(each.start, each.stop) for each in opened.strays]
+        log("open", position=opened.position, life=life, strays=strays)
+        send(opened, min([end, *(first for first, _ in strays)]))
+        if opened.position >= end:
+            break
+        flush(opened)
+        log = Log(folder, f"{role}{number}.{life:04}.{opening:04}")
+    log("closing", position=opened.position)
+    opened.close()
+    log("closed", position=opened.position)
+
+
+def send(opened, end):
     while (first := opened.position) < end:
-        last = min(first + dice.randint(1, job.frame), end)
+        dribbling = (folder / "dribble").exists()
+        last = min(
+            first + dice.randint(1, job.frame // dice.choice([2, 30, 1000]) if dribbling else job.frame), end
+        )
         time.sleep(max(setup["clock"] + min(last, setup["paced"]) / setup["rate"] - time.time(), 0))
         while last > setup["paced"] and not (folder / "burst").exists():
             time.sleep(0.05)
         log("send", end=last)
         opened.send(job.samples(number, life, first, last))
-        if (folder / "faults").exists() and dice.random() < 0.01:
-            opened.flush()
+        if dribbling or (folder / "faults").exists() and dice.random() < 0.01:
+            flush(opened)
         log("acknowledged", position=opened.acknowledged)
-    log("closing", position=opened.position)
-    opened.close()
-    log("closed", position=opened.position)
+
+
+def flush(opened):
+    opened.flush()
+    log("flushed", position=opened.position, acknowledged=opened.acknowledged)
 
 
 def consumer():
@@ -81,7 +103,9 @@ def attempt(what, action, **fields):
 
 def switches(cluster):
     while True:
-        time.sleep(dice.uniform(0.5, 3) * (0.2 if (folder / "backlog").exists() else setup["leisure"]))
+        # Faults from outside fall inside a switch only by chance.
+        hurried = (folder / "backlog").exists() or setup["foreign"] and (folder / "faults").exists()
+        time.sleep(dice.uniform(0.5, 3) * (0.2 if hurried else setup["leisure"]))
         layout, without = dice.choice(LAYOUTS), dice.sample(setup["nodes"], dice.choice([0, 0, 1]))
         attempt("switch", lambda: cluster.switch(layout, without=without), layout=layout, without=without)  # noqa: B023
 

@@ -10,15 +10,23 @@ import signal
 import threading
 import time
 
+import retune
 from machine import send
 
 
 class Faults:
-    OF_CLIENTS = ("kill_source", "replace_frozen_source", "kill_consumer", "pause_client")
+    OF_CLIENTS = (
+        "kill_source",
+        "replace_frozen_source",
+        "kill_consumer",
+        "pause_client",
+        "dribble_and_kill_source",
+    )
     OF_SOME = (
         *("kill_node", "pause_node", "empty_node", "stale_node", "kill_two_nodes", "kill_during_switch"),
         *("empty_nodes_in_turn", "empty_node_and_kill_source", "kill_leader", "pause_leader"),
         *("replace_source_without_holders", "drain_and_empty_two_nodes", "rot_node", "storm"),
+        "dribble_and_empty_node",
     )
     OF_DISKS = ("empty_nodes_in_turn", "stale_node", "kill_everything_and_empty_node", "cut_power")
     """These are also imposed on a full store."""
@@ -33,7 +41,9 @@ class Faults:
         if self.machine:
             self.names += self.OF_SOME + self.OF_ETCD * self.machine.etcd + self.OF_ALL * (not spared)
             if self.machine.privileged:
-                self.names += self.OF_NETWORK + ("cut_power",) * (not spared)
+                self.names += (
+                    self.OF_NETWORK + ("hang_disk",) + ("cut_power", "dribble_and_cut_power") * (not spared)
+                )
         self.names = [name for name in self.names if re.search(trial.options.faults, name)]
 
     def some(self, kind, count=1):
@@ -67,6 +77,42 @@ class Faults:
         send(pid, signal.SIGSTOP)
         self.linger()
         send(pid, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def dribbling(self):
+        """Sources flush after each small send, so what follows finds frames that are partly acknowledged."""
+        with self.trial.phase("dribble"):
+            time.sleep(self.dice.uniform(0.3, 1))
+            yield
+
+    def dribble_and_kill_source(self):
+        with self.dribbling():
+            self.trial.kill(*self.some("source", 2 if len(self.trial.job.slices) > 2 else 1))
+
+    def dribble_and_empty_node(self):
+        self.trial.await_repair()
+        with self.dribbling():
+            self.empty_node_and_kill_source()
+
+    def dribble_and_cut_power(self):
+        with self.dribbling():
+            self.cut_power()
+
+    def hang_disk(self):
+        """Under the control store too. Status is asked once output has had time to fall behind."""
+        self.trial.await_flow()
+        answers = []
+
+        def ask():
+            with contextlib.suppress(retune.Unreachable):
+                answers.append(self.trial.cluster.status()["waiting_for"])
+
+        with self.machine.hung():
+            time.sleep(5)
+            asking = threading.Thread(target=ask, daemon=True)
+            asking.start()
+            asking.join(3)
+            self.trial.log("hung", answers=list(answers), etcd=self.machine.etcd)
 
     def replace_frozen_source(self):
         """The old one wakes up, and goes on sending other bytes for the same positions."""

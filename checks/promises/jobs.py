@@ -2,6 +2,7 @@
 
 A source's stream is a seeded sequence of picks from a few random blocks, which makes the right answer cheap.
 Each life of a source picks differently, as a live one would, so the output shows whose bytes were kept.
+The blocks run from silent to loud, because sources pack what is small.
 """
 
 import functools
@@ -12,7 +13,10 @@ import model
 import numpy as np
 
 HERE = Path(__file__).absolute().parent
-BLOCK, PICKS, VERSIONS = 4096, 6, 3
+BLOCK, VERSIONS = 4096, 3
+MOODS = ((0, 1, 2), (2, 3, 4), (3, 4, 5), (6, 7), (1, 4, 8, 9), range(10))
+"""The blocks that a source picks from, for a spell of a few frames."""
+SPELL = 21
 LANES, CHANNELS, TAPS, BEAMS = 32, 64, 8, 8
 INTEGRATE = BLOCK // CHANNELS
 
@@ -23,7 +27,18 @@ class Job:
         self.random = np.random.default_rng([seed, zlib.crc32(name.encode())])
 
     def pick(self, source, life, block):
-        return hash((self.seed, source, life, block)) // 7 % PICKS
+        mood = MOODS[hash((self.seed, source, block // SPELL)) // 7 % len(MOODS)]
+        return mood[hash((self.seed, source, life, block)) // 7 % len(mood)]
+
+    def weather(self, width):
+        """Ten blocks of signed bytes: silent, faint, quiet twice, with spikes, middling, loud twice, bursty twice."""
+        shape = (BLOCK, LANES, width)
+        time, lane, _ = np.indices(shape)
+        levels = [0, 0.4, 2, 6, 3, 20, 90, 90, np.where(time % 1500 < 900, 2, 90), 2.0 ** (lane % 8)]
+        noise = [np.clip(np.rint(self.random.normal(0, level, shape)), -128, 127) for level in levels]
+        spikes = self.random.random(shape) < 0.004
+        noise[4][spikes] = self.random.choice([-128, -65, -33, -17, 16, 32, 64, 127], spikes.sum())
+        return np.array(noise, np.int8)
 
     def samples(self, source, life, first, end):
         lanes = slice(*self.slices[source])
@@ -37,6 +52,12 @@ class Job:
     def sent(self, source, starts, first, end):
         """`starts` lists (position, life) for the lives that wrote a source's stream."""
         return np.concatenate([self.samples(source, life, a, b) for a, b, life in spans(starts, first, end)])
+
+
+def overwritten(steps, first, end, value):
+    """A rising list of (position, value), with `value` in [first, end)."""
+    beyond = [(end, next(v for at, v in reversed(steps) if at <= end)), *(s for s in steps if s[0] > end)]
+    return [*(s for s in steps if s[0] < first), (first, value), *beyond] if first < end else steps
 
 
 def spans(steps, first, end):
@@ -67,8 +88,10 @@ class Chain(Job):
             "beams": BEAMS,
             "integrate": INTEGRATE,
         }
-        self.blocks = self.random.integers(-128, 128, (PICKS, BLOCK, LANES, 2), np.int8)
+        self.blocks = self.weather(2)
         gains = self.random.normal(0, 0.5, (VERSIONS, LANES, CHANNELS, 2)).astype(np.float32)
+        # Some channels are turned up, so that a slip in a faint sample is not rounded away.
+        gains *= self.random.choice([1, 1, 8, 64], (LANES, CHANNELS, 1))
         weights = self.random.integers(-128, 128, (VERSIONS, CHANNELS, BEAMS, LANES, 2), np.int8)
         self.tables = {"gains": gains.view(np.complex64)[..., 0], "weights": weights}
         self.readers = [("whole", "beams", None), ("part", "beams", ("beam", 2, 5))]
@@ -115,8 +138,8 @@ class Loop(Job):
 
     def __init__(self, name, seed):
         super().__init__(name, seed)
-        self.blocks = self.random.integers(0, 2**32, (PICKS, BLOCK, LANES), np.uint32)
-        self.tables = {"key": self.random.integers(0, 2**32, (VERSIONS, LANES), np.uint32)}
+        self.blocks = self.weather(4).view(np.uint32)[..., 0]
+        self.tables = {"key": self.random.integers(0, 2**32, (VERSIONS, LANES), np.uint32) | 1}
 
     def answer(self, starts, versions, end):
         back, total = np.zeros((self.delay, LANES), np.uint32), np.uint32(0)

@@ -24,6 +24,8 @@ class Record:
         self.trial, self.orders = logs["trial"], [e for life in lives(logs, "operator0") for e in life]
         self.sources = [lives(logs, f"source{n}") for n in range(len(self.job.slices))]
         self.consumers = [lives(logs, f"consumer{n}") for n in range(len(self.job.readers))]
+        self.harm = logs.get("harm", [])
+        self.trial += self.harm
         self.listed = [
             v for e in only(self.trial, "tables") for v in e["version"] if v["origin"] != "the program"
         ]
@@ -62,16 +64,9 @@ class Record:
         starts = []
         for source in self.sources:
             starts.append([(0, 0)])
-            elder = 0
             for opened, life in self.openings(source):
-                starts[-1] = [s for s in starts[-1] if s[0] < opened["position"]]
-                starts[-1].append((opened["position"], opened["life"]))
-                # Where its bytes were refused, those of the last life that was never refused stand.
-                errors = "".join(e["error"] for e in only(life, "raised"))
-                if refused := re.search(r"other bytes for tokens (\d+)", errors):
-                    starts[-1].append((int(refused[1]), elder))
-                else:
-                    elder = opened["life"]
+                sent = max((e["end"] for e in only(life, "send")), default=0)
+                starts[-1] = jobs.overwritten(starts[-1], opened["position"], sent, opened["life"])
         answer = self.job.answer(starts, self.versions(), self.end)
         return [
             [digest(token[slice(*part[1:])] if part else token) for token in answer[output]]
@@ -86,7 +81,7 @@ class Record:
 
 
 def acknowledged(life):
-    return max((e["position"] for e in only(life, "acknowledged", "closed")), default=0)
+    return max((e["position"] for e in only(life, "acknowledged", "flushed", "closed")), default=0)
 
 
 def bits(r):
@@ -162,12 +157,54 @@ def takeover(r):
     return seen, "", wrong
 
 
+def flushes(r):
+    """Counts the sources that began inside a frame."""
+    events = [e for source in r.sources for life in source for e in life]
+    found = only(events, "flushed")
+    wrong = [
+        f"flushed {e['position']}, acked {e['acknowledged']}"
+        for e in found
+        if e["acknowledged"] != e["position"]
+    ]
+    seen = sum(e["position"] % r.job.frame > 0 for e in only(events, "open"))
+    figure = (
+        f"{len(found)} flushes, {sum(bool(e['strays']) for e in only(events, 'open'))} openings with strays"
+    )
+    return seen, figure, wrong + takeover(r)[2] + bits(r)[2]
+
+
+def surplus(r):
+    found = only(r.trial, "late")
+    wrong = [
+        f"source{e['number']} was acknowledged to {e['acknowledged']}" for e in found if "error" not in e
+    ]
+    return len(found), "", wrong + [e["error"] for e in only(r.trial, "stuck") if "source" in e["error"]]
+
+
+def hung_store(r):
+    """With etcd no controller leads by then, and none need answer."""
+    found = [e for e in only(r.trial, "hung") if not e["etcd"]]
+    return (
+        len(found),
+        "",
+        [f"status said {e['answers']}" for e in found if "control store" not in str(e["answers"])],
+    )
+
+
 def survival(pattern):
     def check(r):
         seen = len(r.faults(pattern))
         return seen, "", (takeover(r)[2] + bits(r)[2] + ending(r)[2] + progress(r)[2]) if seen else []
 
     return check
+
+
+def harm(r):
+    """Counts the faults from outside that began inside a switch."""
+    switches = only(r.orders, "switch")
+    inside = [e for e in r.harm if any(s["began"] < e["began"] < s["t"] for s in switches)]
+    seen, _, wrong = survival("")(r)
+    return seen, f"{len(inside)} of {len(r.harm)} from outside fell in a switch" if r.harm else "", wrong
 
 
 def progress(r):
@@ -198,11 +235,13 @@ def restart(r):
 def silence(r):
     """Only a source that has been replaced, or has passed the stream's end, may be told off."""
     wrong = [e["error"] for each in r.consumers for life in each for e in only(life, "raised")]
+    closings = [e["t"] for source in r.sources for life in source for e in only(life, "closing")]
     for source in r.sources:
         for number, life in enumerate(source):
             for e in only(life, "raised"):
                 replaced = number + 1 < len(source) and "taken over" in e["error"]
-                if not replaced and "stream was closed" not in e["error"]:
+                ended = "stream was closed" in e["error"] and any(t < e["t"] for t in closings)
+                if not replaced and not ended:
                     wrong.append(e["error"])
     return len(only(r.trial, "fault")), "", wrong + [e["error"] for e in only(r.orders, "raised")]
 
@@ -305,7 +344,9 @@ def flat(key, slack, unit):
                     statistics.median(values[-quarter:]),
                 )
                 figures.append(f"{name} {early:.0f}>{late:.0f}")
-                if late > 1.2 * early + slack:
+                # A controller that becomes leader gains a link with each node and client.
+                leading = 12 * (key == "files" and name.startswith("controller"))
+                if late > 1.2 * early + slack + leading:
                     wrong.append(f"{name} grew from {early:.0f} to {late:.0f}")
         return len(figures), ", ".join(figures), wrong
 
@@ -319,7 +360,7 @@ CHECKS = {
     4: order,
     5: stalls("calm"),
     6: stalls("backlog"),
-    7: survival(""),
+    7: harm,
     8: full_store,
     9: survival("stale_node"),
     10: takeover,
@@ -337,10 +378,13 @@ CHECKS = {
     22: progress,
     23: allowances,
     24: flat("memory", 16, MIB),
-    25: flat("files", 20, 1),  # A controller that becomes leader gains a link with each node and client.
+    25: flat("files", 8, 1),
     26: flat("disk", 64, MIB),
     32: survival("drain"),
     33: survival("rot_node"),
+    49: flushes,
+    50: surplus,
+    51: hung_store,
 }
 
 

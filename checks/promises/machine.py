@@ -12,6 +12,7 @@ import tomllib
 from pathlib import Path
 
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+FREEZE, THAW = 0xC0045877, 0xC0045878
 NODES, MEMORY_MIB, DISK_MIB = 5, 512, 256
 
 
@@ -83,6 +84,17 @@ class Machine:
             for pid in pids:
                 send(pid, signal.SIGCONT)
             self.held.difference_update(pids)
+
+    @contextlib.contextmanager
+    def hung(self):
+        """Every write to the cluster's file system waits."""
+        handle = os.open(self.dir, os.O_RDONLY)
+        fcntl.ioctl(handle, FREEZE)
+        try:
+            yield
+        finally:
+            fcntl.ioctl(handle, THAW)
+            os.close(handle)
 
     def cut_power(self):
         """Whatever was not synced is lost."""

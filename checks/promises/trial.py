@@ -69,6 +69,7 @@ class Trial:
         words = [jobs.HERE / "clients.py", self.folder, name[:-1], name[-1], str(self.lives[name])]
         self.clients[name] = subprocess.Popen([sys.executable, *words])
         self.started.append(self.clients[name])
+        (self.folder / f"{name}-pid").write_text(str(self.clients[name].pid))
 
     def kill(self, *names):
         for name in names:
@@ -89,7 +90,11 @@ class Trial:
     def closed(self, source):
         """A source that has failed or been killed is not needed again once the stream has ended before it."""
         ended = any('"closed"' in path.read_text()[-400:] for path in self.folder.glob("source0.*"))
-        return ended and '"raised"' in max(self.folder.glob(f"{source}.*")).read_text()[-1000:]
+        return (
+            ended
+            and '"raised"'
+            in max(self.folder.glob(f"{source}.*"), key=lambda path: path.stem).read_text()[-1000:]
+        )
 
     def finished(self):
         return all(process.poll() == 0 for name, process in self.clients.items() if name[0] == "c")
@@ -145,7 +150,13 @@ class Trial:
             words.append(f"-D{table}={self.folder / table}.npy")
         self.program = [self.job.program, *words]
         tables = "--fixed-tables" if self.job.name == "fixed" else "--lead=5"
-        self.command("submit", *self.program, tables, "--subscription=whole", "--subscription=part")
+        flags = [
+            tables,
+            f"--forwarding={self.options.forwarding}",
+            "--subscription=whole",
+            "--subscription=part",
+        ]
+        self.command("submit", *self.program, *flags)
         status = self.status()
         rate = self.options.rate * 1e6 / self.job.token_bytes
         paced = int(seconds * rate)
@@ -160,6 +171,7 @@ class Trial:
             "paced": paced,
             "end": paced + burst,
             "soak": self.options.soak,
+            "foreign": not self.machine,
             "nodes": [node["name"] for node in status["nodes"]],
             "leisure": 4 if self.options.soak else 1,
         }
@@ -187,6 +199,16 @@ class Trial:
         with self.phase("backlog"):
             self.start_readers()
             time.sleep(7)
+
+    def send_late(self):
+        """To the shortest slice and to the longest, after the stream has ended."""
+        for number in (0, len(self.job.slices) - 1):
+            try:
+                with self.cluster.source(self.job.input, range(*self.job.slices[number])) as source:
+                    source.send(self.job.samples(number, 0, 0, 3 * self.job.frame))
+                self.log("late", number=number, acknowledged=source.acknowledged)
+            except retune.ClusterError as error:
+                self.log("late", number=number, error=str(error))
 
     def start_readers(self):
         for number in range(len(self.job.readers)):
@@ -283,10 +305,9 @@ class Trial:
             self.start(f"source{number}")
         self.start_readers()
         self.start("operator0")
-        if self.machine:
-            self.await_flow()
-            with self.phase("calm"):
-                time.sleep(min(seconds / 6, 60) if self.faults.names else seconds - 2)
+        self.await_flow()
+        with self.phase("calm"):
+            time.sleep(min(seconds / 6, 60) if self.faults.names else seconds - 2)
         if self.machine and self.options.soak:
             threading.Thread(target=drift, args=[self.machine, self.job.seed, stop], daemon=True).start()
         with self.phase("faults"):
@@ -297,5 +318,12 @@ class Trial:
         (self.folder / "quiet").touch()
         self.until("the stream to end", lambda: self.revive() or self.finished(), 2 * PATIENCE)
         self.note_deaths()
+        sources = [process for name, process in self.clients.items() if name.startswith("source")]
+        self.until(
+            "sources to hear of the end", lambda: all(each.poll() is not None for each in sources), REPAIR
+        )
+        late = threading.Thread(target=self.send_late, daemon=True)
+        late.start()
+        self.until("a late source to be answered", lambda: not late.is_alive(), REPAIR)
         with contextlib.suppress(subprocess.TimeoutExpired):
             self.clients["operator0"].wait(20)
