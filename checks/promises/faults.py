@@ -30,7 +30,7 @@ class Faults:
     )
     OF_DISKS = ("empty_nodes_in_turn", "stale_node", "kill_everything_and_empty_node", "cut_power")
     """These are also imposed on a full store."""
-    OF_ETCD = ("kill_etcd", "pause_etcd", "empty_etcd")
+    OF_ETCD = ("kill_etcd", "pause_etcd", "empty_etcd", "hang_etcd")
     OF_NETWORK = ("isolate_node", "deafen_node", "isolate_leader")
     OF_ALL = ("kill_controllers", "kill_everything", "kill_everything_and_empty_node")
 
@@ -98,8 +98,8 @@ class Faults:
         with self.dribbling():
             self.cut_power()
 
-    def hang_disk(self):
-        """Under the control store too. Status is asked once output has had time to fall behind."""
+    def ask_while(self, hung):
+        """Status is asked once output has had time to fall behind."""
         self.trial.await_flow()
         answers = []
 
@@ -107,12 +107,19 @@ class Faults:
             with contextlib.suppress(retune.Unreachable):
                 answers.append(self.trial.cluster.status()["waiting_for"])
 
-        with self.machine.hung():
+        with hung:
             time.sleep(5)
             asking = threading.Thread(target=ask, daemon=True)
             asking.start()
             asking.join(3)
             self.trial.log("hung", answers=list(answers), etcd=self.machine.etcd)
+
+    def hang_disk(self):
+        """Under the nodes and the control store alike."""
+        self.ask_while(self.machine.hung())
+
+    def hang_etcd(self):
+        self.ask_while(self.machine.frozen(*self.machine.processes("etcd").values()))
 
     def replace_frozen_source(self):
         """The old one wakes up, and goes on sending other bytes for the same positions."""

@@ -178,12 +178,16 @@ def surplus(r):
     wrong = [
         f"source{e['number']} was acknowledged to {e['acknowledged']}" for e in found if "error" not in e
     ]
-    return len(found), "", wrong + [e["error"] for e in only(r.trial, "stuck") if "source" in e["error"]]
+    return (
+        len(found),
+        "",
+        wrong + [f"{e['name']} waits; status: {e['waiting']}" for e in only(r.trial, "unanswered")],
+    )
 
 
 def hung_store(r):
-    """With etcd no controller leads by then, and none need answer."""
-    found = [e for e in only(r.trial, "hung") if not e["etcd"]]
+    """With etcd it may be that no controller leads by then, and none need answer."""
+    found = [e for e in only(r.trial, "hung") if e["answers"] or not e["etcd"]]
     return (
         len(found),
         "",

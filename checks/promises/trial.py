@@ -69,7 +69,7 @@ class Trial:
         words = [jobs.HERE / "clients.py", self.folder, name[:-1], name[-1], str(self.lives[name])]
         self.clients[name] = subprocess.Popen([sys.executable, *words])
         self.started.append(self.clients[name])
-        (self.folder / f"{name}-pid").write_text(str(self.clients[name].pid))
+        (self.folder / f"{name}-pid").write_text(f"{self.clients[name].pid}\n")
 
     def kill(self, *names):
         for name in names:
@@ -200,6 +200,24 @@ class Trial:
             self.start_readers()
             time.sleep(7)
 
+    def await_sources(self):
+        """Once the stream has ended, none may be left waiting, and nor may a new one."""
+        names = [name for name in self.clients if name.startswith("source")]
+
+        def waiting():
+            return [name for name in names if self.clients[name].poll() is None]
+
+        with contextlib.suppress(Stuck):
+            self.until("the sources", lambda: not waiting(), REPAIR)
+        for name in waiting():
+            self.log("unanswered", name=name, waiting=self.status()["waiting_for"])
+        self.kill(*names)
+        late = threading.Thread(target=self.send_late, daemon=True)
+        late.start()
+        late.join(REPAIR)
+        if late.is_alive():
+            self.log("unanswered", name="a late source", waiting=self.status()["waiting_for"])
+
     def send_late(self):
         """To the shortest slice and to the longest, after the stream has ended."""
         for number in (0, len(self.job.slices) - 1):
@@ -318,12 +336,6 @@ class Trial:
         (self.folder / "quiet").touch()
         self.until("the stream to end", lambda: self.revive() or self.finished(), 2 * PATIENCE)
         self.note_deaths()
-        sources = [process for name, process in self.clients.items() if name.startswith("source")]
-        self.until(
-            "sources to hear of the end", lambda: all(each.poll() is not None for each in sources), REPAIR
-        )
-        late = threading.Thread(target=self.send_late, daemon=True)
-        late.start()
-        self.until("a late source to be answered", lambda: not late.is_alive(), REPAIR)
+        self.await_sources()
         with contextlib.suppress(subprocess.TimeoutExpired):
             self.clients["operator0"].wait(20)
