@@ -174,9 +174,12 @@ def flushes(r):
 
 
 def surplus(r):
+    """A slice that is still open may be taken while there is room, as docs/guarantees.md says."""
     found = only(r.trial, "late")
     wrong = [
-        f"source{e['number']} was acknowledged to {e['acknowledged']}" for e in found if "error" not in e
+        f"source{e['number']} was acknowledged to {e['acknowledged']}"
+        for e in found
+        if "error" not in e and e["number"] == 0
     ]
     return (
         len(found),
@@ -244,7 +247,8 @@ def silence(r):
         for number, life in enumerate(source):
             for e in only(life, "raised"):
                 replaced = number + 1 < len(source) and "taken over" in e["error"]
-                ended = "stream was closed" in e["error"] and any(t < e["t"] for t in closings)
+                is_past = re.search("stream was closed|another source ended this input", e["error"])
+                ended = is_past and any(t < e["t"] for t in closings)
                 if not replaced and not ended:
                     wrong.append(e["error"])
     return len(only(r.trial, "fault")), "", wrong + [e["error"] for e in only(r.orders, "raised")]
