@@ -135,14 +135,28 @@ Of 120 seeds, these many broke the promise that the bug should break. With no bu
 
 ## The long sweep
 
-We meant to run 100,000 seeds on one commit. On 91e54b4, at about 45 seeds a second, time allowed 48,000: 0..46000
-and 48000..50000. Of the 47,990 that passed, 30,964 had a fault inside a switch; they made 162,529 switches, and 350
-million outputs were checked. Ten failed, none with wrong output. Five of those were cured afterwards (5005, 18385,
-23198, 34940 and 35323), and the sweep has not been repeated since. Seeds 4..12 on 1,000 nodes all passed on the same commit, seven
-of the eight with a fault inside a switch. An earlier sweep of 42,000 seeds, over four builds, had eleven failures;
-four of them (22645, 25215, 38283 and 41617) no longer failed on the next build, and were never traced.
+Seeds 0..100000 ran on c386fc3, in 19 minutes on a busy machine. **Three failed**, none with wrong output or lost input. Of
+the 99,997 that passed, 64,351 had a fault inside a switch; they made 338,439 switches under 455,481 faults, and 728 million
+outputs were checked. Two of the three were cured afterwards (75887, the undone drain, and 79029, the panic), and the sweep has
+not been repeated since. The third is below. The build was a release one with checks for overflow.
+
+On the same commit, with the circuit:
+
+| nodes | seeds | failed | had a fault inside a switch |
+|--:|--:|--:|--:|
+| 66 | 0..200 | 0 | 124 |
+| 200 | 0..40 | 0 | 27 |
+| 1,000 | 4..12 | 0 | 8 |
+
+Earlier sweeps, each on a commit of its own, had 11 failures in 42,000 seeds, 10 in 48,000, 3 in 30,000 and 2 in 49,000.
+Three of the first (22645, 38283 and 41617) no longer failed on the next build, and were never traced.
 
 ## Still open
 
+- **A plan written by hand can deliver in bursts of over 500 ms** (73705, a gap of 527 ms as the next switch began). Two of its
+  pieces took 300 ms each to fill a unit, and one waited for the other's next. `controller/stalls.rs` takes equal spans to
+  fill together, and lets a plan be as slow as the one before, so it did not cut them. By the check this breaks promise 3.
+- Memory is bounded for three overlapping plans with state only as far as the sweep shows: each may always admit its oldest task.
+- Sources do not pack their blocks in scenarios with little memory.
 - A damaged, unacknowledged block together with a node that never returns holds a restarted source until that node is
   forgotten. This is read from the code; no seed has shown it.
