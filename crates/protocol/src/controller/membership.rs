@@ -98,8 +98,10 @@ impl Controller {
     pub(super) fn beat(&mut self, node: NodeId, report: NodeReport) {
         self.measure_node(node, &report);
         let (now, is_down) = (self.now, !self.view().roster.is_alive(node));
+        // Where beats are rare, much of the usual time would have passed before the next was even due.
+        let patience = DOWN_AFTER.max(beat_interval(self.view().roster.0.len()) * 5);
         let presence = self.nodes.get_mut(&node).expect("it has joined");
-        (presence.heard, presence.deadline, presence.report) = (now, now + DOWN_AFTER, Some(report));
+        (presence.heard, presence.deadline, presence.report) = (now, now + patience, Some(report));
         if is_down && now >= presence.ban.0 {
             presence.came_up = now;
             let since = self.log.next();
