@@ -56,3 +56,24 @@ A corner turn still takes most of the machine: a team of 32 exchanges a thousand
 
 `cargo test -p retune-sim peers` checks that every layout asks only near nodes, among 1,000 whose shares have drifted, and that 300 simulated
 nodes stay within 130 peers through switches (99 were seen). Clusters of 64 or fewer keep the old ring and teams.
+
+## On 600 machines
+
+[performance.md](../docs/performance.md#600-machines-of-one-core) has the figures. A rehearsal on 140 showed that the leader's machine spends far more
+on its tunnel than on the controller: half a core for 1,000 messages a second. So beats now slow down from 200 nodes on, to one a second at 1,000, and those
+of sources to five a second. With 527 nodes that machine used 0.4 of its core, and the controller 0.07.
+
+- **Small frames cost more than their bytes.** At 2 MiB a frame nodes took 13.8 core-seconds a GB and clients 3.8, and the slowest sources fell behind. At 8 MiB they
+  took 4.2 and 1.9, and the median delay was 0.1 s. We had expected to trade delay for rate, and the larger frame won both.
+- **With those, one switch of ten stalled for 645 ms.** The same trial stalled for 550 ms before any switch, and an acknowledgement once took 0.9 s. So it may be a
+  machine's pause and not the switch, but we did not find out, and it counts as a broken promise.
+- **Connections a node were not measured.** Each node's machine had about 690, but those include its tunnel's own.
+
+## On one machine again, with 20 cores
+
+[200 processes](../scenarios/scale/200.toml) passed: ten switches and two kills, a longest stall of 255 ms, and every output matched.
+
+**[1,000 processes](../scenarios/scale/1000.toml) failed twice,** with stalls of 7.2 and 3.4 s, switches that did not finish, and so kills that never came.
+Every output matched, and in the second run `dealt` and `fetched` switched in 70 ms. But `corner-turn` needs 19 to 24 cores at this size, which the 32 above had to spare and these 20 did not.
+Once it runs, hundreds of nodes are too late with their beats and are marked down, and the plans made without them add more load. Between the two runs we gave a node five beats
+in place of three, which did not cure it. The cure would be a corner turn with fewer messages, or a controller that doubts itself when so many go quiet at once.
