@@ -66,24 +66,36 @@ impl Sender<'_> {
 
     async fn send_all(&self, handle: &mut Source) -> Result<()> {
         let (Trial { job, timetable, .. }, gate) = (self.trial, Gate::of(self.records));
-        for frame in job.frame_of(self.tap(), handle.position())..self.trial.frames() {
-            let tokens = handle.position()..job.tokens_in(self.tap(), frame).end;
-            let block = self.digitise(tokens.clone()).await?;
+        let frames = job.frame_of(self.tap(), handle.position())..self.trial.frames();
+        let first = handle.position();
+        let tokens = |frame| {
+            let Range { start, end } = job.tokens_in(self.tap(), frame);
+            start.max(first)..end
+        };
+        let mut next = self.digitise(tokens(frames.start));
+        for frame in frames {
+            let block = std::mem::replace(&mut next, self.digitise(tokens(frame + 1))).await?;
             self.log.clock.until(timetable.due((frame + 1) * job.graph().frame)).await;
             gate.pass(frame).await;
             handle.send(block).await?;
-            self.log.note(Event::Sent { source: self.number, upto: tokens.end });
+            self.log.note(Event::Sent { source: self.number, upto: tokens(frame).end });
         }
         Ok(())
     }
 
-    /// A digitiser takes no time from the thread that sends, so a large block is made on another.
-    async fn digitise(&self, tokens: Range<u64>) -> Result<Bytes> {
-        if (tokens.end - tokens.start) as usize * self.tap().shape.bytes() < LARGE_BLOCK {
-            return Ok(self.trial.block(self.tap(), tokens));
+    /// A digitiser takes no time from the thread that sends, so a large block is begun at once on another.
+    fn digitise(&self, tokens: Range<u64>) -> impl Future<Output = Result<Bytes>> + '_ {
+        let is_large = (tokens.end - tokens.start) as usize * self.tap().shape.bytes() >= LARGE_BLOCK;
+        let begun = is_large.then(|| {
+            let (trial, tap, tokens) = (self.trial.clone(), self.tap().clone(), tokens.clone());
+            tokio::task::spawn_blocking(move || trial.block(&tap, tokens))
+        });
+        async move {
+            match begun {
+                Some(block) => Ok(block.await?),
+                None => Ok(self.trial.block(self.tap(), tokens)),
+            }
         }
-        let (trial, tap) = (self.trial.clone(), self.tap().clone());
-        Ok(tokio::task::spawn_blocking(move || trial.block(&tap, tokens)).await?)
     }
 
     /// Offers other bytes for the last block that an earlier life had acknowledged.
