@@ -64,8 +64,13 @@ enum Phase {
 
 enum Mark {
     Done,
-    Wanted { note: String, end: bool },
+    Wanted {
+        note: String,
+        end: bool,
+    },
     Requested(u64),
+    /// It is about to be refused. Output waits for every source, so it first says that it got as far as the end.
+    Parting,
 }
 
 impl Source {
@@ -243,10 +248,17 @@ impl Source {
         }
         // The limit follows the floor, which may never pass the end.
         let end = up.view().input_end(writer.id.input);
-        if is_at_limit && (end..writer.cursor).contains(&writer.settled) {
+        let is_cut_short = is_at_limit && (end..writer.cursor).contains(&writer.settled);
+        let entry = &up.view().sources[source];
+        if is_cut_short && entry.acknowledged >= end {
             return Err(Failure::Ended { end });
         }
         match &self.mark {
+            Mark::Done | Mark::Wanted { .. } if is_cut_short => {
+                let note = entry.note.clone();
+                up.request(Request::Mark { run, source, incarnation, acknowledged: end, note, end: false });
+                self.mark = Mark::Parting;
+            }
             Mark::Wanted { note, end }
                 if writer.checked == writer.cursor && writer.settled >= writer.cursor.max(writer.extent) =>
             {
@@ -260,7 +272,9 @@ impl Source {
                     end,
                 }));
             }
-            &Mark::Requested(id) if reply(up, id)?.is_some() => self.mark = Mark::Done,
+            &Mark::Requested(id) if reply(up, id)?.is_some() => {
+                (self.mark, self.stirred) = (Mark::Done, is_cut_short)
+            }
             _ => {}
         }
         Ok(())

@@ -106,7 +106,15 @@ impl SourceShell {
         let is_fair = match failure {
             Failure::Fenced => feed.incarnations > 1,
             Failure::Different { .. } => feed.variant > 0,
-            &Failure::Ended { end } => observer.runs[self.run].is_cut_short(self.feed, end),
+            &Failure::Ended { end } => {
+                // Nobody takes over, so output would wait for ever for a mark that it has not left.
+                let (outlook, record) = (self.source.outlook(), &observer.runs[self.run]);
+                let has_told = feed.id.is_some_and(|id| outlook.view.sources[id].acknowledged >= end);
+                let passed = record
+                    .graph
+                    .input_before(record.workload.feeds[self.feed].input, outlook.view.marks.ingested);
+                record.is_cut_short(self.feed, end) && (has_told || passed >= end)
+            }
             Failure::NoRun => has_changed_leader,
             _ => false,
         };
