@@ -5,12 +5,12 @@ The simulator and `retune bench` were written with the system, and may share its
 
 ## Method
 
-[promises.md](../checks/promises/promises.md) numbers 48 promises, of which the judge covers 28. Five one-core nodes with
+[promises.md](../checks/promises/promises.md) numbers 51 promises, of which the judge covers 31. Five one-core nodes with
 256 MiB of disk each, three controllers and three members of etcd take 16 MB/s from up to four uneven sources. There are four
 jobs: the standard chain with live and with fixed tables, the search chain, and a feedback loop of written stages.
 Each output has a whole and a sliced consumer. An operator switches layouts and changes tables every few seconds throughout.
 
-A job runs in calm, then meets faults from a shuffled deck of 28 kinds. Then its consumers go away until the store is full,
+A job runs in calm, then meets faults from a shuffled deck of 33 kinds. Then its consumers go away until the store is full,
 disks are lost, and the consumers return while plans are switched.
 
 - **Each life of a source sends other bytes** for the same positions. With the same bytes, nobody could tell whose block
@@ -22,7 +22,7 @@ disks are lost, and the consumers return while plans are switched.
 
 ## Results
 
-All on one machine of 32 cores, with a load of 90 to 190 from other work. Only short trials of the check itself are left out.
+All on one machine of 32 cores, with a load of 40 to 190 from other work. Only short trials of the check itself are left out.
 
 | seed | commit | options | faults | tokens compared | broken |
 |--:|---|---|--:|--:|---|
@@ -38,8 +38,18 @@ All on one machine of 32 cores, with a load of 90 to 190 from other work. Only s
 | 730155 | 82e3da9 | likewise | 25 | 45,879 | none |
 | 251908 | 82e3da9 | likewise | 36 | 34,443 | new sources were refused; 1 of 12 switches stalled for 1.48 s |
 | 7812 | ccf09d2 | after the last fixes, on a quieter machine | 59 | 54,859 | none; the longest stall of 30 switches was 0.22 s |
+| 820889 | 250a763 | `--faults 'dribble\|hang' --jobs search --no-etcd --duration 35 --rate 8` | 8 | 11,792 | a long source waited for ever; status, with disks frozen |
+| 754118 | 250a763 | likewise, with `feedback` and etcd | 6 | 10,609 | a long source waited for ever |
+| 77644 | 0ee93be | | 47 | 54,754 | the same, in all four jobs; the longest stall of 37 switches was 0.22 s |
+| 251908 | c386fc3 | as above | 41 | 34,088 | the feedback job never ended |
+| 202999 | c386fc3 | `--no-etcd --forwarding always --jobs search feedback --duration 120` | 37 | 43,286 | likewise |
+| 873373 | c386fc3 | `--jobs feedback --duration 15 --faults none` | 0 | 9,890 | likewise |
+| 873373 | 7dbb853 | again, and with two fresh seeds | 0 | 29,884 in all | none |
+| 251908 | 7dbb853 | again | 47 | 34,311 | none |
+| 202999 | 7dbb853 | again | 35 | 43,427 | none |
+| 228889 | 7dbb853 | after the last fixes | 49 | 54,722 | status, with disks frozen; the longest stall of 31 switches was 0.23 s |
 
-No run had a wrong, missing or repeated output, lost an acknowledged sample, or failed to resume.
+No run had a wrong or repeated output, or lost an acknowledged sample. Only on c386fc3 did any output fail to come.
 
 **Repair did not end in a full store** (promise 15). Switches `--without` a node had left the disks unevenly filled. After
 the loss of a disk, the fullest nodes refused the new copies while others had room. Up to nine blocks stayed on one disk, and
@@ -56,6 +66,15 @@ error says how to go on. A source that cannot repeat its bytes still has to open
 cases the sources' acknowledgements also paused, for 0.8 to 2.8 s, and in most the output had paused before the switch began.
 That points at the machine, and so does the run in memory, but it is not proven. They stand as broken.
 
+**A source that was much longer than the stream waited for ever** (promise 50), with no error, once it reached the window's limit.
+The first cure, c386fc3, was worse: the refused source left without a last report, so its mark stayed below the end and
+**the stream never ended**, in all three feedback jobs. Since 7dbb853 it reports first. It is still refused only at the limit,
+which with a large store came 26 s and gigabytes after the end.
+
+**With all disks frozen, status may name neither the control store nor a disk** (promise 51; open). It said only that the sources
+had had nothing acknowledged, in one of two such faults on 7dbb853. The judge also complained there of a status that said nothing while
+etcd was frozen. But tables were fixed and output flowed at full pace, so that was as documented. The judge is too strict in this, and is unchanged.
+
 **The soak** (`--soak 3600 --rate 8 --seed 29181`, 8c85b5c) died after ten minutes, when other work filled the disk with its
 records. Until then it had 35 faults and 76,444 right tokens, and was flat: nodes at 55 MiB, 30 files and 37 MiB of disk.
 The full disk tore one line of a source's record, so the judge complains of promise 10 there. That is no hour's soak.
@@ -71,6 +90,48 @@ nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:
 - With a written stage, nodes logged all of Cranelift's code at the default level.
 - `switch --help` leaves out the layout `fetched`.
 
+## On twelve machines
+
+Commit 7dbb853, with `--cluster` and TLS, on virtual AMD EPYC machines whose network runs through tunnels. Three have etcd and controllers,
+eight of two cores have nodes, and one has the clients. Two clusters share them all: one runs the search chain, and one the feedback loop.
+Sources are uneven, and tables and plans change throughout.
+
+| search and feedback, MB/s | seconds | seeds | faults of machines, and those inside a switch | of clients | switches | updates | tokens compared | calm switches over 500 ms |
+|---|--:|---|---|--:|--:|--:|--:|---|
+| 60 and 30 | 340 | 684967, 705094 | 17; 14 and 15 | 36 | 429 | 209 | 470,805 | none of 50; the longest was 0.47 s |
+| 200 and 60 | 220 | 984383, 839817 | 13; 9 and 10 | 18 | 247 | 131 | 877,796 | **3 of 29: 0.60, 0.63 and 0.68 s** |
+
+The faults were power cuts that drop unsynced writes (of one machine, of all nodes, and of all but the clients, with the sources killed too), kills, pauses,
+partitions (one way, in halves, from the clients), a lossy link, a slow disk and a machine destroyed and replaced. In the second run three
+disks were also emptied in turn behind a stopped consumer, just before a power cut. Every token was right, and nothing acknowledged was lost.
+
+**The promise on stalls was broken in the second run, and is not mended.** The load was near what the shared cores carry: the search chain was
+about 2 s behind by the end of the calm, and up to 39 s behind under faults. All three gaps fell in the calm's last 8 s. Two began near the end of a switch, to
+`unfused` and to `fetched`, and the third began 0.3 s before its switch was asked for. Each cluster's switches took cores from the other, so the cause is not isolated.
+
+## A second reading of changed tests
+
+Every change to an existing test, scenario or check from c349543 to 7dbb853, read by someone who wrote none of them.
+
+| change | as strict? |
+|---|---|
+| `only_a_backlog_is_smoothed` | Yes. It has the same arrivals and exact times, and its longest gap fell from 270 to 250 ms. The last output comes 420 ms later, by design |
+| `the_best_structure_follows_what_is_scarce` | Yes. Three quarters of the new sizes are the old ones, and the reserve has a test of its own |
+| `a_layout_only_ever_grows` | Yes. It grows through `create`, which the removed method called |
+| The tuner's model plant, and the store's frail disk | Yes. No assertion changed |
+| `tuner/slow-node`, `thousand-faults` | Stricter: 2 switches for 4; and 16 switches for 2, in a hold 5 s shorter |
+| `tuner/slow-link` | Yes. Without packing it is the old load. It says nothing of packed input |
+| `switches/large-state*` | The old files are unchanged. But `large-state-unfused` makes no switch, and is **weaker** than the short-lived `large-state-layouts` that it replaced. No scenario switches large state among the compiler's layouts |
+| The simulator accepts `Failure::Ended` | **Looser, as the promise now is.** It needs another source's true end, and a mark left. It does not check that the refusal waited for the limit or the floor |
+| `Observer::loss` | Its verdicts are the same, but it **destroys a little less**. Sparing the second true copy is right. It also spares a disk whose only partner is an older incarnation's block, so that single loss is never tried |
+| The simulator's `found`, `check_committed`, forwarding and packing | Stricter. Packing is never drawn together with scarce memory |
+| Three planted bugs | Yes, only names changed. `cargo xtask plant` on 7dbb853 caught all eight, those three in 58, 43 and 40 seeds |
+| The harness's link limit | Stricter for the cut node, since the narrower end now always counts. A packet still meets the limit of only one end |
+| Its checker, and its probe's window | Yes. The same spots are checked, fewer at once. The window only lets a probe read higher |
+| Its sample generator, and packing by default | The same bytes, timetable and verdicts. Both ease a source or its link, so rates from before and after do not compare |
+| `bench/tuner` | Loads now come from a flat-out rate, which is no easier. The search for the best plan is **a little weaker**: 5 s a plan for 7, and three finalists for four. The tuner scored up to 112% of that best |
+| This check's judge (a85ea12) | Looser, as guarantees.md is: it excuses the refusal of a long source, and late input on an open slice. Another reader accepted it |
+
 ## Mistakes of the check itself
 
 - It took `limit` for exact, but a block is admitted if it begins below it. It now allows less than one frame more.
@@ -84,4 +145,4 @@ nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:
 ## What it cannot see
 
 Outputs here are small, so a consumer has many in hand, and that hides short stalls in a backlog. An isolated node's new
-connections work for 50 ms before they are cut. There is one host, no TLS, and no load near capacity.
+connections work for 50 ms before they are cut. Without `--cluster` there is one host, no TLS, and no load near capacity.
