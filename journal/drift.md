@@ -69,6 +69,17 @@ Mean p99 delay over 16 seeds, against the version of the moment.
 alarms. The cause was the opposite. A node that admitted to being slow lost its tasks at once, ran nothing, and so was never seen to
 recover. It now goes on with a stolen task for half a second if it has nothing else to do. That raised repeated work from 0.2% to 1.2%.
 
+## What is left
+
+Single late frames still decide a search, well below what the processors allow. With one seed on the Xeon, 2.96 GB/s failed only by its trend, and then 2.82 and 2.56
+each failed by a p99 just over 2 s. The model holds that seed at 2.56 with 1.36 s. We traced a real run of it (`RETUNE_LOG=info,retune_protocol::node::work=trace`):
+
+- **Frame 1971** began on a node at a pace of 0.24 s, which then dropped to 0.3 speed. It took 1.6 s, and its other holder, at a pace of 0.22 s, never stole it.
+- **Frame 1024** began on a slow node that expected to take 0.83 s, and took 1.84. Nobody stole that either.
+
+Our reading, not yet tested: a claim's time left is too hopeful on a slow node, whose worker gets less than the fifth of its core that `pace.rs` assumes, and it shrinks as the task goes on.
+So stealing never looks worth while. The things to try are to judge a claim also by how long it has already lasted, and to let both holders run a task that is over a second old.
+
 ## Processor time
 
 A profile of a node with its folder in memory: 58% arithmetic, 13% receiving, 18% writing, 5% checksums.

@@ -51,8 +51,9 @@ and kernels that take packed parts, and is the next thing to try where processor
 
 ## What it costs
 
-Where the data folders are in memory a node gains more in receiving and writing than it loses in unpacking. On a disk with direct I/O, writing
-costs little to begin with, so a node about breaks even. The source packs, and sends less.
+With one seed, one search after the other, the main job sustained 1.61 GB/s on disk, and 1.37 with `--no-packing`. That is 17%, where the bytes saved promised 29.
+A GB cost the nodes 2.97 core-seconds against 2.89, and the clients 1.29 against 1.16. We expected a gain with folders in memory too, since there writing is
+a copy, and have seen none: 3.50 core-seconds a GB undisturbed, against 3.49 before. The source packs, and sends less.
 
 **That made the largest source the limit,** which we had not foreseen. It made its samples, summed, packed and sent them on one thread, at 1.3 to 1.5 core-seconds
 a GB. With 128 of the antennas that caps the whole job near 2.6 GB/s, and three trials of 2.2 to 2.5 GB/s were refused on a busy machine. The median
