@@ -80,6 +80,9 @@ records. Until then it had 35 faults and 76,444 right tokens, and was flat: node
 The full disk tore one line of a source's record, so the judge complains of promise 10 there. That is no hour's soak.
 A second, on 82e3da9 with folders in memory, ran the full hour, through 191 faults and 444 switches. It kept every promise that it
 tests, and nodes stayed at 56 MiB, 30 files and 37 MiB of disk. The slowest recovery took 16 s.
+A third, on 0ee93be with seed 726302, ran the hour through 180 faults and 456 switches, with 439,452 right tokens. The two nodes that it spares stayed
+at 81 MiB and 30 files, and the slowest recovery took 12 s. It broke two promises: the long source waited for ever, as that commit predates the cure,
+and status did not name the control store in 6 of 13 hangs. No soak has been run on 7dbb853.
 
 Tried by hand, once: killed `feed` and `read` commands go on exactly, a saved history replays, bad tables are refused, and
 nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:
