@@ -77,3 +77,6 @@ of sources to five a second. With 527 nodes that machine used 0.4 of its core, a
 Every output matched, and in the second run `dealt` and `fetched` switched in 70 ms. But `corner-turn` needs 19 to 24 cores at this size, which the 32 above had to spare and these 20 did not.
 Once it runs, hundreds of nodes are too late with their beats and are marked down, and the plans made without them add more load. Between the two runs we gave a node five beats
 in place of three, which did not cure it. The cure would be a corner turn with fewer messages, or a controller that doubts itself when so many go quiet at once.
+
+With all 32 cores and little else running, one run of it passed (seed 42, just before 7dbb853): ten switches that stalled for at most 281 ms, two kills inside
+switches, and a p99 delay of 0.48 s. That does not cure the collapse on 20.
