@@ -32,6 +32,7 @@ two-hundred         70%turned  switches/two-hundred
 backlog            100%four    switches/backlog
 large-state         70%large   switches/large-state
 large-unfused       14MB/s     switches/large-state-unfused
+large-layouts       70%unfused switches/large-state-layouts
 kill                70%dealt   faults/kill
 kill-search         70%dealt   faults/kill-search
 kill-at-95          95%dealt   faults/kill

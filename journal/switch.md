@@ -133,7 +133,7 @@ Overloaded, the corner turn delivered 715 MB/s on A, and 500 is 70% of that. On 
 ## Wrong guesses
 
 - The first scenario for large state named three layouts. Two of them split the state in exactly the same way, and
-  the third needed 3.3 GB on a node of 2. We gave it two plan files instead, which hid that fault; `large-state-unfused` has that layout again. The first scenario for a backlog let the backlog
+  the third needed 3.3 GB on a node of 2. We gave it two plan files instead, which hid that fault; `large-state-layouts` has that layout again, and fails, since switches to it are refused for memory; `large-state-unfused` runs it alone. The first scenario for a backlog let the backlog
   drain before the switches began; now the harness measures it at each switch.
 - Preparing a shard read its whole table, to keep a twelfth. With 512 MB of weights, and a switch every few seconds,
   nodes of 2 GB peaked at 3.9 GB. Only the shard's rows are read now, and with the new plan files the peak is 1.8 GB.
