@@ -19,6 +19,7 @@ declare -A yardsticks=(
   [turned]="calm --plan corner-turn"
   [four]="calm --plan corner-turn --nodes 4"
   [large]="switches/large-state-calm"
+  [unfused]="switches/large-state-calm --plan unfused"
 )
 
 # A name, the load, a scenario and its settings.
