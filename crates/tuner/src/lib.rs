@@ -6,9 +6,11 @@
 //! overlap, so it goes by what a node can be depended on for, must repay its cost, and is checked afterwards.
 
 mod costs;
+mod gain;
 mod level;
 mod model;
 mod pace;
+mod share_check;
 mod sharing;
 mod situation;
 mod switching;

@@ -13,9 +13,9 @@ use crate::watch::{Norms, Watch, since};
 use crate::{PutUsage, Situation, Usage, apart, median, quantile};
 
 /// A plan treats nodes this close to the median as equal, so that noise can never show a gain.
-const SAME_SPEED: f64 = 1.2;
+pub(crate) const SAME_SPEED: f64 = 1.2;
 /// Links and disks are timed more roughly than processors.
-const SAME_RATE: f64 = 1.5;
+pub(crate) const SAME_RATE: f64 = 1.5;
 /// One slow link or disk is not worth planning to its limit, where it would always be late.
 const USABLE: f64 = 0.8;
 
@@ -147,6 +147,22 @@ impl Model {
     /// The speed that shares go by.
     pub fn followed(&self, speed: &Level) -> f64 {
         if speed.is_restless() && !self.is_tight { speed.expected() } else { speed.latest() }
+    }
+
+    /// For telling and not for deciding: nothing is held in reserve, and a node on trial counts for what it can do.
+    pub fn as_timed(&self, known: &Machines, speed: impl Fn(&Level) -> f64) -> Machines {
+        let mut machines = self.machines(known, Outlook::Expected);
+        let [(_, links), (_, disks)] = &self.common;
+        for node in &mut machines.nodes {
+            let Some(watch) = self.nodes.get(&node.id) else { continue };
+            node.link_rate = links.dependable().min(watch.traffic.link.dependable());
+            node.disk_rate = disks.dependable().min(watch.traffic.disk.dependable());
+            if watch.speed.is_known() {
+                node.speed = speed(&watch.speed);
+            }
+        }
+        even_out(&mut machines.nodes, SAME_SPEED, |node| &mut node.speed);
+        machines
     }
 
     pub fn machines(&self, known: &Machines, outlook: Outlook) -> Machines {

@@ -48,6 +48,12 @@ impl Pace {
         self.ingress().max(self.delivery())
     }
 
+    /// Seconds by which output trails input just now.
+    pub fn lag(&self) -> f64 {
+        let backlog = self.marks.back().map_or(0, |mark| mark.ingested.saturating_sub(mark.delivered));
+        backlog as f64 / self.demand().max(1.0)
+    }
+
     /// Whether [`Pace::delivery`] is the most that the present plan can do.
     pub fn is_flat_out(&self, transit: f64) -> bool {
         let least = self.demand() * (BEHIND_SECONDS + transit);

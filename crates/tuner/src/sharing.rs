@@ -9,6 +9,8 @@ use std::time::Duration;
 use retune_compiler::{Machines, NodeId, Resource, Shares, input_shares, predict};
 
 use crate::model::{Model, Outlook, capacity};
+use crate::pace::Pace;
+use crate::share_check::ShareCheck;
 use crate::words::{self, MOST_NAMED};
 use crate::{Action, Decision, Situation, apart};
 
@@ -32,10 +34,27 @@ pub(crate) struct Sharing {
     changed: Duration,
     /// Since when each node's share has been wrong without a break.
     wrong_since: BTreeMap<NodeId, Duration>,
+    check: Option<ShareCheck>,
 }
 
 impl Sharing {
-    pub fn decide(&mut self, at: &Situation, model: &Model, demand: f64) -> Option<Decision> {
+    /// Tells how the last shares turned out, once that is known.
+    pub fn follow(&mut self, at: &Situation, model: &Model, pace: &Pace) -> Option<Decision> {
+        Some(self.check.take_if(|check| check.is_due(at))?.conclude(at, model, pace))
+    }
+
+    /// Any new shares, after the outcome of the last if that is still to be told.
+    pub fn decide(&mut self, at: &Situation, model: &Model, pace: &Pace) -> Vec<Decision> {
+        let Some((shares, moves)) = self.choose(at, model, pace.demand()) else { return Vec::new() };
+        let check = ShareCheck::new(at, model, pace, shares.clone());
+        let reason =
+            format!("{moves}. {} comes in. {}", words::rate(model, pace.demand()), check.offer(at, model));
+        let outcome = self.check.replace(check).map(|last| last.conclude(at, model, pace));
+        outcome.into_iter().chain([Decision { action: Action::Share(shares), reason }]).collect()
+    }
+
+    /// New shares if any are due, and in words whose share moves and why.
+    fn choose(&mut self, at: &Situation, model: &Model, demand: f64) -> Option<(Shares, String)> {
         if at.now < self.changed + SPACING * (at.shares.len() * at.placements) as u32 {
             return None;
         }
@@ -53,7 +72,6 @@ impl Sharing {
         errors.first()?;
 
         let before = predict(at.plan, at.shares, &machines).positions_per_second;
-        let after = predict(at.plan, &shares, &machines).positions_per_second;
         let is_due = |&(error, node): &(f64, NodeId)| {
             let has_lasted = at.now >= self.wrong_since[&node] + LATER;
             // Then input is held up, and what comes in is no measure of the load.
@@ -79,18 +97,7 @@ impl Sharing {
             };
             format!("{cause}, so its share goes from {from:.1}% to {to:.1}%")
         });
-        let instead = match before > 0.0 {
-            true => format!("instead of {}", words::rate(model, before)),
-            false => "and no frame waits for a node that stores too slowly".into(),
-        };
-        let reason = format!(
-            "{}. {} comes in, and without taking work from each other the nodes then keep up with {} {instead}. \
-             It costs no switch",
-            words::list(moves, errors.len()),
-            words::rate(model, demand),
-            words::rate(model, after),
-        );
-        Some(Decision { action: Action::Share(shares), reason })
+        Some((shares, words::list(moves, errors.len())))
     }
 }
 

@@ -45,7 +45,9 @@ pub enum Action {
     /// Nothing changes, and the reason replaces the last such.
     Stay,
     /// Nothing changes, but the reason tells how the last switch turned out.
-    Confirm,
+    SwitchSeen,
+    /// The same for the last new shares. Each gets one, before the next.
+    SharesSeen,
     /// The plan stays, and new input is shared out like this.
     Share(Shares),
     Switch(Box<Proposal>),

@@ -6,6 +6,7 @@ use retune_compiler::{
     Choices, Compiled, Layout, Machines, Prediction, Proposal, best_where, input_shares, predict,
 };
 
+use crate::gain::Gain;
 use crate::model::{Model, Outlook, capacity};
 use crate::pace::Pace;
 use crate::sharing::with_probes;
@@ -53,9 +54,7 @@ pub(crate) struct Switching {
 /// Another plan, with its rate over the present plan's.
 struct Candidate {
     proposal: Proposal,
-    gain: f64,
-    least: f64,
-    most: f64,
+    gain: Gain,
 }
 
 impl Switching {
@@ -74,24 +73,32 @@ impl Switching {
     }
 
     pub fn hold(&mut self, now: Duration) {
-        (self.held_until, self.trial) = (now + OPERATOR_HOLD, None);
+        self.held_until = now + OPERATOR_HOLD;
     }
 
-    /// Keeps track of plans, whoever chose them.
-    pub fn follow(&mut self, at: &Situation, pace: &Pace) {
+    /// Keeps track of plans, whoever chose them. If that ends the check of a switch, it says so.
+    pub fn follow(&mut self, at: &Situation, pace: &Pace) -> Option<Decision> {
+        let (epoch, mut interruption) = (self.epoch, None);
         if at.epoch != self.epoch {
             match self.asked.take() {
                 Some(asked) => self.cost = f64::midpoint(self.cost, since(at.now, asked) + OVERLAP_COST),
-                None => self.trial = None,
+                None => interruption = Some("another plan came"),
             }
             (self.epoch, self.began, self.searched, self.gaining_since) = (at.epoch, None, None, None);
         }
         if !at.overlapping && pace.delivery() > 0.0 {
             self.began.get_or_insert(at.now);
         }
-        if at.paused {
-            (self.trial, self.gaining_since, self.held_until) = (None, None, Duration::ZERO);
+        if at.paused || at.now < self.held_until {
+            interruption = Some("the operator took over");
         }
+        if at.paused {
+            (self.gaining_since, self.held_until) = (None, Duration::ZERO);
+        }
+        let interruption = interruption?;
+        self.trial.take().filter(|trial| trial.from_epoch != epoch)?;
+        let reason = format!("{interruption} before the gain of epoch {epoch} could be seen");
+        Some(Decision { action: Action::SwitchSeen, reason })
     }
 
     pub fn is_settled(&self, now: Duration) -> bool {
@@ -138,16 +145,13 @@ impl Switching {
         let Some(candidate) = self.search(at, model, &machines, &present) else {
             return stay("No other plan is predicted to be faster".into());
         };
-        let Candidate { proposal, gain, least, most } = candidate;
+        let Candidate { proposal, gain } = candidate;
         let offer = format!(
-            "{} should gain {} (between {} and {}), and a switch costs {:.1} s",
+            "{} should gain {gain}, and a switch costs {:.1} s",
             words::change(at.plan, &proposal.compiled),
-            words::gain(gain),
-            words::gain(least),
-            words::gain(most),
             self.cost
         );
-        if least < WORTHWHILE || load * (1.0 - least.recip()) * PAYBACK_SECONDS < self.cost {
+        if gain.least < WORTHWHILE || load * (1.0 - gain.least.recip()) * PAYBACK_SECONDS < self.cost {
             return stay(format!("{offer}, which is too little to be sure of repaying it"));
         }
         let since = *self.gaining_since.insert(gaining_since.unwrap_or(at.now));
@@ -200,9 +204,9 @@ impl Switching {
             let gain_now = trust(&proposal) * at_its_best(&proposal.compiled, &expected).rate
                 / at_its_best(at.plan, &expected).rate;
             let error = if is_alike(&proposal) { PLACEMENT_ERROR } else { MODEL_ERROR };
-            Candidate { proposal, gain, least: gain.min(gain_now) / error, most: gain.max(gain_now) * error }
+            Candidate { proposal, gain: Gain::new(gain, gain_now, error) }
         });
-        candidates.max_by(|a, b| a.least.total_cmp(&b.least))
+        candidates.max_by(|a, b| a.gain.least.total_cmp(&b.gain.least))
     }
 
     fn conclude(
@@ -218,7 +222,7 @@ impl Switching {
         let way_back = (is_other && !trial.is_return && trial.has_failed(&after))
             .then(|| Proposal::new(&at.plan.graph, &trial.from, machines).ok());
         let Some(proposal) = way_back.flatten() else {
-            return Decision { action: Action::Confirm, reason: outcome };
+            return Decision { action: Action::SwitchSeen, reason: outcome };
         };
         self.lessons.learn(at.now, at.plan, &model.costs, (after.limit() / trial.expected).min(1.0));
         let reason = format!("{outcome}. That is worse than before, so the earlier plan returns");

@@ -87,7 +87,8 @@ impl Tuner {
         self.next_step = at.now + STEP.mul_f64((at.machines.nodes.len() as f64 / QUICK_NODES).max(1.0));
         self.steps += 1;
         self.pace.record(at);
-        self.switching.follow(at, &self.pace);
+        let mut decisions = Vec::from_iter(self.switching.follow(at, &self.pace));
+        decisions.extend(self.sharing.follow(at, &self.model, &self.pace));
         let is_weighing = self.steps.is_multiple_of(STEPS_TO_WEIGH);
         // Before learning, so that a new plan's forecast owes nothing to its own timings.
         if is_weighing || self.estimate(at.epoch).is_none() {
@@ -99,13 +100,15 @@ impl Tuner {
             self.model.is_tight = self.pace.demand() * self.model.position_bytes > TIGHT * dependable;
         }
         if at.paused || at.machines.nodes.is_empty() {
-            return Vec::new();
+            return decisions;
         }
-        let of_plan = is_weighing.then(|| self.switching.decide(at, &self.model, &self.pace)).flatten();
-        let is_switch = of_plan.as_ref().is_some_and(|decision| matches!(decision.action, Action::Switch(_)));
-        let of_shares =
-            (!is_switch).then(|| self.sharing.decide(at, &self.model, self.pace.demand())).flatten();
-        of_plan.into_iter().chain(of_shares).collect()
+        if is_weighing {
+            decisions.extend(self.switching.decide(at, &self.model, &self.pace));
+        }
+        if !decisions.iter().any(|decision| matches!(decision.action, Action::Switch(_))) {
+            decisions.extend(self.sharing.decide(at, &self.model, &self.pace));
+        }
+        decisions
     }
 
     fn revise_estimate(&mut self, at: &Situation) {

@@ -3,7 +3,9 @@
 use retune_compiler::{Choices, Compiled, NodeId, Prediction, Resource, rate_text};
 
 use crate::Situation;
+use crate::gain::percent;
 use crate::model::Model;
+use crate::pace::Pace;
 use crate::traffic::scarce;
 use crate::trial::{Standing, Trial, structure};
 
@@ -13,8 +15,8 @@ pub(crate) fn rate(model: &Model, positions_per_second: f64) -> String {
     rate_text(positions_per_second * model.position_bytes)
 }
 
-pub(crate) fn gain(ratio: f64) -> String {
-    format!("{:+.0}%", 100.0 * (ratio - 1.0))
+pub(crate) fn output(model: &Model, pace: &Pace) -> String {
+    format!("{} ({:.1} s behind the input)", rate(model, pace.delivery()), pace.lag())
 }
 
 /// The first few of `count` things.
@@ -96,6 +98,6 @@ pub(crate) fn outcome(at: &Situation, model: &Model, trial: &Trial, after: &Stan
         rate(model, trial.expected),
         rate(model, trial.before.limit()),
         rate(model, after.limit()),
-        gain(after.limit() / trial.before.limit())
+        percent(after.limit() / trial.before.limit())
     )
 }

@@ -61,7 +61,8 @@ impl Controller {
         for Decision { action, reason } in self.ask_tuner(&basis).unwrap_or_default() {
             match action {
                 Action::Stay => self.note(DecisionKind::Stay, None, reason),
-                Action::Confirm => self.decide(None, reason),
+                Action::SwitchSeen => self.decide(None, reason),
+                Action::SharesSeen => self.add_outcome(DecisionKind::Shares, &reason),
                 Action::Share(shares) => {
                     self.place(shares, basis.clone());
                     self.note(DecisionKind::Shares, None, reason);

@@ -8,15 +8,15 @@ use retune_tuner::Tuner;
 use crate::plant::{Condition, Plant, SOUND, program, truth};
 
 const NODES: usize = 12;
-const SLOW: Condition = Condition { granted: 0.3, ..SOUND };
+pub const SLOW: Condition = Condition { granted: 0.3, ..SOUND };
 
-fn start(name: &str, layout: Layout, load: f64) -> (Plant, Tuner) {
+pub fn start(name: &str, layout: Layout, load: f64) -> (Plant, Tuner) {
     let graph = program(name);
     (Plant::new(&graph, NODES, layout, load), Tuner::new(&graph))
 }
 
 /// Every report is up to a fifth off, and every node pauses now and then.
-fn noisy(mut weather: impl FnMut(usize, f64) -> Condition) -> impl FnMut(usize, f64) -> Condition {
+pub fn noisy(mut weather: impl FnMut(usize, f64) -> Condition) -> impl FnMut(usize, f64) -> Condition {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     move |node, now| {
         let it = weather(node, now);
@@ -26,7 +26,7 @@ fn noisy(mut weather: impl FnMut(usize, f64) -> Condition) -> impl FnMut(usize, 
     }
 }
 
-fn one(victim: usize, condition: Condition) -> impl FnMut(usize, f64) -> Condition {
+pub fn one(victim: usize, condition: Condition) -> impl FnMut(usize, f64) -> Condition {
     noisy(move |node, _| if node == victim { condition } else { SOUND })
 }
 

@@ -4,3 +4,4 @@ mod cases;
 mod naive;
 mod plant;
 mod traces;
+mod why;

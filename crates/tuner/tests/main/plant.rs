@@ -198,7 +198,8 @@ impl Plant {
         for Decision { action, reason } in decisions {
             match action {
                 Action::Stay => self.last_stay = reason,
-                Action::Confirm => self.notes.push((self.now, reason)),
+                Action::SwitchSeen => self.notes.push((self.now, reason)),
+                Action::SharesSeen => self.sharings.last_mut().unwrap().1 += &format!(". {reason}"),
                 Action::Share(shares) => {
                     self.present.shares = shares;
                     self.sharings.push((self.now, reason));
