@@ -36,7 +36,7 @@ pub struct NodeReport {
     pub silent: Vec<NodeId>,
     pub waiting: Option<Waiting>,
     pub fault: Option<Fault>,
-    /// Why its last write failed, if that was lately.
+    /// Why its last write failed, if that was lately; or that its writes hang.
     pub disk_trouble: Option<String>,
     pub usage: Usage,
 }

@@ -86,6 +86,26 @@ fn status_blames_a_frozen_control_store_and_not_the_consumer() {
 }
 
 #[test]
+fn status_names_a_frozen_control_store_whether_the_stream_rests_or_runs_on_without_it() {
+    let local = Local::up("--nodes 3 --etcd");
+    local.retune(&format!("submit {} --fixed-tables", Chain::STANDARD.words()));
+    let members = ["etcd0", "etcd1"].map(|it| local.layout().process(it).unwrap().running().unwrap());
+    let freeze = || {
+        members.iter().for_each(|member| member.signal(Signal::STOP));
+        await_words(&local, &["the control store"]);
+        members.iter().for_each(|member| member.signal(Signal::CONT));
+    };
+    freeze();
+    let (source, readers) = (Trickle::start(&local), local.read(Chain::STANDARD));
+    await_progress(&local);
+    await_silence(&local);
+    freeze();
+    await_silence(&local);
+    source.close();
+    local.check(Chain::STANDARD, readers, "reference");
+}
+
+#[test]
 fn a_viewer_sees_true_output_and_neither_confirms_nor_holds_any() {
     let (local, runtime, chain) = (Local::up("--nodes 3"), runtime(), Chain::SEARCH);
     local.retune(&format!("submit {}", chain.words()));

@@ -1,6 +1,9 @@
 //! The control log: a draft that is edited freely, and a committed view that alone is ever shown.
 
+use std::time::Duration;
+
 use super::Effect;
+use crate::Time;
 use crate::outlook::{Build, Outlook};
 use crate::view::View;
 
@@ -8,11 +11,13 @@ pub(super) struct Log {
     pub draft: Outlook,
     pub committed: View,
     committing: Option<View>,
+    /// When the last commit was asked for.
+    pub asked: Time,
 }
 
 impl Log {
     pub fn new(view: View, build: Build) -> Log {
-        Log { draft: Outlook::new(view.clone(), build), committed: view, committing: None }
+        Log { draft: Outlook::new(view.clone(), build), committed: view, committing: None, asked: Time::ZERO }
     }
 
     /// The version that edits made now will have.
@@ -29,10 +34,16 @@ impl Log {
         self.draft.view.layout().max(self.draft.view.lineage.changed) == self.next()
     }
 
-    pub fn commit(&mut self) -> Option<Effect> {
+    /// How long the commit under way has taken so far.
+    pub fn waited(&self, now: Time) -> Option<Duration> {
+        self.committing.as_ref().map(|_| now - self.asked)
+    }
+
+    pub fn commit(&mut self, now: Time) -> Option<Effect> {
         if self.committing.is_some() || !self.is_dirty() {
             return None;
         }
+        self.asked = now;
         let (expect, view) = (self.committed.version(), self.committing.insert(self.draft.view.clone()));
         Some(Effect::Commit { expect, version: view.version(), entries: view.update_since(expect).entries() })
     }

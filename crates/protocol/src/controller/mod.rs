@@ -40,6 +40,8 @@ use crate::view::{Head, RunId, View};
 use crate::{Link, Machine, Message, Net, Time};
 
 const TICK: Duration = ms(50);
+/// A stream at rest moves no mark. A commit is made this often all the same, or a hung store would not show.
+const COMMIT_EVERY: Duration = ms(1000);
 /// In a larger cluster, nodes get a new roster with the answer to their next beat, which spreads the load.
 const MOST_TOLD_AT_ONCE: usize = 64;
 
@@ -281,6 +283,9 @@ impl Machine for Controller {
         }
         self.replan();
         self.tune();
+        if self.view().run.is_some() && self.now >= self.log.asked + COMMIT_EVERY {
+            edit!(self, marks);
+        }
         self.is_commit_due = true;
     }
 
@@ -293,7 +298,7 @@ impl Machine for Controller {
             return Some(Effect::Net(net));
         }
         self.is_commit_due &= self.log.is_dirty();
-        let commit = (self.is_commit_due || self.log.is_urgent()).then(|| self.log.commit())??;
+        let commit = (self.is_commit_due || self.log.is_urgent()).then(|| self.log.commit(self.now))??;
         self.is_commit_due = false;
         Some(commit)
     }

@@ -1,5 +1,5 @@
 //! Says what is being waited for. A subscription that is late always gets a line, and so does input that
-//! has stopped; a stream that flows gets none.
+//! has stopped, or a control store or disk that hangs. When all is well there is none.
 
 use std::time::Duration;
 
@@ -68,9 +68,8 @@ impl Controller {
     }
 
     fn waiting_for_commit(&self) -> Option<String> {
-        let stuck = self.flow.arrivals.age(self.now, self.log.committed.marks.ingested);
-        (stuck > LATE)
-            .then(|| format!("the control store, which has taken no commit for {} s", stuck.as_secs()))
+        let waited = self.log.waited(self.now).filter(|&waited| waited > LATE)?;
+        Some(format!("the control store, which has taken no commit for {} s", waited.as_secs()))
     }
 
     fn waiting_for_nodes(&self) -> Vec<String> {

@@ -85,7 +85,7 @@ impl Node {
 
     pub(super) fn written(&mut self, label: Label, outcome: Result<(), String>) {
         let is_synced = outcome.is_ok();
-        self.disk_trouble = outcome.err().map(|why| (why, self.up.now));
+        self.disk.wrote(self.up.now, outcome);
         let owed = self.holdings.written(label, is_synced, self.up.view().roster.changed);
         // Only now, after the sync: the source forgets a block once two nodes have said this.
         let receipt = self.receipt().filter(|_| is_synced && self.is_current(label.run));
@@ -97,7 +97,7 @@ impl Node {
         else {
             return;
         };
-        self.disk_bytes += label.len as u64;
+        self.disk.written_bytes += label.len as u64;
         if !self.is_wanted(label) {
             self.holdings.remove(label.key);
             return;

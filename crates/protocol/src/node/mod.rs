@@ -3,6 +3,7 @@
 //! Messages and disk or worker events only record what happened. All decisions follow in `settle`, once for
 //! each batch, so that a burst of events costs little more than one.
 
+mod disk;
 mod effect;
 mod forwards;
 mod holdings;
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use retune_compiler::budget;
 
+use self::disk::Disk;
 pub use self::effect::*;
 use self::forwards::Forwards;
 use self::holdings::Holdings;
@@ -65,8 +67,7 @@ pub struct Node {
     chores: report::Chores,
     rounds: Rounds,
     meters: Meters,
-    disk_bytes: u64,
-    disk_trouble: Option<(String, Time)>,
+    disk: Disk,
     out: VecDeque<Effect>,
 }
 
@@ -95,8 +96,7 @@ impl Node {
             is_unsettled: false,
             rounds: Rounds::default(),
             meters: Meters::default(),
-            disk_bytes: 0,
-            disk_trouble: None,
+            disk: Disk::default(),
             out: VecDeque::new(),
         }
     }
@@ -327,6 +327,9 @@ impl Node {
         self.repair.copy(&mut self.up, &mut self.holdings);
         self.out.extend(self.kernels.prepare(&self.up, &self.tables));
         self.keep_to_budget();
+        if self.holdings.writing_bytes > 0 {
+            self.disk.await_write(self.up.now);
+        }
         if !self.is_idle() {
             self.up.wake();
         }

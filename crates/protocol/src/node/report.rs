@@ -10,8 +10,6 @@ use crate::view::Head;
 use crate::{Message, Time};
 
 const REMEMBER_EVERY: Duration = ms(5000);
-/// A disk in trouble is given no snapshots, so it might otherwise never show that it has recovered.
-const TROUBLE_LASTS: Duration = ms(5000);
 
 /// The controller's load stays level from 200 nodes to 1,000. Any rarer, and one late beat would look like a death.
 pub(crate) fn beat_interval(nodes: usize) -> Duration {
@@ -77,18 +75,14 @@ impl Node {
             silent: self.up.peers.accused(self.up.now),
             waiting: self.work.puller.waiting(&self.up),
             fault: tally.fault.clone(),
-            disk_trouble: self
-                .disk_trouble
-                .clone()
-                .filter(|&(_, when)| self.up.now < when + TROUBLE_LASTS)
-                .map(|(why, _)| why),
+            disk_trouble: self.disk.trouble(self.up.now),
             usage: Usage {
                 clock: self.up.now,
                 pieces: tally.pieces.values().cloned().collect(),
                 queue: self.work.queue(),
                 busy: tally.busy,
                 wasted: tally.wasted,
-                disk_bytes: self.disk_bytes,
+                disk_bytes: self.disk.written_bytes,
                 disk_queue: self.holdings.writing_bytes as u64,
                 meters: self.meters.clone(),
             },
