@@ -2,7 +2,7 @@
 
 use retune_graph::{Shape, Slice};
 use retune_protocol::view::RunId;
-use retune_protocol::{Consumer as Machine, Delivery};
+use retune_protocol::{Consumer as StateMachine, Delivery};
 use retune_shell::build;
 
 use crate::driver::Driver;
@@ -29,7 +29,7 @@ impl Default for ConsumerOptions {
 
 /// Once open, it waits out any outage.
 pub struct Consumer {
-    driver: Driver<Machine>,
+    driver: Driver<StateMachine>,
     run: RunId,
     shape: Shape,
     position: u64,
@@ -44,7 +44,8 @@ impl Client {
         let whole = find_output(&graph, output)?.1;
         check_slice(whole, &slice)?;
         let shape = whole.sliced(&slice);
-        let machine = Machine::new(&subscription, output, slice, from, buffered_bytes, build, rand::random());
+        let machine =
+            StateMachine::new(&subscription, output, slice, from, buffered_bytes, build, rand::random());
         let driver = Driver::start(&self.access, machine);
         let position =
             driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.position())).await?;
@@ -86,7 +87,7 @@ impl Consumer {
 
     /// Returns once all that has been confirmed is durable with the controller.
     pub async fn commit(&mut self) -> Result<()> {
-        self.driver.act(Machine::commit);
+        self.driver.act(StateMachine::commit);
         let confirmed = self.confirmed;
         self.driver
             .until(|consumer| {
@@ -97,7 +98,7 @@ impl Consumer {
 }
 
 /// Nothing if there is nothing yet, and then nothing inside at the end of the stream.
-pub(crate) fn take(consumer: &mut Machine) -> Result<Option<Option<Delivery>>> {
+pub(crate) fn take(consumer: &mut StateMachine) -> Result<Option<Option<Delivery>>> {
     match consumer.take() {
         Some(delivery) => Ok(Some(Some(delivery))),
         None if consumer.ended() => Ok(Some(None)),
@@ -105,6 +106,6 @@ pub(crate) fn take(consumer: &mut Machine) -> Result<Option<Option<Delivery>>> {
     }
 }
 
-fn sound(consumer: &Machine) -> Result<&Machine> {
+fn sound(consumer: &StateMachine) -> Result<&StateMachine> {
     consumer.failure().map_or(Ok(consumer), |failure| Err(failure.clone().into()))
 }

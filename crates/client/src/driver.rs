@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use retune_net::{Limits, LinkError, Security};
-use retune_protocol::{Link, Machine, Net, Time};
+use retune_protocol::{Link, Net, StateMachine, Time};
 use retune_shell::{Clock, Event, Links};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -66,7 +66,7 @@ impl Contact {
     }
 }
 
-impl<M: Machine<Effect = Net> + Send + 'static> Driver<M> {
+impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
     pub fn start(access: &Access, machine: M) -> Driver<M> {
         // The machines bound what they send, and what they ask for.
         let limits = Limits { outbox_bytes: usize::MAX, ..Limits::default() };
@@ -127,7 +127,7 @@ impl<M> Drop for Driver<M> {
     }
 }
 
-impl<M: Machine<Effect = Net>> Shared<M> {
+impl<M: StateMachine<Effect = Net>> Shared<M> {
     fn lock(&self) -> MutexGuard<'_, State<M>> {
         self.state.lock().expect("the client's state machine has panicked")
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::{Graph, Name, Region};
-use retune_protocol::Retriever as Machine;
+use retune_protocol::Retriever as StateMachine;
 use retune_protocol::block::Hash;
 use retune_protocol::frames::{frame_of, frame_tokens};
 use retune_shell::build;
@@ -20,7 +20,7 @@ const AHEAD_FRAMES: usize = 16;
 
 /// Once open, it waits out any outage.
 pub struct Retriever {
-    driver: Driver<Machine>,
+    driver: Driver<StateMachine>,
     graph: Arc<Graph>,
 }
 
@@ -37,7 +37,7 @@ pub struct Retrieval<'a> {
 impl Client {
     pub async fn retriever(&self) -> Result<Retriever> {
         let (run, graph) = self.run().await?;
-        let driver = Driver::start(&self.access, Machine::new(run, build, rand::random()));
+        let driver = Driver::start(&self.access, StateMachine::new(run, build, rand::random()));
         driver.until_or_alone(self.patience, |machine| Ok(machine.is_ready()?.then_some(()))).await?;
         Ok(Retriever { driver, graph })
     }
@@ -59,7 +59,7 @@ impl Retriever {
 
     /// The contents with this hash, unless nothing needs them any more and the nodes have let them go.
     pub async fn table(&mut self, hash: Hash) -> Result<Option<Bytes>> {
-        let fetch = |machine: &mut Machine| Ok(machine.is_ready().map(|_| machine.table(hash))?);
+        let fetch = |machine: &mut StateMachine| Ok(machine.is_ready().map(|_| machine.table(hash))?);
         self.driver.until(fetch).await
     }
 }

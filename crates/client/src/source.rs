@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::Shape;
-use retune_protocol::{Draft, Found, Packing, Source as Machine};
+use retune_protocol::{Draft, Found, Packing, Source as StateMachine};
 use retune_shell::build;
 use tokio::task::spawn_blocking;
 
@@ -44,7 +44,7 @@ pub struct Source {
 
 /// How far a source's tokens are synced on two nodes. Another task can watch this while the source sends.
 #[derive(Clone)]
-pub struct Receipts(Arc<Driver<Machine>>);
+pub struct Receipts(Arc<Driver<StateMachine>>);
 
 impl Client {
     /// Returns once it is known what earlier sources of this slice left behind.
@@ -61,8 +61,9 @@ impl Client {
                 }
             }
         }
-        let machine = Machine::new(input, options.range, options.unacknowledged_bytes, build, rand::random())
-            .with_packing(options.packing);
+        let machine =
+            StateMachine::new(input, options.range, options.unacknowledged_bytes, build, rand::random())
+                .with_packing(options.packing);
         let driver = Driver::start(&self.access, machine);
         let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await?;
         let receipts = Receipts(Arc::new(driver));
@@ -114,7 +115,7 @@ impl Source {
 
     /// How many tokens are left of the current frame. A whole frame in one piece is sent without a copy.
     pub fn frame_rest(&mut self) -> u64 {
-        self.begin().look(Machine::frame_rest)
+        self.begin().look(StateMachine::frame_rest)
     }
 
     /// Returns once there was room for all these tokens. Nothing leaves until its frame is full or flushed.
@@ -128,7 +129,7 @@ impl Source {
             )));
         }
         while !tokens.is_empty() {
-            let room = |source: &mut Machine| {
+            let room = |source: &mut StateMachine| {
                 Ok(sound(source)?.has_room().then(|| (source.frame_rest(), source.is_between_frames())))
             };
             let (rest, is_between_frames) = self.begin().until(room).await?;
@@ -148,7 +149,7 @@ impl Source {
 
     /// Sends the frame that has been begun, without waiting. It is sent again, whole, when it is full.
     pub fn dispatch(&mut self) {
-        self.begin().act(Machine::flush);
+        self.begin().act(StateMachine::flush);
     }
 
     /// Returns once all that was sent is acknowledged.
@@ -175,7 +176,7 @@ impl Source {
         Ok(())
     }
 
-    fn begin(&mut self) -> &Driver<Machine> {
+    fn begin(&mut self) -> &Driver<StateMachine> {
         if !std::mem::replace(&mut self.begun, true) {
             self.receipts.0.act(|source| source.begin(self.position));
         }
@@ -186,7 +187,7 @@ impl Source {
 impl Receipts {
     /// Every token before this is safe.
     pub fn acknowledged(&self) -> u64 {
-        self.0.look(Machine::acknowledged)
+        self.0.look(StateMachine::acknowledged)
     }
 
     /// Waits until token number `token` is acknowledged, and returns how many are.
@@ -204,6 +205,6 @@ impl Receipts {
     }
 }
 
-fn sound(source: &Machine) -> Result<&Machine> {
+fn sound(source: &StateMachine) -> Result<&StateMachine> {
     source.failure().map_or(Ok(source), |failure| Err(failure.clone().into()))
 }

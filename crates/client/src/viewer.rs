@@ -1,7 +1,7 @@
 //! Looking at an output as it passes.
 
 use retune_graph::{Shape, Slice};
-use retune_protocol::{Consumer as Machine, Delivery};
+use retune_protocol::{Consumer as StateMachine, Delivery};
 use retune_shell::build;
 
 use crate::consumer::take;
@@ -12,7 +12,7 @@ use crate::{Client, Result};
 /// It has no subscription and needs only the right to watch, so it can never hold output back or let it go.
 /// What it gets is exact and in order, but has gaps wherever it was too slow.
 pub struct Viewer {
-    driver: Driver<Machine>,
+    driver: Driver<StateMachine>,
     shape: Shape,
 }
 
@@ -27,7 +27,7 @@ impl Client {
         let subscriptions = self.status().await?.run.into_iter().flat_map(|run| run.subscriptions);
         let from =
             subscriptions.filter(|it| it.connected && it.output == output).map(|it| it.confirmed).max();
-        let machine = Machine::viewer(output, slice, from, buffered_bytes, build, rand::random());
+        let machine = StateMachine::viewer(output, slice, from, buffered_bytes, build, rand::random());
         Ok(Viewer { driver: Driver::start(&self.access, machine), shape })
     }
 }

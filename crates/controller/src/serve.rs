@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use retune_net::{Limits, Listener, Security};
 use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::view::View;
-use retune_protocol::{Machine, Time};
+use retune_protocol::{StateMachine, Time};
 use retune_shell::{Event, Links, build};
 
 use crate::store::{Records, Store, StoreError, StoreEvent};

@@ -16,7 +16,7 @@ pub const BEAM: &str = "{beam}";
 
 /// How the tokens of one slice of an output become spectra in files.
 #[derive(Clone, Debug)]
-pub struct Layout {
+pub struct FileSet {
     /// Each file, with its beam.
     files: Vec<(usize, PathBuf)>,
     beams: usize,
@@ -29,7 +29,7 @@ pub struct Layout {
     positions: (f64, f64),
 }
 
-impl Layout {
+impl FileSet {
     /// The stream's channels must be those of a channelizer, which are in FFT order.
     pub fn new(
         path: &Path,
@@ -37,7 +37,7 @@ impl Layout {
         stream: StreamId,
         slice: &Slice,
         observation: Observation,
-    ) -> Result<Layout, Error> {
+    ) -> Result<FileSet, Error> {
         let unfit = |problem: String| Error { path: path.into(), problem: Problem::Unfit(problem) };
         let (shape, rate) = (&graph[stream].shape, graph[stream].rate);
         let Some(channels) = channels(shape).filter(|&channels| is_whole_band(graph, channels)) else {
@@ -71,7 +71,7 @@ impl Layout {
         let step = rate.per as f64 / rate.count as f64;
         // A filter's window reaches past the step, which moves the middle of what a token has seen by half as much.
         let reach = (graph.position_of(stream, 0).0 + 1) as f64 - step;
-        Ok(Layout {
+        Ok(FileSet {
             files: beams.map(|beam| (beam, pattern.replace(BEAM, &beam.to_string()).into())).collect(),
             beams: shape.elements() / channels,
             frequencies: (observation.frequency + steps(order[0]) as f64 * width, -width),
@@ -133,7 +133,7 @@ fn is_whole_band(graph: &Graph, channels: usize) -> bool {
 /// A header has no length in it, so a file is valid as far as it goes.
 #[derive(Debug)]
 pub struct Writer {
-    layout: Layout,
+    file_set: FileSet,
     /// Each with the length of its header.
     files: Vec<(File, u64)>,
     tokens: u64,
@@ -141,21 +141,22 @@ pub struct Writer {
 
 impl Writer {
     /// Starts empty files, in place of any that were there. They will begin with token number `first`.
-    pub fn create(layout: &Layout, first: u64) -> Result<Writer, Error> {
-        for (beam, path) in &layout.files {
-            let write = || std::fs::write(path, layout.header(*beam, first)).and_then(|()| sync_folder(path));
+    pub fn create(file_set: &FileSet, first: u64) -> Result<Writer, Error> {
+        for (beam, path) in &file_set.files {
+            let write =
+                || std::fs::write(path, file_set.header(*beam, first)).and_then(|()| sync_folder(path));
             on_file(path, || Ok(write()?))?;
         }
-        Writer::resume(layout, first)
+        Writer::resume(file_set, first)
     }
 
     /// Opens files that [`Writer::create`] began. It will go on from the end of the shortest.
-    pub fn resume(layout: &Layout, first: u64) -> Result<Writer, Error> {
-        let mut writer = Writer { layout: layout.clone(), files: Vec::new(), tokens: u64::MAX };
-        for (beam, path) in &layout.files {
+    pub fn resume(file_set: &FileSet, first: u64) -> Result<Writer, Error> {
+        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), tokens: u64::MAX };
+        for (beam, path) in &file_set.files {
             on_file(path, || {
                 let file = File::options().read(true).write(true).open(path)?;
-                let header = layout.header(*beam, first);
+                let header = file_set.header(*beam, first);
                 let mut found = vec![0; header.len()];
                 if file.read_exact_at(&mut found, 0).is_err() || found != header {
                     let problem =
@@ -163,7 +164,7 @@ impl Writer {
                     return Err(Problem::Unfit(problem.into()));
                 }
                 let start = header.len() as u64;
-                let tokens = (file.metadata()?.len() - start) / layout.spectrum_bytes() as u64;
+                let tokens = (file.metadata()?.len() - start) / file_set.spectrum_bytes() as u64;
                 writer.tokens = writer.tokens.min(tokens);
                 writer.files.push((file, start));
                 Ok(())
@@ -184,7 +185,7 @@ impl Writer {
 
     /// Adds whole tokens of the slice.
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), Error> {
-        let (order, spectrum_bytes) = (&self.layout.order, self.layout.spectrum_bytes());
+        let (order, spectrum_bytes) = (&self.file_set.order, self.file_set.spectrum_bytes());
         let token_bytes = spectrum_bytes * self.files.len();
         assert!(bytes.len().is_multiple_of(token_bytes), "not a whole number of tokens");
         self.each(|index, file, end| {
@@ -205,8 +206,8 @@ impl Writer {
 
     /// `work` is given each file's number, the file, and where its tokens end.
     fn each(&self, work: impl Fn(usize, &File, u64) -> std::io::Result<()>) -> Result<(), Error> {
-        let bytes = self.tokens * self.layout.spectrum_bytes() as u64;
-        let mut files = self.files.iter().zip(self.layout.paths()).enumerate();
+        let bytes = self.tokens * self.file_set.spectrum_bytes() as u64;
+        let mut files = self.files.iter().zip(self.file_set.paths()).enumerate();
         files.try_for_each(|(index, ((file, start), path))| {
             on_file(path, || Ok(work(index, file, start + bytes)?))
         })

@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use crate::{Bounds, Op, Shape};
+use crate::{Interval, Op, Shape};
 
 /// What is known of a stream's tokens before any exist.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signal {
     pub shape: Shape,
-    pub bounds: Bounds,
+    pub bounds: Interval,
 }
 
 impl From<Shape> for Signal {
     fn from(shape: Shape) -> Signal {
-        Signal { bounds: Bounds::of(shape.elem), shape }
+        Signal { bounds: Interval::of(shape.elem), shape }
     }
 }
 
@@ -78,7 +78,7 @@ impl Definition {
     }
 
     /// Promises that the integers of the last write stay within `bounds`.
-    pub fn bounded(mut self, bounds: Bounds) -> Definition {
+    pub fn bounded(mut self, bounds: Interval) -> Definition {
         self.writes.last_mut().expect("a write to bound").signal.bounds = bounds;
         self
     }

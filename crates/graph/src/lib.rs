@@ -1,12 +1,12 @@
 //! Programs: what is computed, down to the bit. Nothing here knows of plans or nodes.
 
-mod bounds;
 mod builder;
 mod definition;
 mod describe;
 mod diagnostic;
 mod file;
 mod graph;
+mod interval;
 mod kernel;
 mod name;
 mod op;
@@ -16,12 +16,12 @@ mod shape;
 mod site;
 mod timeline;
 
-pub use bounds::*;
 pub use builder::*;
 pub use definition::*;
 pub use diagnostic::*;
 pub use file::*;
 pub use graph::*;
+pub use interval::*;
 pub use kernel::*;
 pub use name::*;
 pub use op::*;

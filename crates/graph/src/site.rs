@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::file::{FromValue, Parameters, Section, Value};
-use crate::{Bounds, Diagnostic, Elem, Signal, Span, nearest, suggest};
+use crate::{Diagnostic, Elem, Interval, Signal, Span, nearest, suggest};
 
 pub struct Site<'a> {
     pub name: &'a str,
@@ -80,8 +80,8 @@ impl Site<'_> {
     }
 
     /// Checks that results within `bounds` cannot overflow `elem`.
-    pub fn fit(&self, bounds: Bounds, elem: Elem, help: impl Into<String>) -> Result<Bounds, Diagnostic> {
-        let room = Bounds::of(elem);
+    pub fn fit(&self, bounds: Interval, elem: Elem, help: impl Into<String>) -> Result<Interval, Diagnostic> {
+        let room = Interval::of(elem);
         if elem.is_float() || room.contains(bounds) {
             return Ok(if elem.is_float() { room } else { bounds });
         }

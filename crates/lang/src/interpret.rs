@@ -2,8 +2,8 @@
 
 use retune_graph::Firing;
 
+use crate::addressing::{Addressing, Shapes, local_bytes};
 use crate::ir::{Access, ArrayId, Body, Home, Label, Step, evaluate};
-use crate::layout::{Layout, Shapes, local_bytes};
 
 /// Fires once, or says why it cannot.
 pub fn interpret(body: &Body, independent: &[String], firing: Firing<'_>) -> Result<(), String> {
@@ -18,7 +18,7 @@ pub fn interpret(body: &Body, independent: &[String], firing: Firing<'_>) -> Res
     let mut lane = Lane {
         body,
         firing,
-        layouts: body.arrays.iter().map(|array| shapes.layout(array, independent, 1)).collect(),
+        addressings: body.arrays.iter().map(|array| shapes.addressing(array, independent, 1)).collect(),
         locals: body.arrays.iter().map(|array| vec![0; local_bytes(array, 1)]).collect(),
         regs: body.regs.iter().map(|reg| reg.constant.unwrap_or(0)).collect(),
         vars: vec![0; body.vars.len()],
@@ -43,7 +43,7 @@ enum Stop {
 struct Lane<'a, 'f> {
     body: &'a Body,
     firing: Firing<'f>,
-    layouts: Vec<Layout>,
+    addressings: Vec<Addressing>,
     locals: Vec<Vec<u8>>,
     regs: Vec<u64>,
     vars: Vec<u64>,
@@ -92,10 +92,12 @@ impl Lane<'_, '_> {
     }
 
     fn offset(&self, access: &Access, part: usize) -> usize {
-        let layout = &self.layouts[access.array.0];
-        let index = access.index.iter().map(|reg| self.regs[reg.0] as usize).zip(&layout.strides);
-        let lane = self.at.iter().copied().zip(&layout.lanes);
-        layout.offset + part * layout.part + index.chain(lane).map(|(at, stride)| at * stride).sum::<usize>()
+        let addressing = &self.addressings[access.array.0];
+        let index = access.index.iter().map(|reg| self.regs[reg.0] as usize).zip(&addressing.strides);
+        let lane = self.at.iter().copied().zip(&addressing.lanes);
+        addressing.offset
+            + part * addressing.part
+            + index.chain(lane).map(|(at, stride)| at * stride).sum::<usize>()
     }
 
     fn load(&mut self, access: &Access) {

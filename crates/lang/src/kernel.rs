@@ -8,10 +8,10 @@ use retune_graph::{
     Batch, Chain, Fault, Firing, Kernel, Name, Op, Recipe, Shape, Stage, Tokens, TokensMut, Window, gather,
 };
 
+use crate::addressing::{Shapes, local_bytes};
 use crate::fuse::{Fusion, Link, fuse};
 use crate::ir::{Home, Step, any_step};
 use crate::jit::{Code, Memory, Rates, WIDTH};
-use crate::layout::{Shapes, local_bytes};
 use crate::written::{SECONDS_PER_WORK, Written};
 
 /// Limits on a fused loop, which keep its inner tokens in the first cache and its compilation quick.

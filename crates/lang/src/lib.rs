@@ -5,13 +5,13 @@
 //! Bounds checks and the limit on loops are ordinary steps. [`interpret`] runs a body plainly and defines
 //! the bits; [`fuse`] joins the bodies of a chain, and [`jit`] compiles the result, four lanes at a time.
 
+mod addressing;
 mod check;
 mod fuse;
 mod interpret;
 mod ir;
 mod jit;
 mod kernel;
-mod layout;
 mod written;
 
 pub use check::define;

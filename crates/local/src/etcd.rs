@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::{Error, Layout, Process, Result, Role};
+use crate::{Error, Lineup, Process, Result, Role};
 
 /// etcd allows a change of members only after they have all been in touch for some seconds.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -23,9 +23,9 @@ pub(crate) fn emptied(processes: &[Process]) -> Option<usize> {
 }
 
 /// Afterwards the member can be started with `--initial-cluster-state existing`.
-pub fn readmit(layout: &Layout, member: usize) -> Result<()> {
-    let peer = layout.etcd_peer_url(member);
-    persist(layout, |url| {
+pub fn readmit(lineup: &Lineup, member: usize) -> Result<()> {
+    let peer = lineup.etcd_peer_url(member);
+    persist(lineup, |url| {
         for old in members(url)?.iter().filter(|old| old["peerURLs"][0] == peer) {
             call(url, "remove", json!({ "ID": old["ID"] }))?;
         }
@@ -33,8 +33,8 @@ pub fn readmit(layout: &Layout, member: usize) -> Result<()> {
     })
 }
 
-pub fn promote_learners(layout: &Layout) -> Result<()> {
-    persist(layout, |url| {
+pub fn promote_learners(lineup: &Lineup) -> Result<()> {
+    persist(lineup, |url| {
         for learner in members(url)?.iter().filter(|member| member["isLearner"] == true) {
             call(url, "promote", json!({ "ID": learner["ID"] }))?;
         }
@@ -43,9 +43,9 @@ pub fn promote_learners(layout: &Layout) -> Result<()> {
 }
 
 /// Tries the members in turn.
-fn persist(layout: &Layout, attempt: impl Fn(&str) -> Answer<()>) -> Result<()> {
+fn persist(lineup: &Lineup, attempt: impl Fn(&str) -> Answer<()>) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
-    for url in layout.etcd_urls().iter().cycle() {
+    for url in lineup.etcd_urls().iter().cycle() {
         match attempt(url) {
             Ok(()) => break,
             Err(error) if Instant::now() > deadline => return Err(Error::Etcd(error.to_string())),

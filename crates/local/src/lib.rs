@@ -1,10 +1,10 @@
 //! A whole cluster on one machine.
 //!
-//! A [`Layout`] says which processes there are and how each is started. It lives in the cluster's folder:
+//! A [`Lineup`] says which processes there are and how each is started. It lives in the cluster's folder:
 //!
 //! ```text
 //! cluster.toml     for clients          logs/NAME.log    what a process printed
-//! layout.toml      the layout           NAME/            a process's data, and nothing else
+//! layout.toml      the lineup           NAME/            a process's data, and nothing else
 //! ```
 //!
 //! There are no pid files. A process is known by the data folder on its command line, so it is found whoever
@@ -13,7 +13,7 @@
 mod allowance;
 pub mod etcd;
 mod launcher;
-mod layout;
+mod lineup;
 mod process;
 mod running;
 mod up;
@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 
 pub use allowance::Allowance;
 pub use launcher::{launcher, set_launcher};
-pub use layout::{Layout, Wish};
+pub use lineup::{Lineup, Wish};
 pub use process::{Process, Role};
 pub use running::Running;
 pub use rustix::process::Signal;

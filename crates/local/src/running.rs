@@ -85,14 +85,14 @@ pub fn kill(processes: &[Process]) -> Result<usize> {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Layout, Process, Wish};
+    use crate::{Lineup, Process, Wish};
 
     use super::*;
 
     /// Nodes that only wait. The trailing `exit` keeps the shell, and with it the command line, in place.
-    fn idlers(dir: &std::path::Path) -> Layout {
-        let layout = Layout::create(dir, &Wish { nodes: 11, ..Wish::default() }).unwrap();
-        layout.launched_by(["sh", "-c", "kill -STOP $$; exit", "sh"])
+    fn idlers(dir: &std::path::Path) -> Lineup {
+        let lineup = Lineup::create(dir, &Wish { nodes: 11, ..Wish::default() }).unwrap();
+        lineup.launched_by(["sh", "-c", "kill -STOP $$; exit", "sh"])
     }
 
     fn start(process: &Process) -> Running {
@@ -118,20 +118,20 @@ mod tests {
     #[test]
     fn a_layout_only_ever_grows() {
         let dir = tempfile::tempdir().unwrap();
-        let words = |layout: &Layout| layout.processes().into_iter().map(|it| it.words).collect::<Vec<_>>();
+        let words = |lineup: &Lineup| lineup.processes().into_iter().map(|it| it.words).collect::<Vec<_>>();
         let first =
-            words(&Layout::create(dir.path(), &Wish { nodes: 3, etcd: true, ..Wish::default() }).unwrap());
-        let again = Layout::create(dir.path(), &Wish { nodes: 2, ..Wish::default() }).unwrap();
+            words(&Lineup::create(dir.path(), &Wish { nodes: 3, etcd: true, ..Wish::default() }).unwrap());
+        let again = Lineup::create(dir.path(), &Wish { nodes: 2, ..Wish::default() }).unwrap();
         assert_eq!((first.len(), &first), (9, &words(&again)));
-        let grown = Layout::create(dir.path(), &Wish { nodes: 4, ..Wish::default() }).unwrap();
+        let grown = Lineup::create(dir.path(), &Wish { nodes: 4, ..Wish::default() }).unwrap();
         assert_eq!(grown.processes().last().unwrap().name, "node3");
-        assert_eq!(first, words(&Layout::open(dir.path()).unwrap())[..9]);
+        assert_eq!(first, words(&Lineup::open(dir.path()).unwrap())[..9]);
     }
 
     #[test]
     fn a_process_that_cannot_start_is_quoted() {
         let dir = tempfile::tempdir().unwrap();
-        let layout = idlers(dir.path()).launched_by(["sh", "-c", "echo no luck; exit 1", "sh"]);
-        assert!(layout.up().unwrap_err().to_string().ends_with("no luck"));
+        let lineup = idlers(dir.path()).launched_by(["sh", "-c", "echo no luck; exit 1", "sh"]);
+        assert!(lineup.up().unwrap_err().to_string().ends_with("no luck"));
     }
 }

@@ -10,8 +10,8 @@ use retune_client::Client;
 use retune_net::ClusterFile;
 use tokio::time::{sleep, timeout};
 
-use crate::layout::take_turn;
-use crate::{Error, Layout, Process, Result, Role, Running, at, etcd, running};
+use crate::lineup::take_turn;
+use crate::{Error, Lineup, Process, Result, Role, Running, at, etcd, running};
 
 /// How long nothing may get readier.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -33,7 +33,7 @@ enum Life {
     Due(Instant),
 }
 
-impl Layout {
+impl Lineup {
     /// Starts every process that is not running, and returns how many those were once all are ready.
     ///
     /// After a failure the rest is left running, unless not even one node came up.

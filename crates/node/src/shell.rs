@@ -9,7 +9,7 @@ use retune_protocol::block::Label;
 use retune_protocol::node::{Effect, Event, Memo, Node};
 use retune_protocol::report::Meters;
 use retune_protocol::view::RunId;
-use retune_protocol::{Machine, Time};
+use retune_protocol::{StateMachine, Time};
 use retune_shell::Links;
 use retune_store::Store;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};

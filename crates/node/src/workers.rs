@@ -10,7 +10,7 @@ use retune_compiler::Compiled;
 use retune_exec::{Scratch, Stopped, Workshop};
 use retune_graph::Slice;
 use retune_protocol::Parcel;
-use retune_protocol::node::{Event, Outcome, TableIndex, Work};
+use retune_protocol::node::{Assignment, Event, Outcome, TableIndex};
 use retune_protocol::report::WorkerTime;
 use retune_protocol::view::RunId;
 use retune_store::Reader;
@@ -28,7 +28,7 @@ const PREPARER_NICENESS: i32 = 12;
 const IDLE: Duration = Duration::from_secs(2);
 
 type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
-type Order = (Arc<Workshop>, Work, Arc<AtomicBool>, Reading);
+type Order = (Arc<Workshop>, Assignment, Arc<AtomicBool>, Reading);
 
 enum Preparation {
     Memory(usize),
@@ -96,7 +96,7 @@ impl Workers {
             .expect("the preparer outlives the shell");
     }
 
-    pub fn run(&mut self, work: Work) {
+    pub fn run(&mut self, work: Assignment) {
         let (workshop, abandoned) = (self.workshop(Some(work.run)), Arc::<AtomicBool>::default());
         self.abandoned.insert(work.ticket, abandoned.clone());
         let queue = if work.overtakes { &self.overtaking } else { &self.orders };

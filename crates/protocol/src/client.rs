@@ -5,7 +5,7 @@ use retune_compiler::NodeId;
 
 use crate::report::ClientReport;
 use crate::uplink::Uplink;
-use crate::{Link, Machine, Message, Net, Time};
+use crate::{Link, Message, Net, StateMachine, Time};
 
 pub(crate) trait Client {
     fn up(&self) -> &Uplink;
@@ -28,7 +28,7 @@ pub(crate) trait Client {
     fn act(&mut self);
 }
 
-impl<C: Client> Machine for C {
+impl<C: Client> StateMachine for C {
     type Effect = Net;
 
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {

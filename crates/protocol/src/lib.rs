@@ -1,7 +1,7 @@
 //! The cluster's protocols, as state machines without I/O: events in, effects out.
 //!
 //! There are six machines: [`node::Node`], [`controller::Controller`], and for clients [`Source`],
-//! [`Consumer`], [`Operator`] and [`Retriever`]. Shells, real or simulated, drive them through [`Machine`].
+//! [`Consumer`], [`Operator`] and [`Retriever`]. Shells, real or simulated, drive them through [`StateMachine`].
 
 mod awaited;
 pub mod block;
@@ -33,7 +33,7 @@ pub mod view;
 
 pub use consumer::{Consumer, Delivery};
 pub use failure::Failure;
-pub use machine::{Link, Machine, Net, Time};
+pub use machine::{Link, Net, StateMachine, Time};
 pub use message::*;
 pub use operator::Operator;
 pub use outlook::{Build, Outlook, Running};

@@ -39,7 +39,7 @@ pub enum Net {
 
 /// Call `receive`, `lost` and the machine's own methods as things happen, and `tick` once `next_tick` has come.
 /// After any batch of these, `poll` until it returns nothing.
-pub trait Machine {
+pub trait StateMachine {
     type Effect;
 
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes);

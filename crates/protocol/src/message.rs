@@ -34,7 +34,7 @@ pub struct Want {
     pub id: u64,
     pub run: RunId,
     /// The node must know a view at least this new to understand the rest.
-    pub layout: u64,
+    pub routing: u64,
     pub name: Name,
     pub via: Via,
     /// The nodes that were asked first. Leave the work to one of them if it can be seen to be in hand.

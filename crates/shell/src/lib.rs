@@ -1,12 +1,12 @@
 //! What the shells of nodes, controllers and clients have in common: a clock, and real links for a
-//! [`Machine`]. This is the only place where the protocol and the network meet.
+//! [`StateMachine`]. This is the only place where the protocol and the network meet.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use retune_graph::{Graph, Program};
 use retune_net::{Limits, Listener, Security, Switchboard, Traffic};
-use retune_protocol::{Link, Machine, Message, Net, Time};
+use retune_protocol::{Link, Message, Net, StateMachine, Time};
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub type Event = retune_net::Event<Link, Message>;
@@ -56,7 +56,7 @@ impl Links {
         self.clock.now()
     }
 
-    pub fn perform(&mut self, effect: Net, machine: &impl Machine) {
+    pub fn perform(&mut self, effect: Net, machine: &impl StateMachine) {
         match effect {
             Net::Close(link) => self.board.close(link),
             Net::Send { link, message, body } => {
@@ -83,7 +83,7 @@ impl Links {
     }
 
     /// Gives the machine `event`, whatever else is ready, and a tick if one is due.
-    pub fn deliver(&mut self, event: Option<Event>, machine: &mut impl Machine) {
+    pub fn deliver(&mut self, event: Option<Event>, machine: &mut impl StateMachine) {
         self.deliver_watched(event, machine, |_| {});
     }
 
@@ -91,7 +91,7 @@ impl Links {
     pub fn deliver_watched(
         &mut self,
         event: Option<Event>,
-        machine: &mut impl Machine,
+        machine: &mut impl StateMachine,
         mut watch: impl FnMut(&Event),
     ) {
         let clock = self.clock;

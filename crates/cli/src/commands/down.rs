@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result};
-use retune_local::Layout;
+use retune_local::Lineup;
 
 #[derive(clap::Args)]
 pub struct Down {
@@ -14,7 +14,7 @@ pub struct Down {
 
 impl Down {
     pub fn run(self) -> Result<()> {
-        let stopped = Layout::open(&self.dir).and_then(|layout| layout.down()).into_diagnostic()?;
+        let stopped = Lineup::open(&self.dir).and_then(|lineup| lineup.down()).into_diagnostic()?;
         println!("processes stopped: {stopped}");
         Ok(())
     }

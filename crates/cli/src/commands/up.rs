@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use miette::{IntoDiagnostic, Result};
-use retune_local::{Layout, Role, Wish};
+use retune_local::{Lineup, Role, Wish};
 use retune_net::ClusterFile;
 
 #[derive(clap::Args)]
@@ -31,7 +31,7 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> Result<()> {
-        let usual = if Layout::open(&self.dir).is_ok() { 0 } else { 4 };
+        let usual = if Lineup::open(&self.dir).is_ok() { 0 } else { 4 };
         let wish = Wish {
             nodes: self.nodes.map_or(usual, usize::from),
             etcd: self.etcd,
@@ -39,19 +39,19 @@ impl Up {
             memory_bytes: self.memory.map(|size| size.0),
             disk_bytes: self.disk.map(|size| size.0),
         };
-        // The layout keeps what it is given, and a node that is running would meet it only after its next crash.
+        // The lineup keeps what it is given, and a node that is running would meet it only after its next crash.
         let [memory_bytes, disk_bytes] =
             [wish.memory_bytes, wish.disk_bytes].map(|it| it.unwrap_or(u64::MAX));
         retune_node::check_allowance(wish.cores.unwrap_or(1), memory_bytes, disk_bytes).into_diagnostic()?;
-        let layout = Layout::create(&self.dir, &wish).into_diagnostic()?;
-        let started = layout.up().into_diagnostic()?;
-        let nodes = layout.processes().iter().filter(|process| process.role == Role::Node).count();
+        let lineup = Lineup::create(&self.dir, &wish).into_diagnostic()?;
+        let started = lineup.up().into_diagnostic()?;
+        let nodes = lineup.processes().iter().filter(|process| process.role == Role::Node).count();
         if nodes == 1 {
             eprintln!("warning: input is acknowledged only when it is on two nodes, so one node takes none");
         }
         println!("nodes up: {nodes}; processes started: {started}");
-        let cluster = ClusterFile::read(&layout.cluster_file()).into_diagnostic()?;
-        let urls: Vec<_> = layout.dashboards().map(|address| retune_web::url(&cluster, address)).collect();
+        let cluster = ClusterFile::read(&lineup.cluster_file()).into_diagnostic()?;
+        let urls: Vec<_> = lineup.dashboards().map(|address| retune_web::url(&cluster, address)).collect();
         println!("dashboard: {}", urls.join(" or "));
         println!("next: retune -c {} submit PROGRAM", self.dir.join("cluster.toml").display());
         Ok(())

@@ -49,7 +49,7 @@ fn one_program_after_another_gives_the_reference_and_down_leaves_nothing() {
     });
 
     let running: Vec<_> =
-        local.layout().processes().iter().map(|process| process.running().unwrap()).collect();
+        local.lineup().processes().iter().map(|process| process.running().unwrap()).collect();
     running[1].signal(Signal::STOP);
     local.retune("down --dir cluster");
     assert!(running.iter().all(|process| !process.is_alive()));
@@ -80,7 +80,7 @@ fn kill_everything_twice(flags: &str, chain: Chain) {
     let local = Local::up(flags);
     under_load(&local, chain, || {
         for _ in 0..2 {
-            let running: Vec<_> = local.layout().processes().iter().filter_map(Process::running).collect();
+            let running: Vec<_> = local.lineup().processes().iter().filter_map(Process::running).collect();
             running.iter().for_each(|process| process.signal(Signal::KILL));
             local.retune("up --dir cluster");
             await_progress(&local);
@@ -114,7 +114,7 @@ fn acknowledged_input_needs_neither_its_source_nor_any_one_disk() {
 fn nodes_die_return_and_join_while_the_stream_runs() {
     let local = Local::up("--nodes 4");
     under_load(&local, Chain::SEARCH, || {
-        local.layout().process("node0").unwrap().kill().unwrap();
+        local.lineup().process("node0").unwrap().kill().unwrap();
         await_progress(&local);
         local.wait_for("the death to be noticed", |status| {
             nodes(status).iter().any(|node| node["state"] != "up")
@@ -140,7 +140,7 @@ fn a_long_stream_stays_within_the_allowances() {
     local.check(Chain::SEARCH, local.read(Chain::SEARCH), "run");
     feed.finish();
 
-    for node in local.layout().processes().iter().filter(|process| process.role == Role::Node) {
+    for node in local.lineup().processes().iter().filter(|process| process.role == Role::Node) {
         let status = fs::read_to_string(format!("/proc/{}/status", node.running().unwrap().pid())).unwrap();
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         let peak_bytes = 1024 * peak.trim_end_matches("kB").trim().parse::<u64>().unwrap();
@@ -164,7 +164,7 @@ fn a_node_joins_from_a_settings_file_and_cannot_share_a_folder() {
 fn a_member_of_etcd_that_lost_its_disk_learns_again_and_then_votes() {
     let local = Local::up("--nodes 3 --etcd");
     under_load(&local, Chain::STANDARD, || {
-        let [emptied, other] = ["etcd0", "etcd1"].map(|name| local.layout().process(name).unwrap());
+        let [emptied, other] = ["etcd0", "etcd1"].map(|name| local.lineup().process(name).unwrap());
         emptied.kill().unwrap();
         fs::remove_dir_all(&emptied.dir).unwrap();
         local.retune("up --dir cluster");

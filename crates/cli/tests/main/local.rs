@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use retune_formats::{Noise, npy};
 use retune_graph::{Elem, Shape};
-use retune_local::{Layout, Wish};
+use retune_local::{Lineup, Wish};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -73,7 +73,7 @@ impl Local {
     /// With its files written, and nothing started.
     pub fn laid_out(nodes: usize, etcd: bool) -> Local {
         let local = Local::empty();
-        Layout::create(&local.path("cluster"), &Wish { nodes, etcd, ..Wish::default() }).unwrap();
+        Lineup::create(&local.path("cluster"), &Wish { nodes, etcd, ..Wish::default() }).unwrap();
         local
     }
 
@@ -90,8 +90,8 @@ impl Local {
         self.dir.path().join(name)
     }
 
-    pub fn layout(&self) -> Layout {
-        Layout::open(&self.path("cluster")).unwrap()
+    pub fn lineup(&self) -> Lineup {
+        Lineup::open(&self.path("cluster")).unwrap()
     }
 
     pub fn start(&self, line: &str) -> Pending {
@@ -159,17 +159,17 @@ impl Local {
 
 impl Drop for Local {
     fn drop(&mut self) {
-        let Ok(layout) = Layout::open(&self.path("cluster")) else { return };
+        let Ok(lineup) = Lineup::open(&self.path("cluster")) else { return };
         if std::thread::panicking() {
             let mut status = self.start("status --json");
             std::thread::sleep(Duration::from_secs(1));
             let _ = status.child.kill();
             eprintln!("{}", fs::read_to_string(&status.stdout).unwrap_or_default());
-            layout.processes().iter().for_each(|it| eprintln!("--- {}\n{}", it.name, it.last_words()));
+            lineup.processes().iter().for_each(|it| eprintln!("--- {}\n{}", it.name, it.last_words()));
         }
-        let _ = layout.down();
+        let _ = lineup.down();
         // The cluster rides out a crash, so one could pass unnoticed.
-        for process in layout.processes().iter().filter(|_| !std::thread::panicking()) {
+        for process in lineup.processes().iter().filter(|_| !std::thread::panicking()) {
             let log = fs::read_to_string(&process.log).unwrap_or_default();
             assert!(!log.contains("panicked"), "{} crashed:\n{log}", process.name);
         }

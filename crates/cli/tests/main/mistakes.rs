@@ -6,6 +6,6 @@ use crate::local::Local;
 fn too_small_an_allowance_is_refused_and_not_kept_for_the_next_start() {
     let local = Local::up("--nodes 2");
     assert!(local.refusal("up --dir cluster --memory 10MB").contains("raise --memory"));
-    local.layout().process("node0").unwrap().kill().unwrap();
+    local.lineup().process("node0").unwrap().kill().unwrap();
     assert!(local.retune("up --dir cluster").contains("processes started: 1"));
 }

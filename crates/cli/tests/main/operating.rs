@@ -43,7 +43,7 @@ fn a_drained_node_can_lose_its_disk_at_the_same_time_as_another() {
     local.retune("drain node1");
     assert!(local.retune("status").contains("drained"));
     for name in ["node1", "node2"] {
-        local.layout().process(name).unwrap().kill().unwrap();
+        local.lineup().process(name).unwrap().kill().unwrap();
     }
     local.check(chain, local.read(chain), "run");
     assert!(local.retune("why").contains("node1"));
@@ -82,7 +82,7 @@ fn a_pinned_plan_returns_with_its_nodes_and_can_be_released() {
         local.retune(&format!("plan {} --nodes 4 --layout fetched --save plan.toml", chain.words()));
         assert!(local.retune("tune pin plan.toml").contains("is pinned"));
         assert!(is_on("to 4 nodes") && local.status()["run"]["tuning"] == false);
-        local.layout().process("node2").unwrap().kill().unwrap();
+        local.lineup().process("node2").unwrap().kill().unwrap();
         wait_for("the plan to do without the node", || is_on("to 3 nodes"));
         local.retune("up --dir cluster");
         wait_for("the pinned plan to return", || is_on("to 4 nodes"));
@@ -96,7 +96,7 @@ fn another_controller_leads_when_the_leader_freezes_or_dies() {
     let local = Local::up("--nodes 3 --etcd");
     let leader = || {
         let pid = local.status()["controller_pid"].as_u64().unwrap() as u32;
-        let controllers = local.layout().processes().into_iter().filter(|it| it.role == Role::Controller);
+        let controllers = local.lineup().processes().into_iter().filter(|it| it.role == Role::Controller);
         controllers.filter_map(|it| it.running()).find(|it| it.pid() == pid).unwrap()
     };
     under_load(&local, Chain::SEARCH, || {
@@ -107,7 +107,7 @@ fn another_controller_leads_when_the_leader_freezes_or_dies() {
         frozen.signal(Signal::CONT);
         leader().signal(Signal::KILL);
         local.retune("switch");
-        local.layout().process("etcd1").unwrap().kill().unwrap();
+        local.lineup().process("etcd1").unwrap().kill().unwrap();
         local.retune("switch");
     });
 }

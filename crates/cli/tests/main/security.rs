@@ -61,7 +61,7 @@ fn each_right_does_its_own_job_and_every_other_credential_is_refused() {
     }
     needs("read", "read beams --to beams.npy");
     local.check(chain, local.read(chain), "reference");
-    local.layout().process("node2").unwrap().kill().unwrap();
+    local.lineup().process("node2").unwrap().kill().unwrap();
     local.wait_for("node2 to be down", |status| status["nodes"][2]["state"] == "down");
     for line in ["forget node2", "unsubscribe default", "stop"] {
         needs("control", line);
@@ -91,7 +91,7 @@ fn nothing_listens_beyond_loopback_without_credentials() {
 fn vandalise(local: &Local, seed: u64) -> Vec<TcpStream> {
     let shape = Shape::new(Elem::U8, &[("byte", 1000)]);
     let mut hanging = Vec::new();
-    for process in local.layout().processes().iter().filter(|process| process.role != Role::Etcd) {
+    for process in local.lineup().processes().iter().filter(|process| process.role != Role::Etcd) {
         for round in 0..20 {
             let mut call = TcpStream::connect(process.address).unwrap();
             let mut greeting = [0; 16];
@@ -106,7 +106,7 @@ fn vandalise(local: &Local, seed: u64) -> Vec<TcpStream> {
 }
 
 fn garbage_costs_nothing(local: Local) {
-    let lives = || local.layout().processes().iter().map(|it| it.running().unwrap()).collect::<Vec<_>>();
+    let lives = || local.lineup().processes().iter().map(|it| it.running().unwrap()).collect::<Vec<_>>();
     let before = lives();
     under_load(&local, Chain::SEARCH, || {
         for seed in 0..2 {

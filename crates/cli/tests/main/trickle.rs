@@ -20,7 +20,7 @@ pub struct Trickle {
 
 impl Trickle {
     pub fn start(local: &Local) -> Trickle {
-        let (cluster, shape) = (local.layout().cluster_file(), Chain::STANDARD.input_shape());
+        let (cluster, shape) = (local.lineup().cluster_file(), Chain::STANDARD.input_shape());
         let mut file = npy::Writer::create(local.path("in.npy"), &shape).unwrap();
         let (running, stopped) = channel();
         let feed = async move {

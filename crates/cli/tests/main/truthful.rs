@@ -38,7 +38,7 @@ fn status_names_a_missing_source_and_a_missing_or_idle_consumer() {
     local.retune("feed antennas --sky 1 --until 100000 --slice antenna=8..16");
     await_words(&local, &["8..16, which has gone away at token 100000", "a consumer to connect"]);
 
-    let client = runtime.block_on(Client::open(local.layout().cluster_file())).unwrap();
+    let client = runtime.block_on(Client::open(local.lineup().cluster_file())).unwrap();
     let options = ConsumerOptions { buffered_bytes: 1, ..ConsumerOptions::default() };
     let idle = runtime.block_on(client.consumer("beams", options)).unwrap();
     await_words(&local, &["the consumer to take what it has been sent"]);
@@ -57,7 +57,7 @@ fn status_names_frozen_nodes_and_falls_silent_when_all_flows() {
     local.retune(&format!("submit {}", Chain::STANDARD.words()));
     let source = Trickle::start(&local);
     await_words(&local, &["a consumer to connect"]);
-    let nodes = ["node0", "node1", "node2"].map(|it| local.layout().process(it).unwrap().running().unwrap());
+    let nodes = ["node0", "node1", "node2"].map(|it| local.lineup().process(it).unwrap().running().unwrap());
     nodes.iter().for_each(|node| node.signal(Signal::STOP));
     let readers = local.read(Chain::STANDARD);
     await_words(&local, &["a second node", "no word from node", "the nodes to work off"]);
@@ -76,7 +76,7 @@ fn status_blames_a_frozen_control_store_and_not_the_consumer() {
     local.retune(&format!("submit {} --lead 0.2", Chain::STANDARD.words()));
     let (source, readers) = (Trickle::start(&local), local.read(Chain::STANDARD));
     await_progress(&local);
-    let members = ["etcd0", "etcd1"].map(|it| local.layout().process(it).unwrap().running().unwrap());
+    let members = ["etcd0", "etcd1"].map(|it| local.lineup().process(it).unwrap().running().unwrap());
     members.iter().for_each(|member| member.signal(Signal::STOP));
     await_words(&local, &["the control store", "a commit that moves the table horizon"]);
     members.iter().for_each(|member| member.signal(Signal::CONT));
@@ -89,7 +89,7 @@ fn status_blames_a_frozen_control_store_and_not_the_consumer() {
 fn status_names_a_frozen_control_store_whether_the_stream_rests_or_runs_on_without_it() {
     let local = Local::up("--nodes 3 --etcd");
     local.retune(&format!("submit {} --fixed-tables", Chain::STANDARD.words()));
-    let members = ["etcd0", "etcd1"].map(|it| local.layout().process(it).unwrap().running().unwrap());
+    let members = ["etcd0", "etcd1"].map(|it| local.lineup().process(it).unwrap().running().unwrap());
     let freeze = || {
         members.iter().for_each(|member| member.signal(Signal::STOP));
         await_words(&local, &["the control store"]);
@@ -110,7 +110,7 @@ fn a_viewer_sees_true_output_and_neither_confirms_nor_holds_any() {
     let (local, runtime, chain) = (Local::up("--nodes 3"), runtime(), Chain::SEARCH);
     local.retune(&format!("submit {}", chain.words()));
     let source = Trickle::start(&local);
-    let client = runtime.block_on(Client::open(local.layout().cluster_file())).unwrap();
+    let client = runtime.block_on(Client::open(local.lineup().cluster_file())).unwrap();
     let mut viewer = runtime.block_on(client.viewer("beams", Slice::default(), 64 << 10)).unwrap();
     let mut look = || runtime.block_on(viewer.next()).unwrap();
     let mut seen: Vec<_> = (0..5).map(|_| look().unwrap()).collect();

@@ -60,7 +60,7 @@ impl Recording {
             Format::Npy => Target::Npy(path.into(), whole.sliced(&slice)),
             Format::Filterbank(observation) => {
                 let stream = graph.outputs[index].stream;
-                Target::Filterbank(filterbank::Layout::new(path, &graph, stream, &slice, observation)?)
+                Target::Filterbank(filterbank::FileSet::new(path, &graph, stream, &slice, observation)?)
             }
         };
         let path = target.path();

@@ -13,7 +13,7 @@ use crate::Result;
 /// Files that are yet to be opened.
 pub(super) enum Target {
     Npy(PathBuf, Shape),
-    Filterbank(filterbank::Layout),
+    Filterbank(filterbank::FileSet),
 }
 
 pub(super) enum Sink {
@@ -27,7 +27,7 @@ impl Target {
     pub fn path(&self) -> &Path {
         match self {
             Target::Npy(path, _) => path,
-            Target::Filterbank(layout) => layout.paths().next().expect("there is a beam"),
+            Target::Filterbank(file_set) => file_set.paths().next().expect("there is a beam"),
         }
     }
 
@@ -41,7 +41,7 @@ impl Target {
     pub fn create(&self, first: u64) -> Result<Sink> {
         let mut sink = match self {
             Target::Npy(path, shape) => Sink::Npy(npy::Writer::create(path, shape)?),
-            Target::Filterbank(layout) => Sink::Filterbank(filterbank::Writer::create(layout, first)?),
+            Target::Filterbank(file_set) => Sink::Filterbank(filterbank::Writer::create(file_set, first)?),
         };
         sink.sync().map(|()| sink)
     }
@@ -53,8 +53,8 @@ impl Target {
                 let writer = npy::Writer::resume(path, shape)?;
                 (writer.tokens(), Sink::Npy(writer))
             }
-            Target::Filterbank(layout) => {
-                let mut writer = filterbank::Writer::resume(layout, first)?;
+            Target::Filterbank(file_set) => {
+                let mut writer = filterbank::Writer::resume(file_set, first)?;
                 writer.truncate(confirmed)?;
                 (writer.tokens(), Sink::Filterbank(writer))
             }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use super::tree::{Data, check_name};
 use super::{Number, Parameters, Value};
 use crate::builder::check_size;
-use crate::{Axis, Bounds, Diagnostic, Elem, Shape, suggest};
+use crate::{Axis, Diagnostic, Elem, Interval, Shape, suggest};
 
 /// The greatest length, rate or delay.
 pub const MAX_COUNT: usize = 1 << 30;
@@ -162,7 +162,7 @@ fn piece(value: &Value, text: &str) -> Value {
 /// One element, written as a number or as `[re, im]`.
 pub(crate) struct Element {
     pub bytes: Vec<u8>,
-    pub bounds: Bounds,
+    pub bounds: Interval,
 }
 
 pub(crate) fn element(value: &Value, elem: Elem, parameters: &Parameters) -> Result<Element, Diagnostic> {
@@ -173,7 +173,7 @@ pub(crate) fn element(value: &Value, elem: Elem, parameters: &Parameters) -> Res
         (None, true) => vec![value, &zero],
         (_, false) => vec![value],
     };
-    let (room, mut bytes, mut bounds) = (Bounds::of(elem), vec![], vec![]);
+    let (room, mut bytes, mut bounds) = (Interval::of(elem), vec![], vec![]);
     for part in parts {
         match elem.real() {
             Elem::F64 => bytes.extend(f64::from_value(part, parameters)?.to_le_bytes()),
@@ -184,9 +184,9 @@ pub(crate) fn element(value: &Value, elem: Elem, parameters: &Parameters) -> Res
             real => {
                 let whole = whole(part, parameters, room.min..=room.max)?;
                 bytes.extend(&whole.to_le_bytes()[..real.bytes()]);
-                bounds.push(Bounds::exactly(whole));
+                bounds.push(Interval::exactly(whole));
             }
         }
     }
-    Ok(Element { bytes, bounds: bounds.into_iter().reduce(Bounds::union).unwrap_or(room) })
+    Ok(Element { bytes, bounds: bounds.into_iter().reduce(Interval::union).unwrap_or(room) })
 }

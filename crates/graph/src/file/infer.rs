@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use super::Library;
 use super::convert::element;
-use super::layout::{Layout, ReadLayout, StageLayout};
+use super::outline::{Outline, ReadOutline, StageOutline};
 use super::tables::{self, Contents, Listed};
 use crate::builder::{ancestors, check_definition, unknown_stream, unreached};
-use crate::{Bounds, Definition, Diagnostic, Edge, Program, Signal, Site};
+use crate::{Definition, Diagnostic, Edge, Interval, Program, Signal, Site};
 
-/// Bounds that still grow after this many rounds are doubled, so that they soon meet a limit or overflow.
+/// Interval that still grow after this many rounds are doubled, so that they soon meet a limit or overflow.
 const EXACT_ROUNDS: usize = 3;
 /// By now doubling has crossed any type, and all feedback is taken to fill its own.
 const DOUBLING_ROUNDS: usize = 70;
@@ -28,7 +28,7 @@ type Signals = BTreeMap<String, Signal>;
 
 struct Inference<'a> {
     program: &'a Program,
-    layout: &'a Layout,
+    outline: &'a Outline,
     library: &'a Library,
     /// For each read of each stage, the stage that writes it.
     writers: Vec<Vec<Option<usize>>>,
@@ -39,17 +39,17 @@ struct Inference<'a> {
 
 pub(crate) fn define_all(
     program: &Program,
-    layout: &Layout,
+    outline: &Outline,
     library: &Library,
 ) -> Result<Vec<Defined>, Diagnostic> {
     let numbers: BTreeMap<&str, usize> =
-        layout.stages.iter().map(|stage| stage.name.as_str()).zip(0..).collect();
-    let writer = |read: &ReadLayout| numbers.get(read.writer()).copied();
+        outline.stages.iter().map(|stage| stage.name.as_str()).zip(0..).collect();
+    let writer = |read: &ReadOutline| numbers.get(read.writer()).copied();
     let writers: Vec<Vec<_>> =
-        layout.stages.iter().map(|stage| stage.reads.iter().map(writer).collect()).collect();
-    let order = order(layout, &writers)?;
+        outline.stages.iter().map(|stage| stage.reads.iter().map(writer).collect()).collect();
+    let order = order(outline, &writers)?;
     let mut inference =
-        Inference { program, layout, library, writers, listed: Listed::default(), guesses: BTreeMap::new() };
+        Inference { program, outline, library, writers, listed: Listed::default(), guesses: BTreeMap::new() };
     let mut round = 0;
     loop {
         round += 1;
@@ -67,13 +67,13 @@ pub(crate) fn define_all(
 }
 
 /// Each stage comes when its reads are all known; or else when the unknown ones are feedback that can be guessed.
-fn order(layout: &Layout, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>, Diagnostic> {
+fn order(outline: &Outline, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>, Diagnostic> {
     let above = ancestors(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
     let (mut order, mut placed) = (vec![], vec![false; writers.len()]);
     while order.len() < writers.len() {
         let open = || (0..writers.len()).filter(|&stage| !placed[stage]);
         let unknown = |stage: usize| {
-            let reads = writers[stage].iter().zip(&layout.stages[stage].reads);
+            let reads = writers[stage].iter().zip(&outline.stages[stage].reads);
             reads.filter_map(|(writer, read)| Some((writer.filter(|&writer| !placed[writer])?, read)))
         };
         let feedback = |stage: &usize| unknown(*stage).all(|(writer, _)| above[writer][*stage]);
@@ -84,7 +84,7 @@ fn order(layout: &Layout, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>, 
             .or_else(|| open().filter(stated).find(feedback))
             .or_else(|| open().filter(entered).find(feedback));
         let Some(next) = next else {
-            let stage = &layout.stages[open().find(feedback).expect("a first loop has only feedback left")];
+            let stage = &outline.stages[open().find(feedback).expect("a first loop has only feedback left")];
             return Err(unreached(&stage.name, &stage.span));
         };
         placed[next] = true;
@@ -95,14 +95,14 @@ fn order(layout: &Layout, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>, 
 
 impl<'a> Inference<'a> {
     fn round(&mut self, order: &[usize]) -> Result<(Vec<Defined>, Signals), Diagnostic> {
-        let inputs = self.layout.inputs.iter().map(|input| (input.name.clone(), input.token.clone().into()));
+        let inputs = self.outline.inputs.iter().map(|input| (input.name.clone(), input.token.clone().into()));
         let mut signals: Signals = inputs.collect();
-        let mut defined: Vec<Option<Defined>> = self.layout.stages.iter().map(|_| None).collect();
+        let mut defined: Vec<Option<Defined>> = self.outline.stages.iter().map(|_| None).collect();
         for &stage in order {
             let known: Vec<bool> =
                 self.writers[stage].iter().map(|w| w.is_none_or(|w| defined[w].is_some())).collect();
             let next = self.define(stage, &known, &signals)?;
-            let names = next.definition.stream_names(&self.layout.stages[stage].name);
+            let names = next.definition.stream_names(&self.outline.stages[stage].name);
             signals.extend(names.zip(next.definition.writes.iter().map(|write| write.signal.clone())));
             defined[stage] = Some(next);
         }
@@ -110,16 +110,16 @@ impl<'a> Inference<'a> {
     }
 
     fn define(&mut self, stage: usize, known: &[bool], signals: &Signals) -> Result<Defined, Diagnostic> {
-        let layout = &self.layout.stages[stage];
-        let reads = layout.reads.iter().zip(known);
+        let outline = &self.outline.stages[stage];
+        let reads = outline.reads.iter().zip(known);
         let found = reads.map(|(read, known)| known.then(|| find(read, signals)).transpose());
         let found = found.collect::<Result<Vec<_>, _>>()?;
         let (mut reads, mut edges, mut guessed) = (vec![], vec![], None);
-        for (port, read) in layout.reads.iter().enumerate() {
+        for (port, read) in outline.reads.iter().enumerate() {
             let mut signal = found[port].cloned().unwrap_or_else(|| {
                 let sibling = found.iter().flatten().next().map(|signal| &signal.shape);
                 let shape = read.token.as_ref().or(sibling).expect("the read can be guessed").clone();
-                let first = Signal { bounds: Bounds::exactly(0), shape };
+                let first = Signal { bounds: Interval::exactly(0), shape };
                 self.guesses.entry((stage, port)).or_insert(first).clone()
             });
             if found[port].is_none() && read.token.is_none() {
@@ -128,8 +128,8 @@ impl<'a> Inference<'a> {
             edges.push(self.edge(read, &mut signal)?);
             reads.push(signal);
         }
-        self.consult(layout, &reads, edges).map_err(|error| match guessed {
-            Some(read) if self.guesses.values().all(|guess| guess.bounds == Bounds::exactly(0)) => {
+        self.consult(outline, &reads, edges).map_err(|error| match guessed {
+            Some(read) if self.guesses.values().all(|guess| guess.bounds == Interval::exactly(0)) => {
                 error.at(read.span.clone(), "its type was guessed; `token = \"...\"` here would state it")
             }
             _ => error,
@@ -137,23 +137,23 @@ impl<'a> Inference<'a> {
     }
 
     /// Makes a read's edge, and widens `signal` to take in its initial tokens.
-    fn edge(&self, read: &ReadLayout, signal: &mut Signal) -> Result<Edge, Diagnostic> {
+    fn edge(&self, read: &ReadOutline, signal: &mut Signal) -> Result<Edge, Diagnostic> {
         let initial =
-            read.initial.as_ref().map(|value| element(value, signal.shape.elem, &self.layout.parameters));
+            read.initial.as_ref().map(|value| element(value, signal.shape.elem, &self.outline.parameters));
         let (initial, bounds) =
-            initial.transpose()?.map_or((vec![], Bounds::exactly(0)), |e| (e.bytes, e.bounds));
+            initial.transpose()?.map_or((vec![], Interval::exactly(0)), |e| (e.bytes, e.bounds));
         if read.delay > 0 {
             signal.bounds = signal.bounds.union(bounds);
         }
         if signal.shape.elem.is_float() {
-            signal.bounds = Bounds::ANY;
+            signal.bounds = Interval::ANY;
         }
         Ok(Edge { stream: read.stream.clone(), delay: read.delay, initial, span: read.span.clone() })
     }
 
     fn consult(
         &mut self,
-        stage: &StageLayout,
+        stage: &StageOutline,
         reads: &[Signal],
         edges: Vec<Edge>,
     ) -> Result<Defined, Diagnostic> {
@@ -164,8 +164,8 @@ impl<'a> Inference<'a> {
             kind_span: stage.kind_span.clone(),
             read_spans: stage.reads.iter().map(|read| read.span.clone()).collect(),
             arguments: &stage.arguments,
-            tables: &self.layout.tables,
-            parameters: &self.layout.parameters,
+            tables: &self.outline.tables,
+            parameters: &self.outline.parameters,
             includes: &self.program.includes,
             asked: Default::default(),
         };
@@ -182,12 +182,12 @@ impl<'a> Inference<'a> {
     }
 
     /// Corrects the guesses by what came of them, and returns a read whose guess was wrong.
-    fn improve(&mut self, signals: &Signals, round: usize) -> Result<Option<&'a ReadLayout>, Diagnostic> {
+    fn improve(&mut self, signals: &Signals, round: usize) -> Result<Option<&'a ReadOutline>, Diagnostic> {
         let mut wrong = None;
         for (&(stage, port), guess) in &mut self.guesses {
-            let read = &self.layout.stages[stage].reads[port];
+            let read = &self.outline.stages[stage].reads[port];
             let real = find(read, signals)?;
-            let room = Bounds::of(real.shape.elem);
+            let room = Interval::of(real.shape.elem);
             if real.shape != guess.shape {
                 *guess = real.clone();
             } else if round == DOUBLING_ROUNDS {
@@ -205,7 +205,7 @@ impl<'a> Inference<'a> {
     }
 }
 
-fn find<'s>(read: &ReadLayout, signals: &'s Signals) -> Result<&'s Signal, Diagnostic> {
+fn find<'s>(read: &ReadOutline, signals: &'s Signals) -> Result<&'s Signal, Diagnostic> {
     let unknown = || unknown_stream(&read.stream, &read.span, signals.keys().map(String::as_str));
     let signal = signals.get(&read.stream).ok_or_else(unknown)?;
     match &read.token {

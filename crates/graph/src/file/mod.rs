@@ -3,7 +3,7 @@
 mod convert;
 mod expression;
 mod infer;
-mod layout;
+mod outline;
 mod parameters;
 mod tables;
 mod tree;
@@ -16,7 +16,7 @@ pub(crate) use tree::Section;
 pub use tree::{MOST_TEXT_BYTES, Value};
 
 use crate::{Builder, Definition, Diagnostic, Graph, Program, Site, Span};
-use layout::Layout;
+use outline::Outline;
 
 /// Defines a stage of any kind that it knows.
 pub type Library = dyn Fn(&Site<'_>) -> Result<Definition, Diagnostic>;
@@ -35,13 +35,13 @@ impl Program {
 
     /// The kind of each stage and where it is written, from which a loader learns what files to include.
     pub fn kinds(&self) -> Result<Vec<(String, Span)>, Diagnostic> {
-        let layout = Layout::parse(self).map_err(|error| self.locate(error))?;
-        Ok(layout.stages.into_iter().map(|stage| (stage.kind, stage.kind_span)).collect())
+        let outline = Outline::parse(self).map_err(|error| self.locate(error))?;
+        Ok(outline.stages.into_iter().map(|stage| (stage.kind, stage.kind_span)).collect())
     }
 
     /// The values under `[parameters]`, after any `-D` settings.
     pub fn parameters(&self) -> Result<Parameters, Diagnostic> {
-        Ok(Layout::parse(self).map_err(|error| self.locate(error))?.parameters)
+        Ok(Outline::parse(self).map_err(|error| self.locate(error))?.parameters)
     }
 
     /// Says that an error's places are in this program's text.
@@ -51,16 +51,16 @@ impl Program {
 }
 
 fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
-    let layout = Layout::parse(program)?;
+    let outline = Outline::parse(program)?;
     let mut builder = Builder::default();
     let mut contents = std::collections::BTreeMap::new();
-    for input in &layout.inputs {
+    for input in &outline.inputs {
         builder.at(input.span.clone()).input(&input.name, input.token.clone());
         if let Some(positions) = input.every {
             builder.every(positions as u64);
         }
     }
-    for (stage, defined) in layout.stages.iter().zip(infer::define_all(program, &layout, library)?) {
+    for (stage, defined) in outline.stages.iter().zip(infer::define_all(program, &outline, library)?) {
         let names = defined.tables.iter().map(|(name, _)| name.clone()).collect();
         builder.at(stage.span.clone()).stage_with_tables(
             &stage.name,
@@ -72,13 +72,13 @@ fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
             contents.entry(name).or_insert(first);
         }
     }
-    for (name, stream, span) in &layout.outputs {
+    for (name, stream, span) in &outline.outputs {
         builder.at(span.clone()).output(name, stream);
     }
-    if let Some((frame, span)) = &layout.frame {
+    if let Some((frame, span)) = &outline.frame {
         builder.at(span.clone()).frame(*frame as u64);
     }
-    if let Some(unused) = layout.tables.entries().iter().find(|entry| !contents.contains_key(&entry.key)) {
+    if let Some(unused) = outline.tables.entries().iter().find(|entry| !contents.contains_key(&entry.key)) {
         let arguments = contents.keys().filter_map(|name| Some(name.split_once('.')?.1));
         let help = match crate::nearest(&unused.key, arguments) {
             Some(near) => format!("did you mean `{near}`?"),
@@ -87,7 +87,7 @@ fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
         let error = Diagnostic::new(format!("no stage uses the table `{}`", unused.key));
         return Err(error.at(unused.span.clone(), "").help(help));
     }
-    layout.check_defines(program, contents.keys().map(String::as_str))?;
+    outline.check_defines(program, contents.keys().map(String::as_str))?;
     let graph = builder.finish()?;
     Ok(Checked { contents: graph.tables.iter().map(|table| contents[&table.name].clone()).collect(), graph })
 }

@@ -180,13 +180,13 @@ impl Saboteur<'_> {
         self.rig.member(who).excused = true;
         sleep(UNNOTICED).await;
         self.kill(who).await?;
-        let (data, layout) = (self.rig.member(who).data.clone(), self.rig.layout.clone());
+        let (data, lineup) = (self.rig.member(who).data.clone(), self.rig.lineup.clone());
         folder::empty(&data)?;
-        let before = layout.clone();
+        let before = lineup.clone();
         spawn_blocking(move || etcd::readmit(&before, who.number)).await??;
         self.rig.member(who).start(&["--initial-cluster-state", "existing"])?;
         self.rig.member(who).excused = false;
-        Ok(spawn_blocking(move || etcd::promote_learners(&layout)).await??)
+        Ok(spawn_blocking(move || etcd::promote_learners(&lineup)).await??)
     }
 
     /// Turns a lasting condition of a disk or a clock on or off.

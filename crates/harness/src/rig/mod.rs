@@ -10,7 +10,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use retune_local::{Layout, Process, Wish};
+use retune_local::{Lineup, Process, Wish};
 use tempfile::TempDir;
 
 pub use faults::Saboteur;
@@ -56,7 +56,7 @@ pub struct Rig<'a> {
     trial: &'a Trial,
     machine: &'a Machine,
     records: &'a Path,
-    layout: Layout,
+    lineup: Lineup,
     seating: Seating,
     members: BTreeMap<Who, RefCell<Member>>,
     network: Option<RefCell<Network>>,
@@ -81,7 +81,7 @@ impl<'a> Rig<'a> {
         let folder = TempDir::with_prefix_in("retune-bench-", base)?;
         let (memory_bytes, disk_bytes) = (Some(cluster.memory.0), Some(cluster.disk.0));
         let wish = Wish { nodes, etcd: cluster.etcd, cores: Some(cluster.cores), memory_bytes, disk_bytes };
-        let layout = Layout::create(folder.path(), &wish)?.launched_by(&machine.launcher);
+        let lineup = Lineup::create(folder.path(), &wish)?.launched_by(&machine.launcher);
 
         let notes = [
             (
@@ -95,7 +95,7 @@ impl<'a> Rig<'a> {
         ];
         let notes = notes.into_iter().filter(|note| note.0).map(|note| note.1.into()).collect();
         let members = BTreeMap::new();
-        let mut rig = Rig { trial, machine, records, layout, seating, members, network: None, notes, folder };
+        let mut rig = Rig { trial, machine, records, lineup, seating, members, network: None, notes, folder };
         rig.enrol()?;
         if harms_network {
             let hosts = (FIRST_HOST..).zip(rig.members.values_mut());
@@ -107,7 +107,7 @@ impl<'a> Rig<'a> {
 
     fn enrol(&mut self) -> Result<()> {
         let job = &self.trial.job;
-        for process in self.layout.processes() {
+        for process in self.lineup.processes() {
             let who = process.name.parse().map_err(anyhow::Error::msg)?;
             let member = self.server(who, process)?;
             self.members.insert(who, RefCell::new(member));
@@ -176,7 +176,7 @@ impl<'a> Rig<'a> {
     }
 
     pub fn cluster_file(&self) -> PathBuf {
-        self.layout.cluster_file()
+        self.lineup.cluster_file()
     }
 
     pub fn start_cluster(&self) -> Result<()> {

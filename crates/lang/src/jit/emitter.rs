@@ -10,15 +10,15 @@ use cranelift_frontend::{FunctionBuilder, Variable};
 use super::WIDTH;
 use super::flow::Exit;
 use super::variance::Variance;
+use crate::addressing::Addressing;
 use crate::ir::{Body, Reg, Scalar, Var};
-use crate::layout::Layout;
 
 pub const UNALIGNED: MemFlagsData = MemFlagsData::new().with_notrap();
 
 /// An array, as the first lane of this vector sees it.
 pub struct Place {
     pub pointer: Value,
-    pub layout: Layout,
+    pub addressing: Addressing,
     /// Bytes to the next lane.
     pub lane: usize,
 }

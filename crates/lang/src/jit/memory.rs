@@ -57,7 +57,7 @@ impl Emitter<'_, '_> {
     /// Idle lanes are cleared too: they cannot see a local array before they have cleared it themselves.
     pub fn clear(&mut self, id: ArrayId) {
         let (array, place) = (&self.body[id], &self.places[id.0]);
-        let (pointer, bytes) = (place.pointer, array.elements() * array.ty.parts() * place.layout.part);
+        let (pointer, bytes) = (place.pointer, array.elements() * array.ty.parts() * place.addressing.part);
         let zeros = self.mask(false);
         let [start, end] = [0, bytes as i64].map(|offset| self.f.ins().iconst(I64, offset));
         count(self.f, start, end, 16, |f, offset| {
@@ -81,7 +81,7 @@ impl Emitter<'_, '_> {
         match place.lane {
             _ if access.index.iter().any(|&reg| self.varies(reg)) => Pattern::Scattered,
             lane if lane == size => Pattern::Planar,
-            lane if lane == 2 * size && access.parts.len() == 2 && place.layout.part == size => {
+            lane if lane == 2 * size && access.parts.len() == 2 && place.addressing.part == size => {
                 Pattern::Interleaved
             }
             _ => Pattern::Scattered,
@@ -90,8 +90,8 @@ impl Emitter<'_, '_> {
 
     fn address(&mut self, access: &Access, part: usize, lane: usize) -> Value {
         let place = &self.places[access.array.0];
-        let (mut address, mut offset) = (place.pointer, part * place.layout.part + lane * place.lane);
-        for (&reg, stride) in access.index.iter().zip(place.layout.strides.clone()) {
+        let (mut address, mut offset) = (place.pointer, part * place.addressing.part + lane * place.lane);
+        for (&reg, stride) in access.index.iter().zip(place.addressing.strides.clone()) {
             match self.body[reg].constant {
                 Some(at) => offset += at as usize * stride,
                 None => {

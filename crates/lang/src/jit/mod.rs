@@ -23,8 +23,8 @@ use cranelift_frontend::{FunctionBuilder, FunctionBuilderContext};
 use cranelift_jit::{JITBuilder, JITModule};
 use cranelift_module::{Module, default_libcall_names};
 
+use crate::addressing::{Shapes, local_bytes};
 use crate::ir::{Body, Home};
-use crate::layout::{Shapes, local_bytes};
 use nest::Nest;
 
 /// Cranelift's vectors have 128 bits. Wider values take two.

@@ -8,8 +8,8 @@ use cranelift_frontend::FunctionBuilder;
 use super::emitter::{Emitter, Place, UNALIGNED};
 use super::variance::Variance;
 use super::{Rates, WIDTH};
+use crate::addressing::{Addressing, Shapes};
 use crate::ir::{Body, Home, Step, any_step};
-use crate::layout::{Layout, Shapes};
 
 #[derive(Clone)]
 struct Level {
@@ -21,7 +21,7 @@ struct Level {
 
 pub struct Nest<'a> {
     body: &'a Body,
-    layouts: Vec<Layout>,
+    addressings: Vec<Addressing>,
     /// Outermost first.
     levels: Vec<Level>,
     has_vectors: bool,
@@ -38,16 +38,17 @@ struct Cursor {
 
 impl<'a> Nest<'a> {
     pub fn new(body: &'a Body, shapes: &Shapes, independent: &[String], rates: &Rates) -> Nest<'a> {
-        let layouts = |width| body.arrays.iter().map(move |array| shapes.layout(array, independent, width));
-        let per_firing = body.arrays.iter().zip(layouts(1)).map(|(array, layout)| match array.home {
-            Home::Read(port) => layout.strides[0] * rates.pops[port] as usize,
-            Home::Write(port) => layout.strides[0] * rates.pushes[port] as usize,
+        let addressings =
+            |width| body.arrays.iter().map(move |array| shapes.addressing(array, independent, width));
+        let per_firing = body.arrays.iter().zip(addressings(1)).map(|(array, addressing)| match array.home {
+            Home::Read(port) => addressing.strides[0] * rates.pops[port] as usize,
+            Home::Write(port) => addressing.strides[0] * rates.pushes[port] as usize,
             _ => 0,
         });
         let mut levels = vec![Level { len: None, strides: per_firing.collect() }];
         for (axis, len) in shapes.lane_counts(independent).into_iter().enumerate().filter(|&(_, len)| len > 1)
         {
-            let strides: Vec<usize> = layouts(1).map(|layout| layout.lanes[axis]).collect();
+            let strides: Vec<usize> = addressings(1).map(|addressing| addressing.lanes[axis]).collect();
             let continues = |outer: &Level| outer.strides.iter().copied().eq(strides.iter().map(|s| s * len));
             let outer = levels.pop_if(|outer| outer.len.is_some() && continues(outer));
             levels.push(Level { len: Some(len * outer.and_then(|outer| outer.len).unwrap_or(1)), strides });
@@ -58,8 +59,8 @@ impl<'a> Nest<'a> {
         if let Some(along) = along {
             levels[along..].rotate_left(1);
         }
-        let layouts = layouts(if along.is_some() { WIDTH } else { 1 }).collect();
-        Nest { body, layouts, levels, has_vectors: along.is_some() }
+        let addressings = addressings(if along.is_some() { WIDTH } else { 1 }).collect();
+        Nest { body, addressings, levels, has_vectors: along.is_some() }
     }
 
     pub fn emit(&self, f: &mut FunctionBuilder<'_>) {
@@ -67,9 +68,9 @@ impl<'a> Nest<'a> {
         f.append_block_params_for_function_params(entry);
         f.switch_to_block(entry);
         let &[starts, firing, firings] = f.block_params(entry) else { unreachable!() };
-        let pointers = self.layouts.iter().enumerate().map(|(array, layout)| {
+        let pointers = self.addressings.iter().enumerate().map(|(array, addressing)| {
             let start = f.ins().load(I64, UNALIGNED, starts, array as i32 * 8);
-            f.ins().iadd_imm_s(start, layout.offset as i64)
+            f.ins().iadd_imm_s(start, addressing.offset as i64)
         });
         let cursor = Cursor { pointers: pointers.collect(), firing, firings, fault };
         self.level(f, 0, &cursor);
@@ -105,10 +106,11 @@ impl<'a> Nest<'a> {
 
     /// The body, for a vector of lanes along a level, or else for one lane.
     fn lanes(&self, f: &mut FunctionBuilder<'_>, cursor: &Cursor, along: Option<&Level>) {
-        let strides = along.map_or(vec![0; self.layouts.len()], |level| level.lane_strides(self.body));
+        let strides = along.map_or(vec![0; self.addressings.len()], |level| level.lane_strides(self.body));
         let variance = Variance::of(self.body, &strides, along.is_some_and(|level| level.len.is_none()));
-        let places = cursor.pointers.iter().zip(self.layouts.clone()).zip(strides);
-        let places = places.map(|((&pointer, layout), lane)| Place { pointer, layout, lane }).collect();
+        let places = cursor.pointers.iter().zip(self.addressings.clone()).zip(strides);
+        let places =
+            places.map(|((&pointer, addressing), lane)| Place { pointer, addressing, lane }).collect();
         Emitter::new(f, self.body, variance, places, cursor.firing, cursor.fault).steps(&self.body.steps);
     }
 }

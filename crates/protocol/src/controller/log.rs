@@ -31,7 +31,7 @@ impl Log {
 
     /// Whether more than the marks has changed. Only that is worth a commit at once.
     pub fn is_urgent(&self) -> bool {
-        self.draft.view.layout().max(self.draft.view.lineage.changed) == self.next()
+        self.draft.view.routing().max(self.draft.view.lineage.changed) == self.next()
     }
 
     /// How long the commit under way has taken so far.

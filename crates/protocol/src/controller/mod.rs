@@ -37,7 +37,7 @@ use crate::outlook::{Build, Outlook};
 use crate::report::ClientReport;
 use crate::request::{Reply, Request, Target};
 use crate::view::{Head, RunId, View};
-use crate::{Link, Machine, Message, Net, Time};
+use crate::{Link, Message, Net, StateMachine, Time};
 
 const TICK: Duration = ms(50);
 /// A stream at rest moves no mark. A commit is made this often all the same, or a hung store would not show.
@@ -166,10 +166,10 @@ impl Controller {
         self.now = self.now.max(now);
         let (old, new) = (self.log.confirm(), &self.log.committed);
         let version = new.version();
-        let is_roster_only = new.layout() == new.roster.changed && new.plans.changed < version;
+        let is_roster_only = new.routing() == new.roster.changed && new.plans.changed < version;
         let tells_nodes =
-            new.layout() > old.layout() && (self.nodes.len() <= MOST_TOLD_AT_ONCE || !is_roster_only);
-        let tells_clients = new.layout() > old.layout();
+            new.routing() > old.routing() && (self.nodes.len() <= MOST_TOLD_AT_ONCE || !is_roster_only);
+        let tells_clients = new.routing() > old.routing();
         // Nodes first, so that they know a plan by the time that clients ask for its work.
         let mut links: Vec<(bool, Link)> =
             self.callers.iter().map(|(&link, caller)| (caller.node.is_none(), link)).collect();
@@ -226,7 +226,7 @@ impl Controller {
     }
 }
 
-impl Machine for Controller {
+impl StateMachine for Controller {
     type Effect = Effect;
 
     fn receive(&mut self, now: Time, link: Link, message: Message, _: Bytes) {

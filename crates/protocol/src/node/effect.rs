@@ -45,7 +45,7 @@ pub enum Effect {
         tables: Arc<TableIndex>,
     },
     /// Never more than there are cores, and one that overtakes. Answer with [`Event::Finished`].
-    Run(Work),
+    Run(Assignment),
     /// Asks a running task to stop early. It is still answered.
     Abandon {
         ticket: u64,
@@ -53,7 +53,7 @@ pub enum Effect {
 }
 
 #[derive(Debug)]
-pub struct Work {
+pub struct Assignment {
     pub ticket: u64,
     /// It is to share a busy core, and to have most of it.
     pub overtakes: bool,

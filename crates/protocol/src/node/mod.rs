@@ -35,14 +35,14 @@ use self::results::Results;
 use self::serve::Demand;
 use self::snapshots::Snapshots;
 use self::tables::Tables;
-use self::work::Tag;
+use self::work::{Tag, Work};
 use crate::block::{Hash, Key, Label, SourceId, checksum};
 use crate::outlook::{Build, Outlook};
 use crate::report::Meters;
 use crate::rounds::{Rounds, neighbours};
 use crate::uplink::{News, Uplink};
 use crate::view::{Profile, View};
-use crate::{Link, Machine, Message, Time};
+use crate::{Link, Message, StateMachine, Time};
 
 pub struct Node {
     up: Uplink,
@@ -56,7 +56,7 @@ pub struct Node {
     /// Who is waiting for a whole block.
     fetches: BTreeSet<(Key, Link)>,
     demand: Demand,
-    work: work::Work,
+    work: Work,
     results: Results,
     tables: Tables,
     kernels: Kernels,
@@ -78,7 +78,7 @@ impl Node {
         up.head = memo.unwrap_or_default().head;
         Node {
             boot: up.dice.roll(),
-            work: work::Work::new(profile.cores),
+            work: Work::new(profile.cores),
             chores: report::Chores::new(up.head, recovered),
             up,
             profile,
@@ -366,7 +366,7 @@ impl Node {
     }
 }
 
-impl Machine for Node {
+impl StateMachine for Node {
     type Effect = Effect;
 
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {

@@ -45,8 +45,8 @@ impl Node {
 
     fn consider(&mut self, asker: Asker) {
         let want = &self.demand.wants[&asker];
-        if want.layout > self.up.view().version() || self.up.me.is_none() {
-            self.up.need_view(asker.0, want.layout);
+        if want.routing > self.up.view().version() || self.up.me.is_none() {
+            self.up.need_view(asker.0, want.routing);
             self.demand.parked.insert(asker);
             return;
         }

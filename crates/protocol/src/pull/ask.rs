@@ -105,7 +105,7 @@ impl<T> Ask<T> {
             self.sent.retain(|(other, _)| *other != node);
             self.sent.push(told);
             let (name, ahead) = (self.route.name.clone(), self.nodes[told.1..rank].into());
-            let want = Want { id: self.id, run, layout: up.view().layout(), name, via, ahead };
+            let want = Want { id: self.id, run, routing: up.view().routing(), name, via, ahead };
             up.send(Link::Node(node), Message::Want(want));
         }
     }

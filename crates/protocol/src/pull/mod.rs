@@ -41,7 +41,7 @@ const REROUTES_PER_TICK: usize = 1024;
 pub(crate) struct Puller<T> {
     asks: BTreeMap<u64, Ask<T>>,
     by_tag: BTreeSet<(T, u64)>,
-    lanes: BTreeMap<StreamId, Lane>,
+    queues: BTreeMap<StreamId, Queue>,
     /// Those whose routes may have changed, the oldest last.
     stale: Vec<u64>,
     next_id: u64,
@@ -50,7 +50,7 @@ pub(crate) struct Puller<T> {
 
 /// The asks for one stream, which are each other's peers.
 #[derive(Default)]
-struct Lane {
+struct Queue {
     /// By first token.
     order: BTreeSet<(u64, u64)>,
     /// The first token of the newest answer: ever, and since the last tick.
@@ -66,7 +66,7 @@ impl<T: Copy + Ord> Puller<T> {
         Puller {
             asks: BTreeMap::new(),
             by_tag: BTreeSet::new(),
-            lanes: BTreeMap::new(),
+            queues: BTreeMap::new(),
             stale: Vec::new(),
             next_id: 0,
             hedges: HEDGE_BURST,
@@ -100,7 +100,7 @@ impl<T: Copy + Ord> Puller<T> {
         self.next_id += 1;
         let mut ask = Ask::new(self.next_id, tag, origin, route, up.now);
         ask.send(up);
-        self.lanes
+        self.queues
             .entry(ask.route.name.stream)
             .or_default()
             .order
@@ -112,7 +112,11 @@ impl<T: Copy + Ord> Puller<T> {
     fn remove(&mut self, id: u64) -> Ask<T> {
         let ask = self.asks.remove(&id).expect("only asks that exist are removed");
         self.by_tag.remove(&(ask.tag, id));
-        self.lanes.entry(ask.route.name.stream).or_default().order.remove(&(ask.route.name.tokens.start, id));
+        self.queues
+            .entry(ask.route.name.stream)
+            .or_default()
+            .order
+            .remove(&(ask.route.name.tokens.start, id));
         ask
     }
 
@@ -147,12 +151,12 @@ impl<T: Copy + Ord> Puller<T> {
         }
         let ask = self.remove(id);
         ask.cancel(up);
-        let (first, lane) =
-            (ask.route.name.tokens.start, self.lanes.entry(ask.route.name.stream).or_default());
-        lane.newest = lane.newest.max(first);
-        lane.just_answered = lane.just_answered.max(Some(first));
+        let (first, queue) =
+            (ask.route.name.tokens.start, self.queues.entry(ask.route.name.stream).or_default());
+        queue.newest = queue.newest.max(first);
+        queue.just_answered = queue.just_answered.max(Some(first));
         let lateness = ask.overtaken.map_or(Duration::ZERO, |since| up.now - since);
-        lane.usual_lateness = (lane.usual_lateness * 31 + lateness) / 32;
+        queue.usual_lateness = (queue.usual_lateness * 31 + lateness) / 32;
         self.hedges = HEDGE_BURST.min(self.hedges + HEDGE_RATE);
         Some((ask.tag, Parcel { name: ask.route.name, len, body }))
     }
@@ -171,7 +175,7 @@ impl<T: Copy + Ord> Puller<T> {
                 let (view, marks) = (up.view(), &up.view().marks);
                 let is_sequential = up.outlook.run.as_ref().is_some_and(|run| run.graph.is_sequential());
                 let snapshot_moved = (marks.floor, &marks.snapshot) != (old.marks.floor, &old.marks.snapshot);
-                if view.layout() != old.layout() || (is_sequential && snapshot_moved) {
+                if view.routing() != old.routing() || (is_sequential && snapshot_moved) {
                     self.stale = self.asks.keys().rev().copied().collect();
                     self.stale.sort_by_cached_key(|id| Reverse(self.asks[id].position(up)));
                     self.reroute(up);
@@ -202,15 +206,15 @@ impl<T: Copy + Ord> Puller<T> {
     pub fn tick(&mut self, up: &mut Uplink) {
         self.reroute(up);
         let (now, has_controller) = (up.now, up.has_controller());
-        for lane in self.lanes.values_mut() {
-            let just_answered = lane.just_answered.take();
-            let Some(&(first, _)) = lane.order.first() else { continue };
+        for queue in self.queues.values_mut() {
+            let just_answered = queue.just_answered.take();
+            let Some(&(first, _)) = queue.order.first() else { continue };
             let (_, head_since) =
-                *lane.head.insert(lane.head.filter(|head| head.0 == first).unwrap_or((first, now)));
-            let patience = LEAST_PATIENCE + lane.usual_lateness * 4;
+                *queue.head.insert(queue.head.filter(|head| head.0 == first).unwrap_or((first, now)));
+            let patience = LEAST_PATIENCE + queue.usual_lateness * 4;
 
-            for &(token, id) in lane.order.range(..=(lane.newest.max(first), u64::MAX)) {
-                let ask = self.asks.get_mut(&id).expect("a lane lists asks");
+            for &(token, id) in queue.order.range(..=(queue.newest.max(first), u64::MAX)) {
+                let ask = self.asks.get_mut(&id).expect("a queue lists asks");
                 let Some(run) = &up.outlook.run else { return };
                 let is_input = matches!(ask.route.via, Some(Via::Block(Key::Input { .. })));
                 let exists = run.is_computable(&ask.route.name) || !has_controller;
@@ -230,7 +234,7 @@ impl<T: Copy + Ord> Puller<T> {
                 let is_stuck =
                     now >= head_since + if is_costly { STATEFUL_PATIENCE } else { LONGEST_PATIENCE };
                 if is_stuck && exists && token == first {
-                    lane.head = Some((first, now));
+                    queue.head = Some((first, now));
                     ask.give_up(up);
                 } else if is_late && !is_costly && run.hedging && self.hedges >= 1.0 && ask.give_up(up) {
                     self.hedges -= 1.0;
@@ -252,7 +256,7 @@ impl<T: Copy + Ord> Puller<T> {
     /// What has been waited for longest among the values whose input is known to exist, blocks first.
     pub fn waiting(&self, up: &Uplink) -> Option<Waiting> {
         let run = up.outlook.run.as_ref()?;
-        let heads = self.lanes.values().filter_map(|lane| Some(&self.asks[&lane.order.first()?.1]));
+        let heads = self.queues.values().filter_map(|queue| Some(&self.asks[&queue.order.first()?.1]));
         let heads = heads.filter_map(|ask| Some((ask, ask.awaited?)));
         let is_block = |ask: &Ask<T>| matches!(ask.route.via, Some(Via::Block(_)));
         let (ask, since) = heads.min_by_key(|&(ask, since)| (!is_block(ask), since))?;

@@ -114,7 +114,7 @@ impl View {
     }
 
     /// The last version that changed whom to ask for what. Others only moved marks.
-    pub fn layout(&self) -> u64 {
+    pub fn routing(&self) -> u64 {
         let changes =
             [&self.roster.changed, &self.run.changed, &self.plans.changed, &self.placements.changed];
         changes

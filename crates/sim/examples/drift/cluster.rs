@@ -14,7 +14,7 @@ use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::node::Node;
 use retune_protocol::request::{Reply, Request, Submission, Switch, Target};
 use retune_protocol::view::{Profile, Run, RunId, TableEntry, View};
-use retune_protocol::{Consumer, Machine, Operator, Source, Time};
+use retune_protocol::{Consumer, Operator, Source, StateMachine, Time};
 
 use crate::Options;
 use crate::links::Links;

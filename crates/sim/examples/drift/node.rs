@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_graph::Part;
 use retune_protocol::block::Label;
-use retune_protocol::node::{Effect, Event, Node, Outcome, Work};
+use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome};
 use retune_protocol::report::Meters;
-use retune_protocol::{Machine, Message, Net, Time, Word};
+use retune_protocol::{Message, Net, StateMachine, Time, Word};
 
 use crate::Options;
 use crate::wires::Wires;
@@ -35,7 +35,7 @@ pub fn zeros(bytes: usize) -> Bytes {
 }
 
 struct Running {
-    work: Work,
+    work: Assignment,
     started: Time,
     left: f64,
     spent: f64,
@@ -188,7 +188,7 @@ impl ModelNode {
         else {
             return spent;
         };
-        let (Work { ticket, plan, task, .. }, elapsed) = (done.work, now - done.started);
+        let (Assignment { ticket, plan, task, .. }, elapsed) = (done.work, now - done.started);
         let processor = Duration::from_secs_f64(done.spent);
         let part =
             |name: &retune_graph::Name| Part { name: name.clone(), bytes: zeros(plan.graph.bytes(name)) };
@@ -239,7 +239,7 @@ impl ModelNode {
     }
 }
 
-fn seconds_for(Work { plan, task, .. }: &Work) -> f64 {
+fn seconds_for(Assignment { plan, task, .. }: &Assignment) -> f64 {
     let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
     let shape = &graph[graph[stages[0]].writes[0].stream].shape;
     let frames = (task.positions.end.0 - task.positions.start.0) as f64 / graph.frame as f64;

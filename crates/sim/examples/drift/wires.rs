@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_protocol::{Link, Machine, Message, Net, Time};
+use retune_protocol::{Link, Message, Net, StateMachine, Time};
 
 use crate::links::Links;
 
@@ -45,7 +45,7 @@ impl Wires {
         }
     }
 
-    pub fn perform(&mut self, now: Time, from: usize, effect: Net, machine: &impl Machine) {
+    pub fn perform(&mut self, now: Time, from: usize, effect: Net, machine: &impl StateMachine) {
         let Net::Send { link, message, body } = effect else { return };
         let (to, known_as) = match link {
             Link::Caller(caller) => (caller as usize, self.dialled[&(caller as usize, from)]),
@@ -72,7 +72,7 @@ impl Wires {
     }
 
     /// For a process that has processor time to spare.
-    pub fn deliver(&mut self, now: Time, to: usize, machine: &mut impl Machine) {
+    pub fn deliver(&mut self, now: Time, to: usize, machine: &mut impl StateMachine) {
         for (&link, letters) in &mut self.inboxes[to] {
             while let Some(letter) = letters.pop_front_if(|letter| letter.arrives <= now) {
                 machine.receive(now, link, letter.message, letter.body);
@@ -83,7 +83,7 @@ impl Wires {
         }
     }
 
-    pub fn serve_client(&mut self, now: Time, process: usize, machine: &mut impl Machine<Effect = Net>) {
+    pub fn serve_client(&mut self, now: Time, process: usize, machine: &mut impl StateMachine<Effect = Net>) {
         self.deliver(now, process, machine);
         while let Some(effect) = machine.poll(now) {
             self.perform(now, process, effect, machine);

@@ -1,6 +1,6 @@
 //! One consumer of a subscription: it takes outputs, shows them to the observer, and confirms them.
 
-use retune_protocol::{Consumer, Failure, Machine, Time};
+use retune_protocol::{Consumer, Failure, StateMachine, Time};
 
 use super::{Input, Seat, Shell, Turn, build};
 use crate::chance::ms;

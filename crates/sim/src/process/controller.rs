@@ -1,7 +1,7 @@
 //! A controller's shell: it stands by, or leads with a machine that lives for one term of office.
 
 use retune_protocol::controller::{Controller, Effect};
-use retune_protocol::{Machine, Time};
+use retune_protocol::{StateMachine, Time};
 
 use super::{Input, Shell, Turn, build};
 use crate::world::Commit;

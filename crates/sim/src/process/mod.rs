@@ -17,7 +17,7 @@ use retune_compiler::NodeId;
 use retune_graph::{Graph, Program};
 use retune_protocol::block::Label;
 use retune_protocol::view::View;
-use retune_protocol::{Link, Machine, Message, Net, Right, Time};
+use retune_protocol::{Link, Message, Net, Right, StateMachine, Time};
 
 pub use self::operator::Errand;
 pub use self::source::Habit;
@@ -112,7 +112,7 @@ impl Process {
 
 impl Turn<'_> {
     /// Gives the machine an input from the network.
-    fn hear(&self, machine: &mut impl Machine, input: Input) {
+    fn hear(&self, machine: &mut impl StateMachine, input: Input) {
         match input {
             Input::Message(link, message, body) => machine.receive(self.now, link, message, body),
             Input::Lost(link) => machine.lost(self.now, link),
@@ -120,18 +120,18 @@ impl Turn<'_> {
         }
     }
 
-    fn tick(&self, machine: &mut impl Machine) {
+    fn tick(&self, machine: &mut impl StateMachine) {
         if machine.next_tick() <= self.now {
             machine.tick(self.now);
         }
     }
 
-    fn perform(&mut self, effect: Net, machine: &impl Machine) {
+    fn perform(&mut self, effect: Net, machine: &impl StateMachine) {
         let address = |node: NodeId| Some(Host::Node(machine.address(node)?.parse().ok()?));
         self.world.perform(self.pid, effect, address);
     }
 
-    fn drain(&mut self, machine: &mut impl Machine<Effect = Net>) {
+    fn drain(&mut self, machine: &mut impl StateMachine<Effect = Net>) {
         while let Some(effect) = machine.poll(self.now) {
             self.perform(effect, machine);
         }

@@ -9,10 +9,10 @@ use retune_compiler::Compiled;
 use retune_exec::{Scratch, Stopped, Tables, Workshop};
 use retune_graph::{Part, Position, Slice, TableId};
 use retune_protocol::block::Hash;
-use retune_protocol::node::{Effect, Event, Node, Outcome, TableIndex, Work};
+use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome, TableIndex};
 use retune_protocol::report::Meters;
 use retune_protocol::view::{Profile, RunId};
-use retune_protocol::{Machine, Parcel, Time};
+use retune_protocol::{Parcel, StateMachine, Time};
 
 use super::memory::Memory;
 use super::{Input, Pid, Shell, Turn, build};
@@ -37,7 +37,7 @@ pub struct NodeShell {
 }
 
 struct Running {
-    work: Work,
+    work: Assignment,
     workshop: Arc<Workshop>,
     started: Time,
     slowdown: u32,
@@ -100,8 +100,8 @@ impl NodeShell {
         self.workshop.1.clone()
     }
 
-    fn start(&mut self, turn: &mut Turn, work: Work) {
-        let (world, Work { plan, task, .. }) = (&mut *turn.world, &work);
+    fn start(&mut self, turn: &mut Turn, work: Assignment) {
+        let (world, Assignment { plan, task, .. }) = (&mut *turn.world, &work);
         let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
         let shape = &graph[graph[stages[0]].writes[0].stream].shape;
         let frames = (task.positions.end.0 - task.positions.start.0) as f64 / graph.frame as f64;
@@ -227,6 +227,6 @@ impl Shell for NodeShell {
     }
 }
 
-fn opened(work: &Work) -> Vec<Part> {
+fn opened(work: &Assignment) -> Vec<Part> {
     work.given.iter().map(Parcel::open).collect()
 }

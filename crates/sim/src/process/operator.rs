@@ -7,7 +7,7 @@ use retune_compiler::{Layout, NodeId, random_plan};
 use retune_graph::{Position, TableId, TableVersion};
 use retune_protocol::request::{Reply, Request, Submission, Switch, Target};
 use retune_protocol::view::{Run, TableEntry};
-use retune_protocol::{Machine, Operator, Time};
+use retune_protocol::{Operator, StateMachine, Time};
 
 use super::consumer::subscription;
 use super::{Habit, Input, Seat, Shell, Turn, build};

@@ -1,6 +1,6 @@
 //! One incarnation of a source: it sends by the clock, and then ends the stream.
 
-use retune_protocol::{Draft, Failure, Machine, Packing, Source, Time};
+use retune_protocol::{Draft, Failure, Packing, Source, StateMachine, Time};
 
 use super::{Input, Seat, Shell, Turn, build};
 use crate::chance::ms;

@@ -2,7 +2,7 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use multiversion::multiversion;
-use retune_graph::{Bounds, Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Shape, Site};
 
 use super::{Complex, Variant, defaults};
 
@@ -10,7 +10,7 @@ pub fn beamform(site: &Site) -> Result<Definition, Diagnostic> {
     let [voltages] = site.expect_reads()?;
     let [antennas, channels] = site.expect_token(0, Elem::Ci8, &["antenna", "channel"])?;
     let beams: usize = site.get("beams")?;
-    let sums = voltages.bounds.complex_product(Bounds::of(Elem::Ci8)).times(antennas);
+    let sums = voltages.bounds.complex_product(Interval::of(Elem::Ci8)).times(antennas);
     let sums = site.fit(sums, Elem::Ci32, "use fewer than 65,536 antennas")?;
     Ok(Definition::new(Beamform { antennas, beams, channels })
         .read(1, 1)

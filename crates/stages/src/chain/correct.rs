@@ -2,7 +2,7 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use multiversion::multiversion;
-use retune_graph::{Bounds, Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Shape, Site};
 
 use super::{Complex, Variant, defaults};
 
@@ -13,7 +13,7 @@ pub fn correct(site: &Site) -> Result<Definition, Diagnostic> {
     Ok(Definition::new(Correct { elements: antennas * channels })
         .read(1, 1)
         .write(1, Shape::new(Elem::Ci8, &axes))
-        .bounded(Bounds::new(-127, 127))
+        .bounded(Interval::new(-127, 127))
         .table("gains", Shape::new(Elem::Cf32, &axes))
         .default_contents(move || defaults::gains(antennas, channels))
         .independent(["antenna", "channel"]))

@@ -1,9 +1,9 @@
 //! Element by element across streams: `add`, `subtract`, `multiply`, `divide`, `maximum` and `minimum`;
 //! and `gain`, which multiplies by a table.
 
-use retune_graph::{Bounds, Definition, Diagnostic, Elem, Shape, Site};
+use retune_graph::{Definition, Diagnostic, Elem, Interval, Shape, Site};
 
-use super::layout::Pairing;
+use super::axes::Pairing;
 use super::numeric::{Arithmetic, Array, Numbers, Typing, floating, parts, width};
 use super::scalar::Scalar;
 
@@ -61,16 +61,16 @@ impl Combine {
         Ok(Shape { elem, axes: result.axes.clone() })
     }
 
-    fn bounds(self, a: Bounds, b: Bounds, both_complex: bool) -> Bounds {
+    fn bounds(self, a: Interval, b: Interval, both_complex: bool) -> Interval {
         match self {
-            _ if !(a.is_limited() && b.is_limited()) => Bounds::ANY,
+            _ if !(a.is_limited() && b.is_limited()) => Interval::ANY,
             Add => a + b,
             Subtract => a - b,
             Multiply if both_complex => a.complex_product(b),
             Multiply => a * b,
-            Divide => Bounds::ANY,
-            Maximum => Bounds::new(a.min.max(b.min), a.max.max(b.max)),
-            Minimum => Bounds::new(a.min.min(b.min), a.max.min(b.max)),
+            Divide => Interval::ANY,
+            Maximum => Interval::new(a.min.max(b.min), a.max.max(b.max)),
+            Minimum => Interval::new(a.min.min(b.min), a.max.min(b.max)),
         }
     }
 }
@@ -83,7 +83,7 @@ pub(crate) fn gain(site: &Site<'_>) -> Result<Definition, Diagnostic> {
         elem: if typing.float.is_some() { typing.working() } else { read.shape.elem },
         ..read.shape.clone()
     };
-    let exact = Multiply.bounds(read.bounds, Bounds::of(table.elem), table.elem.is_complex());
+    let exact = Multiply.bounds(read.bounds, Interval::of(table.elem), table.elem.is_complex());
     let definition = typing.define(Multiply, (1, &table.axes), exact, 4.0)?.read(1, 1);
     Ok(definition.table("gains", table.clone()).default_contents(move || {
         let mut one = vec![0; table.elem.bytes()];

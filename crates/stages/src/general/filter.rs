@@ -3,7 +3,7 @@
 use std::f64::consts::PI;
 
 use num_integer::Integer;
-use retune_graph::{Bounds, Definition, Diagnostic, Elem, Shape, Site};
+use retune_graph::{Definition, Diagnostic, Elem, Interval, Shape, Site};
 
 use super::numeric::{Arithmetic, Numbers, Typing, made_of, parts, width};
 use super::scalar::Scalar;
@@ -48,9 +48,9 @@ impl Filter {
         }
         let elem = made_of(typing.float.unwrap_or(Elem::I16), complex).expect("these all have complex forms");
         let term = if complex {
-            read.bounds.complex_product(Bounds::of(elem))
+            read.bounds.complex_product(Interval::of(elem))
         } else {
-            read.bounds * Bounds::of(elem)
+            read.bounds * Interval::of(elem)
         };
         let terms = self.taps.div_ceil(self.up);
         let peek = self.down.max(((self.up - 1) * self.down + self.lead()) / self.up + 1);

@@ -1,6 +1,6 @@
 //! One element in, one out: `cast`, `scale`, `clamp`, `conjugate`, `real`, `imag`, `power` and `magnitude`.
 
-use retune_graph::{Bounds, Definition, Diagnostic, Elem, Number, Signal, Site};
+use retune_graph::{Definition, Diagnostic, Elem, Interval, Number, Signal, Site};
 
 use super::numeric::{Arithmetic, Numbers, Typing, floating, parts};
 use super::scalar::Scalar;
@@ -26,14 +26,14 @@ fn complex<'a>(site: &'a Site<'_>) -> Result<&'a Signal, Diagnostic> {
     Some(only(site)?).filter(|read| read.shape.elem.is_complex()).ok_or_else(refusal)
 }
 
-fn define(site: &Site<'_>, map: Map, natural: Elem, exact: Bounds) -> Result<Definition, Diagnostic> {
+fn define(site: &Site<'_>, map: Map, natural: Elem, exact: Interval) -> Result<Definition, Diagnostic> {
     Ok(Typing::new(site, natural)?.define(map, (1, &site.reads[0].shape.axes), exact, 1.0)?.read(1, 1))
 }
 
 pub(crate) fn cast(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let (read, elem) = (only(site)?, site.get::<Elem>("type")?);
     match read.shape.elem.is_complex() {
-        false if elem.is_complex() => define(site, Map::Cast, elem, read.bounds.union(Bounds::exactly(0))),
+        false if elem.is_complex() => define(site, Map::Cast, elem, read.bounds.union(Interval::exactly(0))),
         _ => define(site, Map::Cast, read.shape.elem, read.bounds),
     }
 }
@@ -42,11 +42,11 @@ pub(crate) fn scale(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let (read, by, plus) = (only(site)?, site.get::<Number>("by")?, site.optional::<Number>("plus")?);
     let (natural, exact) = match (by.whole(), plus.map_or(Some(0), Number::whole)) {
         (Some(by), Some(plus)) => {
-            let product = read.bounds * Bounds::exactly(by);
-            let sum = if product.is_limited() { product + Bounds::exactly(plus) } else { Bounds::ANY };
+            let product = read.bounds * Interval::exactly(by);
+            let sum = if product.is_limited() { product + Interval::exactly(plus) } else { Interval::ANY };
             (read.shape.elem, if read.shape.elem.is_complex() { sum.union(product) } else { sum })
         }
-        _ => (floating(read.shape.elem), Bounds::ANY),
+        _ => (floating(read.shape.elem), Interval::ANY),
     };
     define(site, Map::Scale { by, plus }, natural, exact)
 }
@@ -54,7 +54,7 @@ pub(crate) fn scale(site: &Site<'_>) -> Result<Definition, Diagnostic> {
 pub(crate) fn clamp(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let (read, min, max) = (only(site)?, site.optional::<Number>("min")?, site.optional::<Number>("max")?);
     let end = |end: Option<Number>, open| end.map_or(Some(open), Number::whole);
-    let limits = end(min, Bounds::ANY.min).zip(end(max, Bounds::ANY.max));
+    let limits = end(min, Interval::ANY.min).zip(end(max, Interval::ANY.max));
     let crossed =
         limits.map_or(min.zip(max).is_some_and(|(min, max)| min.real() > max.real()), |(min, max)| min > max);
     if crossed || min.or(max).is_none() {
@@ -67,11 +67,11 @@ pub(crate) fn clamp(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     match limits {
         // With the limits drawn in to the result's own, they fit whatever type it is computed in.
         Some((low, high)) if !read.shape.elem.is_float() => {
-            let exact = read.bounds.clamped(Bounds::new(low, high));
+            let exact = read.bounds.clamped(Interval::new(low, high));
             let (min, max) = (Some(Number::Whole(exact.min)), Some(Number::Whole(exact.max)));
             define(site, Map::Clamp { min, max }, read.shape.elem, exact)
         }
-        _ => define(site, Map::Clamp { min, max }, floating(read.shape.elem), Bounds::ANY),
+        _ => define(site, Map::Clamp { min, max }, floating(read.shape.elem), Interval::ANY),
     }
 }
 
@@ -94,8 +94,8 @@ pub(crate) fn power(site: &Site<'_>) -> Result<Definition, Diagnostic> {
 pub(crate) fn magnitude(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let Signal { shape, bounds } = only(site)?;
     match shape.elem.is_complex() {
-        true => define(site, Map::Magnitude, floating(shape.elem).real(), Bounds::ANY),
-        false => define(site, Map::Magnitude, shape.elem, Bounds::new(0, bounds.max.max((-*bounds).max))),
+        true => define(site, Map::Magnitude, floating(shape.elem).real(), Interval::ANY),
+        false => define(site, Map::Magnitude, shape.elem, Interval::new(0, bounds.max.max((-*bounds).max))),
     }
 }
 

@@ -1,9 +1,9 @@
 //! The stages that any stream program may want. docs/stages.md defines them for users.
 
+mod axes;
 pub(crate) mod bulk;
 pub(crate) mod combine;
 pub(crate) mod filter;
-mod layout;
 pub(crate) mod map;
 pub(crate) mod movement;
 mod numeric;

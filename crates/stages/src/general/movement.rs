@@ -1,10 +1,10 @@
 //! Stages that only move bytes, in time or along one axis: `copy`, `decimate`, `repeat`, `select`, `split`
 //! and `join`.
 
-use retune_graph::{Axis, Bounds, Definition, Diagnostic, Shape, Signal, Site};
+use retune_graph::{Axis, Definition, Diagnostic, Interval, Shape, Signal, Site};
 
+use super::axes::find_axis;
 use super::bulk::{Bulk, BulkOp, Work};
-use super::layout::find_axis;
 
 const MOST_WAYS: usize = 256;
 
@@ -158,7 +158,7 @@ pub(crate) fn split(site: &Site<'_>) -> Result<Definition, Diagnostic> {
 
 pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let (name, ways) = (site.optional::<String>("axis")?, site.reads.len());
-    let bounds = site.reads.iter().map(|read| read.bounds).reduce(Bounds::union).expect("a read");
+    let bounds = site.reads.iter().map(|read| read.bounds).reduce(Interval::union).expect("a read");
     let mut result = Signal { bounds, shape: site.reads[0].shape.clone() };
     let axis = name.as_ref().and_then(|name| result.shape.axis(name));
     let len = |shape: &Shape| axis.and_then(|axis| shape.axes.get(axis)).map_or(1, |axis| axis.len);

@@ -4,7 +4,7 @@
 use std::fmt::Debug;
 use std::marker::PhantomData;
 
-use retune_graph::{Axis, Bounds, Definition, Diagnostic, Elem, Shape, Signal, Site, Tokens};
+use retune_graph::{Axis, Definition, Diagnostic, Elem, Interval, Shape, Signal, Site, Tokens};
 use smallvec::SmallVec;
 
 use super::bulk::{Bulk, BulkOp, Work};
@@ -107,7 +107,7 @@ impl<'a> Typing<'a> {
         &self,
         arithmetic: impl Arithmetic,
         (push, axes): (usize, &[Axis]),
-        exact: Bounds,
+        exact: Interval,
         steps: f64,
     ) -> Result<Definition, Diagnostic> {
         let signal =
@@ -118,10 +118,10 @@ impl<'a> Typing<'a> {
         let op = match self.float {
             Some(Elem::F32) => Converting::<_, f32>::op(arithmetic, saturate, steps),
             Some(_) => Converting::<_, f64>::op(arithmetic, saturate, 2.0 * steps),
-            None if Bounds::of(Elem::I32).contains(all) => {
+            None if Interval::of(Elem::I32).contains(all) => {
                 Converting::<_, i32>::op(arithmetic, saturate, steps)
             }
-            None if Bounds::of(Elem::I64).contains(all) => {
+            None if Interval::of(Elem::I64).contains(all) => {
                 Converting::<_, i64>::op(arithmetic, saturate, 2.0 * steps)
             }
             None => Converting::<_, i128>::op(arithmetic, saturate, 8.0 * steps),
@@ -129,8 +129,8 @@ impl<'a> Typing<'a> {
         Ok(Definition::new(op).write(push as u64, signal).independent(axes.iter().map(|axis| &axis.name)))
     }
 
-    fn bounds(&self, exact: Bounds) -> Result<Bounds, Diagnostic> {
-        let room = Bounds::of(self.elem);
+    fn bounds(&self, exact: Interval) -> Result<Interval, Diagnostic> {
+        let room = Interval::of(self.elem);
         match self.overflow {
             _ if self.float.is_some() => Ok(room),
             Some(Overflow::Wrap) if !room.contains(exact) => Ok(room),
@@ -138,7 +138,7 @@ impl<'a> Typing<'a> {
             _ => {
                 let mut wider =
                     Elem::ALL.into_iter().filter(|elem| elem.is_complex() == self.elem.is_complex());
-                let wider = wider.find(|&elem| elem.is_float() || Bounds::of(elem).contains(exact));
+                let wider = wider.find(|&elem| elem.is_float() || Interval::of(elem).contains(exact));
                 let lossy = if exact.is_limited() { "`overflow = \"saturate\"` or " } else { "" };
                 let wider = wider.expect("floats hold anything");
                 let help =

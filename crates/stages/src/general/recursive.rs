@@ -1,6 +1,6 @@
 //! Filters whose state is their last result: `accumulate` and `smooth`.
 
-use retune_graph::{Bounds, Definition, Diagnostic, Elem, Number, Shape, Site};
+use retune_graph::{Definition, Diagnostic, Elem, Interval, Number, Shape, Site};
 
 use super::numeric::{Arithmetic, Numbers, Typing, floating};
 use super::scalar::Scalar;
@@ -28,7 +28,7 @@ pub(crate) fn smooth(site: &Site<'_>) -> Result<Definition, Diagnostic> {
 fn define(site: &Site<'_>, recursive: Recursive, natural: Elem) -> Result<Definition, Diagnostic> {
     let (typing, axes) = (Typing::new(site, natural)?, &site.reads[0].shape.axes);
     let state = Shape { elem: typing.working(), axes: axes.clone() };
-    Ok(typing.define(recursive, (1, axes), Bounds::ANY, 4.0)?.read(1, 1).state(state))
+    Ok(typing.define(recursive, (1, axes), Interval::ANY, 4.0)?.read(1, 1).state(state))
 }
 
 impl Arithmetic for Recursive {

@@ -2,7 +2,7 @@
 
 use retune_graph::{Definition, Diagnostic, Number, Site};
 
-use super::layout::{Pairing, find_axis};
+use super::axes::{Pairing, find_axis};
 use super::numeric::{Arithmetic, Array, Numbers, Typing, floating, parts, width};
 use super::scalar::Scalar;
 

@@ -2,8 +2,8 @@
 
 use retune_graph::{Axis, Definition, Diagnostic, Shape, Signal, Site};
 
+use super::axes::{Pairing, find_axis};
 use super::bulk::{Bulk, BulkOp, Work};
-use super::layout::{Pairing, find_axis};
 use super::movement::Movement;
 
 fn with_axes(read: &Signal, axes: Vec<Axis>) -> Signal {

@@ -117,7 +117,7 @@ impl Work {
         );
         let given = entry.needs.iter().chain(&entry.carry).cloned().collect();
         let run = up.view().run_id().expect("tasks belong to a run");
-        self.out.push_back(Effect::Run(node::Work {
+        self.out.push_back(Effect::Run(node::Assignment {
             ticket,
             overtakes,
             run,

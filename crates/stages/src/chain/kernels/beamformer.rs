@@ -5,7 +5,7 @@ use super::product::{Wide, height};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
 use super::voltages::Voltages;
-use super::weights::{Layout, Plane, Survey, Weights};
+use super::weights::{Geometry, Plane, Survey, Weights};
 use super::{Abandoned, Poll};
 use crate::chain::Complex;
 
@@ -15,7 +15,7 @@ pub type Sums<'a, S> = [&'a mut [Wide<S>]; 3];
 pub trait Multiplier<'a, S: Simd> {
     type Survey: Survey<S>;
 
-    fn new(simd: S, layout: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self;
+    fn new(simd: S, geometry: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self;
 
     /// Turns to the first `tiles` of a channel's voltages, and says how many steps a prefetch takes for a panel.
     fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, survey: &Self::Survey) -> usize;
@@ -36,10 +36,15 @@ pub struct Beamformer<'a, S: Simd, M> {
 }
 
 impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
-    pub fn new(simd: S, layout: Layout, spectra: usize, scratch: &mut Scratch<'a>) -> Self {
+    pub fn new(simd: S, geometry: Geometry, spectra: usize, scratch: &mut Scratch<'a>) -> Self {
         let spectra = spectra.next_multiple_of(height::<S>());
-        let multiplier = M::new(simd, layout, spectra / TILE, scratch);
-        Beamformer { simd, panels: layout.panels, multiplier, sums: [(); 3].map(|()| scratch.take(spectra)) }
+        let multiplier = M::new(simd, geometry, spectra / TILE, scratch);
+        Beamformer {
+            simd,
+            panels: geometry.panels,
+            multiplier,
+            sums: [(); 3].map(|()| scratch.take(spectra)),
+        }
     }
 
     /// Hands `sink` the beams of the first `spectra` of `voltages`.

@@ -14,7 +14,7 @@ use super::product::{Column, UNROLL, Wide, prefetch_steps, product};
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
 use super::voltages::Voltages;
-use super::weights::{Layout, Plane, SumsFit};
+use super::weights::{Geometry, Plane, SumsFit};
 use crate::chain::Complex;
 
 const BIAS: u8 = 128;
@@ -36,7 +36,7 @@ pub struct ByBytes<'a, S: Simd> {
 impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
     type Survey = SumsFit;
 
-    fn new(simd: S, Layout { quads, .. }: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
+    fn new(simd: S, Geometry { quads, .. }: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByBytes {
             simd,
             quads,

@@ -11,7 +11,7 @@ use super::product::{Column, Wide, prefetch_steps, product};
 use super::scratch::Scratch;
 use super::simd::Simd;
 use super::voltages::Voltages;
-use super::weights::{Layout, Plane};
+use super::weights::{Geometry, Plane};
 use crate::chain::Complex;
 
 /// One real product at a time.
@@ -60,7 +60,7 @@ pub struct ByHalves<'a, S: Simd> {
 impl<'a, S: Simd> Multiplier<'a, S> for ByHalves<'a, S> {
     type Survey = ();
 
-    fn new(simd: S, Layout { quads, .. }: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
+    fn new(simd: S, Geometry { quads, .. }: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByHalves {
             voltages: [(); 2].map(|()| scratch.take(tiles * quads)),
             halves: Halves::new(simd, quads, tiles, scratch),

@@ -14,7 +14,7 @@ use super::multipliers::Multiplies;
 use super::product::{Wide, width};
 use super::scratch::Scratch;
 use super::voltages::{Corrector, Gains, Voltages};
-use super::weights::{Layout, Weights};
+use super::weights::{Geometry, Weights};
 use super::{Abandoned, Poll};
 use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
@@ -40,8 +40,8 @@ impl<S: Multiplies> Pipeline<S> {
         self.channelize.as_deref().and_then(super::recipe::downcast)
     }
 
-    fn layout(&self) -> Option<Layout> {
-        self.beams.map(|beams| Layout::new::<S>(self.antennas, beams))
+    fn geometry(&self) -> Option<Geometry> {
+        self.beams.map(|beams| Geometry::new::<S>(self.antennas, beams))
     }
 
     fn spectra_per_firing(&self) -> u64 {
@@ -99,7 +99,9 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     fn resident_bytes(&self) -> usize {
         let filter = self.channelize().map_or(0, |op| op.channels * (op.taps + 3) * size_of::<f32>());
         let gains = if self.corrects { Gains::bytes::<S>(self.antennas, self.channels) } else { 0 };
-        self.layout().map_or(0, |layout| layout.bytes::<S>(self.channels)).saturating_add(filter + gains)
+        self.geometry()
+            .map_or(0, |geometry| geometry.bytes::<S>(self.channels))
+            .saturating_add(filter + gains)
     }
 
     fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel> {
@@ -136,7 +138,7 @@ impl<'a, S: Multiplies> Workspace<'a, S> {
     fn new(pipeline: &Pipeline<S>, firings: u64, scratch: &mut Scratch<'a>) -> Self {
         let Pipeline { simd, antennas, channels, corrects, beams, integrate, .. } = *pipeline;
         let spectra = firings.saturating_mul(pipeline.spectra_per_firing()).min(SWEEP as u64) as usize;
-        let panels = pipeline.layout().map_or(0, |layout| layout.panels);
+        let panels = pipeline.geometry().map_or(0, |geometry| geometry.panels);
         Workspace {
             filter_bank: pipeline.channelize().map(|op| FilterBank::new(simd, channels, op.taps, scratch)),
             voltages: Voltages::new(
@@ -145,7 +147,7 @@ impl<'a, S: Multiplies> Workspace<'a, S> {
                 if corrects || beams.is_some() { spectra } else { 0 },
                 scratch,
             ),
-            beamformer: pipeline.layout().map(|layout| Beamformer::new(simd, layout, spectra, scratch)),
+            beamformer: pipeline.geometry().map(|geometry| Beamformer::new(simd, geometry, spectra, scratch)),
             unfinished: scratch.take(if integrate.is_some() { channels * panels } else { 0 }),
             held: scratch.take(if integrate.is_some() { 0 } else { panels * spectra * HELD_CHANNELS }),
         }

@@ -20,14 +20,14 @@ pub struct Plane<'a, S: Simd> {
 }
 
 #[derive(Clone, Copy)]
-pub struct Layout {
+pub struct Geometry {
     pub quads: usize,
     pub panels: usize,
 }
 
-impl Layout {
-    pub fn new<S: Simd>(antennas: usize, beams: usize) -> Layout {
-        Layout {
+impl Geometry {
+    pub fn new<S: Simd>(antennas: usize, beams: usize) -> Geometry {
+        Geometry {
             quads: antennas.div_ceil(QUAD).next_multiple_of(UNROLL),
             panels: beams.div_ceil(width::<S>()),
         }
@@ -50,7 +50,7 @@ impl Layout {
 /// The weights of one channel.
 #[derive(Clone, Copy)]
 pub struct Channel<'a, S: Simd> {
-    pub layout: Layout,
+    pub geometry: Geometry,
     /// `[panel][part]`.
     pub planes: &'a [Wide<S>],
 }
@@ -59,8 +59,8 @@ impl<'a, S: Simd> Channel<'a, S> {
     #[inline(always)]
     pub fn panel(self, panel: usize) -> Complex<Plane<'a, S>> {
         [0, 1].map(|part| {
-            let plane = &self.planes[(2 * panel + part) * self.layout.plane_len()..];
-            Plane { quads: &plane[..self.layout.quads], unbias: plane[self.layout.quads] }
+            let plane = &self.planes[(2 * panel + part) * self.geometry.plane_len()..];
+            Plane { quads: &plane[..self.geometry.quads], unbias: plane[self.geometry.quads] }
         })
     }
 }
@@ -85,7 +85,7 @@ impl<S: Simd> Survey<S> for SumsFit {
             #[inline(always)]
             || {
                 let mut overflows = 0;
-                for panel in 0..channel.layout.panels {
+                for panel in 0..channel.geometry.panels {
                     let [re, im]: Complex<&[i8]> = channel.panel(panel).map(|plane| cast_slice(plane.quads));
                     for (re, &im) in re.iter().zip(im) {
                         overflows |= re.wrapping_add(im) ^ re.saturating_add(im);
@@ -98,7 +98,7 @@ impl<S: Simd> Survey<S> for SumsFit {
 }
 
 pub struct Weights<S, V> {
-    layout: Layout,
+    geometry: Geometry,
     /// `[channel][panel][part]` planes.
     planes: Buffer,
     /// One for each channel.
@@ -115,25 +115,25 @@ impl<S: Simd, V: Survey<S>> Weights<S, V> {
         antennas: usize,
         beams: usize,
     ) -> Self {
-        let layout = Layout::new::<S>(antennas, beams);
-        let (mut planes, mut surveys) = (Buffer::new(layout.bytes::<S>(channels)), Vec::new());
-        let mut rows = [vec![0; layout.quads * QUAD], vec![0; layout.quads * QUAD]];
-        let mut unfilled = cast_slice_mut::<u8, Wide<S>>(&mut planes).chunks_mut(layout.channel_len());
+        let geometry = Geometry::new::<S>(antennas, beams);
+        let (mut planes, mut surveys) = (Buffer::new(geometry.bytes::<S>(channels)), Vec::new());
+        let mut rows = [vec![0; geometry.quads * QUAD], vec![0; geometry.quads * QUAD]];
+        let mut unfilled = cast_slice_mut::<u8, Wide<S>>(&mut planes).chunks_mut(geometry.channel_len());
         for run in runs {
             let tables = cast_slice::<u8, Complex<i8>>(&run).chunks(beams * antennas);
             for (table, planes) in tables.zip(&mut unfilled) {
                 let panels =
-                    table.chunks(width::<S>() * antennas).zip(planes.chunks_mut(2 * layout.plane_len()));
+                    table.chunks(width::<S>() * antennas).zip(planes.chunks_mut(2 * geometry.plane_len()));
                 for (table, planes) in panels {
                     simd.enter(
                         #[inline(always)]
                         || pack_panel::<S>(table, antennas, &mut rows, planes),
                     );
                 }
-                surveys.push(V::new(simd, Channel { layout, planes }));
+                surveys.push(V::new(simd, Channel { geometry, planes }));
             }
         }
-        Weights { layout, planes, surveys, simd: PhantomData }
+        Weights { geometry, planes, surveys, simd: PhantomData }
     }
 
     pub fn channels(&self) -> usize {
@@ -145,10 +145,10 @@ impl<S: Simd, V: Survey<S>> Weights<S, V> {
     }
 
     pub fn channel(&self, channel: usize) -> Channel<'_, S> {
-        let Weights { layout, ref planes, .. } = *self;
+        let Weights { geometry, ref planes, .. } = *self;
         Channel {
-            layout,
-            planes: &cast_slice(planes)[channel * layout.channel_len()..][..layout.channel_len()],
+            geometry,
+            planes: &cast_slice(planes)[channel * geometry.channel_len()..][..geometry.channel_len()],
         }
     }
 }

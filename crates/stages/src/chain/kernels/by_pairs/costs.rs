@@ -1,7 +1,7 @@
 //! How many outliers are worth having. These figures affect speed, and never the bits.
 
 use crate::chain::kernels::simd::TILE;
-use crate::chain::kernels::weights::Layout;
+use crate::chain::kernels::weights::Geometry;
 
 // Roughly, in processor cycles for one spectrum. The first three are paid for every panel, and the others once.
 const WIDENING: f64 = 1.9;
@@ -14,16 +14,16 @@ const MEASURING_AN_OCTET: f64 = 2.5;
 /// Those of one real product.
 #[derive(Clone, Copy)]
 pub struct Costs {
-    pub layout: Layout,
+    pub geometry: Geometry,
     pub tiles: usize,
 }
 
 impl Costs {
     /// The outliers at which chunks of this length are as slow as halves; none if they are slower anyway.
     pub fn affordable(self, chunk: usize) -> Option<usize> {
-        let octets = (self.layout.quads / 2) as f64;
+        let octets = (self.geometry.quads / 2) as f64;
         let saved =
-            octets * (self.layout.panels as f64 * HALVES - MEASURING_AN_OCTET) - self.widenings(chunk);
+            octets * (self.geometry.panels as f64 * HALVES - MEASURING_AN_OCTET) - self.widenings(chunk);
         (saved > 0.0).then(|| self.outliers_in(saved))
     }
 
@@ -38,11 +38,11 @@ impl Costs {
     }
 
     fn widenings(self, chunk: usize) -> f64 {
-        (self.layout.panels * (self.layout.quads / 2).div_ceil(chunk)) as f64 * WIDENING
+        (self.geometry.panels * (self.geometry.quads / 2).div_ceil(chunk)) as f64 * WIDENING
     }
 
     fn outliers_in(self, cycles: f64) -> usize {
-        let outlier = FINDING_AN_OUTLIER + self.layout.panels as f64 * ADDING_AN_OUTLIER;
+        let outlier = FINDING_AN_OUTLIER + self.geometry.panels as f64 * ADDING_AN_OUTLIER;
         ((self.tiles * TILE) as f64 * cycles / outlier) as usize
     }
 }

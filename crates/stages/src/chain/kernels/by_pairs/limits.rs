@@ -52,12 +52,12 @@ impl weights::Survey<S> for Survey {
 
 #[inline(always)]
 fn limits(factor: Factor, channel: Channel<S>) -> Limits {
-    let octets = channel.layout.quads / 2;
+    let octets = channel.geometry.quads / 2;
     let mut plane = vec![[[0i16; LANES]; 2]; octets];
     // The energy of each lane's weights before each octet. Only differences matter, so it may wrap.
     let mut before = vec![[0u32; LANES]; octets + 1];
     let (mut least, mut greatest, mut energies) = (0, 0, [[1; LANES]; CHUNKS.len()]);
-    for panel in 0..channel.layout.panels {
+    for panel in 0..channel.geometry.panels {
         let bytes: &mut [i8] = cast_slice_mut(&mut plane);
         factor.fill(bytes, channel.panel(panel).map(|part| cast_slice(part.quads)), i8::wrapping_add);
         for &weight in &*bytes {

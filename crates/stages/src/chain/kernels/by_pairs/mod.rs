@@ -27,7 +27,7 @@ use super::product::{Column, Wide};
 use super::scratch::Scratch;
 use super::simd::{Avx2, Simd};
 use super::voltages::Voltages;
-use super::weights::{Layout, Plane};
+use super::weights::{Geometry, Plane};
 use crate::chain::Complex;
 pub use limits::Survey;
 use trim::Trimmed;
@@ -52,15 +52,15 @@ pub struct ByPairs<'a> {
 impl<'a> Multiplier<'a, S> for ByPairs<'a> {
     type Survey = Survey;
 
-    fn new(simd: S, layout: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
+    fn new(simd: S, geometry: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByPairs {
             simd,
-            quads: layout.quads,
-            voltages: [(); 2].map(|()| scratch.take(tiles * layout.quads)),
-            trimmed: [(); 3].map(|()| Trimmed::new(layout, tiles, scratch)),
+            quads: geometry.quads,
+            voltages: [(); 2].map(|()| scratch.take(tiles * geometry.quads)),
+            trimmed: [(); 3].map(|()| Trimmed::new(geometry, tiles, scratch)),
             in_use: [false; 3],
-            unsigned_weights: scratch.take(layout.quads),
-            halves: Halves::new(simd, layout.quads, tiles, scratch),
+            unsigned_weights: scratch.take(geometry.quads),
+            halves: Halves::new(simd, geometry.quads, tiles, scratch),
         }
     }
 

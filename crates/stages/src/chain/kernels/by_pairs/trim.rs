@@ -12,7 +12,7 @@ use crate::chain::kernels::factor::Factor;
 use crate::chain::kernels::product::Column;
 use crate::chain::kernels::scratch::Scratch;
 use crate::chain::kernels::simd::{QUAD, TILE};
-use crate::chain::kernels::weights::Layout;
+use crate::chain::kernels::weights::Geometry;
 
 /// A sum of parts that saturated is at least this far from zero. Below it, a pair's energy also fits 15 bits.
 const CLIPPED: i8 = 127;
@@ -61,8 +61,8 @@ pub struct Trimmed<'a> {
 }
 
 impl<'a> Trimmed<'a> {
-    pub fn new(layout: Layout, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
-        let (depth, costs) = (layout.quads / 2, Costs { layout, tiles });
+    pub fn new(geometry: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
+        let (depth, costs) = (geometry.quads / 2, Costs { geometry, tiles });
         Trimmed {
             depth,
             costs,

@@ -15,7 +15,7 @@ const VERSION: u32 = 1;
 /// Below the ports that Linux hands out by itself.
 const PORTS: std::ops::Range<u16> = 21_000..32_768;
 
-/// What is asked of a layout. Whatever is left out stays as it was, or at first suits the machine.
+/// What is asked of a lineup. Whatever is left out stays as it was, or at first suits the machine.
 #[derive(Clone, Debug, Default)]
 pub struct Wish {
     /// At least this many.
@@ -29,7 +29,7 @@ pub struct Wish {
 }
 
 #[derive(Clone, Debug)]
-pub struct Layout {
+pub struct Lineup {
     dir: PathBuf,
     /// The words that run `retune`.
     launcher: Vec<OsString>,
@@ -49,17 +49,17 @@ struct Saved {
     allowance: Allowance,
 }
 
-impl Layout {
+impl Lineup {
     /// Lays a cluster out in `dir`, or extends the one that is there, and writes its files. Starts nothing.
-    pub fn create(dir: &Path, wish: &Wish) -> Result<Layout> {
+    pub fn create(dir: &Path, wish: &Wish) -> Result<Lineup> {
         let logs = dir.join("logs");
         fs::create_dir_all(&logs).map_err(at(&logs))?;
         let _turn = take_turn(dir)?;
-        let mut layout = match Layout::open(dir) {
-            Err(Error::NoCluster(_)) => Layout::with(dir, Saved::new(dir, wish)?)?,
+        let mut lineup = match Lineup::open(dir) {
+            Err(Error::NoCluster(_)) => Lineup::with(dir, Saved::new(dir, wish)?)?,
             other => other?,
         };
-        let saved = &mut layout.saved;
+        let saved = &mut lineup.saved;
         if wish.etcd && saved.etcd.is_empty() {
             return Err(Error::NotEtcd(dir.into()));
         }
@@ -71,31 +71,31 @@ impl Layout {
             memory_bytes: wish.memory_bytes.unwrap_or(saved.allowance.memory_bytes),
             disk_bytes: wish.disk_bytes.unwrap_or(saved.allowance.disk_bytes),
         };
-        layout.save()?;
-        Ok(layout)
+        lineup.save()?;
+        Ok(lineup)
     }
 
-    pub fn open(dir: &Path) -> Result<Layout> {
+    pub fn open(dir: &Path) -> Result<Lineup> {
         let path = dir.join("layout.toml");
         let text = match fs::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Err(Error::NoCluster(dir.into())),
             other => other.map_err(at(&path))?,
         };
         match toml::from_str::<Saved>(&text) {
-            Ok(saved) if saved.version == VERSION => Layout::with(dir, saved),
+            Ok(saved) if saved.version == VERSION => Lineup::with(dir, saved),
             Ok(_) => Err(Error::File { path, reason: "it was written by another version of retune".into() }),
             Err(error) => Err(Error::File { path, reason: error.message().into() }),
         }
     }
 
-    fn with(dir: &Path, saved: Saved) -> Result<Layout> {
+    fn with(dir: &Path, saved: Saved) -> Result<Lineup> {
         let launcher = crate::launcher();
-        Ok(Layout { dir: dir.canonicalize().map_err(at(dir))?, launcher, saved })
+        Ok(Lineup { dir: dir.canonicalize().map_err(at(dir))?, launcher, saved })
     }
 
     /// Runs `retune` by these words, such as `python -m retune`, and not as the present program.
-    pub fn launched_by(self, words: impl IntoIterator<Item = impl Into<OsString>>) -> Layout {
-        Layout { launcher: words.into_iter().map(Into::into).collect(), ..self }
+    pub fn launched_by(self, words: impl IntoIterator<Item = impl Into<OsString>>) -> Lineup {
+        Lineup { launcher: words.into_iter().map(Into::into).collect(), ..self }
     }
 
     pub fn dir(&self) -> &Path {
@@ -183,7 +183,7 @@ impl Layout {
 
     fn save(&self) -> Result<()> {
         let (path, draft) = (self.dir.join("layout.toml"), self.dir.join("layout.draft"));
-        let text = toml::to_string(&self.saved).expect("a layout is plain data");
+        let text = toml::to_string(&self.saved).expect("a lineup is plain data");
         let mut file = File::create(&draft).map_err(at(&draft))?;
         file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&draft))?;
         fs::rename(draft, &path).map_err(at(&path))?;

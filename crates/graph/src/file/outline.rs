@@ -7,17 +7,17 @@ use crate::{Diagnostic, Program, Shape, Span, suggest};
 
 const MOST_READS: usize = 256;
 
-pub(crate) struct Layout {
+pub(crate) struct Outline {
     pub parameters: Parameters,
     pub parameter_names: Section,
     pub frame: Option<(usize, Span)>,
-    pub inputs: Vec<InputLayout>,
-    pub stages: Vec<StageLayout>,
+    pub inputs: Vec<InputOutline>,
+    pub stages: Vec<StageOutline>,
     pub tables: Section,
     pub outputs: Vec<(String, String, Span)>,
 }
 
-pub(crate) struct InputLayout {
+pub(crate) struct InputOutline {
     pub name: String,
     pub span: Span,
     pub token: Shape,
@@ -25,16 +25,16 @@ pub(crate) struct InputLayout {
     pub every: Option<usize>,
 }
 
-pub(crate) struct StageLayout {
+pub(crate) struct StageOutline {
     pub name: String,
     pub span: Span,
     pub kind: String,
     pub kind_span: Span,
-    pub reads: Vec<ReadLayout>,
+    pub reads: Vec<ReadOutline>,
     pub arguments: Section,
 }
 
-pub(crate) struct ReadLayout {
+pub(crate) struct ReadOutline {
     pub stream: String,
     pub span: Span,
     pub delay: u64,
@@ -43,8 +43,8 @@ pub(crate) struct ReadLayout {
     pub token: Option<Shape>,
 }
 
-impl Layout {
-    pub fn parse(program: &Program) -> Result<Layout, Diagnostic> {
+impl Outline {
+    pub fn parse(program: &Program) -> Result<Outline, Diagnostic> {
         let file = tree::parse(&program.text)?;
         file.allow(&["frame", "parameters", "inputs", "stages", "tables", "outputs"], "a program has no")?;
         let parameter_names = file.names_under("parameters")?;
@@ -60,7 +60,7 @@ impl Layout {
                 .at(input.span.clone(), "")
                 .help("rename one, since each gives its name to a stream"));
         }
-        let layout = Layout {
+        let outline = Outline {
             frame: frame.transpose()?,
             inputs: inputs
                 .entries()
@@ -78,12 +78,12 @@ impl Layout {
             parameter_names,
         };
         let known = || inputs.keys().chain(stages.keys());
-        for read in layout.stages.iter().flat_map(|stage| &stage.reads) {
+        for read in outline.stages.iter().flat_map(|stage| &stage.reads) {
             if !known().any(|name| name == read.writer()) {
                 return Err(unknown_stream(&read.stream, &read.span, known()));
             }
         }
-        Ok(layout)
+        Ok(outline)
     }
 
     /// Refuses `-D` settings that name neither a parameter nor one of `tables`.
@@ -101,7 +101,7 @@ impl Layout {
     }
 }
 
-impl ReadLayout {
+impl ReadOutline {
     /// The input or stage that the stream comes from.
     pub fn writer(&self) -> &str {
         self.stream.split('.').next().unwrap_or_default()
@@ -129,7 +129,7 @@ fn values<T: FromValue>(
     section.entries().iter().map(value).collect()
 }
 
-fn input(entry: &Entry, parameters: &Parameters) -> Result<InputLayout, Diagnostic> {
+fn input(entry: &Entry, parameters: &Parameters) -> Result<InputOutline, Diagnostic> {
     let (token, every) = match &entry.value.data {
         Data::Section(section) => {
             section.allow(&["token", "every"], "an input has no")?;
@@ -139,7 +139,7 @@ fn input(entry: &Entry, parameters: &Parameters) -> Result<InputLayout, Diagnost
         }
         _ => (&entry.value, None),
     };
-    Ok(InputLayout {
+    Ok(InputOutline {
         name: entry.key.clone(),
         span: entry.value.span.clone(),
         token: Shape::from_value(token, parameters)?,
@@ -147,7 +147,7 @@ fn input(entry: &Entry, parameters: &Parameters) -> Result<InputLayout, Diagnost
     })
 }
 
-fn stage(entry: &Entry, parameters: &Parameters) -> Result<StageLayout, Diagnostic> {
+fn stage(entry: &Entry, parameters: &Parameters) -> Result<StageOutline, Diagnostic> {
     let arguments = entry.value.section(&format!("[stages.{}]", entry.key))?.clone();
     let (kind, kind_span) = match arguments.get("kind") {
         Some(kind) => (String::from_value(kind, parameters)?, kind.span.clone()),
@@ -161,20 +161,20 @@ fn stage(entry: &Entry, parameters: &Parameters) -> Result<StageLayout, Diagnost
             .help("name an input or a stage, as in `from = \"samples\"`"));
     }
     let reads = reads.iter().map(|value| read(value, parameters)).collect::<Result<_, _>>()?;
-    Ok(StageLayout { name: entry.key.clone(), span: entry.span.clone(), kind, kind_span, reads, arguments })
+    Ok(StageOutline { name: entry.key.clone(), span: entry.span.clone(), kind, kind_span, reads, arguments })
 }
 
-fn read(value: &Value, parameters: &Parameters) -> Result<ReadLayout, Diagnostic> {
+fn read(value: &Value, parameters: &Parameters) -> Result<ReadOutline, Diagnostic> {
     let span = value.span.clone();
     let Data::Section(section) = &value.data else {
         let stream = String::from_value(value, parameters)?;
-        return Ok(ReadLayout { stream, span, delay: 0, initial: None, token: None });
+        return Ok(ReadOutline { stream, span, delay: 0, initial: None, token: None });
     };
     section.allow(&["stream", "delay", "initial", "token"], "a read has no")?;
     let stream = section.get("stream");
     let stream =
         stream.ok_or_else(|| value.expected("the name of a stream", "{ stream = \"a\", delay = 1 }"))?;
-    Ok(ReadLayout {
+    Ok(ReadOutline {
         stream: String::from_value(stream, parameters)?,
         span,
         delay: section.get("delay").map_or(Ok(0), |delay| u64::from_value(delay, parameters))?,

@@ -16,7 +16,7 @@ pub struct Shapes {
 
 /// All in bytes.
 #[derive(Clone, Debug)]
-pub struct Layout {
+pub struct Addressing {
     pub offset: usize,
     /// For each dimension that a lane sees.
     pub strides: Vec<usize>,
@@ -33,7 +33,7 @@ impl Shapes {
     }
 
     /// A local array holds the values of `width` lanes side by side.
-    pub fn layout(&self, array: &Array, independent: &[String], width: usize) -> Layout {
+    pub fn addressing(&self, array: &Array, independent: &[String], width: usize) -> Addressing {
         let no_lanes = || vec![0; independent.len()];
         let part = array.ty.scalar.bytes();
         match array.home {
@@ -42,7 +42,10 @@ impl Shapes {
             Home::Table(port) => in_token(&self.tables[port], independent, part, false),
             Home::State(slot) => {
                 let token = in_token(self.state.as_ref().expect("checked"), independent, part, false);
-                Layout { offset: slot * token.strides[0], ..in_planes(array, token.strides[0], token.lanes) }
+                Addressing {
+                    offset: slot * token.strides[0],
+                    ..in_planes(array, token.strides[0], token.lanes)
+                }
             }
             Home::Local => in_planes(array, width * part, no_lanes()),
             Home::Constant(_) => in_planes(array, size_of::<u64>(), no_lanes()),
@@ -50,26 +53,26 @@ impl Shapes {
     }
 }
 
-fn in_token(shape: &Shape, independent: &[String], part: usize, has_time: bool) -> Layout {
-    let mut layout = Layout { offset: 0, strides: vec![], part, lanes: vec![0; independent.len()] };
+fn in_token(shape: &Shape, independent: &[String], part: usize, has_time: bool) -> Addressing {
+    let mut addressing = Addressing { offset: 0, strides: vec![], part, lanes: vec![0; independent.len()] };
     let mut stride = shape.elem.bytes();
     for axis in shape.axes.iter().rev() {
         match independent.iter().position(|name| *name == axis.name) {
-            Some(lane_axis) => layout.lanes[lane_axis] = stride,
-            None => layout.strides.push(stride),
+            Some(lane_axis) => addressing.lanes[lane_axis] = stride,
+            None => addressing.strides.push(stride),
         }
         stride *= axis.len;
     }
-    layout.strides.extend(has_time.then_some(stride));
-    layout.strides.reverse();
-    layout
+    addressing.strides.extend(has_time.then_some(stride));
+    addressing.strides.reverse();
+    addressing
 }
 
 /// Each part of each element has a plane of its own, in which neighbouring lanes are neighbours.
-fn in_planes(array: &Array, plane: usize, lanes: Vec<usize>) -> Layout {
+fn in_planes(array: &Array, plane: usize, lanes: Vec<usize>) -> Addressing {
     let inner = |dim: usize| array.dims[dim + 1..].iter().product::<usize>();
     let strides = (0..array.dims.len()).map(|dim| inner(dim) * array.ty.parts() * plane).collect();
-    Layout { offset: 0, strides, part: plane, lanes }
+    Addressing { offset: 0, strides, part: plane, lanes }
 }
 
 pub fn local_bytes(array: &Array, width: usize) -> usize {
