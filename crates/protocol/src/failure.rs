@@ -2,6 +2,7 @@
 
 use retune_graph::Fault;
 
+use crate::request::Reply;
 use crate::uplink::Uplink;
 use crate::view::RunId;
 
@@ -40,6 +41,11 @@ pub(crate) fn check_run(up: &Uplink, mine: &mut Option<RunId>) -> Result<Option<
             Ok(now)
         }
     }
+}
+
+/// The controller's reply to a request, once it has come.
+pub(crate) fn granted(up: &mut Uplink, request: u64) -> Result<Option<Reply>, Failure> {
+    up.reply(request).transpose().map_err(Failure::Refused)
 }
 
 /// Finds an input or output by name.

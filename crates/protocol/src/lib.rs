@@ -17,7 +17,6 @@ pub mod node;
 mod operator;
 mod outlook;
 mod parcel;
-mod peers;
 mod plausible;
 mod playout;
 mod pull;

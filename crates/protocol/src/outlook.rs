@@ -103,6 +103,11 @@ impl Running {
         self.end.as_ref().map_or(u64::MAX, |end| self.graph.written(end, stream))
     }
 
+    /// Whether every input's end is known.
+    pub(crate) fn has_ended(&self) -> bool {
+        self.bounds.ends.iter().all(|&end| end != u64::MAX)
+    }
+
     /// Whether all the input that `name` depends on is known to be acknowledged.
     pub(crate) fn is_computable(&self, name: &Name) -> bool {
         let is_state = matches!(self.graph[name.stream].writer, retune_graph::Writer::State(_));

@@ -18,14 +18,10 @@ impl Scenario {
             (Scenario::without_faults(seed, Some(NODES), true), &mut Chance::new(seed, 3));
         scenario.programs.truncate(1);
         let workload = &mut scenario.programs[0];
-        let (period, graph) = (COST.div_f64(LOAD * NODES as f64), workload.build().1);
-        workload.frames = length.div_duration_f64(period) as u64;
-        (workload.period, workload.cost, workload.hedging, workload.tune) = (period, COST, true, true);
+        let period = COST.div_f64(LOAD * NODES as f64);
+        workload.lengthen(length.div_duration_f64(period) as u64, period);
+        (workload.cost, workload.hedging, workload.tune) = (COST, true, true);
         (workload.switches, workload.table_updates, workload.lead) = (Vec::new(), Vec::new(), None);
-        for feed in &mut workload.feeds {
-            feed.tokens =
-                graph.input_before(feed.input, retune_graph::Position(workload.frames * graph.frame));
-        }
         let pauses = (0..length.as_secs() * NODES as u64 / 10).map(|_| {
             let seconds = 0.02 / chance.within(1e-9..1.0f64).powf(1.0 / 1.2);
             let pause = Fault::Pause(

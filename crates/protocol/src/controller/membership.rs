@@ -105,7 +105,7 @@ impl Controller {
         if is_down && now >= presence.ban.0 {
             presence.came_up = now;
             let since = self.log.next();
-            let member = &mut edit!(self, roster).0[node.0 as usize];
+            let member = &mut edit!(self, roster)[node];
             tracing::info!(node = member.profile.name, "marked up");
             (member.state, member.since, member.is_forgotten) = (State::Up, since, false);
         }
@@ -167,7 +167,7 @@ impl Controller {
 
     fn mark_down(&mut self, node: NodeId) {
         let doubt = self.doubt();
-        let member = &mut edit!(self, roster).0[node.0 as usize];
+        let member = &mut edit!(self, roster)[node];
         tracing::warn!(node = member.profile.name, "marked down");
         member.doubt = if member.state == State::Drained { member.doubt } else { doubt };
         member.state = State::Down;
@@ -236,14 +236,14 @@ impl Controller {
             .map(|&(node, _)| node)
             .collect();
         for node in cleared {
-            edit!(self, roster).0[node.0 as usize].doubt = None;
+            edit!(self, roster)[node].doubt = None;
         }
     }
 
     /// Returns whether the node is drained by now.
     pub(super) fn drain(&mut self, node: NodeId) -> Result<bool, String> {
         let view = self.view();
-        let (name, state) = (view.roster.name(node), view.roster.0[node.0 as usize].state);
+        let (name, state) = (view.roster.name(node), view.roster[node].state);
         let next = match state {
             State::Down => return Err(format!("{name} is down; its copies are being restored without it")),
             State::Drained => return Ok(true),
@@ -263,7 +263,7 @@ impl Controller {
                 State::Drained
             }
         };
-        edit!(self, roster).0[node.0 as usize].state = next;
+        edit!(self, roster)[node].state = next;
         Ok(next == State::Drained)
     }
 }

@@ -45,7 +45,7 @@ impl Controller {
     pub(super) fn known_machines(&self, nodes: &[NodeId]) -> Machines {
         let view = self.view();
         let machines = nodes.iter().map(|&id| {
-            let profile = &view.roster.0[id.0 as usize].profile;
+            let profile = &view.roster[id].profile;
             Machine { cores: profile.cores.max(1), memory_bytes: profile.memory_bytes, ..Machine::usual(id) }
         });
         let outputs = self.running().graph.outputs.len();

@@ -55,7 +55,7 @@ impl Controller {
                     self.owed.push((self.term_began, link, id, Err("the drain was undone".into())));
                 }
                 if self.view().roster.is_alive(node) {
-                    edit!(self, roster).0[node.0 as usize].state = State::Up;
+                    edit!(self, roster)[node].state = State::Up;
                 }
                 DONE
             }
@@ -64,7 +64,7 @@ impl Controller {
                 if self.view().roster.is_alive(node) {
                     return Err(format!("{name} is not down; to take it out of service, drain it"));
                 }
-                edit!(self, roster).0[node.0 as usize].is_forgotten = true;
+                edit!(self, roster)[node].is_forgotten = true;
                 DONE
             }
             Request::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),

@@ -38,7 +38,7 @@ impl Controller {
             None => "idle",
             Some(_) if view.marks.fault.is_some() => "halted",
             Some(_) if view.plans.log.is_empty() => "loading",
-            Some(run) if run.bounds.ends.iter().all(|&end| end != u64::MAX) => "ended",
+            Some(run) if run.has_ended() => "ended",
             Some(_) => "running",
         };
         Status {

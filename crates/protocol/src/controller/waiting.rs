@@ -43,9 +43,8 @@ impl Controller {
             (0..run.graph.inputs.len()).flat_map(|input| self.waiting_for_sources(run, status, input)),
         );
         lines.extend(self.waiting_for_room(run));
-        let (lull, is_open) =
-            (self.flow.arrivals.lull(self.now), !run.bounds.ends.iter().all(|&end| end < u64::MAX));
-        if lines.is_empty() && is_open && lull > LATE {
+        let lull = self.flow.arrivals.lull(self.now);
+        if lines.is_empty() && !run.has_ended() && lull > LATE {
             lines.push(format!("input: the sources have had nothing acknowledged for {} s", lull.as_secs()));
         }
         lines.extend(self.waiting_for_values());
@@ -76,9 +75,9 @@ impl Controller {
         let (view, mut lines) = (self.view(), Vec::new());
         if let count @ 1.. = self.callers.values().filter(|caller| caller.dissents).count() {
             lines.push(format!(
-    "{count} nodes that stay out, because they have seen commits that the control store has lost; \
-     bring back its newest data, or start again with it and the nodes' folders empty"
-));
+                "{count} nodes that stay out, because they have seen commits that the control store has lost; \
+                 bring back its newest data, or start again with it and the nodes' folders empty"
+            ));
         }
         if view.plans.log.is_empty() {
             lines.push("the tables to reach the nodes".into());

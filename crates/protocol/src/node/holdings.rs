@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use retune_compiler::NodeId;
 
 use super::Effect;
 use crate::Link;
 use crate::block::{Holder, Item, Key, Label, Refusal};
+use crate::uplink::Uplink;
 
 #[derive(Default)]
 pub(super) struct Holdings {
@@ -30,6 +32,13 @@ pub(super) struct Held {
     pub partner: Option<Holder>,
     /// The version of our roster when it was synced.
     pub arrived: u64,
+}
+
+impl Held {
+    /// The partner, if its word still stands.
+    pub fn live_partner(&self, up: &Uplink) -> Option<NodeId> {
+        self.partner.filter(|&partner| up.view().roster.vouches_for(partner)).map(|partner| partner.node)
+    }
 }
 
 struct Writing {

@@ -18,12 +18,12 @@ impl Node {
         Some(Receipt { holder: Holder { node, since: member.since }, roster: roster.changed })
     }
 
-    fn is_current(&self, run: RunId) -> bool {
+    pub(super) fn is_current(&self, run: RunId) -> bool {
         self.receipt().is_some() && self.up.view().run_id() == Some(run)
     }
 
     /// Whether the view has a use for blocks under this key.
-    fn is_wanted(&self, label: Label) -> bool {
+    pub(super) fn is_wanted(&self, label: Label) -> bool {
         let view = self.up.view();
         view.run_id() == Some(label.run)
             && match label.key {
@@ -116,61 +116,6 @@ impl Node {
         }
     }
 
-    /// A copy that we sent has been stored.
-    pub(super) fn stored(&mut self, node: NodeId, label: Label, theirs: Receipt) {
-        if self.forwards.answered(&mut self.up, node, label, Some(theirs)) {
-            return;
-        }
-        self.repair.copied(label.key);
-        let from = Link::Node(node);
-        let settled = self.repair.learn(&mut self.up, &mut self.holdings, from, &[label], theirs);
-        if let (false, Some(ours)) = (settled.is_empty(), self.receipt()) {
-            self.up.send(from, Message::Settled { label, holders: [ours.holder, theirs.holder] });
-        }
-        self.stirred.extend(settled);
-    }
-
-    pub(super) fn refused(&mut self, node: NodeId, label: Label) {
-        if !self.forwards.answered(&mut self.up, node, label, None) {
-            self.repair.refused(self.up.now, node, label.key);
-        }
-    }
-
-    pub(super) fn compare(&mut self, from: Link, items: Vec<Item>, theirs: Receipt) {
-        let Some(receipt) = self.receipt() else { return };
-        let labels: Vec<Label> =
-            items.iter().map(|item| item.label).filter(|&label| self.is_wanted(label)).collect();
-        self.stirred.extend(self.repair.learn(&mut self.up, &mut self.holdings, from, &labels, theirs));
-        let (mut have, mut lack) = (Vec::new(), Vec::new());
-        for label in labels {
-            let is_enough = |ours: &Item| !label.supersedes(&ours.label);
-            match self.holdings.held.get(&label.key).map(|held| held.item).filter(is_enough) {
-                Some(ours) => have.push(ours),
-                None if self.holdings.latest(label.key).as_ref().is_some_and(is_enough) => {}
-                None => lack.push(label.key),
-            }
-        }
-        self.up.send(from, Message::Compared { have, lack, receipt });
-    }
-
-    pub(super) fn compared(&mut self, from: Link, have: Vec<Item>, lack: Vec<Key>, receipt: Receipt) {
-        let labels: Vec<Label> = have.iter().map(|item| item.label).collect();
-        let settled = self.repair.learn(&mut self.up, &mut self.holdings, from, &labels, receipt);
-        // They could not take our word if their roster was behind, and we will now stop asking.
-        for item in
-            have.iter().filter(|item| item.settled < item.label.len && settled.contains(&item.label.key))
-        {
-            if let Some(ours) = self.receipt() {
-                self.up.send(
-                    from,
-                    Message::Settled { label: item.label, holders: [ours.holder, receipt.holder] },
-                );
-            }
-        }
-        self.stirred.extend(settled);
-        self.repair.lacks(self.up.now, receipt.holder.node, &lack);
-    }
-
     pub(super) fn survey(&mut self, from: Link, run: RunId, source: SourceId, incarnation: u32) {
         let Some(receipt) =
             self.receipt().filter(|_| self.is_current(run) && source < self.up.view().sources.len())
@@ -187,31 +132,6 @@ impl Node {
         let damaged = self.holdings.damaged.values().copied().filter(is_theirs).collect();
         let first_frame = self.up.view().marks.first_frame;
         self.up.send(from, Message::Surveyed { incarnation, items, writing, damaged, first_frame, receipt });
-    }
-
-    pub(super) fn fetch(&mut self, from: Link, run: RunId, key: Key) {
-        if self.is_current(run) && self.holdings.held.contains_key(&key) {
-            self.fetches.insert((key, from));
-            self.stirred.insert(key);
-        } else {
-            self.up.send(from, Message::Missing { key });
-        }
-    }
-
-    pub(super) fn serve_fetches(&mut self, key: Key) {
-        let all = (key, Link::Node(NodeId(0)))..=(key, Link::Caller(u64::MAX));
-        if self.fetches.range(all.clone()).next().is_none() {
-            return;
-        }
-        let reply = match self.holdings.held.get(&key).map(|held| held.item) {
-            Some(item) => self.holdings.body(key).map(|body| (Message::Fetched(item), body)),
-            None => Some((Message::Missing { key }, Bytes::new())),
-        };
-        if let Some((message, body)) = reply {
-            for (_, link) in self.fetches.extract_if(all, |_| true) {
-                self.up.send_with(link, message.clone(), body.clone());
-            }
-        }
     }
 
     /// Frees what the view has no more use for. Only when `all` is every block looked at.

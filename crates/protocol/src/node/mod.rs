@@ -5,10 +5,14 @@
 
 mod disk;
 mod effect;
+mod follow;
 mod forwards;
 mod holdings;
 mod ingress;
 mod kernels;
+mod memory;
+mod partners;
+mod reads;
 mod repair;
 mod report;
 mod results;
@@ -21,7 +25,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
-use retune_compiler::budget;
 
 use self::disk::Disk;
 pub use self::effect::*;
@@ -36,12 +39,12 @@ use self::serve::Demand;
 use self::snapshots::Snapshots;
 use self::tables::Tables;
 use self::work::{Tag, Work};
-use crate::block::{Hash, Key, Label, SourceId, checksum};
+use crate::block::{Key, Label, SourceId, checksum};
 use crate::outlook::{Build, Outlook};
 use crate::report::Meters;
 use crate::rounds::{Rounds, neighbours};
-use crate::uplink::{News, Uplink};
-use crate::view::{Profile, View};
+use crate::uplink::Uplink;
+use crate::view::Profile;
 use crate::{Link, Message, StateMachine, Time};
 
 pub struct Node {
@@ -138,35 +141,6 @@ impl Node {
         }
     }
 
-    fn was_read(&mut self, label: Label, bytes: Option<Bytes>) {
-        if self.holdings.was_read(label, bytes) {
-            tracing::warn!(key = ?label.key, "a block was damaged on disk, and will be fetched again");
-            self.repair.worry(label.key, self.up.now);
-            if !matches!(label.key, Key::Input { .. }) {
-                self.holdings.damaged.remove(&label.key);
-            }
-        }
-        self.stirred.insert(label.key);
-    }
-
-    /// Reading each chunk finds the damaged one, which is then fetched like any that is missing.
-    fn check_table(&mut self, hash: Hash) {
-        self.tables
-            .index
-            .chunks
-            .get(&hash)
-            .into_iter()
-            .flatten()
-            .for_each(|&label| self.holdings.read(label));
-    }
-
-    /// What the allowance leaves for blocks, tasks and results, after kernels and the process's own needs.
-    fn room(&self) -> usize {
-        let allowance = self.profile.memory_bytes as usize;
-        let kernels = self.kernels.resident_bytes + self.kernels.passing_bytes;
-        (budget(self.profile.memory_bytes) as usize).saturating_sub(kernels).max(allowance / 8)
-    }
-
     /// `sum` is the checksum of a body that came from elsewhere.
     fn dispatch(&mut self, link: Link, message: Message, body: Bytes, sum: Option<u32>) {
         let is_intact = |crc| sum.is_none_or(|sum| sum == crc);
@@ -211,86 +185,6 @@ impl Node {
         }
     }
 
-    fn digest(&mut self) {
-        self.is_unsettled = true;
-        while let Some(news) = self.up.news.pop_front() {
-            match &news {
-                News::View(old) => self.follow(old),
-                &News::Lost(node) => {
-                    self.repair.lost(node);
-                    self.forwards.lost(&mut self.up, node);
-                }
-                _ => {}
-            }
-            self.work.puller.hear(&mut self.up, &news);
-        }
-    }
-
-    fn follow(&mut self, old: &View) {
-        let view = self.up.view().clone();
-        let has_joined = self.up.me.is_none() && self.join();
-        if self.up.me.is_none() {
-            return;
-        }
-        let is_new_run = view.run_id() != old.run_id() || has_joined;
-        if is_new_run {
-            self.work.clear(&mut self.up);
-            self.fences.clear();
-            (self.results, self.snapshots, self.repair) = Default::default();
-        }
-        self.trim(is_new_run);
-        if is_new_run
-            || view.roster.changed != old.roster.changed
-            || view.placements.changed != old.placements.changed
-        {
-            self.repair.review(&self.up, &self.holdings);
-            self.work.forget_passed_over(&self.up);
-        }
-        if is_new_run || view.tables.changed != old.tables.changed {
-            self.tables.take_stock(&self.up, &self.holdings);
-        }
-        if let Some(run) = &self.up.outlook.run {
-            self.results.drop_before(&run.graph.first_needed(&run.floor));
-        }
-        if view.plans.changed != old.plans.changed {
-            self.greet_teammates();
-        }
-        let are_bounds_new =
-            view.plans.changed != old.plans.changed || view.sources.changed != old.sources.changed;
-        let mut orphans = self.work.revise(&mut self.up, are_bounds_new);
-        if is_new_run {
-            orphans.extend(self.demand.wants.keys());
-        }
-        self.reconsider(orphans);
-        self.snapshots.pull(&mut self.up, &mut self.work.puller, &self.holdings);
-    }
-
-    /// Opens the links that a proposed plan will need most, while the old plan still runs.
-    fn greet_teammates(&mut self) {
-        let (Some(proposed), Some(me)) = (self.up.view().plans.proposed.clone(), self.up.me) else { return };
-        for team in proposed.plan.pieces.iter().flat_map(|piece| piece.crew.teams()) {
-            let nodes = || team.shards.iter().flat_map(|shard| &shard.nodes).copied();
-            if nodes().any(|node| node == me) {
-                nodes().for_each(|node| self.up.watch(node));
-            }
-        }
-    }
-
-    /// Blocks from before the restart are looked at only now, with a view that is sure to be fresh.
-    fn join(&mut self) -> bool {
-        let view = self.up.view();
-        let me =
-            view.roster.find(&self.profile.name).filter(|&me| view.roster.0[me.0 as usize].boot == self.boot);
-        for label in me.map_or(Vec::new(), |_| std::mem::take(&mut self.chores.recovered)) {
-            match view.run_id() == Some(label.run) {
-                true => self.holdings.recover(label),
-                false => self.holdings.out.push_back(Effect::Free(label)),
-            }
-        }
-        self.up.me = me;
-        me.is_some()
-    }
-
     fn settle(&mut self) {
         loop {
             while let Some((link, message, body)) = self.up.loopback.pop_front() {
@@ -314,10 +208,10 @@ impl Node {
                 self.tables.fetch(&mut self.up, &self.holdings);
             }
             self.work.share_out(&mut self.up, &self.holdings, &self.demand);
-            let budget = self.room() * 2 / 5;
-            self.work.admit(&mut self.up, budget);
+            let room = self.room_for_tasks();
+            self.work.admit(&mut self.up, room);
             if self.up.loopback.is_empty() {
-                self.work.start(&mut self.up, &self.tables, budget);
+                self.work.start(&mut self.up, &self.tables, room);
             }
             if self.up.loopback.is_empty() {
                 break;
@@ -332,32 +226,6 @@ impl Node {
         }
         if !self.is_idle() {
             self.up.wake();
-        }
-    }
-
-    /// Blocks stay in memory with whatever tasks and results leave of the budget.
-    fn keep_to_budget(&mut self) {
-        let (room, busy) = (self.room(), self.work.bytes() + self.holdings.writing_bytes);
-        // Results keep a tenth, unless the oldest tasks of several plans, which are always admitted, need that too.
-        self.results.shrink(
-            (room + room / 10)
-                .saturating_sub(busy)
-                .min(room.saturating_sub(busy).clamp(room / 10, room * 3 / 10)),
-        );
-        for frame in self.work.take_spent_frames() {
-            self.holdings.uncache_frames(frame..frame + 1);
-        }
-        let spoken_for = self.work.bytes() + self.results.bytes() + self.holdings.writing_bytes;
-        if spoken_for + self.holdings.cached_bytes > self.room() {
-            let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
-            let counted_twice: usize =
-                frames.into_iter().map(|frame| self.holdings.cached_plain_in(frame)).sum();
-            let frame = self.up.outlook.run.as_ref().map_or(1, |run| run.graph.frame);
-            let cold = self.work.oldest().map_or(0, |start| (start.0 / frame).saturating_sub(1));
-            self.holdings.shrink_cache(
-                (self.room() + counted_twice.min(self.work.bytes())).saturating_sub(spoken_for),
-                cold,
-            );
         }
     }
 

@@ -54,12 +54,8 @@ fn frame(key: Key) -> Option<u64> {
     if let Key::Input { frame, .. } = key { Some(frame) } else { None }
 }
 
-fn live_partner(up: &Uplink, held: &Held) -> Option<NodeId> {
-    held.partner.filter(|&partner| up.view().roster.vouches_for(partner)).map(|partner| partner.node)
-}
-
 fn is_safe(up: &Uplink, held: &Held, candidates: &[NodeId]) -> bool {
-    live_partner(up, held).is_some_and(|partner| candidates.contains(&partner))
+    held.live_partner(up).is_some_and(|partner| candidates.contains(&partner))
 }
 
 /// Whether nobody can compute from the block until it is repaired.
@@ -192,7 +188,7 @@ impl Repair {
     fn destination(&self, up: &Uplink, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
         let is_willing = |node: &NodeId| self.shunned_until.get(node).is_none_or(|&until| up.now >= until);
         let mut willing = lacking.iter().copied().filter(is_willing);
-        match live_partner(up, held) {
+        match held.live_partner(up) {
             // Two holders that both hand over choose different candidates.
             Some(partner) => willing.take(1 + usize::from(Some(partner) < up.me)).last(),
             // A second copy in the wrong place is far better than none.
@@ -286,12 +282,12 @@ impl Repair {
         let worried = || self.worries.keys().filter_map(|key| holdings.held.get(key));
         // A copy that waits for room on a candidate is in the wrong place, but it is a second copy.
         let serves = |node: Option<NodeId>| node.is_some_and(|node| up.view().roster.serves(node));
-        let is_double = |held: &Held| serves(up.me) && serves(live_partner(up, held));
+        let is_double = |held: &Held| serves(up.me) && serves(held.live_partner(up));
         if holdings.damaged.is_empty() && worried().all(|held| held.arrived >= roster || is_double(held)) {
             self.repaired = roster;
         }
         let is_overdue = |held: &&Held| held.item.settled > 0 || held.arrived < roster;
-        let singles = worried().filter(is_overdue).filter(|held| live_partner(up, held).is_none()).count();
+        let singles = worried().filter(is_overdue).filter(|held| held.live_partner(up).is_none()).count();
         (self.repaired, (singles + holdings.damaged.len()) as u64)
     }
 }

@@ -96,11 +96,4 @@ impl Node {
             self.out.push_back(Effect::Remember(Memo { head }));
         }
     }
-
-    /// Input that is kept beyond the floor need not be in memory.
-    fn cool(&mut self) {
-        if let Some(run) = &self.up.outlook.run {
-            self.holdings.uncache_frames(0..(run.bounds.floor.0 / run.graph.frame).saturating_sub(2));
-        }
-    }
 }

@@ -175,8 +175,7 @@ impl Node {
             }
             Key::Table { .. } => return,
         };
-        let partner =
-            held.partner.filter(|&partner| view.roster.vouches_for(partner)).map(|partner| partner.node);
+        let partner = held.live_partner(&self.up);
         let is_ours = |want: &Want| {
             usable.contains(&want.name) && partner.is_none_or(|node| !want.ahead.contains(&node))
         };

@@ -6,6 +6,8 @@
 mod copies;
 mod draft;
 mod load;
+mod mark;
+mod opening;
 mod strain;
 mod survey;
 mod writer;
@@ -16,15 +18,14 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 pub use self::draft::Draft;
-use self::survey::Survey;
-use self::writer::{Identity, Writer};
+use self::mark::Mark;
+use self::opening::Phase;
+use self::writer::Writer;
 use crate::block::{Key, Refusal};
 use crate::client::Client;
-use crate::failure::{Failure, check_run, find_endpoint};
-use crate::frames::{input_width, source_token_bytes};
+use crate::failure::{Failure, check_run};
 use crate::outlook::{Build, Outlook};
 use crate::report::{ClientReport, SourceReport};
-use crate::request::{Reply, Request};
 use crate::rounds::Rounds;
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
@@ -53,24 +54,6 @@ pub struct Source {
     /// Whether anything has happened that could let it go on.
     stirred: bool,
     failure: Option<Failure>,
-}
-
-enum Phase {
-    Opening(Option<u64>),
-    Surveying(Identity, Survey),
-    Adopting(u64, Box<Writer>),
-    Writing(Box<Writer>),
-}
-
-enum Mark {
-    Done,
-    Wanted {
-        note: String,
-        end: bool,
-    },
-    Requested(u64),
-    /// It is about to be refused. Output waits for every source, so it first says that it got as far as the end.
-    Parting,
 }
 
 impl Source {
@@ -184,55 +167,9 @@ impl Source {
 
     fn advance(&mut self) -> Result<(), Failure> {
         let Some(run) = check_run(&self.up, &mut self.run)? else { return Ok(()) };
-        let up = &mut self.up;
-        let graph = up.outlook.run.as_ref().expect("the run was checked").graph.clone();
-        let reply = |up: &mut Uplink, id| up.reply(id).transpose().map_err(Failure::Refused);
-        if let Phase::Opening(request) = &mut self.phase {
-            let input = find_endpoint("input", &graph.inputs, &self.input)?;
-            let (range, nonce) =
-                (self.range.clone().unwrap_or(0..input_width(&graph, input)), up.dice.roll());
-            let id = *request.get_or_insert_with(|| up.request(Request::Open { run, input, range, nonce }));
-            let Some(Reply::Opened { source, incarnation }) = reply(up, id)? else { return Ok(()) };
-            let unknown =
-                || Failure::Refused("the controller opened a source that is not in its view".into());
-            let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
-            let id = Identity { run, graph, input, source, incarnation, token_bytes, packing: self.packing };
-            self.phase = Phase::Surveying(id, Survey::default());
-        }
-        let id = match &self.phase {
-            Phase::Opening(_) => return Ok(()),
-            Phase::Surveying(id, _) => id,
-            Phase::Adopting(_, writer) | Phase::Writing(writer) => &writer.id,
-        };
-        let (source, incarnation) = (id.source, id.incarnation);
-        let entry = &up.view().sources[source];
-        let (is_first, end) = (entry.adoptions.is_empty(), entry.end);
-        if entry.incarnation != incarnation {
-            return Err(Failure::Fenced);
-        }
-        if let Phase::Surveying(id, survey) = &mut self.phase {
-            let found = if is_first {
-                Some(Default::default())
-            } else {
-                survey.advance(up, run, source, incarnation)
-            };
-            // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
-            let is_current = up.view().marks.first_frame >= survey.first_frame;
-            let Some(found) = found.filter(|_| is_current) else { return Ok(()) };
-            let (writer, from) = Writer::new(id.clone(), found, up.view())?;
-            self.phase = Phase::Adopting(
-                up.request(Request::Adopt { run, source, incarnation, from }),
-                Box::new(writer),
-            );
-        }
-        if let Phase::Adopting(request, _) = self.phase
-            && reply(up, request)?.is_some()
-            && let Phase::Adopting(_, writer) = std::mem::replace(&mut self.phase, Phase::Opening(None))
-        {
-            self.phase = Phase::Writing(writer);
-        }
-        let Phase::Writing(writer) = &mut self.phase else { return Ok(()) };
-        if let Some(end) = end.filter(|&end| writer.cursor > end) {
+        self.take_over(run)?;
+        let (up, Phase::Writing(writer)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
+        if let Some(end) = up.view().sources[writer.id.source].end.filter(|&end| writer.cursor > end) {
             return Err(Failure::Refused(format!("the stream was closed after {end} tokens")));
         }
         writer.advance(up)?;
@@ -241,43 +178,7 @@ impl Source {
             self.phase = Phase::Opening(None);
             return Ok(());
         }
-        let marks = &up.view().marks;
-        let is_at_limit = writer.settled >= writer.id.graph.input_before(writer.id.input, marks.limit);
-        if let Some(fault) = marks.fault.as_ref().filter(|_| is_at_limit) {
-            return Err(Failure::Halted(fault.clone()));
-        }
-        // The limit follows the floor, which may never pass the end.
-        let end = up.view().input_end(writer.id.input);
-        let is_cut_short = is_at_limit && (end..writer.cursor).contains(&writer.settled);
-        let entry = &up.view().sources[source];
-        if is_cut_short && entry.acknowledged >= end {
-            return Err(Failure::Ended { end });
-        }
-        match &self.mark {
-            Mark::Done | Mark::Wanted { .. } if is_cut_short => {
-                let note = entry.note.clone();
-                up.request(Request::Mark { run, source, incarnation, acknowledged: end, note, end: false });
-                self.mark = Mark::Parting;
-            }
-            Mark::Wanted { note, end }
-                if writer.checked == writer.cursor && writer.settled >= writer.cursor.max(writer.extent) =>
-            {
-                let (acknowledged, note, end) = (writer.settled, note.clone(), *end);
-                self.mark = Mark::Requested(up.request(Request::Mark {
-                    run,
-                    source,
-                    incarnation,
-                    acknowledged,
-                    note,
-                    end,
-                }));
-            }
-            &Mark::Requested(id) if reply(up, id)?.is_some() => {
-                (self.mark, self.stirred) = (Mark::Done, is_cut_short)
-            }
-            _ => {}
-        }
-        Ok(())
+        self.leave_mark()
     }
 }
 

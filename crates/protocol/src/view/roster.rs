@@ -1,5 +1,7 @@
 //! The nodes of a cluster, and how far each is believed.
 
+use std::ops::{Index, IndexMut};
+
 use retune_compiler::NodeId;
 use retune_graph::Position;
 use serde::{Deserialize, Serialize};
@@ -59,6 +61,20 @@ impl Member {
 /// Indexed by [`NodeId`]. A name keeps its number for ever.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster(pub Vec<Member>);
+
+impl Index<NodeId> for Roster {
+    type Output = Member;
+
+    fn index(&self, node: NodeId) -> &Member {
+        &self.0[node.0 as usize]
+    }
+}
+
+impl IndexMut<NodeId> for Roster {
+    fn index_mut(&mut self, node: NodeId) -> &mut Member {
+        &mut self.0[node.0 as usize]
+    }
+}
 
 impl Roster {
     pub fn get(&self, node: NodeId) -> Option<&Member> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use retune_protocol::Time;
 use retune_protocol::view::View;
 
+use super::trace::BriefView;
 use super::{Event, Host, World};
 use crate::chance::ms;
 use crate::process::{Input, Pid};
@@ -113,7 +114,7 @@ impl World {
         take!(roster run plans tables marks);
 
         let plans = view.plans.clone();
-        self.trace(commit.pid, format_args!("committed {}", super::BriefView(&self.control.records.view)));
+        self.trace(commit.pid, format_args!("committed {}", BriefView(&self.control.records.view)));
         let epochs = |plans: &retune_protocol::view::Plans| {
             (plans.proposed.as_ref().map(|entry| entry.epoch), plans.log.last().map(|entry| entry.epoch))
         };

@@ -4,13 +4,12 @@ mod agenda;
 mod control;
 mod disk;
 mod network;
+mod trace;
 
-use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use retune_protocol::view::View;
-use retune_protocol::{Message, Time};
+use retune_protocol::Time;
 
 use self::agenda::Agenda;
 pub use self::control::{Commit, ControlStore};
@@ -160,48 +159,5 @@ impl World {
 
     pub fn now(&self) -> Time {
         self.agenda.now
-    }
-
-    pub fn trace(&self, pid: Pid, what: fmt::Arguments) {
-        self.note(format_args!("{:?}#{pid} {what}", self.processes[pid].seat));
-    }
-
-    pub fn note(&self, what: fmt::Arguments) {
-        if self.is_traced {
-            // One write for each line, as standard error has no buffer.
-            let line = format!("{:10.6} {what}\n", self.agenda.now.as_secs_f64());
-            eprint!("{line}");
-        }
-    }
-}
-
-/// A message, short enough for one line of a trace.
-struct Brief<'a>(&'a Message);
-
-impl fmt::Display for Brief<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.0 {
-            Message::Update(update) => write!(f, "Update {}..{}", update.since, update.head.version),
-            other => write!(f, "{:.3000}", format!("{other:?}")),
-        }
-    }
-}
-
-struct BriefView<'a>(&'a View);
-
-impl fmt::Display for BriefView<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let view = self.0;
-        let log: Vec<_> = view.plans.log.iter().map(|entry| (entry.epoch, entry.cut.0)).collect();
-        write!(f, "{}: log {log:?} {:?}", view.version(), *view.marks)?;
-        if let Some(entry) = view.plans.proposed.as_ref().filter(|_| view.plans.changed == view.version()) {
-            write!(f, " proposed {entry:?}")?;
-        }
-        if view.roster.changed == view.version() {
-            let states =
-                view.roster.0.iter().map(|member| (&member.profile.name, member.state, member.doubt));
-            write!(f, " roster {:?}", states.collect::<Vec<_>>())?;
-        }
-        Ok(())
     }
 }

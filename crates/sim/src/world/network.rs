@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_protocol::{Link, Message, Net, Time};
 
+use super::trace::Brief;
 use super::{Event, World};
 use crate::chance::ms;
 use crate::observer::Promise;
@@ -121,7 +122,7 @@ impl World {
             self.observer
                 .violate(Promise::Conduct, format!("a client sent {message:?}, which it has no right to"));
         }
-        self.trace(pid, format_args!("-> {:?} {}", self.network.ends[end ^ 1].host, super::Brief(&message)));
+        self.trace(pid, format_args!("-> {:?} {}", self.network.ends[end ^ 1].host, Brief(&message)));
         self.tally.digest = (self.tally.digest ^ self.agenda.now.as_nanos() as u64 ^ (end as u64) << 40)
             .wrapping_mul(0x100_0000_01b3);
         // Encoding is too slow to do always. Copying the body is what lets the sender's memory be counted.
@@ -135,7 +136,7 @@ impl World {
         if !matches!(self.network.ends[end ^ 1].host, Host::Client(_))
             && let Some(garbled) = self.garble(&message)
         {
-            self.trace(pid, format_args!("   and garbled {}", super::Brief(&garbled)));
+            self.trace(pid, format_args!("   and garbled {}", Brief(&garbled)));
             self.transmit(end ^ 1, Packet::Message(garbled, body.clone()));
         }
         self.transmit(end ^ 1, Packet::Message(message, body));

@@ -1,0 +1,54 @@
+//! How a node's one allowance of memory is shared among kernels, tasks, results and blocks.
+
+use std::collections::BTreeSet;
+
+use retune_compiler::budget;
+
+use super::Node;
+
+impl Node {
+    /// The part of the room that admitted tasks may fill.
+    pub(super) fn room_for_tasks(&self) -> usize {
+        self.room() * 2 / 5
+    }
+
+    /// What the allowance leaves for blocks, tasks and results, after kernels and the process's own needs.
+    pub(super) fn room(&self) -> usize {
+        let allowance = self.profile.memory_bytes as usize;
+        let kernels = self.kernels.resident_bytes + self.kernels.passing_bytes;
+        (budget(self.profile.memory_bytes) as usize).saturating_sub(kernels).max(allowance / 8)
+    }
+
+    /// Blocks stay in memory with whatever tasks and results leave of the budget.
+    pub(super) fn keep_to_budget(&mut self) {
+        let (room, busy) = (self.room(), self.work.bytes() + self.holdings.writing_bytes);
+        // Results keep a tenth, unless the oldest tasks of several plans, which are always admitted, need that too.
+        self.results.shrink(
+            (room + room / 10)
+                .saturating_sub(busy)
+                .min(room.saturating_sub(busy).clamp(room / 10, room * 3 / 10)),
+        );
+        for frame in self.work.take_spent_frames() {
+            self.holdings.uncache_frames(frame..frame + 1);
+        }
+        let spoken_for = self.work.bytes() + self.results.bytes() + self.holdings.writing_bytes;
+        if spoken_for + self.holdings.cached_bytes > self.room() {
+            let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
+            let counted_twice: usize =
+                frames.into_iter().map(|frame| self.holdings.cached_plain_in(frame)).sum();
+            let frame = self.up.outlook.run.as_ref().map_or(1, |run| run.graph.frame);
+            let cold = self.work.oldest().map_or(0, |start| (start.0 / frame).saturating_sub(1));
+            self.holdings.shrink_cache(
+                (self.room() + counted_twice.min(self.work.bytes())).saturating_sub(spoken_for),
+                cold,
+            );
+        }
+    }
+
+    /// Input that is kept beyond the floor need not be in memory.
+    pub(super) fn cool(&mut self) {
+        if let Some(run) = &self.up.outlook.run {
+            self.holdings.uncache_frames(0..(run.bounds.floor.0 / run.graph.frame).saturating_sub(2));
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! How far a source has got, made durable at the controller: when its caller asks, and before it is refused.
+
+use super::Source;
+use super::opening::Phase;
+use super::writer::Identity;
+use crate::failure::{Failure, granted};
+use crate::request::Request;
+
+pub(super) enum Mark {
+    Done,
+    Wanted {
+        note: String,
+        end: bool,
+    },
+    Requested(u64),
+    /// It is about to be refused. Output waits for every source, so it first says that it got as far as the end.
+    Parting,
+}
+
+impl Source {
+    /// Fails if the source is held at a limit that will never rise.
+    pub(super) fn leave_mark(&mut self) -> Result<(), Failure> {
+        let (up, Phase::Writing(writer)) = (&mut self.up, &self.phase) else { return Ok(()) };
+        let Identity { run, source, incarnation, input, .. } = writer.id;
+        let marks = &up.view().marks;
+        let is_at_limit = writer.settled >= writer.id.graph.input_before(input, marks.limit);
+        if let Some(fault) = marks.fault.as_ref().filter(|_| is_at_limit) {
+            return Err(Failure::Halted(fault.clone()));
+        }
+        // The limit follows the floor, which may never pass the end.
+        let (end, entry) = (up.view().input_end(input), &up.view().sources[source]);
+        let is_cut_short = is_at_limit && (end..writer.cursor).contains(&writer.settled);
+        if is_cut_short && entry.acknowledged >= end {
+            return Err(Failure::Ended { end });
+        }
+        let is_acknowledged =
+            writer.checked == writer.cursor && writer.settled >= writer.cursor.max(writer.extent);
+        let mark =
+            |acknowledged, note, end| Request::Mark { run, source, incarnation, acknowledged, note, end };
+        match &self.mark {
+            Mark::Done | Mark::Wanted { .. } if is_cut_short => {
+                up.request(mark(end, entry.note.clone(), false));
+                self.mark = Mark::Parting;
+            }
+            Mark::Wanted { note, end } if is_acknowledged => {
+                self.mark = Mark::Requested(up.request(mark(writer.settled, note.clone(), *end)));
+            }
+            &Mark::Requested(id) if granted(up, id)?.is_some() => {
+                (self.mark, self.stirred) = (Mark::Done, is_cut_short)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! How an incarnation comes to write: it gets a number, surveys what earlier ones left, and adopts that.
+
+use super::Source;
+use super::survey::Survey;
+use super::writer::{Identity, Writer};
+use crate::failure::{Failure, find_endpoint, granted};
+use crate::frames::{input_width, source_token_bytes};
+use crate::request::{Reply, Request};
+use crate::view::RunId;
+
+/// The numbers are those of requests to the controller.
+pub(super) enum Phase {
+    Opening(Option<u64>),
+    Surveying(Identity, Survey),
+    Adopting(u64, Box<Writer>),
+    Writing(Box<Writer>),
+}
+
+impl Source {
+    /// Goes through as many phases as it can. In any of them, it fails once a later incarnation has begun.
+    pub(super) fn take_over(&mut self, run: RunId) -> Result<(), Failure> {
+        self.open(run)?;
+        let id = match &self.phase {
+            Phase::Opening(_) => return Ok(()),
+            Phase::Surveying(id, _) => id,
+            Phase::Adopting(_, writer) | Phase::Writing(writer) => &writer.id,
+        };
+        if self.up.view().sources[id.source].incarnation != id.incarnation {
+            return Err(Failure::Fenced);
+        }
+        self.survey()?;
+        if let Phase::Adopting(request, _) = self.phase
+            && granted(&mut self.up, request)?.is_some()
+            && let Phase::Adopting(_, writer) = std::mem::replace(&mut self.phase, Phase::Opening(None))
+        {
+            self.phase = Phase::Writing(writer);
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, run: RunId) -> Result<(), Failure> {
+        let (up, Phase::Opening(request)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
+        let graph = up.outlook.run.as_ref().expect("the run was checked").graph.clone();
+        let input = find_endpoint("input", &graph.inputs, &self.input)?;
+        let (range, nonce) = (self.range.clone().unwrap_or(0..input_width(&graph, input)), up.dice.roll());
+        let id = *request.get_or_insert_with(|| up.request(Request::Open { run, input, range, nonce }));
+        let Some(Reply::Opened { source, incarnation }) = granted(up, id)? else { return Ok(()) };
+        let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());
+        let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
+        let id = Identity { run, graph, input, source, incarnation, token_bytes, packing: self.packing };
+        self.phase = Phase::Surveying(id, Survey::default());
+        Ok(())
+    }
+
+    fn survey(&mut self) -> Result<(), Failure> {
+        let (up, Phase::Surveying(id, survey)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
+        let Identity { run, source, incarnation, .. } = *id;
+        let is_first = up.view().sources[source].adoptions.is_empty();
+        let found =
+            if is_first { Some(Default::default()) } else { survey.advance(up, run, source, incarnation) };
+        // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
+        let is_current = up.view().marks.first_frame >= survey.first_frame;
+        let Some(found) = found.filter(|_| is_current) else { return Ok(()) };
+        let (writer, from) = Writer::new(id.clone(), found, up.view())?;
+        let request = up.request(Request::Adopt { run, source, incarnation, from });
+        self.phase = Phase::Adopting(request, Box::new(writer));
+        Ok(())
+    }
+}

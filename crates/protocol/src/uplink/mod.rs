@@ -1,0 +1,191 @@
+//! What nodes and clients have in common: a link to the controller, a view kept fresh, and peers.
+
+mod controller;
+mod peers;
+mod views;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+
+use self::controller::ControllerLink;
+use self::peers::{Chore, Peers};
+use self::views::{OTHER_VIEW, Rumour};
+use crate::dice::Dice;
+use crate::machine::ms;
+use crate::outlook::{Build, Outlook, Running};
+use crate::view::{Head, View};
+use crate::{Link, Message, Net, Time};
+
+/// The link on which a node hears itself, so that local and remote work take the same path.
+pub(crate) const MYSELF: Link = Link::Caller(u64::MAX);
+
+const TICK: Duration = ms(20);
+
+pub(crate) enum News {
+    /// With the view before.
+    View(View),
+    /// All that was asked of it is forgotten.
+    Lost(NodeId),
+    Back(NodeId),
+    Silent(NodeId),
+}
+
+pub(crate) struct Uplink {
+    pub now: Time,
+    pub outlook: Outlook,
+    pub peers: Peers,
+    pub dice: Dice,
+    /// Set on a node once it has joined.
+    pub me: Option<NodeId>,
+    pub out: VecDeque<Net>,
+    pub loopback: VecDeque<(Link, Message, Bytes)>,
+    pub news: VecDeque<News>,
+    /// The newest head that was ever believed, on disk or in memory.
+    pub head: Head,
+    pub refusal: Option<&'static str>,
+    controller: ControllerLink,
+    rumour: Option<Rumour>,
+    next_tick: Time,
+}
+
+impl Uplink {
+    pub fn new(build: Build, seed: u64) -> Uplink {
+        Uplink {
+            now: Time::ZERO,
+            outlook: Outlook::new(View::default(), build),
+            peers: Peers::default(),
+            dice: Dice(seed),
+            me: None,
+            out: VecDeque::new(),
+            loopback: VecDeque::new(),
+            news: VecDeque::new(),
+            head: Head::default(),
+            refusal: None,
+            controller: ControllerLink::default(),
+            rumour: None,
+            next_tick: Time::ZERO,
+        }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.outlook.view
+    }
+
+    pub fn address(&self, node: NodeId) -> Option<&str> {
+        self.view().roster.get(node).map(|member| member.profile.address.as_str())
+    }
+
+    pub fn advance(&mut self, now: Time) {
+        self.now = self.now.max(now);
+    }
+
+    pub fn send(&mut self, link: Link, message: Message) {
+        self.send_with(link, message, Bytes::new());
+    }
+
+    /// Nothing goes to a node whose link is lost, until [`News::Back`].
+    pub fn send_with(&mut self, link: Link, message: Message, body: Bytes) {
+        match (link, self.me) {
+            (MYSELF, Some(me)) => self.loopback.push_back((Link::Node(me), message, body)),
+            (Link::Node(node), Some(me)) if node == me => self.loopback.push_back((MYSELF, message, body)),
+            (Link::Node(node), _) if self.peers.is_lost(node) => {}
+            _ => self.out.push_back(Net::Send { link, message, body }),
+        }
+    }
+
+    /// Says that we are waiting on `node`, so that its silence will be noticed.
+    pub fn watch(&mut self, node: NodeId) {
+        if self.me != Some(node) && self.peers.watch(self.now, node) {
+            self.ping(node);
+        }
+    }
+
+    fn ping(&mut self, node: NodeId) {
+        let message = Message::Ping { version: self.view().version() };
+        self.out.push_back(Net::Send { link: Link::Node(node), message, body: Bytes::new() });
+    }
+
+    /// Returns the message unless it was the uplink's own business.
+    pub fn receive(&mut self, now: Time, link: Link, message: Message) -> Option<Message> {
+        self.advance(now);
+        match link {
+            Link::Node(node) if self.me != Some(node) && self.peers.heard(self.now, node) => {
+                self.news.push_back(News::Back(node));
+            }
+            Link::Controller => self.controller.hear(self.now),
+            _ => {}
+        }
+        match message {
+            Message::Ping { version } => {
+                self.hear_of(link, version, OTHER_VIEW);
+                self.send(link, Message::Pong { version: self.view().version() });
+            }
+            Message::Pong { version } => self.hear_of(link, version, OTHER_VIEW),
+            Message::Tell { have } if have.version < self.view().version() => {
+                self.send(link, Message::Update(Box::new(self.view().update_for(have))));
+            }
+            Message::Tell { .. } => {}
+            Message::Update(update) => self.update(link, *update),
+            Message::Reply { id, reply } if link == Link::Controller => self.controller.replied(id, *reply),
+            other => return Some(other),
+        }
+        None
+    }
+
+    pub fn lost(&mut self, now: Time, link: Link) {
+        self.advance(now);
+        match link {
+            Link::Node(node) => {
+                self.peers.lose(self.now, node);
+                self.news.push_back(News::Lost(node));
+            }
+            Link::Controller => self.controller.lose(self.now),
+            Link::Caller(_) => {}
+        }
+    }
+
+    fn hang_up(&mut self, link: Link) {
+        self.out.push_back(Net::Close(link));
+        self.lost(self.now, link);
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.advance(now);
+        let lull = self.now.saturating_sub(self.next_tick + TICK);
+        self.next_tick = self.now + TICK;
+        let roster = &self.outlook.view.roster;
+        for chore in self.peers.tick(self.now, lull, |node| roster.is_alive(node)) {
+            match chore {
+                Chore::Ping(node) => self.ping(node),
+                Chore::HangUp(node) => self.hang_up(Link::Node(node)),
+                Chore::FellSilent(node) => self.news.push_back(News::Silent(node)),
+            }
+        }
+        if self.controller.tick(self.now, lull) {
+            self.hang_up(Link::Controller);
+        }
+        self.chase_rumour();
+    }
+
+    pub fn next_tick(&self) -> Time {
+        self.next_tick
+    }
+
+    /// Puts the next tick off until the next beat, for a machine with nothing to do.
+    pub fn doze(&mut self) {
+        self.next_tick = self.next_tick.max(self.controller.next_beat);
+    }
+
+    pub fn wake(&mut self) {
+        self.next_tick = self.next_tick.min(self.now + TICK);
+    }
+
+    /// Whether some source is known to be still at work on the frame.
+    pub fn is_arriving(&self, frame: u64) -> bool {
+        let is_ahead = |run: &Running| (frame + 1) * run.graph.frame > self.view().marks.ingested.0;
+        self.has_controller() && self.outlook.run.as_ref().is_some_and(is_ahead)
+    }
+}
