@@ -1,4 +1,4 @@
-//! Why a source or a consumer cannot go on. Anything that can pass by itself is waited out instead.
+//! Why a client cannot go on. Anything that can pass by itself is waited out instead.
 
 use retune_graph::Fault;
 

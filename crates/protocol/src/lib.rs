@@ -1,6 +1,6 @@
 //! The cluster's protocols, as state machines without I/O: events in, effects out.
 //!
-//! There are six machines: [`node::Node`], [`controller::Controller`], and for clients [`Source`],
+//! There are six: [`node::Node`], [`controller::Controller`], and for clients [`Source`],
 //! [`Consumer`], [`Operator`] and [`Retriever`]. Shells, real or simulated, drive them through [`StateMachine`].
 
 mod awaited;

@@ -2,6 +2,9 @@
 //!
 //! Messages and disk or worker events only record what happened. All decisions follow in `settle`, once for
 //! each batch, so that a burst of events costs little more than one.
+//!
+//! Blocks come in by `ingress`, rest in `holdings`, and are kept double by `repair`. Requests come in by `serve`,
+//! and become tasks in `work`.
 
 mod disk;
 mod effect;
