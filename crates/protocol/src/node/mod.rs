@@ -6,7 +6,7 @@
 //! Blocks come in by `ingress`, rest in `holdings`, and are kept double by `repair`. Requests come in by `serve`,
 //! and become tasks in `work`.
 
-mod disk;
+mod disk_health;
 mod effect;
 mod follow;
 mod forwards;
@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
-use self::disk::Disk;
+use self::disk_health::DiskHealth;
 pub use self::effect::*;
 use self::forwards::Forwards;
 use self::holdings::Holdings;
@@ -73,7 +73,7 @@ pub struct Node {
     chores: report::Chores,
     rounds: Rounds,
     meters: Meters,
-    disk: Disk,
+    disk: DiskHealth,
     out: VecDeque<Effect>,
 }
 
@@ -102,7 +102,7 @@ impl Node {
             is_unsettled: false,
             rounds: Rounds::default(),
             meters: Meters::default(),
-            disk: Disk::default(),
+            disk: DiskHealth::default(),
             out: VecDeque::new(),
         }
     }

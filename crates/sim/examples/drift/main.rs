@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use retune_harness::scenario::Scenario;
 use retune_protocol::view::Forwarding;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Figures};
 
 #[derive(Parser)]
 pub struct Options {
@@ -71,19 +71,27 @@ fn main() -> anyhow::Result<()> {
     }
     let lines = options.rates.par_iter().map(|&rate| {
         let seeds = (options.first_seed..options.first_seed + options.seeds).into_par_iter();
-        let trials: Vec<_> = seeds.map(|seed| Cluster::new(&scenario, &options, rate * 1e9, seed).run()).collect();
-        let mean = |figure: fn(&cluster::Figures) -> f64| trials.iter().map(figure).sum::<f64>() / trials.len() as f64;
-        let delays: Vec<_> = trials.iter().map(|trial| format!("{:5.2}", trial.p99)).collect();
-        format!(
-            "{rate:.2} GB/s: {:.2} delivered, {} held; p99 {}, mean {:.2}; p50 {:.2}, {:.2} network bytes, {:.1}% repeated, {:.1} switches",
-            mean(|trial| trial.delivered / 1e9), trials.iter().filter(|trial| trial.p99 <= 2.0 && trial.slowest_receipt <= 2.0).count(),
-            delays.join(" "), mean(|trial| trial.p99),
-            mean(|trial| trial.p50),
-            mean(|trial| trial.network),
-            mean(|trial| trial.repeated * 100.0),
-            mean(|trial| trial.switches),
-        )
+        let trials: Vec<_> =
+            seeds.map(|seed| Cluster::new(&scenario, &options, rate * 1e9, seed).run()).collect();
+        summary(rate, &trials)
     });
     lines.collect::<Vec<_>>().iter().for_each(|line| println!("{line}"));
     Ok(())
+}
+
+fn summary(rate: f64, trials: &[Figures]) -> String {
+    let mean = |figure: fn(&Figures) -> f64| trials.iter().map(figure).sum::<f64>() / trials.len() as f64;
+    let held = trials.iter().filter(|trial| trial.p99 <= 2.0 && trial.slowest_receipt <= 2.0).count();
+    let delays: Vec<_> = trials.iter().map(|trial| format!("{:5.2}", trial.p99)).collect();
+    format!(
+        "{rate:.2} GB/s: {:.2} delivered, {held} held; p99 {}, mean {:.2}; p50 {:.2}, \
+         {:.2} network bytes, {:.1}% repeated, {:.1} switches",
+        mean(|trial| trial.delivered / 1e9),
+        delays.join(" "),
+        mean(|trial| trial.p99),
+        mean(|trial| trial.p50),
+        mean(|trial| trial.network),
+        mean(|trial| trial.repeated * 100.0),
+        mean(|trial| trial.switches),
+    )
 }

@@ -5,7 +5,7 @@ use super::product::{Wide, height};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
 use super::voltages::Voltages;
-use super::weights::{Geometry, Plane, Survey, Weights};
+use super::weights::{Appraisal, Geometry, Plane, Weights};
 use super::{Abandoned, Poll};
 use crate::chain::Complex;
 
@@ -13,12 +13,18 @@ use crate::chain::Complex;
 pub type Sums<'a, S> = [&'a mut [Wide<S>]; 3];
 
 pub trait Multiplier<'a, S: Simd> {
-    type Survey: Survey<S>;
+    type Appraisal: Appraisal<S>;
 
     fn new(simd: S, geometry: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self;
 
     /// Turns to the first `tiles` of a channel's voltages, and says how many steps a prefetch takes for a panel.
-    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, survey: &Self::Survey) -> usize;
+    fn load(
+        &mut self,
+        voltages: &Voltages<S>,
+        channel: usize,
+        tiles: usize,
+        appraisal: &Self::Appraisal,
+    ) -> usize;
 
     fn multiply(&mut self, weights: &Complex<Plane<S>>, sums: Sums<S>, prefetch: &mut Prefetch);
 }
@@ -50,7 +56,7 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
     /// Hands `sink` the beams of the first `spectra` of `voltages`.
     pub fn run(
         &mut self,
-        weights: &Weights<S, M::Survey>,
+        weights: &Weights<S, M::Appraisal>,
         voltages: &Voltages<S>,
         spectra: usize,
         sink: &mut impl BeamSink<S>,
@@ -61,7 +67,8 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
         let mut prefetch = Prefetch::default();
         for channel in 0..weights.channels() {
             poll.check()?;
-            let steps = self.panels * self.multiplier.load(voltages, channel, tiles, weights.survey(channel));
+            let steps =
+                self.panels * self.multiplier.load(voltages, channel, tiles, weights.appraisal(channel));
             prefetch.plan(steps, |prefetch| {
                 if channel + 1 < weights.channels() {
                     voltages.prefetch(tiles, channel + 1, prefetch);

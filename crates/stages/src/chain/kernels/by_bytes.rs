@@ -34,7 +34,7 @@ pub struct ByBytes<'a, S: Simd> {
 }
 
 impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
-    type Survey = SumsFit;
+    type Appraisal = SumsFit;
 
     fn new(simd: S, Geometry { quads, .. }: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByBytes {

@@ -58,7 +58,7 @@ pub struct ByHalves<'a, S: Simd> {
 }
 
 impl<'a, S: Simd> Multiplier<'a, S> for ByHalves<'a, S> {
-    type Survey = ();
+    type Appraisal = ();
 
     fn new(simd: S, Geometry { quads, .. }: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByHalves {

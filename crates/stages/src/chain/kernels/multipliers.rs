@@ -3,15 +3,15 @@
 use super::beamformer::Multiplier;
 use super::by_halves::ByHalves;
 use super::simd::{Portable, Simd};
-use super::weights::Survey;
+use super::weights::Appraisal;
 
 pub trait Multiplies: Simd {
-    type Survey: Survey<Self>;
-    type Multiplier<'a>: Multiplier<'a, Self, Survey = Self::Survey>;
+    type Appraisal: Appraisal<Self>;
+    type Multiplier<'a>: Multiplier<'a, Self, Appraisal = Self::Appraisal>;
 }
 
 impl Multiplies for Portable {
-    type Survey = ();
+    type Appraisal = ();
     type Multiplier<'a> = ByHalves<'a, Self>;
 }
 
@@ -24,17 +24,17 @@ mod x86 {
     use super::Multiplies;
 
     impl Multiplies for Avx512 {
-        type Survey = SumsFit;
+        type Appraisal = SumsFit;
         type Multiplier<'a> = ByBytes<'a, Self>;
     }
 
     impl Multiplies for AvxVnni {
-        type Survey = SumsFit;
+        type Appraisal = SumsFit;
         type Multiplier<'a> = ByBytes<'a, Self>;
     }
 
     impl Multiplies for Avx2 {
-        type Survey = by_pairs::Survey;
+        type Appraisal = by_pairs::Appraisal;
         type Multiplier<'a> = ByPairs<'a>;
     }
 }

@@ -48,11 +48,11 @@ impl<S: Multiplies> Pipeline<S> {
         self.integrate.unwrap_or(1) as u64
     }
 
-    fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Survey>>> {
+    fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Appraisal>>> {
         Some(Arc::new(Weights::new(self.simd, rows, self.channels, self.antennas, self.beams?)))
     }
 
-    fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S, S::Survey>>>) -> Box<dyn Kernel> {
+    fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S, S::Appraisal>>>) -> Box<dyn Kernel> {
         let Pipeline { antennas, channels, .. } = *self;
         let filter = self.channelize().map(|op| Filter::new(op.coefficients()));
         let corrected = filter.as_ref().filter(|_| self.corrects);
@@ -122,7 +122,7 @@ struct Built<S: Multiplies> {
     pipeline: Pipeline<S>,
     filter: Option<Filter>,
     gains: Option<Gains>,
-    weights: Option<Arc<Weights<S, S::Survey>>>,
+    weights: Option<Arc<Weights<S, S::Appraisal>>>,
 }
 
 /// A batch's scratch. What a pipeline does not need is absent or empty.

@@ -66,11 +66,11 @@ impl<'a, S: Simd> Channel<'a, S> {
 }
 
 /// What a multiplier works out in advance about a channel's weights.
-pub trait Survey<S: Simd>: Send + Sync {
+pub trait Appraisal<S: Simd>: Send + Sync {
     fn new(simd: S, channel: Channel<S>) -> Self;
 }
 
-impl<S: Simd> Survey<S> for () {
+impl<S: Simd> Appraisal<S> for () {
     fn new(_: S, _: Channel<S>) {}
 }
 
@@ -79,7 +79,7 @@ impl<S: Simd> Survey<S> for () {
 pub struct SumsFit(pub bool);
 
 #[cfg(target_arch = "x86_64")]
-impl<S: Simd> Survey<S> for SumsFit {
+impl<S: Simd> Appraisal<S> for SumsFit {
     fn new(simd: S, channel: Channel<S>) -> SumsFit {
         simd.enter(
             #[inline(always)]
@@ -102,11 +102,11 @@ pub struct Weights<S, V> {
     /// `[channel][panel][part]` planes.
     planes: Buffer,
     /// One for each channel.
-    surveys: Vec<V>,
+    appraisals: Vec<V>,
     simd: PhantomData<S>,
 }
 
-impl<S: Simd, V: Survey<S>> Weights<S, V> {
+impl<S: Simd, V: Appraisal<S>> Weights<S, V> {
     /// The table comes in runs of whole channels.
     pub fn new(
         simd: S,
@@ -116,7 +116,7 @@ impl<S: Simd, V: Survey<S>> Weights<S, V> {
         beams: usize,
     ) -> Self {
         let geometry = Geometry::new::<S>(antennas, beams);
-        let (mut planes, mut surveys) = (Buffer::new(geometry.bytes::<S>(channels)), Vec::new());
+        let (mut planes, mut appraisals) = (Buffer::new(geometry.bytes::<S>(channels)), Vec::new());
         let mut rows = [vec![0; geometry.quads * QUAD], vec![0; geometry.quads * QUAD]];
         let mut unfilled = cast_slice_mut::<u8, Wide<S>>(&mut planes).chunks_mut(geometry.channel_len());
         for run in runs {
@@ -130,18 +130,18 @@ impl<S: Simd, V: Survey<S>> Weights<S, V> {
                         || pack_panel::<S>(table, antennas, &mut rows, planes),
                     );
                 }
-                surveys.push(V::new(simd, Channel { geometry, planes }));
+                appraisals.push(V::new(simd, Channel { geometry, planes }));
             }
         }
-        Weights { geometry, planes, surveys, simd: PhantomData }
+        Weights { geometry, planes, appraisals, simd: PhantomData }
     }
 
     pub fn channels(&self) -> usize {
-        self.surveys.len()
+        self.appraisals.len()
     }
 
-    pub fn survey(&self, channel: usize) -> &V {
-        &self.surveys[channel]
+    pub fn appraisal(&self, channel: usize) -> &V {
+        &self.appraisals[channel]
     }
 
     pub fn channel(&self, channel: usize) -> Channel<'_, S> {

@@ -28,18 +28,18 @@ pub struct Limits {
 }
 
 /// The limits for each factor. There are none for sums that do not fit a byte.
-pub struct Survey([Option<Limits>; 3]);
+pub struct Appraisal([Option<Limits>; 3]);
 
-impl Survey {
+impl Appraisal {
     pub fn of(&self, factor: Factor) -> Option<&Limits> {
         self.0[factor as usize].as_ref()
     }
 }
 
-impl weights::Survey<S> for Survey {
-    fn new(simd: S, channel: Channel<S>) -> Survey {
+impl weights::Appraisal<S> for Appraisal {
+    fn new(simd: S, channel: Channel<S>) -> Appraisal {
         let SumsFit(sums_fit) = SumsFit::new(simd, channel);
-        Survey(FACTORS.map(|factor| {
+        Appraisal(FACTORS.map(|factor| {
             (sums_fit || factor != Factor::Sum).then(|| {
                 simd.enter(
                     #[inline(always)]

@@ -29,7 +29,7 @@ use super::simd::{Avx2, Simd};
 use super::voltages::Voltages;
 use super::weights::{Geometry, Plane};
 use crate::chain::Complex;
-pub use limits::Survey;
+pub use limits::Appraisal;
 use trim::Trimmed;
 
 type S = Avx2;
@@ -50,7 +50,7 @@ pub struct ByPairs<'a> {
 }
 
 impl<'a> Multiplier<'a, S> for ByPairs<'a> {
-    type Survey = Survey;
+    type Appraisal = Appraisal;
 
     fn new(simd: S, geometry: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self {
         ByPairs {
@@ -64,12 +64,12 @@ impl<'a> Multiplier<'a, S> for ByPairs<'a> {
         }
     }
 
-    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, survey: &Survey) -> usize {
+    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, appraisal: &Appraisal) -> usize {
         let quads = self.quads;
         let (parts, mut steps) = (voltages.gather(self.simd, channel, tiles, quads, &mut self.voltages), 0);
         for factor in FACTORS {
             let trimmed = &mut self.trimmed[factor as usize];
-            let limits = survey.of(factor);
+            let limits = appraisal.of(factor);
             // SAFETY: `self.simd` proves that the processor has AVX2.
             let fits =
                 limits.is_some_and(|limits| unsafe { trimmed.load(factor, parts.map(cast_slice), limits) });

@@ -11,14 +11,14 @@ const FAILURE_LASTS: Duration = ms(5000);
 const HUNG_AFTER: Duration = ms(2000);
 
 #[derive(Default)]
-pub(super) struct Disk {
+pub(super) struct DiskHealth {
     pub written_bytes: u64,
     failure: Option<(String, Time)>,
     /// Since when writes have been under way, and none has ended.
     waiting_since: Option<Time>,
 }
 
-impl Disk {
+impl DiskHealth {
     pub fn await_write(&mut self, now: Time) {
         self.waiting_since.get_or_insert(now);
     }
@@ -42,7 +42,7 @@ mod tests {
 
     #[test]
     fn a_disk_that_hangs_is_in_trouble_and_a_slow_or_idle_one_is_not() {
-        let mut disk = Disk::default();
+        let mut disk = DiskHealth::default();
         for second in 0..10 {
             disk.await_write(ms(1000 * second));
             assert_eq!(disk.trouble(ms(1000 * second + 999)), None);
