@@ -71,9 +71,20 @@ The first cure, c386fc3, was worse: the refused source left without a last repor
 **the stream never ended**, in all three feedback jobs. Since 7dbb853 it reports first. It is still refused only at the limit,
 which with a large store came 26 s and gigabytes after the end.
 
-**With all disks frozen, status may name neither the control store nor a disk** (promise 51; open). It said only that the sources
-had had nothing acknowledged, in one of two such faults on 7dbb853. The judge also complained there of a status that said nothing while
-etcd was frozen. But tables were fixed and output flowed at full pace, so that was as documented. The judge is too strict in this, and is unchanged.
+**With all disks frozen, status named neither the control store nor a disk** (promise 51; up to 8e87d3a). It said only that the sources
+had had nothing acknowledged, in one of two such faults on 7dbb853, and once it said nothing while etcd was frozen and output flowed. We first
+took the second for the judge being too strict. Both had one cause: a hang was inferred from the age of input that was not yet committed. With frozen
+disks no input comes, and with fixed tables the floor passes it. Since 8cb6354 the controller times the commit itself, and makes one every second
+while a program runs. Nodes report a disk that has ended no write for 2 s, and such a node is given no snapshot to save.
+These runs of the unchanged check, with `--faults hang --rate 8`, were made by the author of the cure:
+
+| seed | commit | options | hangs | the store was not named |
+|--:|---|---|--:|--:|
+| 168044 | 8e87d3a | `--jobs search standard --duration 150` | 22 | 15 |
+| 168044 | 8cb6354 | likewise | 22 | 0 |
+| 538608 | 8cb6354 | `--jobs search --no-etcd --duration 120` | 17 | 0 |
+
+After the cure a node's disk was named too, in 27 of the 28 hangs of all disks.
 
 **The soak** (`--soak 3600 --rate 8 --seed 29181`, 8c85b5c) died after ten minutes, when other work filled the disk with its
 records. Until then it had 35 faults and 76,444 right tokens, and was flat: nodes at 55 MiB, 30 files and 37 MiB of disk.
