@@ -99,15 +99,19 @@ impl Placement {
     }
 }
 
-/// A node's turns come evenly, as frames in a burst would queue, but wander enough to vary its partners.
+/// A node's turns come evenly: on a full link, a frame that came early would overtake the end of the last one.
+/// To vary partners, half the nodes creep forwards and half backwards, and then all creep back.
 fn shuffled(turns: &[(NodeId, u64)]) -> Vec<NodeId> {
     let (mut turns, mut times) = (turns.to_vec(), Vec::new());
     turns.sort_unstable_by_key(|&(node, _)| mix(u64::from(node.0)));
     for (rank, &(node, count)) in (0u64..).zip(&turns) {
         // Random phases would bunch, and a node in a bunch would come round after half the usual gap.
         let phase = (rank << 32) / turns.len() as u64;
-        let wander = |turn| (mix(u64::from(node.0) << 32 | turn) >> 32) / 4;
-        times.extend((0..count).map(|turn| ((((turn << 32) + phase + wander(turn)) / count) as u32, node)));
+        times.extend((0..count).map(|turn| {
+            let crept = (turn.min(count - turn) << 32) / TURNS as u64;
+            let creep = if rank % 2 == 0 { crept } else { (count << 32) - crept };
+            ((((turn << 32) + phase + creep) / count) as u32, node)
+        }));
     }
     times.sort_unstable();
     times.into_iter().map(|(_, node)| node).collect()
@@ -251,6 +255,20 @@ impl Placements {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn equal_nodes_come_round_evenly_and_change_partners() {
+        for (nodes, on_trial) in [(8, 0), (12, 0), (12, 1), (12, 2), (16, 1)] {
+            let shares = (0..nodes).map(|node| (NodeId(node), if node < on_trial { 1 } else { 1000 }));
+            let (placement, lap) = (Placement::new(0, shares.collect(), None), (nodes - on_trial) as usize);
+            let dealt = placement.ring().repeat(2);
+            assert!(dealt.windows(lap - 1).all(|frames| !frames[1..].contains(&frames[0])), "{dealt:?}");
+            for node in (on_trial..nodes).map(NodeId) {
+                let partners = dealt.windows(2).filter(|pair| pair.contains(&node)).flatten();
+                assert!(partners.collect::<BTreeSet<_>>().len() > lap / 2, "{node:?} in {dealt:?}");
+            }
+        }
+    }
 
     #[test]
     fn new_shares_deal_no_node_frames_close_together() {
