@@ -63,7 +63,6 @@ pub struct WorkerTime {
 pub struct PutUsage {
     pub node: NodeId,
     pub blocks: u64,
-    pub bytes: u64,
     /// From sending to the receipt, summed over the blocks.
     pub elapsed: Duration,
     /// Blocks that went to another node because this one was late.

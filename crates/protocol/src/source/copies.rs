@@ -85,13 +85,7 @@ impl Copies {
     }
 
     fn usage(&mut self, node: NodeId) -> &mut PutUsage {
-        self.usage.entry(node).or_insert(PutUsage {
-            node,
-            blocks: 0,
-            bytes: 0,
-            elapsed: Duration::ZERO,
-            diverted: 0,
-        })
+        self.usage.entry(node).or_insert(PutUsage { node, blocks: 0, elapsed: Duration::ZERO, diverted: 0 })
     }
 
     pub fn take_usage(&mut self) -> Vec<PutUsage> {
@@ -107,7 +101,7 @@ impl Copies {
             self.usual = (self.usual * 15 + (now - since).min(self.patience() * 2)) / 16;
             self.strain.receipt(now, now - since);
             let usage = self.usage(node);
-            (usage.blocks, usage.bytes) = (usage.blocks + 1, usage.bytes + label.len as u64);
+            usage.blocks += 1;
             usage.elapsed += now - since;
         }
         for other in self.count(node, label, receipt) {

@@ -164,13 +164,7 @@ impl Plant {
             usage.meters.processor += seconds(load.processor * time * it.granted);
             let frame_seconds = position_bytes * plan.graph.frame as f64 / it.link.min(it.disk);
             let wait = frame_seconds / 2.0 / (1.0 - load.link.max(load.disk) * time / STEP).max(0.3);
-            let puts = PutUsage {
-                node: NodeId(node as u32),
-                blocks: 1,
-                bytes: 1,
-                elapsed: seconds(wait),
-                diverted: 0,
-            };
+            let puts = PutUsage { node: NodeId(node as u32), blocks: 1, elapsed: seconds(wait), diverted: 0 };
             rule.observe(usage.clock, usage, &puts);
         }
     }

@@ -5,7 +5,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::{apart, median};
+use super::swings::Swings;
+use crate::numbers::{apart, median};
 
 /// The present level is the median of the samples in this time, or else of the last few.
 const RECENT: Duration = Duration::from_millis(1500);
@@ -16,11 +17,6 @@ const SUSTAINED: Duration = Duration::from_millis(2500);
 /// A median this far from the level is a change. Anything less is averaged in.
 const JUMP: f64 = 1.25;
 const SMOOTHING: Duration = Duration::from_secs(4);
-
-/// A swing is a turn by this factor, and three in so short a time are too fast to follow.
-const SWING: f64 = 1.6;
-const RESTLESS_WITHIN: Duration = Duration::from_secs(15);
-const RESTLESS_FOR: Duration = Duration::from_secs(9);
 
 /// How long a recovery must last to be believed. Each relapse triples it, until the node has long been sound.
 const FIRST_DOUBT: Duration = Duration::from_secs(10);
@@ -41,24 +37,13 @@ pub(crate) struct Level {
     doubt: Duration,
 }
 
-/// The turning points of the level.
-#[derive(Clone, Debug)]
-struct Swings {
-    /// The furthest that the present swing has gone, and where it began.
-    reach: f64,
-    from: f64,
-    times: VecDeque<Duration>,
-    /// The middle of the swings, while they are too fast to follow.
-    restless: Option<f64>,
-}
-
 impl Level {
     pub fn new(usual: f64) -> Level {
         Level {
             samples: VecDeque::new(),
             unripe: 0,
             present: usual,
-            swings: Swings { reach: usual, from: usual, times: VecDeque::new(), restless: None },
+            swings: Swings::new(usual),
             dependable: usual,
             last_low: Duration::ZERO,
             recovered: None,
@@ -87,8 +72,7 @@ impl Level {
     /// For the next moment. It follows a change as soon as two samples agree on it.
     pub fn latest(&self) -> f64 {
         let newest = self.samples.iter().rev().take(FEWEST_SAMPLES).map(|&(_, sample)| sample);
-        let middle = median(newest).filter(|_| self.samples.len() >= FEWEST_SAMPLES);
-        middle.unwrap_or(self.present)
+        median(newest).filter(|_| self.is_known()).unwrap_or(self.present)
     }
 
     pub fn dependable(&self) -> f64 {
@@ -146,28 +130,6 @@ impl Level {
             }
         } else if now >= self.last_low + self.doubt {
             (self.dependable, self.last_low, self.recovered) = (self.present, now, Some(now));
-        }
-    }
-}
-
-impl Swings {
-    fn follow(&mut self, now: Duration, level: f64) {
-        let is_onward = self.reach != self.from && (level > self.reach) == (self.reach > self.from);
-        if is_onward {
-            self.reach = level;
-        } else if apart(level, self.reach) > SWING {
-            // Holders take work from each other within a factor either way, so the geometric mean suits both ends.
-            let middle = (self.from * self.reach).sqrt();
-            (self.from, self.reach) = (self.reach, level);
-            self.times.push_back(now);
-            self.times.retain(|&time| time + RESTLESS_WITHIN >= now);
-            self.restless = match self.restless {
-                Some(old) => Some(old + (middle - old) / 4.0),
-                None => (self.times.len() >= 3).then_some(middle),
-            };
-        }
-        if self.times.back().is_some_and(|&last| now > last + RESTLESS_FOR) {
-            self.restless = None;
         }
     }
 }

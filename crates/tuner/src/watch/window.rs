@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use crate::watch::since;
-use crate::{PutUsage, Usage, median};
+use crate::numbers::{median, since};
+use crate::{PutUsage, Usage};
 
 const LENGTH: Duration = Duration::from_secs(1);
 /// A node that spends this part of its processor outside its workers is too busy to show what its link can do.
@@ -35,8 +35,8 @@ pub(crate) struct Window {
     pub has_paused: bool,
 }
 
-/// Gathers the next window.
-pub(crate) struct Windows {
+/// The one that is being gathered.
+pub(crate) struct NextWindow {
     from: Usage,
     waits: Vec<f64>,
     is_passed_over: bool,
@@ -47,9 +47,9 @@ pub(crate) struct Windows {
     reported: (Duration, Duration),
 }
 
-impl Windows {
-    pub fn new(usage: &Usage) -> Windows {
-        Windows {
+impl NextWindow {
+    pub fn new(usage: &Usage) -> NextWindow {
+        NextWindow {
             from: usage.clone(),
             waits: Vec::new(),
             is_passed_over: false,
@@ -59,7 +59,7 @@ impl Windows {
         }
     }
 
-    pub fn receipts(&mut self, puts: &PutUsage) {
+    pub fn observe_puts(&mut self, puts: &PutUsage) {
         self.waits.extend((puts.blocks > 0).then(|| puts.elapsed.as_secs_f64() / puts.blocks as f64));
         self.is_passed_over |= puts.diverted > 0;
     }
@@ -77,7 +77,7 @@ impl Windows {
         }
         let done = std::mem::replace(
             self,
-            Windows { moved: self.moved, reported: self.reported, ..Windows::new(new) },
+            NextWindow { moved: self.moved, reported: self.reported, ..NextWindow::new(new) },
         );
         let seconds = since(new.clock, done.from.clock);
         let rate = |bytes: fn(&Usage) -> u64| bytes(new).saturating_sub(bytes(&done.from)) as f64 / seconds;

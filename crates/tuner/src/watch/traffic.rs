@@ -8,15 +8,12 @@ use std::time::Duration;
 
 use retune_compiler::Resource;
 
-use crate::level::Level;
-use crate::quantile;
-use crate::window::Window;
+use super::level::Level;
+use super::norms::TrafficNorms;
+use super::window::Window;
 
 /// Bytes a second that no plan will ask of a link or a disk.
 pub(crate) const AMPLE: f64 = 1e11;
-/// A good node is the median one, unless the one that is better than this part of them is so many times as fast.
-pub(crate) const GOOD: f64 = 0.8;
-const MOST_GONE_BAD: f64 = 2.0;
 
 /// The first windows with input show new connections and untouched memory.
 const COLD_WINDOWS: usize = 3;
@@ -27,7 +24,7 @@ const LATE_SECONDS: f64 = 0.25;
 /// A wait that is less than this many times a good node's may be for the sources' own links.
 const LATER: f64 = 1.7;
 /// A node that takes longer than this to store a frame, where others do not, should hold none.
-const PROMPT_SECONDS: f64 = 0.5;
+const LONGEST_STORE_SECONDS: f64 = 0.5;
 /// A resource that accounts for this part of the time is what the others wait for.
 const DISK_BOUND: f64 = 0.5;
 const LINK_BOUND: f64 = 0.7;
@@ -50,10 +47,10 @@ pub(crate) struct Traffic {
     pub bound: Option<(Resource, f64)>,
     /// These three are as in the last [`Window`].
     pub carried: f64,
-    blocked: f64,
-    wait: f64,
+    pub(super) blocked: f64,
+    pub(super) wait: f64,
     /// What each did when it was last tried. It may be able to do more.
-    shown: Rates,
+    pub(super) shown: Rates,
     /// How many more windows are not to be believed.
     ignored: usize,
 }
@@ -62,38 +59,6 @@ pub(crate) struct Traffic {
 pub(crate) struct Rates {
     pub link: f64,
     pub disk: f64,
-}
-
-/// What a node's traffic is measured against.
-#[derive(Clone, Copy)]
-pub(crate) struct Yardstick {
-    pub good: Rates,
-    blocked: f64,
-    wait: f64,
-    pub frame_bytes: f64,
-    /// What a usual node can store, and do its part of the work on.
-    pub intake: f64,
-}
-
-impl Yardstick {
-    pub fn new<'a>(
-        frame_bytes: f64,
-        intake: f64,
-        all: impl Iterator<Item = &'a Traffic> + Clone,
-    ) -> Yardstick {
-        let of = |part, value: fn(&Traffic) -> f64| quantile(all.clone().map(value), part).unwrap_or(0.0);
-        let good = |value: fn(&Traffic) -> f64| match (of(0.5, value), of(GOOD, value)) {
-            (middle, upper) if upper > MOST_GONE_BAD * middle => upper,
-            (middle, _) => middle,
-        };
-        Yardstick {
-            good: Rates { link: good(|it| it.shown.link), disk: good(|it| it.shown.disk) },
-            blocked: of(0.5, |it| it.blocked),
-            wait: of(1.0 - GOOD, |it| it.wait),
-            frame_bytes,
-            intake,
-        }
-    }
 }
 
 /// Its rate, if it is not ample.
@@ -117,7 +82,7 @@ impl Traffic {
     }
 
     /// `slowness` is how many times slower than usual the node's processor is, which excuses as much waiting.
-    pub fn observe(&mut self, now: Duration, window: &Window, usual: &Yardstick, slowness: f64) {
+    pub fn observe(&mut self, now: Duration, window: &Window, norms: &TrafficNorms, slowness: f64) {
         (self.carried, self.blocked) = (window.carried, window.blocked);
         let is_stuck = window.stuck > LATE_SECONDS;
         if window.written > 0.0 {
@@ -126,12 +91,12 @@ impl Traffic {
             self.shown.disk = self.shown.disk.min(window.longest_queue / window.stuck);
         }
         // A slow receiver would block everybody alike.
-        let is_blocked = window.blocked > SEND_BOUND + UNUSUAL * usual.blocked && !window.is_starved;
+        let is_blocked = window.blocked > SEND_BOUND + UNUSUAL * norms.blocked && !window.is_starved;
         let samples = match window.wait {
             _ if is_blocked => Rates { link: window.carried, disk: AMPLE },
-            Some(wait) => self.weigh(wait, window, usual, slowness),
+            Some(wait) => self.weigh(wait, window, norms, slowness),
             None if is_stuck || window.is_passed_over => {
-                self.weigh(window.seconds.max(window.stuck), window, usual, slowness)
+                self.weigh(window.seconds.max(window.stuck), window, norms, slowness)
             }
             None => return,
         };
@@ -145,23 +110,23 @@ impl Traffic {
         self.link.record(now, samples.link.max(1.0));
         self.disk.record(now, samples.disk.max(1.0));
         let (unusual, longest) = match self.is_too_slow {
-            true => (STILL_UNUSUAL, PROMPT_SECONDS / STILL_UNUSUAL),
-            false => (UNUSUAL, PROMPT_SECONDS),
+            true => (STILL_UNUSUAL, LONGEST_STORE_SECONDS / STILL_UNUSUAL),
+            false => (UNUSUAL, LONGEST_STORE_SECONDS),
         };
         let is_too_slow =
-            |own: &Level, good: f64| own.dependable() < (good / unusual).min(usual.frame_bytes / longest);
+            |own: &Level, good: f64| own.dependable() < (good / unusual).min(norms.frame_bytes / longest);
         self.is_too_slow =
-            is_too_slow(&self.link, usual.good.link) || is_too_slow(&self.disk, usual.good.disk);
+            is_too_slow(&self.link, norms.good.link) || is_too_slow(&self.disk, norms.good.disk);
     }
 
     /// Lays a wait for receipts at the door of the disk, the link or neither. Returns a sample of each.
-    fn weigh(&mut self, wait: f64, window: &Window, usual: &Yardstick, slowness: f64) -> Rates {
+    fn weigh(&mut self, wait: f64, window: &Window, norms: &TrafficNorms, slowness: f64) -> Rates {
         // A frame arrives all at once, so even a link that is idle in between shows its rate.
-        let apparent = usual.frame_bytes / (2.0 * wait);
+        let apparent = norms.frame_bytes / (2.0 * wait);
         (self.wait, self.shown.link) = (wait, apparent.max(window.carried).min(AMPLE));
         let Rates { link, disk } = self.shown;
         let sample = |level: &Level, rate: f64, good: f64, is_late: bool| match scarce(level) {
-            _ if rate > PLENTY * usual.intake => AMPLE,
+            _ if rate > PLENTY * norms.intake => AMPLE,
             Some(_) if rate * STILL_UNUSUAL * slowness < good && is_late => rate,
             Some(known) if rate * STILL_UNUSUAL * slowness < good => rate.max(known),
             None if rate * UNUSUAL * slowness < good && is_late => rate,
@@ -170,16 +135,16 @@ impl Traffic {
         let is_late = wait > LATE_SECONDS * slowness;
         let asked = apparent.max(window.written).max(window.longest_queue / wait);
         if disk > 0.0 && disk * DISK_BOUND < asked {
-            self.bound = (is_late && disk < PLENTY * usual.intake).then_some((Resource::Disk, disk));
-            return Rates { link: AMPLE, disk: sample(&self.disk, disk, usual.good.disk, is_late) };
+            self.bound = (is_late && disk < PLENTY * norms.intake).then_some((Resource::Disk, disk));
+            return Rates { link: AMPLE, disk: sample(&self.disk, disk, norms.good.disk, is_late) };
         }
         let is_full = is_late && window.active < IDLE && window.carried > LINK_BOUND * apparent;
-        let is_later = is_late && wait > LATER * usual.wait;
+        let is_later = is_late && wait > LATER * norms.wait;
         self.bound = is_full.then_some((Resource::Link, link));
         let link = match is_full && is_later {
             true => link,
             false if window.is_starved => AMPLE,
-            false => sample(&self.link, link, usual.good.link, is_later),
+            false => sample(&self.link, link, norms.good.link, is_later),
         };
         Rates { link, disk: AMPLE }
     }

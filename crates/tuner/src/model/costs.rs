@@ -9,7 +9,7 @@ use retune_graph::StageId;
 const STAGE_RANGE: f64 = 1e6;
 const PRICE_RANGE: f64 = 5.0;
 /// How much of the prices' error one second of measurements mends.
-const GAIN: f64 = 0.5;
+const MENDED: f64 = 0.5;
 
 /// Each is the measured time over the guess.
 #[derive(Clone, Debug)]
@@ -81,7 +81,7 @@ impl Costs {
             let error = (measured.seconds / guess - 1.0).min(1.0);
             for (scale, part) in [(&mut self.traffic, ingest), (&mut self.exchange, exchange)] {
                 *scale =
-                    (*scale * (1.0 + GAIN * error * part / guess)).clamp(PRICE_RANGE.recip(), PRICE_RANGE);
+                    (*scale * (1.0 + MENDED * error * part / guess)).clamp(PRICE_RANGE.recip(), PRICE_RANGE);
             }
         }
     }

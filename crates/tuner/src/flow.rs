@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Situation;
-use crate::watch::since;
+use crate::numbers::since;
 
 const WINDOW: Duration = Duration::from_secs(4);
 /// Output that trails input by this many seconds beyond what its work takes, for a whole window, shows the cluster's limit.
@@ -12,7 +12,7 @@ const BEHIND_SECONDS: f64 = 0.8;
 
 /// Rates are positions a second.
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(crate) struct Flow {
     marks: VecDeque<Mark>,
 }
 
@@ -23,7 +23,13 @@ struct Mark {
     wanted: bool,
 }
 
-impl Pace {
+impl Mark {
+    fn backlog(&self) -> f64 {
+        self.ingested.saturating_sub(self.delivered) as f64
+    }
+}
+
+impl Flow {
     pub fn record(&mut self, at: &Situation) {
         self.marks.push_back(Mark {
             time: at.now,
@@ -36,29 +42,23 @@ impl Pace {
         }
     }
 
-    pub fn ingress(&self) -> f64 {
-        self.rate(|mark| mark.ingested)
-    }
-
     pub fn delivery(&self) -> f64 {
         self.rate(|mark| mark.delivered)
     }
 
     pub fn demand(&self) -> f64 {
-        self.ingress().max(self.delivery())
+        self.rate(|mark| mark.ingested).max(self.delivery())
     }
 
     /// Seconds by which output trails input just now.
     pub fn lag(&self) -> f64 {
-        let backlog = self.marks.back().map_or(0, |mark| mark.ingested.saturating_sub(mark.delivered));
-        backlog as f64 / self.demand().max(1.0)
+        self.marks.back().map_or(0.0, Mark::backlog) / self.demand().max(1.0)
     }
 
-    /// Whether [`Pace::delivery`] is the most that the present plan can do.
+    /// Whether [`Flow::delivery`] is the most that the present plan can do.
     pub fn is_flat_out(&self, transit: f64) -> bool {
         let least = self.demand() * (BEHIND_SECONDS + transit);
-        let is_behind =
-            |mark: &Mark| mark.wanted && mark.ingested.saturating_sub(mark.delivered) as f64 > least;
+        let is_behind = |mark: &Mark| mark.wanted && mark.backlog() > least;
         self.delivery() > 0.0 && self.marks.iter().all(is_behind)
     }
 

@@ -1,24 +1,26 @@
 //! The dear move: another plan. The least that it should gain must last, and must repay the cost of a switch.
 
+mod check;
+mod lessons;
+mod search;
+mod standing;
+
 use std::time::Duration;
 
-use retune_compiler::{
-    Choices, Compiled, Layout, Machines, Prediction, Proposal, best_where, input_shares, predict,
-};
+use retune_compiler::{Choices, Machines, Proposal, input_shares};
 
-use crate::gain::Gain;
-use crate::model::{Model, Outlook, capacity};
-use crate::pace::Pace;
-use crate::sharing::with_probes;
-use crate::trial::{Lessons, Standing, Trial, structure};
-use crate::watch::since;
-use crate::{Action, Decision, Situation, apart, words};
+use self::check::SwitchCheck;
+use self::lessons::{Lessons, structure};
+use self::search::{Candidate, change, search};
+use self::standing::Standing;
+use crate::flow::Flow;
+use crate::model::{Model, Purpose, at_its_best, capacity};
+use crate::numbers::{apart, since};
+use crate::sharing::with_trickles;
+use crate::{Action, Decision, Situation};
 
-/// The least gain that is worth a switch, and how far the model may err about a structure that is not running.
+/// The least gain that is worth a switch.
 const WORTHWHILE: f64 = 1.04;
-const MODEL_ERROR: f64 = 1.04;
-/// And about the one that is.
-const PLACEMENT_ERROR: f64 = 1.03;
 /// A switch must repay its cost within this many seconds.
 const PAYBACK_SECONDS: f64 = 60.0;
 /// Seconds: the cost of a switch until one has been timed, and what the overlap adds to the preparation.
@@ -29,7 +31,7 @@ const WHEN_BEHIND: Duration = Duration::from_secs(1);
 const WHEN_KEEPING_UP: Duration = Duration::from_secs(5);
 /// A new plan runs this long before anything is concluded from it, or longer if a piece is still untimed.
 const SETTLING: Duration = Duration::from_secs(2);
-const TRIAL: Duration = Duration::from_secs(7);
+const CHECK_AFTER: Duration = Duration::from_secs(7);
 const UNTIMED_PATIENCE: Duration = Duration::from_secs(15);
 const OPERATOR_HOLD: Duration = Duration::from_secs(30);
 /// Output that is behind at less than this load was held up by something that has passed.
@@ -47,14 +49,8 @@ pub(crate) struct Switching {
     cost: f64,
     searched: Option<(Duration, Machines)>,
     gaining_since: Option<Duration>,
-    trial: Option<Trial>,
+    check: Option<SwitchCheck>,
     lessons: Lessons,
-}
-
-/// Another plan, with its rate over the present plan's.
-struct Candidate {
-    proposal: Proposal,
-    gain: Gain,
 }
 
 impl Switching {
@@ -67,7 +63,7 @@ impl Switching {
             cost: FIRST_COST,
             searched: None,
             gaining_since: None,
-            trial: None,
+            check: None,
             lessons: Lessons::default(),
         }
     }
@@ -77,7 +73,7 @@ impl Switching {
     }
 
     /// Keeps track of plans, whoever chose them. If that ends the check of a switch, it says so.
-    pub fn follow(&mut self, at: &Situation, pace: &Pace) -> Option<Decision> {
+    pub fn follow(&mut self, at: &Situation, flow: &Flow) -> Option<Decision> {
         let (epoch, mut interruption) = (self.epoch, None);
         if at.epoch != self.epoch {
             match self.asked.take() {
@@ -86,7 +82,7 @@ impl Switching {
             }
             (self.epoch, self.began, self.searched, self.gaining_since) = (at.epoch, None, None, None);
         }
-        if !at.overlapping && pace.delivery() > 0.0 {
+        if !at.overlapping && flow.delivery() > 0.0 {
             self.began.get_or_insert(at.now);
         }
         if at.paused || at.now < self.held_until {
@@ -96,7 +92,7 @@ impl Switching {
             (self.gaining_since, self.held_until) = (None, Duration::ZERO);
         }
         let interruption = interruption?;
-        self.trial.take().filter(|trial| trial.from_epoch != epoch)?;
+        self.check.take().filter(|check| check.from_epoch != epoch)?;
         let reason = format!("{interruption} before the gain of epoch {epoch} could be seen");
         Some(Decision { action: Action::SwitchSeen, reason })
     }
@@ -109,31 +105,31 @@ impl Switching {
         self.began.is_some_and(|began| now >= began + time)
     }
 
-    pub fn decide(&mut self, at: &Situation, model: &Model, pace: &Pace) -> Option<Decision> {
+    pub fn decide(&mut self, at: &Situation, model: &Model, flow: &Flow) -> Option<Decision> {
         let is_timed = model.knows(at) || self.has_run_for(at.now, UNTIMED_PATIENCE);
-        let wait = if self.trial.is_some() { TRIAL } else { SETTLING };
-        if !is_timed || !self.has_run_for(at.now, wait) || pace.demand() == 0.0 {
+        let wait = if self.check.is_some() { CHECK_AFTER } else { SETTLING };
+        if !is_timed || !self.has_run_for(at.now, wait) || flow.demand() == 0.0 {
             return None;
         }
-        let machines = model.machines(&at.machines, Outlook::Dependable);
-        if self.trial.is_none() && self.gaining_since.is_none() && !self.has_news(at.now, &machines) {
+        let machines = model.machines(&at.machines, Purpose::Plan);
+        if self.check.is_none() && self.gaining_since.is_none() && !self.has_news(at.now, &machines) {
             return None;
         }
         self.searched = Some((at.now, machines.clone()));
         let present = at_its_best(at.plan, &machines);
         let standing = Standing {
             modelled: present.positions_per_second,
-            delivery: pace.delivery(),
-            is_flat_out: pace.is_flat_out(model.transit),
+            delivery: flow.delivery(),
+            is_flat_out: flow.is_flat_out(model.transit),
             capacity: capacity(&machines),
         };
-        if let Some(trial) = self.trial.take().filter(|trial| trial.from_epoch != at.epoch) {
-            return Some(self.conclude(at, model, &machines, &trial, standing));
+        if let Some(check) = self.check.take().filter(|check| check.from_epoch != at.epoch) {
+            return Some(self.conclude(at, model, &machines, &check, standing));
         }
 
-        let state = words::state(at, model, &present, &standing, pace.demand());
+        let state = standing.text(at, model, &present, flow.demand());
         let stay = |why: String| Some(Decision { action: Action::Stay, reason: format!("{state}. {why}") });
-        let (load, gaining_since) = (pace.demand() / standing.modelled, self.gaining_since.take());
+        let (load, gaining_since) = (flow.demand() / standing.modelled, self.gaining_since.take());
         if at.now < self.held_until {
             return stay("The operator has just chosen it".into());
         } else if load * PAYBACK_SECONDS < self.cost {
@@ -142,13 +138,13 @@ impl Switching {
         if standing.is_flat_out && load > NEAR_THE_LIMIT {
             self.lessons.forget_old(at.now);
         }
-        let Some(candidate) = self.search(at, model, &machines, &present) else {
+        let Some(candidate) = search(at, model, &machines, &present, &self.lessons) else {
             return stay("No other plan is predicted to be faster".into());
         };
         let Candidate { proposal, gain } = candidate;
         let offer = format!(
             "{} should gain {gain}, and a switch costs {:.1} s",
-            words::change(at.plan, &proposal.compiled),
+            change(at.plan, &proposal.compiled),
             self.cost
         );
         if gain.least < WORTHWHILE || load * (1.0 - gain.least.recip()) * PAYBACK_SECONDS < self.cost {
@@ -173,58 +169,21 @@ impl Switching {
         })
     }
 
-    /// The better of the present structure placed again, and the best of all. Each is weighed both for what
-    /// the nodes can be depended on for and for what they do now, which gives the bounds.
-    fn search(
-        &self,
-        at: &Situation,
-        model: &Model,
-        machines: &Machines,
-        present: &Prediction,
-    ) -> Option<Candidate> {
-        let (graph, choices) = (&at.plan.graph, Choices::of(at.plan));
-        let own = structure(choices.clone());
-        let is_alike = |proposal: &Proposal| structure(Choices::of(&proposal.compiled)) == own;
-        let trust = |proposal: &Proposal| match is_alike(proposal) {
-            true => 1.0,
-            false => self.lessons.trust(proposal, machines),
-        };
-        let is_faster = |proposal: &Proposal| proposal.prediction.rate * trust(proposal) > present.rate;
-        // To insist on a faster plan would make the search try every combination whenever there is none.
-        let is_sound = |proposal: &Proposal| trust(proposal) == 1.0 || is_faster(proposal);
-        let proposals = [
-            best_where(graph, machines, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
-            Proposal::new(graph, &choices, machines),
-        ];
-        let expected = model.machines(&at.machines, Outlook::Expected);
-        let others =
-            proposals.into_iter().flatten().filter(|new| *new.plan() != at.plan.plan && is_faster(new));
-        let candidates = others.map(|proposal| {
-            let gain = trust(&proposal) * proposal.prediction.rate / present.rate;
-            let gain_now = trust(&proposal) * at_its_best(&proposal.compiled, &expected).rate
-                / at_its_best(at.plan, &expected).rate;
-            let error = if is_alike(&proposal) { PLACEMENT_ERROR } else { MODEL_ERROR };
-            Candidate { proposal, gain: Gain::new(gain, gain_now, error) }
-        });
-        candidates.max_by(|a, b| a.gain.least.total_cmp(&b.gain.least))
-    }
-
     fn conclude(
         &mut self,
         at: &Situation,
         model: &Model,
         machines: &Machines,
-        trial: &Trial,
+        check: &SwitchCheck,
         after: Standing,
     ) -> Decision {
-        let outcome = words::outcome(at, model, trial, &after);
-        let is_other = structure(trial.from.clone()) != structure(Choices::of(at.plan));
-        let way_back = (is_other && !trial.is_return && trial.has_failed(&after))
-            .then(|| Proposal::new(&at.plan.graph, &trial.from, machines).ok());
+        let outcome = check.outcome(at, model, &after);
+        let way_back = (check.is_new_structure && !check.is_return && check.has_failed(&after))
+            .then(|| Proposal::new(&at.plan.graph, &check.from, machines).ok());
         let Some(proposal) = way_back.flatten() else {
             return Decision { action: Action::SwitchSeen, reason: outcome };
         };
-        self.lessons.learn(at.now, at.plan, &model.costs, (after.limit() / trial.expected).min(1.0));
+        self.lessons.learn(at.now, at.plan, &model.costs, (after.limit() / check.expected).min(1.0));
         let reason = format!("{outcome}. That is worse than before, so the earlier plan returns");
         self.switch(at, model, proposal, after, true, reason)
     }
@@ -239,18 +198,20 @@ impl Switching {
         reason: String,
     ) -> Decision {
         let expected = proposal.prediction.positions_per_second;
-        self.trial =
-            Some(Trial { from_epoch: at.epoch, from: Choices::of(at.plan), before, expected, is_return });
+        let is_new_structure = structure(at.plan) != structure(&proposal.compiled);
+        self.check = Some(SwitchCheck {
+            from_epoch: at.epoch,
+            from: Choices::of(at.plan),
+            is_new_structure,
+            before,
+            expected,
+            is_return,
+        });
         (self.asked, self.began, self.gaining_since) = (Some(at.now), None, None);
-        let shares = input_shares(&proposal.compiled, &model.machines(&at.machines, Outlook::Relative));
+        let shares = input_shares(&proposal.compiled, &model.machines(&at.machines, Purpose::Shares));
         Decision {
-            action: Action::Switch(Box::new(Proposal { shares: with_probes(shares), ..proposal })),
+            action: Action::Switch(Box::new(Proposal { shares: with_trickles(shares), ..proposal })),
             reason,
         }
     }
-}
-
-/// With the shares that suit it, since a gain that new shares would bring needs no switch.
-pub(crate) fn at_its_best(plan: &Compiled, machines: &Machines) -> Prediction {
-    predict(plan, &input_shares(plan, machines), machines)
 }

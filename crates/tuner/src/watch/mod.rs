@@ -1,14 +1,24 @@
 //! Turns one node's counters into samples of its processor, its link and its disk.
 
+mod level;
+mod norms;
+mod swings;
+mod traffic;
+mod window;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_compiler::Resource;
 
+pub(crate) use self::level::Level;
+use self::norms::PieceId;
+pub(crate) use self::norms::{GOOD, Norms, TrafficNorms, usual_speed};
+use self::traffic::Traffic;
+pub(crate) use self::traffic::{AMPLE, scarce};
+use self::window::NextWindow;
 use crate::Usage;
-use crate::level::Level;
-use crate::traffic::{AMPLE, Traffic, Yardstick, scarce};
-use crate::window::Windows;
+use crate::numbers::since;
 
 /// A processor or a link below this part of the usual speed is worth naming.
 const SLOW: f64 = 0.7;
@@ -16,7 +26,7 @@ const SLOW: f64 = 0.7;
 /// A sample of speed takes this much work, or else a second and a little work.
 const ENOUGH_WORK: Duration = Duration::from_millis(100);
 const LITTLE_WORK: Duration = Duration::from_millis(2);
-const WINDOW: Duration = Duration::from_secs(1);
+const LONGEST_SAMPLE: Duration = Duration::from_secs(1);
 /// Each sample leaves this much of what was known of a piece's cost.
 const COST_MEMORY: f64 = 0.9;
 /// And counts for no more than this many times that.
@@ -24,14 +34,11 @@ const DEAREST: f64 = 2.5;
 /// A processor that has not been timed for this long is assumed to have mended, so that it is tried again.
 const STALE: Duration = Duration::from_secs(8);
 
-/// An epoch, and a piece of its plan.
-pub(crate) type PieceId = (u64, usize);
-
 pub(crate) struct Watch {
     /// Of each core, where a median node with the core to itself has 1.
     pub speed: Level,
     pub traffic: Traffic,
-    pub windows: Windows,
+    pub next_window: NextWindow,
     pub latest: Usage,
     /// Recent work, and the processor seconds that it took.
     pieces: BTreeMap<PieceId, (f64, f64)>,
@@ -41,21 +48,12 @@ pub(crate) struct Watch {
     speed_from: Usage,
 }
 
-/// What a node is measured against.
-pub(crate) struct Norms {
-    /// Processor seconds for one position, on the median node.
-    pub pieces: BTreeMap<PieceId, f64>,
-    /// Of the median node, once any has been timed.
-    pub speed: Option<f64>,
-    pub traffic: Yardstick,
-}
-
 impl Watch {
     pub fn new(usage: &Usage) -> Watch {
         Watch {
             speed: Level::unknown(),
             traffic: Traffic::new(),
-            windows: Windows::new(usage),
+            next_window: NextWindow::new(usage),
             latest: usage.clone(),
             pieces: BTreeMap::new(),
             efficiency: 1.0,
@@ -66,10 +64,12 @@ impl Watch {
 
     pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
         let worked = usage.meters.workers.elapsed.saturating_sub(self.speed_from.meters.workers.elapsed);
-        if worked >= ENOUGH_WORK || (worked >= LITTLE_WORK && usage.clock >= self.speed_from.clock + WINDOW) {
+        if worked >= ENOUGH_WORK
+            || (worked >= LITTLE_WORK && usage.clock >= self.speed_from.clock + LONGEST_SAMPLE)
+        {
             self.time_work(now, usage, norms);
         }
-        if let Some(window) = self.windows.observe(usage, self.granted) {
+        if let Some(window) = self.next_window.observe(usage, self.granted) {
             let slowness = norms.speed.map_or(1.0, |usual| (usual / self.speed.present()).max(1.0));
             self.traffic.observe(now, &window, &norms.traffic, slowness);
         }
@@ -98,7 +98,7 @@ impl Watch {
     }
 
     /// Call only while input flows, when to go unmeasured is to be left out.
-    pub fn probe(&mut self, now: Duration, norms: &Norms) {
+    pub fn presume_mended(&mut self, now: Duration, norms: &Norms) {
         if self.speed.last_sample().is_some_and(|last| now > last + STALE) {
             self.speed.record(now, self.speed.present().max(norms.speed.unwrap_or(1.0)));
         }
@@ -133,8 +133,4 @@ impl Watch {
         self.granted = (since(new.granted, old.granted) / since(new.elapsed, old.elapsed)).clamp(0.01, 1.0);
         self.speed.record(now, (self.efficiency * self.granted).clamp(0.01, 100.0));
     }
-}
-
-pub(crate) fn since(later: Duration, earlier: Duration) -> f64 {
-    later.saturating_sub(earlier).as_secs_f64()
 }

@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use retune_compiler::{Machines, Prediction, Resource, Shares, predict};
 
+use crate::flow::Flow;
 use crate::gain::{Gain, percent};
-use crate::level::Level;
 use crate::model::{Model, SAME_RATE, SAME_SPEED};
-use crate::pace::Pace;
-use crate::watch::since;
+use crate::numbers::since;
+use crate::watch::Level;
 use crate::{Action, Decision, Situation, words};
 
 /// Long enough for the rate of delivery to owe nothing to the old shares.
 const CHECK_AFTER: Duration = Duration::from_secs(5);
 
 /// New shares whose outcome is not yet known. Rates are positions a second.
-pub(crate) struct ShareCheck {
+pub(super) struct SharesCheck {
     began: Duration,
     epoch: u64,
     old: Shares,
@@ -27,10 +27,10 @@ pub(crate) struct ShareCheck {
     output: String,
 }
 
-impl ShareCheck {
-    pub fn new(at: &Situation, model: &Model, pace: &Pace, new: Shares) -> ShareCheck {
-        let (old, output) = (at.shares.to_vec(), words::output(model, pace));
-        ShareCheck { began: at.now, epoch: at.epoch, old, new, output }
+impl SharesCheck {
+    pub fn new(at: &Situation, model: &Model, flow: &Flow, new: Shares) -> SharesCheck {
+        let (old, output) = (at.shares.to_vec(), output(model, flow));
+        SharesCheck { began: at.now, epoch: at.epoch, old, new, output }
     }
 
     /// The gain that is expected, its bounds and its cost.
@@ -55,7 +55,7 @@ impl ShareCheck {
         at.now >= self.began + CHECK_AFTER || self.is_void(at)
     }
 
-    pub fn conclude(self, at: &Situation, model: &Model, pace: &Pace) -> Decision {
+    pub fn conclude(self, at: &Situation, model: &Model, flow: &Flow) -> Decision {
         if self.is_void(at) {
             let reason = "The plan or the nodes changed before the gain could be seen".into();
             return Decision { action: Action::SharesSeen, reason };
@@ -69,7 +69,7 @@ impl ShareCheck {
             words::rate(model, old.positions_per_second),
             percent(new.rate / old.rate),
             self.output,
-            words::output(model, pace),
+            output(model, flow),
         );
         Decision { action: Action::SharesSeen, reason }
     }
@@ -81,4 +81,8 @@ impl ShareCheck {
     fn both(&self, at: &Situation, machines: &Machines) -> [Prediction; 2] {
         [&self.old, &self.new].map(|shares| predict(at.plan, shares, machines))
     }
+}
+
+fn output(model: &Model, flow: &Flow) -> String {
+    format!("{} ({:.1} s behind the input)", words::rate(model, flow.delivery()), flow.lag())
 }
