@@ -2,18 +2,53 @@
 
 import json
 import os
-import queue
 import random
 import shutil
 import subprocess
+import sys
 import threading
+import time
 import tomllib
 from collections import defaultdict
+from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 NODES = 12
+# How runs' names begin, the most urgent first: those that others take their load from, and then the longest.
+URGENT = ("undisturbed", "all-", "noise", "survey", "drift", "flapping", "rest", "final")
+
+
+class Lanes:
+    """Sets of cores. A free one goes to the run that most still hangs on, so that no long one is left to the end."""
+
+    def __init__(self, count):
+        cores = sorted(os.sched_getaffinity(0))
+        width = len(cores) // count
+        self.free = [cores[lane * width : (lane + 1) * width] for lane in range(count)]
+        self.waiting, self.changed = [], threading.Condition()
+
+    @contextmanager
+    def take(self, urgency):
+        with self.changed:
+            self.waiting.append(urgency)
+        time.sleep(0.5)  # Those that ask at the same moment are weighed together.
+        with self.changed:
+            self.changed.wait_for(lambda: self.free and urgency == max(self.waiting))
+            self.waiting.remove(urgency)
+            cores = self.free.pop()
+            self.changed.notify_all()
+        try:
+            yield cores
+        finally:
+            # What this run's end sets off gets in line first.
+            threading.Timer(0.5, self.give_back, [cores]).start()
+
+    def give_back(self, cores):
+        with self.changed:
+            self.free.append(cores)
+            self.changed.notify_all()
 
 
 class Lab:
@@ -22,11 +57,7 @@ class Lab:
     def __init__(self, retune, folder, scale, lanes, seeds, channels=1024):
         self.retune, self.folder, self.scale, self.seeds = retune, folder, scale, seeds
         self.channels = channels // scale
-        cores = sorted(os.sched_getaffinity(0))
-        width = len(cores) // lanes
-        self.lanes = queue.Queue()
-        for lane in range(lanes):
-            self.lanes.put(cores[lane * width : (lane + 1) * width])
+        self.lanes = Lanes(lanes)
         self.locks = defaultdict(threading.Lock)
 
     def defines(self, program):
@@ -58,14 +89,13 @@ class Lab:
         path.write_text("".join(f"{key} = {toml(value)}\n" for key, value in settings.items()))
 
     def make(self, folder, flags):
-        cores = self.lanes.get()
+        urgency = -next((rank for rank, start in enumerate(URGENT) if folder.name.startswith(start)), len(URGENT))
         words = [self.retune, "bench", folder / "scenario.toml", "--json", "--timeline", *flags]
-        words += ["--records", folder / "records", "--cores", ",".join(map(str, cores))]
-        words += ["--seed", str(random.randrange(10**6))]
-        try:
-            done = subprocess.run(words, capture_output=True, text=True)
-        finally:
-            self.lanes.put(cores)
+        words += ["--records", folder / "records", "--seed", str(random.randrange(10**6))]
+        with self.lanes.take(urgency) as cores:
+            began = time.monotonic()
+            done = subprocess.run([*words, "--cores", ",".join(map(str, cores))], capture_output=True, text=True)
+        print(f"{folder.name} took {time.monotonic() - began:.0f} s", file=sys.stderr)
         if not done.stdout:
             raise RuntimeError(f"{folder.name} gave no report: {done.stderr}")
         (folder / "report.json").write_text(done.stdout)
