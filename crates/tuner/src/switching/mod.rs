@@ -123,6 +123,8 @@ impl Switching {
             is_flat_out: flow.is_flat_out(model.transit),
             capacity: capacity(&machines),
         };
+        // A switch that was asked for and has still not come was refused, and the next must not be timed from it.
+        self.asked = None;
         if let Some(check) = self.check.take().filter(|check| check.from_epoch != at.epoch) {
             return Some(self.conclude(at, model, &machines, &check, standing));
         }
