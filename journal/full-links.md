@@ -20,17 +20,25 @@ All runs below are scaled down: frames of 8 MiB, so that one takes 0.44 s on a g
 | nodes on trial leave the ring, and a link's share has no step in it | 161 to 163 | 2.9 to 4.1 s | 7.6, 7.8, 10.8, 12.5 s |
 | holders no longer forward, and the load is 84 MB/s and not 80 | 172 to 203 | 4.1 to 14 s | 17, 25 s, never |
 | a node does not fetch a block that it has | 169 to 173 | 3.4 to 5.0 s | 8, 9, 16 s; but see below |
+| no node's turn comes more than a frame early | not counted | 4.0 to 4.3 s | 7.3, 8.8, 14.8 s |
 
 Sources had begun to let holders forward by the time of the seventh row, and that hid the last cause. The word that a block is settled travels behind the source's later
 blocks, for seconds in a backlog. The node took its own copy for late, and fetched the block from the other holder.
 
-**What is left:** in two of the last three runs delay touched 2.0 and 2.1 s once more, half a minute after the cut. Where we looked, the largest source's block had taken 1.3 s and not 0.9.
+**The last step.** Before it, delay touched 1.9 to 2.1 s again every few seconds for as long as the cut lasted, so three fresh runs strictly took 11.8, 12.6 and 35.5 s.
+We suspected the frames that the node on trial is sent, but the times did not fit. Only the largest source was late, and the two times that we traced it, its holder's next turn had come after 8 frames and not 11.
+A turn is two frames, or 0.88 s of link, and 8 frames are 0.8 s. So sixteen new blocks shared the link with the end of the largest old one, which took 1.3 s and not 0.9,
+and the task ran half a second later still. With twelve nodes the shortest gap had been 9 frames, which just fits: that is why it showed only after the cut.
+
+The gaps came from a random jump of up to a quarter of a lap at each turn, which was there to vary partners. Now half the nodes creep forwards and half backwards, by a 24th of a lap
+a turn. Gaps among equal nodes are within one frame of a lap, and a node has about half the others as partners. After recovery delay stayed at 1.0 to 1.2 s in all three runs. In the model of
+the main job it changes nothing (mean p99 delay at 2.87 GB/s: 1.85 s before, 1.86 s after, 16 seeds).
 
 A fixed patience of 1.5 s before a source sends a third copy made it worse again (222 MB/s, 19 s).
 
 - **The ring.** Peaks of 2 s came at the same moments with every seed, before any fault. Each node had a random phase, and in a bunch of
-  phases a node came round after 6 frames and not 12. With even phases the gaps are about 9 to 15, and p99 delay without a fault fell from
-  2.1 to 1.1 s. The price is that a node has about 7 partners of 11, and not 9.5.
+  phases a node came round after 6 frames and not 12. With even phases the gaps were about 9 to 15, and p99 delay without a fault fell from
+  2.1 to 1.1 s. The price was that a node had about 7 partners of 11, and not 9.5.
 - **The trial.** A node on trial kept one place in the ring, so its two frames went to a spare chosen at random, which collided with that
   one's own turn. It is now the third candidate of a frame that has two sound holders, and takes no work from them.
 - **Shares.** A link within 1.5 of a good one got a full share, and one just beyond got half. An error in timing then halved a share, the rest

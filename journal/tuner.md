@@ -56,6 +56,12 @@ take in is never blamed.
 Limits that hold for all nodes alike count in the choice of plan, but not in the shares. They may be one shared disk, and equal shares
 would then only burden the slow processors.
 
+## What new shares gain
+
+Delivery cannot show it: a cluster that keeps up delivers what comes in, and holders take work from a node whose share is too large. So `why` gives what the old and the new shares could carry
+by the nodes' timings 5 s later, with the real output beside it. A mean over those seconds was tried first. It began with the very samples that had caused the change, so shares for a slowdown
+that passed at once were "seen" to gain 98%, when they lost.
+
 ## What a day of noise showed
 
 - One pause in 400 lasts the 3 s that mark a node down. Any plan that named it switched twice, about every three minutes. A silent node

@@ -84,5 +84,5 @@ impl SharesCheck {
 }
 
 fn output(model: &Model, flow: &Flow) -> String {
-    format!("{} ({:.1} s behind the input)", words::rate(model, flow.delivery()), flow.lag())
+    format!("{} ({:.1} s behind what is stored)", words::rate(model, flow.delivery()), flow.lag())
 }
