@@ -2,7 +2,7 @@
 //!
 //! A [`scenario`] at one rate is a [`trial`]. The conductor runs it on a rig of real processes, which it
 //! harms by the means in [`outside`], while sources and consumers write the [`record`]. The [`checker`]
-//! computes what they should have got, and the [`judge`] compares. A [`bench`] is as many trials as it takes.
+//! computes what they should have got, and the [`judge`] compares. A [`bench`](mod@bench) is as many trials as it takes.
 
 pub mod bench;
 pub mod checker;

@@ -1,9 +1,9 @@
 //! Stages that users write, in a small subset of Python. `docs/written-stages.md` defines the language.
 //!
-//! [`check`] turns a function into a [`ir::Body`]: scalar steps for *one lane*, which is one point on the
+//! `check` turns a function into an `ir::Body`: scalar steps for *one lane*, which is one point on the
 //! stage's independent axes. A body has no way to name another lane, so independence cannot be broken.
-//! Bounds checks and the limit on loops are ordinary steps. [`interpret`] runs a body plainly and defines
-//! the bits; [`fuse`] joins the bodies of a chain, and [`jit`] compiles the result, four lanes at a time.
+//! Bounds checks and the limit on loops are ordinary steps. `interpret` runs a body plainly and defines
+//! the bits; `fuse` joins the bodies of a chain, and `jit` compiles the result, four lanes at a time.
 
 mod addressing;
 mod check;

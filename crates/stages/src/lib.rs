@@ -1,4 +1,4 @@
-//! The stage library, and the two ways from a program to its graph: [`build`], which is pure, and [`load`].
+//! The stage library, and the two ways from a program to its graph: [`build`], which is pure, and [`load()`].
 
 pub mod chain;
 mod general;

@@ -2,7 +2,7 @@
 //!
 //! It decides once what each position holds, and is from then on an ordinary source of two inputs: the samples,
 //! with zeros where none came, and flags that say where that was. Flags are sent only after their samples are
-//! acknowledged. So no crash leaves a flag without its samples, and [`mend`] can make up the flags that one lacks.
+//! acknowledged. So no crash leaves a flag without its samples, and `mend` can make up the flags that one lacks.
 
 mod listener;
 mod mend;
