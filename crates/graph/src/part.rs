@@ -28,11 +28,7 @@ impl Part {
     /// A value that this part contains; shared where possible, else copied.
     pub fn extract(&self, name: &Name) -> Part {
         assert!(self.name.contains(name), "{name:?} is not within {:?}", self.name);
-        let bytes = self.stretch(name).unwrap_or_else(|| {
-            let mut bytes = vec![0; name.elements() * self.element_bytes()];
-            self.copy_into(name, &mut bytes);
-            bytes.into()
-        });
+        let bytes = assemble(std::slice::from_ref(self), name, |len| vec![0; len]);
         Part { name: name.clone(), bytes }
     }
 
@@ -43,6 +39,19 @@ impl Part {
         copy_runs(&walk.outer, walk.run, &self.bytes[walk.from..], &mut into[walk.to..]);
         shared.elements()
     }
+}
+
+/// The bytes of `name`, from parts that cover it. Unless one has them in a stretch, they are copied to a new buffer.
+pub fn assemble<B>(parts: &[Part], name: &Name, new_buffer: impl FnOnce(usize) -> B) -> Bytes
+where
+    B: AsMut<[u8]> + Into<Bytes>,
+{
+    parts.iter().find_map(|part| part.stretch(name)).unwrap_or_else(|| {
+        let alike = parts.iter().find(|part| part.name.overlap(name).is_some());
+        let mut buffer = new_buffer(name.elements() * alike.map_or(0, Part::element_bytes));
+        gather(parts, name, buffer.as_mut());
+        buffer.into()
+    })
 }
 
 /// Fills `into` with `name`, from parts that cover it exactly once.

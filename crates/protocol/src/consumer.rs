@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use retune_buffer::Buffer;
 use retune_compiler::NodeId;
-use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId};
+use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId, assemble};
 
 use crate::block::checksum;
 use crate::client::Client;
@@ -13,7 +14,6 @@ use crate::failure::{Failure, check_run, find_endpoint};
 use crate::frames::input_width;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook, Running};
-use crate::parcel::assemble;
 use crate::playout::Playout;
 use crate::pull::Puller;
 use crate::report::{ClientReport, ConsumerReport};
@@ -336,7 +336,7 @@ impl Reading {
             let epoch = here().map(|&(_, epoch)| epoch).max().expect("there are parts");
             let name = Name { stream: self.stream, tokens: self.delivered..end, region: self.region.clone() };
             let parts: Vec<Part> = here().map(|(part, _)| part.clone()).collect();
-            let bytes = assemble(&parts, &name);
+            let bytes = assemble(&parts, &name, Buffer::new);
             let delivery = Delivery { first: self.delivered, count: name.token_count(), bytes, epoch };
             self.ready.push(up.now, up.view(), run.graph.position_of(self.stream, self.delivered), delivery);
             let used: Vec<u64> = self.parts.range(..=self.delivered).map(|(&first, _)| first).collect();

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use retune_buffer::Buffer;
 use retune_compiler::NodeId;
-use retune_graph::{Name, Part, Writer};
+use retune_graph::{Name, Part, Writer, assemble};
 
 use crate::block::{Hash, Key, checksum};
 use crate::client::Client;
@@ -16,7 +17,6 @@ use crate::failure::{Failure, check_run};
 use crate::frames::frame_tokens;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
-use crate::parcel::assemble;
 use crate::pull::Puller;
 use crate::route::Origin;
 use crate::uplink::Uplink;
@@ -81,7 +81,7 @@ impl Retriever {
             return Err(Failure::Refused(why));
         }
         let (name, parts) = self.stretches.remove(&ticket).expect("it was just seen");
-        Ok(Some(assemble(&parts, &name)))
+        Ok(Some(assemble(&parts, &name, Buffer::new)))
     }
 
     /// Asks for a version of a table, until its chunks are here. It is `Some(None)` if the nodes have let it go.

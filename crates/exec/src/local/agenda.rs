@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use retune_buffer::Buffer;
 use retune_compiler::{Bounds, Compiled, Task, TaskId};
-use retune_graph::{Graph, Name, Part, Position, StreamId, gather};
+use retune_graph::{Name, Part, Position, StreamId, assemble};
 
 use super::Stretch;
 
@@ -143,7 +143,7 @@ impl<'a> Agenda<'a> {
             let made = &parts.first()?.name.tokens;
             let tokens = made.start.max(self.before[output.stream.0])..made.end;
             let name = Name { stream: output.stream, tokens, region: graph[output.stream].shape.whole() };
-            (!name.tokens.is_empty()).then(|| (index, whole(graph, name, &parts)))
+            (!name.tokens.is_empty()).then(|| (index, whole(name, &parts)))
         });
         let outputs = outputs.collect();
         self.pieces[piece].settled += 1;
@@ -162,7 +162,7 @@ impl<'a> Agenda<'a> {
             self.pieces.iter().enumerate().filter_map(|(piece, progress)| self.unit(piece, progress.end - 1));
         let parts: Vec<Part> = last.flatten().flat_map(|done| done.carry.clone()).collect();
         let names = graph.carry(&graph.front(self.stretch.positions.end, &self.bounds.ends));
-        names.into_iter().map(|name| whole(graph, name, &parts)).collect()
+        names.into_iter().map(|name| whole(name, &parts)).collect()
     }
 
     /// The results of a unit, if it has them all.
@@ -220,12 +220,6 @@ impl<'a> Agenda<'a> {
     }
 }
 
-/// Puts slices together, unless one is the whole already.
-fn whole(graph: &Graph, name: Name, parts: &[Part]) -> Part {
-    let bytes = parts.iter().find_map(|part| part.stretch(&name)).unwrap_or_else(|| {
-        let mut buffer = Buffer::new(graph.bytes(&name));
-        gather(parts, &name, &mut buffer);
-        buffer.freeze()
-    });
-    Part { name, bytes }
+fn whole(name: Name, parts: &[Part]) -> Part {
+    Part { bytes: assemble(parts, &name, Buffer::new), name }
 }

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use retune_buffer::Buffer;
 use retune_compiler::NodeId;
-use retune_graph::{Name, Part};
+use retune_graph::{Name, Part, assemble};
 
 use super::Node;
 use super::work::Made;
 use crate::block::{Key, checksum};
 use crate::frames::block_name;
-use crate::parcel::assemble;
 use crate::uplink::MYSELF;
 use crate::{Job, Link, Message, Via, Want};
 
@@ -220,5 +220,5 @@ impl Node {
 }
 
 fn cut_out(part: &Part, name: &Name) -> Bytes {
-    assemble(std::slice::from_ref(part), name)
+    assemble(std::slice::from_ref(part), name, Buffer::new)
 }
