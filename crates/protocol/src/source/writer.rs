@@ -234,18 +234,19 @@ impl Writer {
         };
         let (first, ours) = (self.id.tokens(frame).start, &draft.bytes);
         let skipped = self.begun.saturating_sub(first) as usize * self.id.token_bytes;
-        let (agrees, whole) = if skipped == 0 && ours.len() >= found.len {
-            (found.describes(&ours[..found.len]), ours.clone())
+        let (agrees, theirs) = if skipped == 0 && ours.len() >= found.len {
+            (found.describes(&ours[..found.len]), None)
         } else {
             let Some(theirs) = self.contents(up, frame) else { return Ok(false) };
             let shared = ours.len().min(found.len - skipped);
-            (theirs[skipped..][..shared] == ours[..shared], join(&[theirs.clone(), ours.slice(shared..)]))
+            (theirs[skipped..][..shared] == ours[..shared], Some(theirs))
         };
         if !agrees {
             return Err(Failure::Different { first, end: first + (found.len / self.id.token_bytes) as u64 });
         }
-        if whole.len() > found.len {
-            self.put(frame, self.id.draft(whole));
+        if skipped + ours.len() > found.len {
+            let joined = |theirs| self.id.draft(join(&[theirs, ours.slice(found.len - skipped..)]));
+            self.put(frame, theirs.map_or_else(|| draft.clone(), joined));
         }
         Ok(true)
     }
