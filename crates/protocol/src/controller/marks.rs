@@ -7,6 +7,7 @@ use retune_graph::{Graph, Position, StageId};
 
 use super::Controller;
 use super::log::edit;
+use crate::block::SourceId;
 use crate::frames::{frame_of, input_position, input_width, position_bytes};
 use crate::machine::ms;
 use crate::outlook::Running;
@@ -106,15 +107,22 @@ impl Controller {
         }
     }
 
+    /// Reports are forgotten with each leader, and a source that was refused beyond its input's end makes no more.
+    /// But the committed mark still shows that every source got that far, or to the end.
+    pub(super) fn acknowledged(&self, run: &Running, source: SourceId) -> u64 {
+        let entry = &self.view().sources[source];
+        let reported = self.flow.acknowledged.get(&source).copied().unwrap_or(0);
+        let passed = run.graph.input_before(entry.input, self.view().marks.ingested);
+        entry.acknowledged.max(reported).max(passed.min(run.bounds.ends[entry.input]))
+    }
+
     fn ingested(&self, run: &Running) -> Position {
         let (mut open, mut ended) = (None::<Position>, Position(0));
         for (input, &end) in run.bounds.ends.iter().enumerate() {
             let sources = self.view().sources.iter().enumerate().filter(|(_, source)| source.input == input);
             let is_covered = sources.clone().map(|(_, source)| source.range.len()).sum::<usize>()
                 == input_width(&run.graph, input);
-            let acknowledged = sources.map(|(id, source)| {
-                source.acknowledged.max(self.flow.acknowledged.get(&id).copied().unwrap_or(0))
-            });
+            let acknowledged = sources.map(|(id, _)| self.acknowledged(run, id));
             let tokens = acknowledged.min().filter(|_| is_covered).unwrap_or(0);
             let position = input_position(&run.graph, input, tokens.min(end));
             match tokens >= end {

@@ -96,12 +96,7 @@ impl Controller {
             input: graph.inputs[source.input].name.clone(),
             range: (source.range.start, source.range.end),
             incarnation: source.incarnation,
-            acknowledged: self
-                .flow
-                .acknowledged
-                .get(&id)
-                .map_or(0, |&tokens| tokens)
-                .max(source.acknowledged),
+            acknowledged: self.acknowledged(run, id),
             end: source.end,
             connected: self
                 .clients()
