@@ -20,6 +20,8 @@ pub struct Front {
     pub inputs: Vec<u64>,
     /// Firings of each stage.
     pub firings: Vec<u64>,
+    /// Beyond the end of some input, how many firings each stage can ever have.
+    limits: Option<Vec<u64>>,
 }
 
 impl Read {
@@ -53,7 +55,7 @@ impl Graph {
 
     /// Everything that can fire, given this many tokens of each input.
     pub fn front_given(&self, inputs: Vec<u64>) -> Front {
-        let mut front = Front { inputs, firings: vec![u64::MAX; self.stages.len()] };
+        let mut front = Front { inputs, firings: vec![u64::MAX; self.stages.len()], limits: None };
         // Loops are live, so lowering the counts until all agree finds the ones that are really reached.
         let has_loop = self.stages.iter().any(|stage| stage.on_loop.is_some());
         loop {
@@ -78,11 +80,17 @@ impl Graph {
     /// Firings that need only initial tokens lie just after position zero.
     pub fn front(&self, position: Position, ends: &[u64]) -> Front {
         if position.0 == 0 {
-            return Front { inputs: vec![0; self.inputs.len()], firings: vec![0; self.stages.len()] };
+            let (inputs, firings) = (vec![0; self.inputs.len()], vec![0; self.stages.len()]);
+            return Front { inputs, firings, limits: None };
         }
-        self.front_given(
-            (0..self.inputs.len()).map(|i| self.input_before(i, position).min(ends[i])).collect(),
-        )
+        let (inputs, before) = (0..self.inputs.len(), |input| self.input_before(input, position));
+        // An end counts only once it has been passed, so that learning of it changes nothing before it.
+        let is_over = |input: usize| before(input) > ends[input];
+        let limits = inputs.clone().any(is_over).then(|| {
+            let lengths = inputs.clone().map(|input| if is_over(input) { ends[input] } else { u64::MAX });
+            self.front_given(lengths.collect()).firings
+        });
+        Front { limits, ..self.front_given(inputs.map(|input| before(input).min(ends[input])).collect()) }
     }
 
     /// How many tokens of `stream` lie before `front`. For state, the number of the token that is current.
@@ -103,6 +111,10 @@ impl Graph {
         for (index, stage) in self.stages.iter().enumerate().rev() {
             let again = stage.writes.iter().map(|write| first[write.stream.0] / write.push).min();
             let firing = again.filter(|_| !stage.is_sequential()).unwrap_or(front.firings[index]);
+            // It will never fire again. What longer inputs still bring it would pile up in the carry.
+            if front.limits.as_ref().is_some_and(|limits| firing >= limits[index]) {
+                continue;
+            }
             for read in &stage.reads {
                 let token = firing.saturating_mul(read.pop).saturating_sub(read.delay);
                 first[read.stream.0] = first[read.stream.0].min(token);

@@ -161,7 +161,10 @@ impl<'a> Agenda<'a> {
         let last =
             self.pieces.iter().enumerate().filter_map(|(piece, progress)| self.unit(piece, progress.end - 1));
         let parts: Vec<Part> = last.flatten().flat_map(|done| done.carry.clone()).collect();
-        let names = graph.carry(&graph.front(self.stretch.positions.end, &self.bounds.ends));
+        // The last units of a run reach beyond its end, and so keep nothing for stages that will never fire again.
+        let sequential = (0..self.pieces.len()).filter(|&piece| self.plan.is_sequential(piece));
+        let end = sequential.map(|piece| self.pieces[piece].end * self.plan.plan.pieces[piece].span).max();
+        let names = graph.carry(&graph.front(Position(end.unwrap_or(0)), &self.bounds.ends));
         names.into_iter().map(|name| whole(name, &parts)).collect()
     }
 
