@@ -1,7 +1,6 @@
 //! Some plans would hold output up at the cut however smoothly they took over. The controller does not make
 //! those switches, since it has promised that none stalls.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_compiler::{Choices, Compiled};
@@ -68,7 +67,7 @@ impl Controller {
     /// Returns the same choices with units of a frame at most, if the plan's own take too long to fill.
     pub(super) fn with_shorter_units(&self, new: &Compiled) -> Option<Choices> {
         let (ingress, frame) = (&self.flow.ingress, new.graph.frame);
-        let is_too_long = filling(new) > filling(self.present_plan()?).max(frame + ingress.over(BEARABLE));
+        let is_too_long = filling(new) > frame + ingress.over(BEARABLE);
         let mut choices = Choices::of(new);
         for piece in &mut choices.pieces {
             (piece.span, piece.tile) = (piece.span.min(frame), piece.tile.min(frame));
@@ -77,7 +76,19 @@ impl Controller {
     }
 }
 
-/// The positions for which an output may wait. Pieces with equal spans fill together.
+/// The positions for which an output may wait: its own unit, and then the rest of each unit upstream, down to a
+/// frame of input, in which its last token falls. Equal spans fill together only if no other lies between them.
 fn filling(plan: &Compiled) -> u64 {
-    plan.plan.pieces.iter().map(|piece| piece.span).collect::<BTreeSet<_>>().into_iter().sum()
+    let (graph, pieces) = (&plan.graph, &plan.plan.pieces);
+    let mut beyond = vec![0; pieces.len()];
+    for &piece in plan.order() {
+        let reads = pieces[piece].stages.iter().flat_map(|&stage| &graph[stage].reads);
+        let waits = reads.map(|read| {
+            let maker = plan.piece_of(read.stream);
+            let (span, further) = maker.map_or((graph.frame, 0), |maker| (pieces[maker].span, beyond[maker]));
+            (span - num_integer::gcd(span, pieces[piece].span)).saturating_add(further)
+        });
+        beyond[piece] = waits.max().unwrap_or(0);
+    }
+    pieces.iter().zip(beyond).map(|(piece, beyond)| piece.span.saturating_add(beyond)).max().unwrap_or(0)
 }
