@@ -59,4 +59,6 @@ a copy, and have seen none: 3.50 core-seconds a GB undisturbed, against 3.49 bef
 a GB. With 128 of the antennas that caps the whole job near 2.6 GB/s, and three trials of 2.2 to 2.5 GB/s were refused on a busy machine. The median
 acknowledgement was quick and one source's was not, which is how we knew. The library now packs large frames on another thread, and the harness makes samples on one.
 
-The simulator's blocks are too small to shrink, so half of its sources pack regardless, unless the seed makes memory scarce.
+The simulator's blocks are too small to shrink, so half of its sources pack regardless, also where memory is scarce.
+Such a block grows, up to a group of 1,024 bytes. So a node counts bodies at their true length, and opens a grown one as it arrives
+if tasks have no room left.

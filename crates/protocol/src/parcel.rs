@@ -16,4 +16,22 @@ impl Parcel {
     pub fn open(&self) -> Part {
         Part { name: self.name.clone(), bytes: unpack(&self.body, self.len, 0..self.len) }
     }
+
+    pub fn is_packed(&self) -> bool {
+        self.body.len() != self.len
+    }
+
+    /// What it takes beyond the room that was made for its value. Packing makes a very small block longer.
+    pub(crate) fn excess(&self) -> usize {
+        self.body.len().saturating_sub(self.len)
+    }
+
+    /// The same value, opened at once if there is no room for its excess.
+    pub(crate) fn within(self, has_room_for: impl FnOnce(usize) -> bool) -> Parcel {
+        if self.excess() == 0 || has_room_for(self.excess()) {
+            self
+        } else {
+            Parcel { body: self.open().bytes, ..self }
+        }
+    }
 }

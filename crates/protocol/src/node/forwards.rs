@@ -14,8 +14,8 @@ use crate::{Link, Message};
 
 #[derive(Default)]
 pub(super) struct Forwards {
-    /// With the source's link.
-    unanswered: BTreeMap<(NodeId, Key), (Label, Link)>,
+    /// With the source's link, and the length of the body.
+    unanswered: BTreeMap<(NodeId, Key), (Label, Link, usize)>,
     bytes: usize,
 }
 
@@ -38,23 +38,23 @@ impl Forwards {
         if !can_reach || self.bytes >= most_bytes || self.unanswered.contains_key(&(to, label.key)) {
             return up.send(from, Message::Forwarded { label, to, receipt: None });
         }
-        self.bytes += label.len;
-        self.unanswered.insert((to, label.key), (label, from));
+        self.bytes += bytes.len();
+        self.unanswered.insert((to, label.key), (label, from, bytes.len()));
         up.send_with(Link::Node(to), Message::Put(Item { label, settled: 0 }), bytes);
     }
 
     /// Returns whether a source was waiting for this answer. All but a receipt for the very block is passed on as
     /// none, and the source then asks for itself.
     pub fn answered(&mut self, up: &mut Uplink, to: NodeId, theirs: Label, receipt: Option<Receipt>) -> bool {
-        let Some((label, from)) = self.unanswered.remove(&(to, theirs.key)) else { return false };
-        self.bytes -= label.len;
+        let Some((label, from, len)) = self.unanswered.remove(&(to, theirs.key)) else { return false };
+        self.bytes -= len;
         up.send(from, Message::Forwarded { label, to, receipt: receipt.filter(|_| theirs == label) });
         true
     }
 
     pub fn lost(&mut self, up: &mut Uplink, node: NodeId) {
         let theirs = self.unanswered.iter().filter(|((to, _), _)| *to == node);
-        for label in theirs.map(|(_, &(label, _))| label).collect::<Vec<_>>() {
+        for label in theirs.map(|(_, &(label, ..))| label).collect::<Vec<_>>() {
             self.answered(up, node, label, None);
         }
     }

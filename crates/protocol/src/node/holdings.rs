@@ -89,7 +89,7 @@ impl Holdings {
         match writes.iter_mut().find(|write| !label.supersedes(&write.held.item.label)) {
             Some(write) => write.owed.extend(from),
             None => {
-                self.writing_bytes += label.len;
+                self.writing_bytes += bytes.len();
                 self.out.push_back(Effect::Write(label, bytes.clone()));
                 let held =
                     Held { item: Item { label, settled: settled.min(label.len) }, partner: None, arrived: 0 };
@@ -108,7 +108,7 @@ impl Holdings {
             self.writing.remove(&label.key);
         }
         let write = write.expect("only what was being written is reported");
-        self.writing_bytes -= label.len;
+        self.writing_bytes -= write.bytes.len();
         if is_synced && self.keep(Held { arrived: roster, ..write.held }) {
             self.damaged.remove(&label.key);
             self.cache(label.key, write.bytes);

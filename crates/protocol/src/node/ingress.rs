@@ -35,10 +35,10 @@ impl Node {
             }
     }
 
-    fn admit(&self, item: Item, is_intact: bool) -> Result<(), Refusal> {
+    fn admit(&self, item: Item, body_len: usize, is_intact: bool) -> Result<(), Refusal> {
         let Item { label, settled } = item;
         let is_roomy = self.holdings.writing_bytes == 0
-            || self.holdings.writing_bytes.saturating_add(label.len) <= self.room() / 2;
+            || self.holdings.writing_bytes.saturating_add(body_len) <= self.room() / 2;
         if !self.is_current(label.run) || !self.is_wanted(label) || !is_roomy || label.len == 0 || !is_intact
         {
             return Err(Refusal::NotNow);
@@ -64,7 +64,7 @@ impl Node {
     /// Returns whether the block was taken.
     pub(super) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, body: Bytes) -> bool {
         let outcome = self
-            .admit(item, is_intact && item.label.fits(&body))
+            .admit(item, body.len(), is_intact && item.label.fits(&body))
             .and_then(|()| self.holdings.put(item, body, from));
         match (from, outcome, self.receipt()) {
             (Some(link), Ok(Some(label)), Some(receipt)) => {

@@ -160,7 +160,11 @@ impl Node {
                         key,
                         parcel.open(),
                     ),
-                    Some((tag, parcel)) => self.work.arrived(&mut self.up, tag, parcel),
+                    Some((tag, parcel)) => {
+                        let parcel =
+                            parcel.within(|excess| self.work.bytes() + excess <= self.room_for_tasks());
+                        self.work.arrived(&mut self.up, tag, parcel)
+                    }
                     None => {}
                 }
             }

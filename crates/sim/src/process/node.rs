@@ -38,6 +38,8 @@ pub struct NodeShell {
 
 struct Running {
     work: Assignment,
+    /// A worker holds what it has unpacked beside what it was given.
+    _unpacked: Vec<Bytes>,
     workshop: Arc<Workshop>,
     started: Time,
     slowdown: u32,
@@ -117,7 +119,10 @@ impl NodeShell {
         let me = self.node.outlook().view.roster.find(&format!("n{}", self.index));
         let is_ours = plan.nodes(task.id).is_none_or(|nodes| nodes.first().copied() == me);
         world.tally.stood_in += u64::from(plan.is_sequential(task.id.piece) && !is_ours);
-        world.observer.computed_from(work.run, &opened(&work));
+        let given = opened(&work);
+        world.observer.computed_from(work.run, &given);
+        let packed = work.given.iter().zip(&given).filter(|(parcel, _)| parcel.is_packed());
+        let _unpacked = packed.map(|(_, part)| self.memory.lend(&part.bytes)).collect();
         let alike = self.running.values().filter(|other| other.work.overtakes == work.overtakes).count();
         if alike >= if work.overtakes { 1 } else { self.cores } {
             world.observer.violate(Promise::Conduct, "a node ran more tasks than it has cores".into());
@@ -127,12 +132,12 @@ impl NodeShell {
         let workshop = self.workshop(Some(work.run));
         self.running.insert(
             work.ticket,
-            Running { work, workshop, started: turn.now, slowdown, duration, is_abandoned: false },
+            Running { work, _unpacked, workshop, started: turn.now, slowdown, duration, is_abandoned: false },
         );
     }
 
     fn compute(&mut self, now: Time, ticket: u64, image: &Image) -> Option<Event> {
-        let Running { work, workshop, started, slowdown, duration, is_abandoned } =
+        let Running { work, _unpacked, workshop, started, slowdown, duration, is_abandoned } =
             self.running.remove(&ticket)?;
         let tables = StoredTables(&work.tables, image);
         let outcome =

@@ -5,7 +5,6 @@ use retune_protocol::{Draft, Failure, Packing, Source, StateMachine, Time};
 use super::{Input, Seat, Shell, Turn, build};
 use crate::chance::ms;
 use crate::observer::Promise;
-use crate::scenario::AMPLE;
 use crate::world::{Event, World};
 
 /// Where an incarnation begins, and what it sends.
@@ -43,12 +42,8 @@ impl SourceShell {
         let frame = 0..graph.input_before(plan.input, retune_graph::Position(graph.frame)) + 1;
         let most_bytes = record.sent(feed, frame, 0).len() * plan.buffered_frames;
         let seed = world.chance.number();
-        // Blocks this small grow when they are packed, which a node that is short of memory does not allow for.
-        let packing = if seed.is_multiple_of(2) && world.scenario.memory_bytes == AMPLE {
-            Packing::Always
-        } else {
-            Packing::Never
-        };
+        // Blocks this small grow when they are packed, so they also try whether a node counts what it really holds.
+        let packing = if seed.is_multiple_of(2) { Packing::Always } else { Packing::Never };
         let source = Source::new(&graph.inputs[plan.input].name, Some(plan.range), most_bytes, build, seed)
             .with_packing(packing);
         let variant = record.feeds[feed].incarnate(habit == Habit::Contradicts);

@@ -67,6 +67,12 @@ struct Entry {
 /// An epoch, a piece, and with state a shard: one that lags must not crowd out another that is being read.
 type LaneId = (u64, usize, Option<usize>);
 
+impl Entry {
+    fn lane(&self, job: Job) -> LaneId {
+        (job.epoch, job.task.piece, self.plan.is_sequential(job.task.piece).then_some(job.task.shard))
+    }
+}
+
 /// The tasks that are admitted in turn.
 #[derive(Default)]
 struct Lane {
@@ -220,8 +226,7 @@ impl Work {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist change phase");
         let (old, start) = (std::mem::replace(&mut entry.phase, phase), entry.task.positions.start);
         let is_admitted = |phase| matches!(phase, Phase::Gathering | Phase::Ready | Phase::Running { .. });
-        let id =
-            (job.epoch, job.task.piece, entry.plan.is_sequential(job.task.piece).then_some(job.task.shard));
+        let id = entry.lane(job);
         let lane = self.lanes.entry(id).or_default();
         if old != phase {
             tracing::trace!(unit = job.task.unit, piece = job.task.piece, ?phase, pace = ?self.pace.ours(entry.kind), "a task moves on");
@@ -242,7 +247,7 @@ impl Work {
         }
         if is_admitted(old) && !is_admitted(phase) {
             lane.admitted.remove(&job.task);
-            lane.bytes -= entry.bytes;
+            lane.bytes -= entry.bytes + entry.needs.iter().map(Parcel::excess).sum::<usize>();
             // Its requests stand. Older work may exist only because of them, and that is what it was evicted for.
             entry.unasked.extend(entry.needs.drain(..).map(|parcel| parcel.name));
         } else if is_admitted(phase) && !is_admitted(old) {
@@ -274,7 +279,10 @@ impl Work {
         let (Tag::Needs(job) | Tag::Carry(job)) = tag else { return };
         let entry = self.entries.get_mut(&job).expect("a task's asks go with it");
         match (tag, entry.phase) {
-            (Tag::Needs(_), Phase::Gathering) => entry.needs.push(parcel),
+            (Tag::Needs(_), Phase::Gathering) => {
+                self.lanes.get_mut(&entry.lane(job)).expect("it is admitted").bytes += parcel.excess();
+                entry.needs.push(parcel);
+            }
             (Tag::Needs(_), _) => entry.unasked.push(parcel.name),
             _ => entry.carry.push(parcel),
         }
