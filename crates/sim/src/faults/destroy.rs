@@ -14,9 +14,9 @@ use crate::world::{Disk, Host, Image, World};
 impl World {
     /// The worst that would come of giving a node this disk instead of its own.
     fn loss(&self, node: usize, instead: &Image) -> Option<(Loss, Label)> {
-        let lost = self.disks[node].image.blocks.keys().filter(|label| instead.read(label).is_none());
+        let lost = self.disks[node].image.missing_from(instead);
         let losses = lost
-            .map(|&label| (self.observer.loss(node, label, &self.disks, &self.control.records.view), label));
+            .map(|label| (self.observer.loss(node, label, &self.disks, &self.control.records.view), label));
         losses.max().filter(|&(loss, _)| loss > Loss::Nothing)
     }
 
@@ -32,6 +32,7 @@ impl World {
         let instead = if disk == Return::Stale { self.disks[node].backup.clone() } else { Image::default() };
         if disk != Return::Intact && self.loss(node, &instead).is_none() {
             self.note(format_args!("FAULT n{node} loses its disk"));
+            self.disks[node].image.missing_from(&instead).for_each(|label| self.observer.destroyed(label));
             self.disks[node].replace(instead);
             self.mischief.destroyed.insert(node, self.processes.len());
             self.tally.disks_destroyed += 1;
@@ -52,6 +53,7 @@ impl World {
             if self.observer.loss(node, label, &self.disks, &self.control.records.view) == Loss::Nothing {
                 self.note(format_args!("FAULT n{node} has a flipped bit in {label:?}"));
                 self.disks[node].image.rotten.insert(label);
+                self.observer.destroyed(label);
                 self.mischief.has_rot = true;
             }
         }

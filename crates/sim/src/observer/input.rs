@@ -159,6 +159,12 @@ impl Observer {
         self.synced.entry((label.run, label.key)).or_default().push((node, bytes));
     }
 
+    /// A fault has taken one copy of this block.
+    pub fn destroyed(&mut self, label: Label) {
+        let newest = self.destroyed.entry((label.run, label.key)).or_default();
+        *newest = label.incarnation.max(*newest);
+    }
+
     fn history(&self, label: Label) -> &[(usize, Bytes)] {
         self.synced.get(&(label.run, label.key)).map_or(&[], Vec::as_slice)
     }
@@ -292,12 +298,14 @@ impl Observer {
             others().collect::<BTreeSet<_>>().iter().flat_map(labels).collect()
         };
         let is_last = |bytes: &[u8]| ours.starts_with(bytes) && copies(bytes).is_empty();
-        // An older incarnation's block on one node alone is trusted only if that node knows it to be settled.
+        // Any copy must do for the first loss. But if a later incarnation's pair loses both its copies, an older
+        // block that is on one node alone may never have been acknowledged, and the cluster is right to doubt it.
+        let outlived = self.destroyed.get(&(label.run, label.key)).map_or(0, |&it| it.min(label.incarnation));
         let may_be_last = |bytes: &[u8]| {
             let copies = copies(bytes);
             let is_paired = |copy: &Label| copies.iter().filter(|&other| other == copy).count() > 1;
             ours.starts_with(bytes)
-                && !copies.iter().any(|copy| copy.incarnation >= label.incarnation || is_paired(copy))
+                && !copies.iter().any(|copy| copy.incarnation >= outlived || is_paired(copy))
         };
         let (is_kept, is_relied_on) = match label.key {
             Key::Input { frame, .. } => (frame >= view.marks.first_frame, false),

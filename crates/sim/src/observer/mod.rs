@@ -56,6 +56,8 @@ pub struct Observer {
     pub status: Status,
     /// All that was ever synced, and on which node.
     synced: BTreeMap<(RunId, Key), Vec<(usize, Bytes)>>,
+    /// The newest incarnation of which a fault has destroyed a copy.
+    destroyed: BTreeMap<(RunId, Key), u32>,
     is_calm: bool,
     /// When a switch was last under way. The end of time while one is.
     switching_until: Option<Time>,
@@ -87,6 +89,7 @@ impl Observer {
             violation: None,
             errand: None,
             status: Status::default(),
+            destroyed: BTreeMap::new(),
             synced: BTreeMap::new(),
             is_calm: scenario.is_calm,
             switching_until: None,

@@ -48,6 +48,10 @@ impl Image {
     pub fn read(&self, label: &Label) -> Option<&Bytes> {
         self.blocks.get(label).filter(|_| !self.rotten.contains(label))
     }
+
+    pub fn missing_from(&self, other: &Image) -> impl Iterator<Item = Label> {
+        self.blocks.keys().copied().filter(|label| other.read(label).is_none())
+    }
 }
 
 impl Disk {
