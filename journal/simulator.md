@@ -83,6 +83,10 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | A source was much longer than its neighbour (the independent check, on real processes) | it waited for ever at the limit | it is refused there |
 | A drain that still waited was tried again after it had been undone | the node stayed out of service, and the loss of another stopped the run | undoing it ends the wait |
 | A request of the last run was judged by the new run's plan | a process panicked; 1 in 80,000 | such a task is no task |
+| A source was refused because the floor had passed its input's end, and then the leader changed | only reports had shown how far it got, so the other inputs waited for ever; 51 of 100 runs of a script | the committed `ingested` mark counts for every source |
+| One input ended, and state went on feeding a join that would never fire again | the carry grew with every frame, until no snapshot fitted the disks; 3 of those 100 | a stage that has had its last firing needs nothing (`Graph::first_needed`) |
+| A plan written by hand had spans of 228, 24 and 228, and the one before it had been slower still | the short unit that straddled a long one's end waited for the whole next; a gap of 527 ms (73705) | the wait is added up along each path, and a slow plan excuses no successor |
+| A node counted a packed block at its plain length, which a tiny one exceeds | up to 5% over its allowance, in 7 of 600 seeds with little memory even once writes were counted rightly | bodies count as they are; see [packing](packing.md) |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an
@@ -120,8 +124,14 @@ changed 3 failures in 144 to 2, and waiting 0.5 s had changed nothing.
 ## Where the simulator was wrong
 
 It took an older incarnation's lone block with the same bytes for a third copy, which the cluster rightly does not trust, and
-so destroyed both true ones (9705). The simulator now relies on such a block only if it is on two nodes. For a while its check of `status` did the same, and blamed the cluster for a block that was settled and safe (64280). Over 400 runs of that scenario 262
-disks are destroyed, as before.
+so destroyed both true ones (9705). Our first cure never relied on such a block, and for a while its check of `status` did the same,
+and blamed the cluster for a block that was settled and safe (64280). That cure also spared the *first* loss, which promise 1 covers.
+Now an older block is passed over only once a fault has destroyed a newer copy. A script for that case loses 295 disks in 300 runs,
+where it lost 181, and the cluster survives them all.
+
+Packing was at first kept apart from scarce memory, since it broke the allowance. Counting the true lengths left 3 failures in 1,500 such
+seeds, and evicting tasks that had grown left 1 in 2,000: the oldest task is never evicted. Opening the bodies left none in 3,000. What a
+worker unpacks is now counted as well. What the state machine itself copies or unpacks is still not seen from outside.
 
 Our first cure for `status` made it wait for the commit. Then it said nothing while the control store hung, which is when it is wanted.
 
@@ -137,8 +147,7 @@ Of 120 seeds, these many broke the promise that the bug should break. With no bu
 
 Seeds 0..100000 ran on c386fc3, in 19 minutes on a busy machine. **Three failed**, none with wrong output or lost input. Of
 the 99,997 that passed, 64,351 had a fault inside a switch; they made 338,439 switches under 455,481 faults, and 728 million
-outputs were checked. Two of the three were cured afterwards (75887, the undone drain, and 79029, the panic), and the sweep has
-not been repeated since. The third is below. The build was a release one with checks for overflow.
+outputs were checked. All three were cured afterwards (75887, the undone drain; 79029, the panic; and 73705, the long units). The build was a release one with checks for overflow.
 
 On the same commit, with the circuit:
 
@@ -153,10 +162,8 @@ Three of the first (22645, 38283 and 41617) no longer failed on the next build, 
 
 ## Still open
 
-- **A plan written by hand can deliver in bursts of over 500 ms** (73705, a gap of 527 ms as the next switch began). Two of its
-  pieces took 300 ms each to fill a unit, and one waited for the other's next. `controller/stalls.rs` takes equal spans to
-  fill together, and lets a plan be as slow as the one before, so it did not cut them. By the check this breaks promise 3.
+- A plan written by hand is taken as it is while no input flows, since nothing shows yet how long its units will take to fill.
+  It may then deliver in bursts of over 500 ms, also while the next switch replaces it.
 - Memory is bounded for three overlapping plans with state only as far as the sweep shows: each may always admit its oldest task.
-- Sources do not pack their blocks in scenarios with little memory.
 - A damaged, unacknowledged block together with a node that never returns holds a restarted source until that node is
   forgotten. This is read from the code; no seed has shown it.

@@ -37,6 +37,31 @@ fn a_survey_does_not_miss_a_block_that_moves_while_it_waits() {
 }
 
 #[test]
+fn a_disk_may_be_lost_while_its_only_partner_is_an_older_incarnations_block() {
+    // The new incarnation writes a flushed frame again, and only one disk has synced that when it is lost.
+    let tally = holds(0..48, |seed| {
+        let faults = [
+            (60, Fault::StopReading(0, ms(5000))),
+            (1000, Fault::StuckDisk(1, ms(2000))),
+            (1000, Fault::RestartSource { feed: 0, contradicts: seed % 4 < 2, zombie: None }),
+            (2500, crash(0, Return::Empty, 100)),
+        ];
+        let mut scenario = script(seed, 2, &faults);
+        scenario.programs[0].feeds[0].is_uneven = true;
+        scenario
+    });
+    // Sparing such disks left 30 to destroy.
+    assert!(tally.disks_destroyed > 40);
+}
+
+#[test]
+fn a_node_with_little_memory_counts_blocks_at_the_length_that_packing_gave_them() {
+    // The oldest task alone needs dozens of tiny blocks, each of which has grown to a whole group.
+    let scenario = Scenario::draw(50_606, None);
+    holds(50_600..50_616, |seed| varied(&scenario, seed));
+}
+
+#[test]
 fn a_source_goes_on_past_an_unacknowledged_block_whose_only_copy_has_rotted() {
     // While one of two nodes is away nothing is acknowledged, and only such blocks of the other can rot.
     let mut faults = vec![(500, crash(0, Return::Intact, 2000)), (1200, crash(1, Return::Intact, 1300))];
@@ -185,6 +210,34 @@ fn input_beyond_its_end_is_not_acknowledged_once_the_floor_has_passed_it() {
         scenario.faults.push((When::After(ms(1000)), away));
         scenario
     });
+}
+
+#[test]
+fn a_new_leader_does_not_wait_for_a_source_that_was_refused_beyond_the_end() {
+    // It leaves no mark, and another input goes on for long after. On small disks that input would stop too.
+    let faults = [(1000, Fault::Pause(Target::Source(1), ms(2500))), (4500, Fault::ControllersDown(ms(300)))];
+    // In 18, 20 and 56, state goes on feeding a join that the ended input has starved, and snapshots once grew.
+    holds(0..60, |index| {
+        let suits = |scenario: &Scenario| {
+            let feeds = &scenario.programs[0].feeds;
+            (scenario.disk_bytes < 1 << 30) == index.is_multiple_of(2)
+                && (feeds.len() > 2 && feeds[1].input == 0 && feeds[feeds.len() - 1].input > 0)
+        };
+        let mut drawn = (index * 1000..).map(|seed| Scenario::without_faults(seed, Some(3), false));
+        let mut scenario = drawn.find(suits).expect("seeds never run out");
+        scenario.programs.truncate(1);
+        scenario.programs[0].lengthen(600, ms(15));
+        scenario.programs[0].feeds[0].tokens /= 20;
+        scenario.faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).into();
+        scenario
+    });
+}
+
+#[test]
+fn equal_spans_with_another_between_them_are_not_taken_to_fill_together() {
+    // Spans of 228, 24 and 228: the short unit that straddles the end of a long one waits for the whole next.
+    let scenario = Scenario::draw(73_705, None);
+    holds(73_700..73_720, |seed| varied(&scenario, seed));
 }
 
 #[test]
