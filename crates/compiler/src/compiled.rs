@@ -116,12 +116,17 @@ impl Compiled {
 
     /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.
     pub fn resident_bytes(&self, piece: usize, slice: &Slice) -> usize {
+        let (tables, buffers) = self.resident_parts(piece, slice);
+        tables + buffers
+    }
+
+    /// The same, as the tables' bytes and the buffers'.
+    pub fn resident_parts(&self, piece: usize, slice: &Slice) -> (usize, usize) {
         let (graph, piece) = (&*self.graph, &self.plan.pieces[piece]);
         let segments = segments(graph, &piece.stages, slice, &[]);
-        segments
-            .iter()
-            .map(|segment| segment.table_bytes(graph, slice) + segment.worker_bytes(graph, slice, piece))
-            .sum()
+        let tables = segments.iter().map(|segment| segment.table_bytes(graph, slice));
+        let buffers = segments.iter().map(|segment| segment.worker_bytes(graph, slice, piece));
+        (tables.sum(), buffers.sum())
     }
 
     /// The piece that writes `stream`. `None` for an input.
