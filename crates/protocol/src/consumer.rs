@@ -195,6 +195,9 @@ impl Consumer {
             self.puller.clear(&mut self.up);
             return Ok(());
         }
+        if reading.delivered >= running.length(stream) {
+            reading.ready.finish();
+        }
         if let Some(fault) =
             view.marks.fault.as_ref().filter(|_| self.up.now > reading.progressed + LAST_OUTPUTS)
             && reading.ready.is_empty()

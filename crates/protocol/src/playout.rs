@@ -9,11 +9,20 @@ use crate::machine::ms;
 use crate::view::{Ramp, View};
 use crate::{Delivery, Time};
 
-/// Behind a backlog, cores finish in bursts, and a little more delay costs nothing. So an output is kept in
-/// hand until another has come this much later.
-const CUSHION: Duration = ms(500);
+/// A *cushion* keeps an output in hand until another has come so much later. Behind a backlog, cores finish in
+/// bursts, and a little more delay costs nothing.
+const BACKLOG_CUSHION: Duration = ms(500);
+/// During a switch, nodes build kernels and run two plans, so any unit may be late. Here delay does count.
+const SWITCH_CUSHION: Duration = ms(150);
+/// It grows by this much with each output, and outlasts the old plan by this long.
+const GROWTH: Duration = ms(50);
+const AFTERMATH: Duration = ms(1000);
 /// While none comes, those in hand are doled out at this pace. The quicker the stream, the longer a gap they bridge.
 const PACE: Duration = ms(250);
+/// The natural spacing of outputs is the median of so many.
+const SPACINGS: usize = 5;
+/// A gap of so many cushions is a failure or the input's own, and holding back serves nobody any more.
+const LONGEST_GAP: u32 = 8;
 /// Once the new plan answers, outputs follow each other after this part of their natural spacing.
 const DESCENT: f64 = 0.9;
 /// Should the stream be quicker than a ramp says, no output is held for this much longer than the one before.
@@ -27,6 +36,10 @@ pub(crate) struct Playout {
     last: Option<Slot>,
     /// When the last output was taken.
     taken: Option<Time>,
+    /// When an output last came during a switch.
+    switching: Option<Time>,
+    /// The latest times from one token's arrival to the next one's.
+    spacings: VecDeque<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +48,7 @@ struct Slot {
     arrived: Time,
     /// When it may be taken, which never falls from one output to the next.
     from: Time,
-    is_behind: bool,
+    cushion: Duration,
 }
 
 impl Playout {
@@ -45,7 +58,24 @@ impl Playout {
 
     pub fn push(&mut self, now: Time, view: &View, position: Position, delivery: Delivery) {
         let ramps = view.plans.log.iter().filter_map(|entry| Some((entry.ramp?, entry.cut)));
-        self.hold(now, position, ramps, view.marks.is_behind(position), delivery);
+        let cushion = self.cushion(now, view.marks.is_behind(position), view.plans.is_switching());
+        self.hold(now, position, ramps, cushion, delivery);
+    }
+
+    /// No more will come, so there is no gap left to bridge.
+    pub fn finish(&mut self) {
+        self.last = self.last.map(|last| Slot { cushion: Duration::ZERO, ..last });
+    }
+
+    fn cushion(&mut self, now: Time, is_behind: bool, is_switching: bool) -> Duration {
+        self.switching = if is_switching { Some(now) } else { self.switching };
+        match self.last {
+            _ if is_behind => BACKLOG_CUSHION,
+            Some(last) if self.switching.is_some_and(|then| now < then + AFTERMATH) => {
+                (last.cushion + GROWTH).min(SWITCH_CUSHION)
+            }
+            _ => Duration::ZERO,
+        }
     }
 
     fn hold(
@@ -53,7 +83,7 @@ impl Playout {
         now: Time,
         position: Position,
         ramps: impl Iterator<Item = (Ramp, Position)>,
-        is_behind: bool,
+        cushion: Duration,
         delivery: Delivery,
     ) {
         let mut from = now;
@@ -72,7 +102,9 @@ impl Playout {
             from = from.max((last.from + gap).min(now + longest));
         }
         let from = self.last.map_or(from, |last| from.max(last.from));
-        let slot = *self.last.insert(Slot { position, arrived: now, from, is_behind });
+        self.spacings.extend(self.last.map(|last| (now - last.arrived).div_f64(delivery.count as f64)));
+        self.spacings.drain(..self.spacings.len().saturating_sub(SPACINGS));
+        let slot = *self.last.insert(Slot { position, arrived: now, from, cushion });
         self.queue.push_back((slot, delivery));
     }
 
@@ -88,23 +120,34 @@ impl Playout {
 
     pub fn take(&mut self, now: Time) -> Option<Delivery> {
         let (slot, _) = self.queue.front()?;
-        let is_overdue = self.taken.is_none_or(|taken| now >= taken + PACE);
-        if slot.from > now || (self.is_cushion(slot) && !is_overdue) {
+        if slot.from > now || (self.is_cushion(now, slot) && !self.is_overdue(now, slot)) {
             return None;
         }
         self.taken = Some(now);
         self.queue.pop_front().map(|(_, delivery)| delivery)
     }
 
-    fn is_cushion(&self, slot: &Slot) -> bool {
-        self.last.is_some_and(|last| last.is_behind && last.arrived < slot.arrived + CUSHION)
+    /// In a slow stream no second output comes in time to be a cushion. There each that is punctual waits one pace.
+    fn is_overdue(&self, now: Time, slot: &Slot) -> bool {
+        let mut spacings = Vec::from(self.spacings.clone());
+        spacings.sort();
+        let median = spacings.get(spacings.len().saturating_sub(1) / 2).copied();
+        // The outputs of a backlog are all overdue, and have no natural spacing.
+        let spacing = median.filter(|_| slot.cushion < BACKLOG_CUSHION).unwrap_or_default();
+        self.taken.is_none_or(|taken| now >= slot.arrived.clamp(taken, taken + spacing) + PACE)
+    }
+
+    fn is_cushion(&self, now: Time, slot: &Slot) -> bool {
+        self.last.is_some_and(|Slot { arrived, cushion, .. }| {
+            arrived < slot.arrived + cushion.min(slot.cushion) && now < arrived + cushion * LONGEST_GAP
+        })
     }
 
     /// The tokens that have arrived and may not be taken yet.
     pub fn held(&self, now: Time) -> u64 {
         let first = self
             .queue
-            .get(self.queue.partition_point(|(slot, _)| slot.from <= now && !self.is_cushion(slot)));
+            .get(self.queue.partition_point(|(slot, _)| slot.from <= now && !self.is_cushion(now, slot)));
         first
             .zip(self.queue.back())
             .map_or(0, |((_, first), (_, last))| last.first + last.count - first.first)
@@ -127,11 +170,21 @@ mod tests {
 
     /// Milliseconds at which outputs are handed on, given those at which they arrive. Each covers one position.
     fn played(arrivals: &[u64], ramp: Option<(Ramp, Position)>, is_behind: bool) -> Vec<u64> {
+        played_around(0..0, arrivals, ramp, is_behind)
+    }
+
+    fn played_around(
+        switch: std::ops::Range<u64>,
+        arrivals: &[u64],
+        ramp: Option<(Ramp, Position)>,
+        is_behind: bool,
+    ) -> Vec<u64> {
         let (mut playout, mut played) = (Playout::default(), Vec::new());
         for now in 0..10_000 {
             for (first, _) in (0..).zip(arrivals).filter(|&(_, &at)| at == now) {
                 let delivery = Delivery { first, count: 1, bytes: Default::default(), epoch: 1 };
-                playout.hold(ms(now), Position(first), ramp.into_iter(), is_behind, delivery);
+                let cushion = playout.cushion(ms(now), is_behind, switch.contains(&now));
+                playout.hold(ms(now), Position(first), ramp.into_iter(), cushion, delivery);
             }
             played.extend(std::iter::from_fn(|| playout.take(ms(now))).map(|_| now));
         }
@@ -155,6 +208,31 @@ mod tests {
         let played = played(&arrivals, None, true);
         assert!(played.windows(2).all(|pair| pair[1] - pair[0] <= 250));
         assert_eq!(played[80] - arrivals[80], 510);
+    }
+
+    #[test]
+    fn a_late_unit_in_a_switch_is_bridged_and_the_delay_goes_afterwards() {
+        let due = |index: u64| index * 80;
+        let arrivals: Vec<u64> =
+            (0..60).map(|index| due(index).max(if index < 15 { 0 } else { 1900 })).collect();
+        let played = played_around(500..2000, &arrivals, None, false);
+        let gaps =
+            |range: std::ops::Range<usize>| played[range].windows(2).map(|pair| pair[1] - pair[0]).max();
+        assert_eq!((gaps(0..13), gaps(0..60)), (Some(160), Some(280)));
+        assert_eq!((&played[..7], &played[40..]), (&arrivals[..7], &arrivals[40..]));
+    }
+
+    #[test]
+    fn a_slow_stream_takes_a_late_unit_in_two_steps() {
+        let arrivals = [0, 1000, 2000, 3000, 4700, 5000, 6000, 7000];
+        let expected = [0, 1000, 2250, 3250, 4700, 5250, 6000, 7000];
+        assert_eq!(played_around(1500..4900, &arrivals, None, false), expected);
+    }
+
+    #[test]
+    fn input_that_pauses_in_a_switch_leaves_nothing_in_hand_for_long() {
+        let arrivals: Vec<u64> = (0..500).collect();
+        assert_eq!(played_around(0..10_000, &arrivals, None, false).last(), Some(&1699));
     }
 
     #[test]

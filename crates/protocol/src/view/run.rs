@@ -74,6 +74,13 @@ pub struct Plans {
     pub basis: Vec<NodeId>,
 }
 
+impl Plans {
+    /// From a plan's proposal until the old one has retired. Stopping the world makes no attempt to be smooth.
+    pub fn is_switching(&self) -> bool {
+        self.log.iter().skip(1).chain(&self.proposed).any(|entry| !entry.held)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlanEntry {
     pub epoch: u64,
