@@ -21,7 +21,9 @@ impl Node {
 
     /// Blocks stay in memory with whatever tasks and results leave of the budget.
     pub(super) fn keep_to_budget(&mut self) {
-        let (room, busy) = (self.room(), self.work.bytes() + self.holdings.writing_bytes);
+        let room = self.room();
+        // A new plan may wait long for the old one's state. Without any results, that could never catch up.
+        let busy = self.work.bytes() - self.work.awaited_carry_bytes() + self.holdings.writing_bytes;
         // Results keep a tenth, unless the oldest tasks of several plans, which are always admitted, need that too.
         self.results.shrink(
             (room + room / 10)

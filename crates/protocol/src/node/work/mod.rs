@@ -142,6 +142,15 @@ impl Work {
         self.lanes.values().map(|lane| lane.bytes + lane.carry_bytes).sum()
     }
 
+    /// The part of [`Work::bytes`] that is set aside for lanes whose carry has yet to come.
+    pub fn awaited_carry_bytes(&self) -> usize {
+        let lacks = |job| self.entries[&job].carry.is_empty() && self.puller.is_waiting(Tag::Carry(job));
+        let lanes = self.lanes.iter().filter(|&(&(epoch, ..), lane)| {
+            lane.carry_bytes > 0 && lane.admitted.iter().all(|&task| lacks(Job { epoch, task }))
+        });
+        lanes.map(|(_, lane)| lane.carry_bytes).sum()
+    }
+
     pub fn queue(&self) -> u64 {
         let waiting = self.watched.iter().filter(|job| self.entries[job].phase == Phase::Waiting);
         (self.ready.len() + waiting.count()) as u64
