@@ -134,7 +134,11 @@ impl Client {
 
     pub(crate) async fn request(&self, request: Request) -> Result<Reply> {
         let id = self.operator.act(|operator| operator.request(request));
-        self.until(|operator| operator.reply(id).transpose().map_err(Error::Rejected)).await
+        self.until(|operator| {
+            let reply = operator.reply(id).or_else(|| operator.refusal().map(|why| Err(why.into())));
+            reply.transpose().map_err(Error::Rejected)
+        })
+        .await
     }
 
     pub(crate) async fn until<T>(

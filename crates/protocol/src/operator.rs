@@ -54,6 +54,11 @@ impl Operator {
         &self.up.outlook
     }
 
+    /// Why the controller is not believed, if it is not. No reply comes meanwhile.
+    pub fn refusal(&self) -> Option<&str> {
+        self.up.refusal
+    }
+
     pub fn request(&mut self, request: Request) -> u64 {
         self.up.request(request)
     }

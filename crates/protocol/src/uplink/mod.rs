@@ -129,6 +129,8 @@ impl Uplink {
             }
             Message::Tell { .. } => {}
             Message::Update(update) => self.update(link, *update),
+            // A controller that has forgotten would answer by what it last knew, such as that our run does not exist.
+            Message::Reply { .. } if self.refusal.is_some() => {}
             Message::Reply { id, reply } if link == Link::Controller => self.controller.replied(id, *reply),
             other => return Some(other),
         }

@@ -312,6 +312,12 @@ fn a_drain_that_is_undone_before_it_ends_stays_undone() {
 }
 
 #[test]
+fn an_operator_does_not_believe_a_controller_whose_store_was_rolled_back() {
+    // Its request is on its way, and concerns a run that the store has never heard of.
+    holds(795..796, |seed| Scenario::draw(seed, None));
+}
+
+#[test]
 fn news_of_a_node_may_come_together_with_that_of_a_new_run() {
     holds(79_029..79_030, |seed| Scenario::draw(seed, None));
 }
