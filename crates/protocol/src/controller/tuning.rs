@@ -51,13 +51,12 @@ impl Controller {
     }
 
     pub(super) fn tune(&mut self) {
-        let basis = self.view().plans.basis.clone();
-        // A node that has gone is dealt with first, and at once.
-        let is_whole = basis.iter().all(|&node| self.view().roster.serves(node));
         let is_due = self.tuner.as_ref().is_some_and(|tuner| tuner.is_due(self.now));
-        if !is_due || !is_whole || self.switching.is_some() {
+        // A node that has gone is dealt with first, and at once.
+        if !is_due || !self.has_lost_none() || self.switching.is_some() {
             return;
         }
+        let basis = self.view().plans.basis.clone();
         for Decision { action, reason } in self.ask_tuner(&basis).unwrap_or_default() {
             match action {
                 Action::Stay => self.note(DecisionKind::Stay, None, reason),
