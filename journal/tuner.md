@@ -98,3 +98,7 @@ all. A tile that outgrows the cache for no kernel's sake now has a price. Two ot
 Where a team was the limit, input went to whichever node had most room: 98% of it, once. Shares are now as even as 1% of the rate allows.
 
 A search that insisted on a faster plan tried all 92 styles whenever there was none: 1 s for 1,000 nodes, against 0.15 s without that.
+
+Much of the error over an offline search is the search's own. In 5 s a plan is timed for about 3, while it still lives on what the last one left, and prices have had one or two of their steps.
+Nine of the worst on the standard chain were 19 to 150% off once running. Given 16 s each, six were within 15%. The rest stayed 26, 42 and 45% too high; two of them had left a quarter or more of the processors idle.
+`bench/tuner --plan-seconds` sets that time.

@@ -11,7 +11,6 @@ LEAST_CAPACITY = (NODES - 4 * 0.7) / NODES
 ONE_SLOW = (NODES - 0.7) / NODES
 LOAD = 0.8
 PLANS = 56
-SECONDS_A_PLAN = 5
 
 
 def together(function, items):
@@ -165,10 +164,10 @@ def survey(lab, program):
             defines = [f"{name}={value}" for name, value in lab.defines(program).items()]
             subprocess.run([*words, str(NODES), str(PLANS), folder, *defines], check=True)
     plans = sorted(folder.iterdir())
-    found = in_turn(lab, f"survey-{program}", program, plans, SECONDS_A_PLAN)
+    found = in_turn(lab, f"survey-{program}", program, plans, lab.plan_seconds)
     # A slow switch takes the time of the plans after it.
     skipped = [plan for plan in plans if plan not in found]
-    return found | (in_turn(lab, f"rest-{program}", program, skipped, SECONDS_A_PLAN + 3) if skipped else {})
+    return found | (in_turn(lab, f"rest-{program}", program, skipped, lab.plan_seconds + 3) if skipped else {})
 
 
 def bad_plan(lab, program):

@@ -54,9 +54,9 @@ class Lanes:
 class Lab:
     """At scale k a node has 1/k of a core and a frame 1/k of its size, so every time stays as it was."""
 
-    def __init__(self, retune, folder, scale, lanes, seeds, channels=1024):
+    def __init__(self, retune, folder, scale, lanes, seeds, channels=1024, plan_seconds=5):
         self.retune, self.folder, self.scale, self.seeds = retune, folder, scale, seeds
-        self.channels = channels // scale
+        self.channels, self.plan_seconds = channels // scale, plan_seconds
         self.lanes = Lanes(lanes)
         self.locks = defaultdict(threading.Lock)
 
