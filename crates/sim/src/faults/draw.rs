@@ -37,6 +37,12 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
         };
         faults.push((when, distortion(scenario.nodes, chance)));
     }
+    // Drawn apart, so that it takes the place of no other fault.
+    let apart = &mut Chance::new(scenario.seed, 8);
+    if apart.odds(0.1) {
+        let stuck = Fault::StuckDisk(apart.within(0..scenario.nodes), apart.millis(200..8000));
+        faults.push((apart.pick(&faults).0, stuck));
+    }
     faults
 }
 
