@@ -198,6 +198,21 @@ def hung_store(r):
     )
 
 
+def hung_disk(r):
+    """Only while the sources send, since an idle disk cannot be seen to hang."""
+    pausing = r.setup["clock"] + r.setup["paced"] / r.setup["rate"]
+    found = [
+        e
+        for e, fault in itertools.pairwise(only(r.trial, "hung", "fault"))
+        if fault.get("name") == "hang_disk" and e.get("answers") and e["t"] - 4 < pausing
+    ]
+    return (
+        len(found),
+        "",
+        [f"status said {e['answers']}" for e in found if "the disk" not in str(e["answers"])],
+    )
+
+
 def survival(pattern):
     def check(r):
         seen = len(r.faults(pattern))
@@ -393,6 +408,7 @@ CHECKS = {
     49: flushes,
     50: surplus,
     51: hung_store,
+    52: hung_disk,
 }
 
 
