@@ -62,7 +62,7 @@ impl Compiled {
     pub fn makers(&self, name: &Name) -> Vec<(TaskId, Name)> {
         let mut makers = Vec::new();
         let Some(piece) = self.piece_of(name.stream) else { return makers };
-        let open = vec![u64::MAX; self.graph.inputs.len()];
+        let open = self.graph.open_ends();
         let mut next = name.tokens.start;
         while next < name.tokens.end {
             let unit = self.graph.position_of(name.stream, next).0 / self.plan.pieces[piece].span;

@@ -52,7 +52,7 @@ const LAST_POSITION: u64 = 1 << 62;
 impl Bounds {
     /// All of a run whose inputs have not ended.
     pub fn open(graph: &Graph) -> Bounds {
-        Bounds { floor: Position(0), ends: vec![u64::MAX; graph.inputs.len()] }
+        Bounds { floor: Position(0), ends: graph.open_ends() }
     }
 }
 

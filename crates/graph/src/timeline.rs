@@ -93,6 +93,11 @@ impl Graph {
         Front { limits, ..self.front_given(inputs.map(|input| before(input).min(ends[input])).collect()) }
     }
 
+    /// The ends of inputs that go on for ever.
+    pub fn open_ends(&self) -> Vec<u64> {
+        vec![u64::MAX; self.inputs.len()]
+    }
+
     /// How many tokens of `stream` lie before `front`. For state, the number of the token that is current.
     pub fn written(&self, front: &Front, stream: StreamId) -> u64 {
         match self[stream].writer {

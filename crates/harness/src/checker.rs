@@ -141,7 +141,7 @@ impl Checker<'_> {
                 return Ok(carry);
             }
             let positions = Position(span.start * graph.frame)..Position(span.end * graph.frame);
-            let stretch = Stretch { positions, ends: vec![u64::MAX; graph.inputs.len()], carry };
+            let stretch = Stretch { positions, ends: graph.open_ends(), carry };
             let input = |name: &Name| Ok(Part { name: name.clone(), bytes: self.trial.samples(name) });
             local.run(&stretch, tables, input, &mut take).map_err(|error| anyhow!("{error}"))
         };

@@ -71,7 +71,7 @@ impl Job {
     }
 
     pub fn front(&self, position: u64) -> Front {
-        self.graph().front(Position(position), &vec![u64::MAX; self.graph().inputs.len()])
+        self.graph().front(Position(position), &self.graph().open_ends())
     }
 
     /// How many of a tap's tokens lie before `position`.

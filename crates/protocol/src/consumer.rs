@@ -10,7 +10,7 @@ use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId, assembl
 
 use crate::block::checksum;
 use crate::client::Client;
-use crate::failure::{Failure, check_run, find_endpoint};
+use crate::failure::{Failure, check_run, find_endpoint, granted};
 use crate::frames::input_width;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook, Running};
@@ -223,7 +223,7 @@ impl Consumer {
         let span = plan.plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
         while reading.asked < until && self.puller.len() < MOST_ASKS {
             let unit_end = Position((graph.position_of(stream, reading.asked).0 / span + 1) * span);
-            let end = graph.written(&graph.front(unit_end, &vec![u64::MAX; graph.inputs.len()]), stream);
+            let end = graph.written(&graph.front(unit_end, &graph.open_ends()), stream);
             if end > sure {
                 break;
             }
@@ -281,7 +281,7 @@ impl Consumer {
             from: self.from,
         };
         let id = *self.subscribing.get_or_insert_with(|| self.up.request(request()));
-        match self.up.reply(id).transpose().map_err(Failure::Refused)? {
+        match granted(&mut self.up, id)? {
             Some(Reply::Subscribed { from }) => Ok(Some(from)),
             _ => Ok(None),
         }

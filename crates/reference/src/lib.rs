@@ -36,7 +36,7 @@ pub fn spot(
     mut read: impl FnMut(usize, Range<u64>) -> Vec<u8>,
 ) -> Result<Vec<u8>, Fault> {
     assert!(!graph.is_sequential(), "state cannot be skipped");
-    let (stream, open) = (graph.outputs[output].stream, vec![u64::MAX; graph.inputs.len()]);
+    let (stream, open) = (graph.outputs[output].stream, graph.open_ends());
     let start = graph.front(graph.position_of(stream, tokens.start), &open);
     let end = graph.front(Position(graph.position_of(stream, tokens.end.saturating_sub(1)).0 + 1), &open);
     let mut interpreter = Interpreter::resume(graph, tables, &start, &[]);

@@ -173,7 +173,7 @@ fn origins(
     let graph = &*plan.graph;
     let writer = plan.piece_of(stream);
     let span = writer.map_or(graph.frame, |piece| plan.plan.pieces[piece].span);
-    let open = vec![u64::MAX; graph.inputs.len()];
+    let open = graph.open_ends();
     let (mut next, mut origins) = (tokens.start, Vec::new());
     while next < tokens.end {
         let number = graph.position_of(stream, next).0 / span;

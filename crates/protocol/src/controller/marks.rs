@@ -26,7 +26,7 @@ const SNAPSHOT_COST: f64 = 1.0 / 32.0;
 
 /// The positions from one snapshot to the next. It depends on the graph alone, so every plan fits it.
 fn snapshot_interval(graph: &Graph) -> u64 {
-    let (least, open) = (SNAPSHOT_FRAMES * graph.frame, vec![u64::MAX; graph.inputs.len()]);
+    let (least, open) = (SNAPSHOT_FRAMES * graph.frame, graph.open_ends());
     let bytes: usize =
         graph.carry(&graph.front(Position(least), &open)).iter().map(|name| graph.bytes(name)).sum();
     let spans = bytes as f64 / (least as f64 * position_bytes(graph) * SNAPSHOT_COST);
@@ -35,7 +35,7 @@ fn snapshot_interval(graph: &Graph) -> u64 {
 
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
 fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
-    let first = graph.first_needed(&graph.front(floor, &vec![u64::MAX; graph.inputs.len()]));
+    let first = graph.first_needed(&graph.front(floor, &graph.open_ends()));
     let uses = graph.stages.iter().enumerate().filter(|(_, stage)| !stage.tables.is_empty()).map(
         |(index, stage)| {
             let firing =
@@ -51,7 +51,7 @@ fn least_limit(run: &Running, floor: Position) -> u64 {
     let graph = &run.graph;
     let longest_span = run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span).max();
     let to_snapshot = if graph.is_sequential() { snapshot_interval(graph) } else { 0 };
-    let front = graph.front(Position(floor.0 + to_snapshot), &vec![u64::MAX; graph.inputs.len()]);
+    let front = graph.front(Position(floor.0 + to_snapshot), &graph.open_ends());
     let next_outputs = graph
         .outputs
         .iter()
@@ -216,7 +216,7 @@ impl Controller {
         });
         let fits = fits.min().unwrap_or(0).min(1 << 50);
 
-        let first = graph.first_needed(&graph.front(marks.floor, &vec![u64::MAX; graph.inputs.len()]));
+        let first = graph.first_needed(&graph.front(marks.floor, &graph.open_ends()));
         let needed = graph
             .inputs
             .iter()

@@ -228,8 +228,9 @@ impl Controller {
         let is_flowing =
             self.flow.delivery.rate() > 0.0 && self.flow.delivery.position() < self.view().marks.ingested;
         let patience = if is_flowing { FLOWING_TAKEOVER_PATIENCE } else { TAKEOVER_PATIENCE };
+        let passed = self.passed(entry.cut);
         let has_taken_over =
-            self.has_passed(entry.cut) != (false, false) || self.now > self.switched + patience;
+            passed.is_empty() || passed.contains(&true) || self.now > self.switched + patience;
         Ok(has_taken_over.then_some(Reply::Switched { epoch: entry.epoch, cut: entry.cut }))
     }
 }

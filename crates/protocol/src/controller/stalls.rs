@@ -39,25 +39,30 @@ impl Controller {
         let readers: Vec<_> = readers.collect();
         let (marks, unit) = (&self.view().marks, present.plan.pieces.iter().map(|piece| piece.span).max()?);
         readers.iter().find_map(|(subscription, tied, _)| {
-            let (stream, at) = (graph.outputs[subscription.output].stream, self.consumer_of(subscription)?.answered);
+            let (stream, at) =
+                (graph.outputs[subscription.output].stream, self.consumer_of(subscription)?.answered);
             // At the start of a backlog, a reader that waits for no state runs ahead faster than we hear of it.
             let may_be_at = if is_fed && at.0 < marks.window { at.max(marks.ingested) } else { at };
             let is_near = |at: Position| at.0 + unit + bearable >= may_be_at.0;
-            let near = || readers.iter().filter(|reader| is_near(reader.2)).map(|reader| &reader.1).chain([tied]);
+            let near =
+                || readers.iter().filter(|reader| is_near(reader.2)).map(|reader| &reader.1).chain([tied]);
             // Each shard has a state of its own, which only those who read its part of an output draw on.
             let lags = |stage: StageId, slice: &Slice| {
                 let written = graph[stage].writes[0].stream;
                 let piece = present.piece_of(written).expect("every stage is in a piece");
                 graph[stage].is_sequential()
                     && !is_near(marks.floor)
-                    && !makers(present, written, slice).all(|shard| near().any(|it| it.includes(piece, shard)))
+                    && !makers(present, written, slice)
+                        .all(|shard| near().any(|it| it.includes(piece, shard)))
             };
-            let stage = Awaited::new(new, stream, &subscription.slice).0.iter().find_map(|(&piece, slices)| {
-                let mut stages = new.plan.pieces[piece].stages.iter().copied();
-                stages.find(|&stage| slices.iter().any(|slice| lags(stage, slice)))
-            })?;
+            let stage =
+                Awaited::new(new, stream, &subscription.slice).0.iter().find_map(|(&piece, slices)| {
+                    let mut stages = new.plan.pieces[piece].stages.iter().copied();
+                    stages.find(|&stage| slices.iter().any(|slice| lags(stage, slice)))
+                })?;
             Some(format!(
-                "`{}` would stall until the state of `{}` had caught up; first read the whole of the outputs that follow from it",
+                "`{}` would stall until the state of `{}` had caught up; \
+                 first read the whole of the outputs that follow from it",
                 graph[stream].name, graph[stage].name
             ))
         })

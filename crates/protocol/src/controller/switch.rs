@@ -86,9 +86,10 @@ impl Controller {
             return self.decide(None, format!("a switch was dropped, because {why}"));
         }
         if unready.is_empty() {
-            return if is_safe {
-                self.commit_plan()
-            };
+            if is_safe {
+                self.commit_plan();
+            }
+            return;
         }
         let expected =
             unready.iter().filter(|&&node| self.view().roster.serves(node) && !self.is_quiet(node)).count();
@@ -180,16 +181,14 @@ impl Controller {
         self.log.draft.refresh();
     }
 
-    /// Whether the foremost consumer, and whether every consumer, has output from beyond `cut`.
-    pub(super) fn has_passed(&self, cut: Position) -> (bool, bool) {
-        let Some(run) = &self.log.draft.run else { return (true, true) };
-        let passed = || {
-            self.consumers().map(|(consumer, stream)| {
-                consumer.delivered > run.graph.written(&run.graph.front(cut, &run.bounds.ends), stream)
-                    || consumer.delivered >= run.length(stream)
-            })
-        };
-        (passed().any(|passed| passed), passed().all(|passed| passed))
+    /// For each consumer, whether it has output from beyond `cut`.
+    pub(super) fn passed(&self, cut: Position) -> Vec<bool> {
+        let Some(run) = &self.log.draft.run else { return Vec::new() };
+        let front = run.graph.front(cut, &run.bounds.ends);
+        let passed = self.consumers().map(|(consumer, stream)| {
+            consumer.delivered > run.graph.written(&front, stream) || consumer.delivered >= run.length(stream)
+        });
+        passed.collect()
     }
 
     /// The tokens delivered, in all, to the consumers that still lack output from before `cut`, if any do.
@@ -204,7 +203,8 @@ impl Controller {
 
     fn retire(&mut self) {
         let Some(next) = self.view().plans.log.get(1).cloned() else { return };
-        let (any, all) = self.has_passed(next.cut);
+        let passed = self.passed(next.cut);
+        let (any, all) = (passed.contains(&true), !passed.contains(&false));
         let trailing = self.trailing(next.cut);
         // The old plan has the state before the cut, which the next snapshot may still want.
         let is_unneeded = self

@@ -97,7 +97,7 @@ impl Record {
         let positions =
             readings.map(|(plan, read)| graph.position_of(graph.outputs[plan.output].stream, read.confirmed));
         let Some(position) = positions.min() else { return u64::MAX };
-        let front = graph.front(position, &vec![u64::MAX; graph.inputs.len()]);
+        let front = graph.front(position, &graph.open_ends());
         graph.first_needed(&front)[graph.inputs[self.workload.feeds[feed].input].stream.0]
     }
 

@@ -216,10 +216,9 @@ impl Work {
 /// Whether the frame should have been here by now, if it was ever coming.
 fn is_overdue(up: &Uplink, holdings: &Holdings, frame: u64) -> bool {
     let Some(run) = &up.outlook.run else { return false };
-    let has_ended = run.bounds.ends.iter().all(|&end| end != u64::MAX);
     // Later frames are a poor sign: on a busy link they overtake, and a frame fetched in vain makes it busier.
     let is_overtaken = !up.has_controller() && holdings.has_frames_from(frame + 2);
-    has_ended || frame * run.graph.frame < up.view().marks.ingested.0 || is_overtaken
+    run.has_ended() || frame * run.graph.frame < up.view().marks.ingested.0 || is_overtaken
 }
 
 /// How many bytes of input the frame has, or will have.

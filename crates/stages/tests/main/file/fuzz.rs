@@ -69,7 +69,7 @@ fn survives(text: &str) -> bool {
     let outcome = std::panic::catch_unwind(|| {
         let graph =
             retune_stages::build(&super::program(text)).inspect_err(|error| drop(error.render())).ok()?;
-        graph.carry(&graph.front(Position(graph.frame), &vec![u64::MAX; graph.inputs.len()]));
+        graph.carry(&graph.front(Position(graph.frame), &graph.open_ends()));
         Some(graph.to_string())
     });
     outcome.unwrap_or_else(|_| panic!("this program caused a panic:\n{text}")).is_some()
