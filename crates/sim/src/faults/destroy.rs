@@ -54,7 +54,7 @@ impl World {
                 self.note(format_args!("FAULT n{node} has a flipped bit in {label:?}"));
                 self.disks[node].image.rotten.insert(label);
                 self.observer.destroyed(label);
-                self.mischief.has_rot = true;
+                self.mischief.flipped.push(label);
             }
         }
         Some(())
@@ -66,7 +66,7 @@ impl World {
             let found = status.nodes.iter().find(|other| other.name == format!("n{node}"));
             found.is_some_and(|other| other.pid as usize >= first || other.state == "down")
         };
-        !self.mischief.has_rot && self.mischief.destroyed.iter().all(knows)
+        self.mischief.flipped.is_empty() && self.mischief.destroyed.iter().all(knows)
     }
 
     /// People act on `status`, so it may trail the control store but never run ahead of it.
@@ -95,7 +95,8 @@ impl World {
         }
         // With two nodes in doubt, only a person can know that one of them will never be back.
         let is_asked = status.waiting_for.iter().any(|line| line.contains("retune forget"));
-        if is_asked && status.nodes.iter().filter(|node| node.catching_up).count() > 1 {
+        let are_two_in_doubt = status.nodes.iter().filter(|node| node.catching_up).count() > 1;
+        if is_asked && (are_two_in_doubt || self.has_input_with_no_sound_copy()) {
             for node in self.mischief.gone.clone() {
                 self.send_operator(Duration::ZERO, Errand::Forget(node));
             }
@@ -103,8 +104,21 @@ impl World {
         self.observer.status = status;
     }
 
+    /// It was never acknowledged. But to the cluster it looks like one that was, with its other copy on an absent node.
+    fn has_input_with_no_sound_copy(&self) -> bool {
+        let first = self.control.records.view.marks.first_frame;
+        let is_needed = |label: &&Label| matches!(label.key, Key::Input { frame, .. } if frame >= first);
+        let is_somewhere = |label: &Label| {
+            let is_sound = |image: &Image| {
+                image.blocks.keys().any(|it| it.key == label.key && !image.rotten.contains(it))
+            };
+            self.disks.iter().any(|disk| is_sound(&disk.image))
+        };
+        !self.mischief.flipped.iter().filter(is_needed).all(is_somewhere)
+    }
+
     pub fn drained(&mut self, node: usize) {
-        let is_only_damage = self.mischief.destroyed.is_empty() && !self.mischief.has_rot;
+        let is_only_damage = self.mischief.destroyed.is_empty() && self.mischief.flipped.is_empty();
         if self.mischief.draining.get(&node).is_some_and(|&until| self.now() < until)
             && self.mischief.rolled_back.is_none()
         {
@@ -120,7 +134,7 @@ impl World {
         let view = &self.control.records.view;
         if view.plans.log.is_empty()
             || !self.mischief.destroyed.is_empty()
-            || self.mischief.has_rot
+            || !self.mischief.flipped.is_empty()
             || self.mischief.rolled_back.is_some()
         {
             return;

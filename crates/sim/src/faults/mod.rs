@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use retune_protocol::Time;
+use retune_protocol::block::Label;
 
 pub use self::draw::draw;
 use crate::chance::ms;
@@ -113,7 +114,7 @@ pub struct Mischief {
     /// By how much each node is slowed, and until when.
     slow: BTreeMap<usize, (u32, Time)>,
     trusting: Option<usize>,
-    has_rot: bool,
+    flipped: Vec<Label>,
     /// For each node whose disk has lost something, the first process number that can know of it.
     destroyed: BTreeMap<usize, Pid>,
 }

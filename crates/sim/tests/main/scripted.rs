@@ -318,6 +318,11 @@ fn an_operator_does_not_believe_a_controller_whose_store_was_rolled_back() {
 }
 
 #[test]
+fn a_restarted_source_goes_on_once_the_only_possible_partner_of_a_damaged_block_is_forgotten() {
+    holds(94_108..94_109, |seed| Scenario::draw(seed, None));
+}
+
+#[test]
 fn news_of_a_node_may_come_together_with_that_of_a_new_run() {
     holds(79_029..79_030, |seed| Scenario::draw(seed, None));
 }
