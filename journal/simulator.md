@@ -157,6 +157,9 @@ On the same commit, with the circuit:
 | 200 | 0..40 | 0 | 27 |
 | 1,000 | 4..12 | 0 | 8 |
 
+With packing in little memory and the older partner restored, seeds 200000..232000 all passed, spread over three commits. Hung disks
+were drawn from 204000 on. The longest stall in a switch without faults was 448 ms.
+
 Earlier sweeps, each on a commit of its own, had 11 failures in 42,000 seeds, 10 in 48,000, 3 in 30,000 and 2 in 49,000.
 Three of the first (22645, 38283 and 41617) no longer failed on the next build, and were never traced.
 
