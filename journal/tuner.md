@@ -99,6 +99,6 @@ Where a team was the limit, input went to whichever node had most room: 98% of i
 
 A search that insisted on a faster plan tried all 92 styles whenever there was none: 1 s for 1,000 nodes, against 0.15 s without that.
 
-Much of the error over an offline search is the search's own. In 5 s a plan is timed for about 3, while it still lives on what the last one left, and prices have had one or two of their steps.
+Some of the error over an offline search is the search's own. In 5 s a plan is timed for about 3, while it still lives on what the last one left, and prices have had one or two of their steps.
 Nine of the worst on the standard chain were 19 to 150% off once running. Given 16 s each, six were within 15%. The rest stayed 26, 42 and 45% too high; two of them had left a quarter or more of the processors idle.
-`bench/tuner --plan-seconds` sets that time.
+But to run only the worst again flatters the model: with 10 s for *every* plan of the receiver (`bench/tuner --plan-seconds 10`), still only 33 of 56 were within 15%.
