@@ -87,6 +87,8 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | One input ended, and state went on feeding a join that would never fire again | the carry grew with every frame, until no snapshot fitted the disks; 3 of those 100 | a stage that has had its last firing needs nothing (`Graph::first_needed`) |
 | A plan written by hand had spans of 228, 24 and 228, and the one before it had been slower still | the short unit that straddled a long one's end waited for the whole next; a gap of 527 ms (73705) | the wait is added up along each path, and a slow plan excuses no successor |
 | A node counted a packed block at its plain length, which a tiny one exceeds | up to 5% over its allowance, in 7 of 600 seeds with little memory even once writes were counted rightly | bodies count as they are; see [packing](packing.md) |
+| The cure for three overlapping plans let results shrink to nothing, also for a new plan that only waited for its carry | each unit of the old plan cost its whole chain again, and output crawled; 1 of 10 runs of that scenario | what is set aside for carry that has not come is left to results meanwhile |
+| An operator's request reached a controller whose store had been rolled back (795) | it was told that its program was stopped | no reply of such a controller is believed, and the request fails with the true reason |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
 Earlier seeds led to these, each with its own commit: a source relied on found input before it was on two nodes; an
@@ -133,6 +135,11 @@ Packing was at first kept apart from scarce memory, since it broke the allowance
 seeds, and evicting tasks that had grown left 1 in 2,000: the oldest task is never evicted. Opening the bodies left none in 3,000. What a
 worker unpacks is now counted as well. What the state machine itself copies or unpacks is still not seen from outside.
 
+Seed 94108 made no progress, and the cluster was right. An unacknowledged block was damaged on its only node, and another node never
+returned. From inside, that is an acknowledged block with both copies out of reach, so a restarted source waited, and `status` said to
+`retune forget` the absent node. The simulated operator did so only when two nodes were in doubt. It now also does when a damaged
+block that is still needed has no sound copy on any disk.
+
 Our first cure for `status` made it wait for the commit. Then it said nothing while the control store hung, which is when it is wanted.
 
 ## Planted bugs
@@ -169,4 +176,4 @@ Three of the first (22645, 38283 and 41617) no longer failed on the next build, 
   It may then deliver in bursts of over 500 ms, also while the next switch replaces it.
 - Memory is bounded for three overlapping plans with state only as far as the sweep shows: each may always admit its oldest task.
 - A damaged, unacknowledged block together with a node that never returns holds a restarted source until that node is
-  forgotten. This is read from the code; no seed has shown it.
+  forgotten, as above. The block's checksum is known, so a source that sends the same bytes could be let through; that is not built.

@@ -5,7 +5,7 @@
 Change the plan under load, with state and with a backlog, and never stall output for 500 ms.
 
 Asking by name ([state-by-name.md](state-by-name.md)) makes a switch correct with no barrier, and we expected that to
-make it smooth as well. In the simulator and at small shapes it did. At full size it did not, for five reasons that
+make it smooth as well. In the simulator and at small shapes it did. At full size it did not, for six reasons that
 have nothing to do with the handover. Four come from one fact: a standard frame keeps a core for 170 to 800 ms.
 
 ## 1. The new plan answers later
@@ -44,9 +44,8 @@ The longest stall went from 542 to 217 ms, and the first output of the new plan 
 At first each output was simply held for up to half a second. On 16 real machines with full links, `fetched` then
 delivered 48 frames at a time, 1.2 to 2.0 s apart, and that was the stall. Now an output stays in hand until another has
 come half a second later, and while none comes they are doled out, one every 250 ms. At that run's 30 frames a second
-this bridges 3.7 s for the same delay. A unit test shows that. The run on real machines has not been repeated.
-
-We did not do the same for live input. It would add that half second to every output, to hide jitter that is the plan's own.
+this bridges 3.7 s for the same delay. On 16 machines the longest stall then fell from 1.97 s to 230 ms. That is smoothing and no more:
+in the worst second `fetched` delivered 268 MB/s of the 2 GB/s that came in.
 
 ## 4. State that lags could not catch up
 
@@ -84,6 +83,23 @@ All but the first have the turned ring. The second row failed because idle nodes
 stole from those that had begun. In the third the stragglers are gone, and only the step remains. The forecast was half
 again as high as that step, so the ramp is now 0.7 of it, and allows for a second frame only where one takes over 800 ms.
 
+## 6. Any unit may be late
+
+The promise was still broken now and then: by 589 and 652 ms on a crowded machine, by 0.60 to 0.68 s on twelve machines near their capacity, and by
+503 ms with large state. These gaps had no common place. Some lay past a cut that had no ramp, and some before any cut, while nodes built kernels.
+A forecast cannot cover what has no pattern, so we stopped looking for causes.
+
+From the proposal until a second after the old plan has retired, consumers now keep a *cushion* of 150 ms, by the same means as behind a backlog.
+It needs no word from the controller. Each output in hand bridges 250 ms. A stream too slow to have two outputs in hand holds each punctual one for 250 ms.
+
+| 40 switches at 900 MB/s, on machine B under a load of 70, one run each | stall, median and worst | rise in delay, median and worst |
+|---|--:|--:|
+| no cushion | 107, 435 | 112, 457 |
+| cushion | 180, 243 | 197, 823 |
+
+**The cushion makes the median worse and the worst better.** We took the promise over the aim. It hides no lateness, which shows in full as
+a rise in delay. We did not keep it on between switches, where it would add to every output's delay.
+
 ## Memory
 
 With 64 MB of state a node peaked at 1.34 times its peak under one plan, because 512 MB of weights lay beside the
@@ -91,7 +107,8 @@ kernel that was being built from them. They are now arranged 16 MB at a time (`R
 
 The compiler let a plan have a node's whole allowance, where the node itself plans with three quarters. So it accepted an
 `unfused` plan of 1.7 GiB for a node of 2 GB. It now uses the node's figure, and for that program finds shorter units, of 1.17 GiB.
-A switch is refused, with the node and the sizes, if the old plan's kernels would not fit beside the new plan.
+A switch is refused, with the node and the sizes, if the old plan's kernels would not fit beside the new plan. That sum once had a set of
+workers' buffers for each old kernel, though a worker has one for all, and so it refused switches to `unfused` that do fit.
 
 ## Figures
 
@@ -133,7 +150,7 @@ Overloaded, the corner turn delivered 715 MB/s on A, and 500 is 70% of that. On 
 ## Wrong guesses
 
 - The first scenario for large state named three layouts. Two of them split the state in exactly the same way, and
-  the third needed 3.3 GB on a node of 2. We gave it two plan files instead, which hid that fault; `large-state-layouts` has that layout again, and fails, since switches to it are refused for memory; `large-state-unfused` runs it alone. The first scenario for a backlog let the backlog
+  the third needed 3.3 GB on a node of 2. We gave it two plan files instead, which hid that fault; `large-state-layouts` has that layout again, and `large-state-unfused` runs it alone. The first scenario for a backlog let the backlog
   drain before the switches began; now the harness measures it at each switch.
 - Preparing a shard read its whole table, to keep a twelfth. With 512 MB of weights, and a switch every few seconds,
   nodes of 2 GB peaked at 3.9 GB. Only the shard's rows are read now, and with the new plan files the peak is 1.8 GB.
