@@ -88,6 +88,7 @@ It does not model bandwidth or torn records. `crates/store` is fuzzed for the se
 | A plan written by hand had spans of 228, 24 and 228, and the one before it had been slower still | the short unit that straddled a long one's end waited for the whole next; a gap of 527 ms (73705) | the wait is added up along each path, and a slow plan excuses no successor |
 | A node counted a packed block at its plain length, which a tiny one exceeds | up to 5% over its allowance, in 7 of 600 seeds with little memory even once writes were counted rightly | bodies count as they are; see [packing](packing.md) |
 | The cure for three overlapping plans let results shrink to nothing, also for a new plan that only waited for its carry | each unit of the old plan cost its whole chain again, and output crawled; 1 of 10 runs of that scenario | what is set aside for carry that has not come is left to results meanwhile |
+| The cushion filled a consumer's small buffer (1,000 nodes, seed 5) | it could ask for no more, and a backlog crawled at one buffer in half a second | a cushion takes half the buffer at most |
 | An operator's request reached a controller whose store had been rolled back (795) | it was told that its program was stopped | no reply of such a controller is believed, and the request fails with the true reason |
 | A journal's leaf was written in the place of its head (the store's own fuzzing) | it decoded as a head, and opening the store panicked | heads must be well formed |
 
@@ -138,7 +139,7 @@ worker unpacks is now counted as well. What the state machine itself copies or u
 Seed 94108 made no progress, and the cluster was right. An unacknowledged block was damaged on its only node, and another node never
 returned. From inside, that is an acknowledged block with both copies out of reach, so a restarted source waited, and `status` said to
 `retune forget` the absent node. The simulated operator did so only when two nodes were in doubt. It now also does when a damaged
-block that is still needed has no sound copy on any disk.
+block that a restarted source needs has no sound copy on any disk. A second reader judged that, and had it narrowed to the present run.
 
 Our first cure for `status` made it wait for the commit. Then it said nothing while the control store hung, which is when it is wanted.
 

@@ -57,6 +57,8 @@ struct Reading {
     output: usize,
     stream: StreamId,
     region: Region,
+    /// How many tokens the caller lets us buffer.
+    fits: u64,
     taken: u64,
     delivered: u64,
     asked: u64,
@@ -209,9 +211,8 @@ impl Consumer {
         };
         let rate = graph[stream].rate;
         let window = (u128::from(view.marks.window) * u128::from(rate.count) / u128::from(rate.per)) as u64;
-        let fits = self.most_bytes / (reading.region.elements() * graph[stream].shape.elem.bytes());
         let window = window + reading.ready.held(self.up.now);
-        let until = (reading.taken + window.min(fits as u64).max(1)).min(running.length(stream));
+        let until = (reading.taken + window.min(reading.fits).max(1)).min(running.length(stream));
         let sure = graph.written(&running.ingested, stream);
         let sure = if sure < running.length(stream) && may_outrun(graph, view, &self.slice) {
             sure
@@ -250,10 +251,13 @@ impl Consumer {
             }
         }
         let Some(from) = self.first_token(run, output)? else { return Ok(None) };
+        let region = shape.region(&self.slice);
+        let fits = (self.most_bytes / (region.elements() * shape.elem.bytes())) as u64;
         Ok(Some(Reading {
             output,
             stream,
-            region: shape.region(&self.slice),
+            region,
+            fits,
             taken: from,
             delivered: from,
             asked: from,
@@ -262,7 +266,7 @@ impl Consumer {
             commits: Vec::new(),
             committed: 0,
             parts: BTreeMap::new(),
-            ready: Playout::default(),
+            ready: Playout::new(fits),
             progressed: self.up.now,
         }))
     }
@@ -321,7 +325,7 @@ fn may_outrun(graph: &Graph, view: &View, slice: &Slice) -> bool {
 impl Reading {
     fn skip_to(&mut self, token: u64) {
         self.parts.clear();
-        self.ready = Playout::default();
+        self.ready = Playout::new(self.fits);
         (self.taken, self.delivered, self.asked) = (token, token, token);
     }
 

@@ -32,6 +32,8 @@ const EARLINESS: Duration = ms(150);
 
 #[derive(Default)]
 pub(crate) struct Playout {
+    /// The most tokens in a cushion. One that filled the consumer's buffer would keep it from asking for more.
+    deepest: u64,
     queue: VecDeque<(Slot, Delivery)>,
     last: Option<Slot>,
     /// When the last output was taken.
@@ -44,6 +46,8 @@ pub(crate) struct Playout {
 
 #[derive(Clone, Copy)]
 struct Slot {
+    first: u64,
+    end: u64,
     position: Position,
     arrived: Time,
     /// When it may be taken, which never falls from one output to the next.
@@ -52,6 +56,10 @@ struct Slot {
 }
 
 impl Playout {
+    pub fn new(buffered_tokens: u64) -> Playout {
+        Playout { deepest: buffered_tokens / 2, ..Playout::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
@@ -104,7 +112,8 @@ impl Playout {
         let from = self.last.map_or(from, |last| from.max(last.from));
         self.spacings.extend(self.last.map(|last| (now - last.arrived).div_f64(delivery.count as f64)));
         self.spacings.drain(..self.spacings.len().saturating_sub(SPACINGS));
-        let slot = *self.last.insert(Slot { position, arrived: now, from, cushion });
+        let (first, end) = (delivery.first, delivery.first + delivery.count);
+        let slot = *self.last.insert(Slot { first, end, position, arrived: now, from, cushion });
         self.queue.push_back((slot, delivery));
     }
 
@@ -138,8 +147,10 @@ impl Playout {
     }
 
     fn is_cushion(&self, now: Time, slot: &Slot) -> bool {
-        self.last.is_some_and(|Slot { arrived, cushion, .. }| {
-            arrived < slot.arrived + cushion.min(slot.cushion) && now < arrived + cushion * LONGEST_GAP
+        self.last.is_some_and(|Slot { end, arrived, cushion, .. }| {
+            end - slot.first <= self.deepest
+                && arrived < slot.arrived + cushion.min(slot.cushion)
+                && now < arrived + cushion * LONGEST_GAP
         })
     }
 
@@ -148,9 +159,7 @@ impl Playout {
         let first = self
             .queue
             .get(self.queue.partition_point(|(slot, _)| slot.from <= now && !self.is_cushion(now, slot)));
-        first
-            .zip(self.queue.back())
-            .map_or(0, |((_, first), (_, last))| last.first + last.count - first.first)
+        first.zip(self.queue.back()).map_or(0, |((first, _), (last, _))| last.end - first.first)
     }
 }
 
@@ -179,7 +188,7 @@ mod tests {
         ramp: Option<(Ramp, Position)>,
         is_behind: bool,
     ) -> Vec<u64> {
-        let (mut playout, mut played) = (Playout::default(), Vec::new());
+        let (mut playout, mut played) = (Playout::new(1000), Vec::new());
         for now in 0..10_000 {
             for (first, _) in (0..).zip(arrivals).filter(|&(_, &at)| at == now) {
                 let delivery = Delivery { first, count: 1, bytes: Default::default(), epoch: 1 };
@@ -227,6 +236,16 @@ mod tests {
         let arrivals = [0, 1000, 2000, 3000, 4700, 5000, 6000, 7000];
         let expected = [0, 1000, 2250, 3250, 4700, 5250, 6000, 7000];
         assert_eq!(played_around(1500..4900, &arrivals, None, false), expected);
+    }
+
+    #[test]
+    fn a_cushion_leaves_half_of_a_small_buffer_free() {
+        let mut playout = Playout::new(6);
+        for first in 0..6 {
+            let delivery = Delivery { first, count: 1, bytes: Default::default(), epoch: 1 };
+            playout.hold(ms(first), Position(first), std::iter::empty(), BACKLOG_CUSHION, delivery);
+        }
+        assert_eq!(std::iter::from_fn(|| playout.take(ms(6))).count(), 3);
     }
 
     #[test]

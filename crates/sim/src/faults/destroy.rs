@@ -106,8 +106,12 @@ impl World {
 
     /// It was never acknowledged. But to the cluster it looks like one that was, with its other copy on an absent node.
     fn has_input_with_no_sound_copy(&self) -> bool {
-        let first = self.control.records.view.marks.first_frame;
-        let is_needed = |label: &&Label| matches!(label.key, Key::Input { frame, .. } if frame >= first);
+        let view = &self.control.records.view;
+        let is_needed = |label: &&Label| {
+            let Key::Input { frame, source } = label.key else { return false };
+            let is_restarted = view.sources.get(source).is_some_and(|it| it.incarnation > label.incarnation);
+            view.run_id() == Some(label.run) && frame >= view.marks.first_frame && is_restarted
+        };
         let is_somewhere = |label: &Label| {
             let is_sound = |image: &Image| {
                 image.blocks.keys().any(|it| it.key == label.key && !image.rotten.contains(it))
