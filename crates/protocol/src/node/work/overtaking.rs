@@ -15,8 +15,11 @@ impl Work {
         if self.running.len() < self.cores || self.running.values().any(|started| started.overtakes) {
             return None;
         }
-        let is_shard = |job: &Job| self.entries[job].home.is_none() && self.is_read(up, *job);
-        let (start, job) = self.ready.iter().copied().find(|(_, job)| is_shard(job) && can_run(*job))?;
+        // A holder's task could be left to another holder, unless a new plan has all their cores at once.
+        let is_superseded = |job: &Job| self.running.values().any(|started| started.job.epoch > job.epoch);
+        let is_urgent =
+            |job: &Job| (self.entries[job].home.is_none() || is_superseded(job)) && self.is_read(up, *job);
+        let (start, job) = self.ready.iter().copied().find(|(_, job)| is_urgent(job) && can_run(*job))?;
         self.running.values().any(|started| self.gives_way(started.job, job, start)).then_some(job)
     }
 
