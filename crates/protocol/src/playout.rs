@@ -12,13 +12,16 @@ use crate::{Delivery, Time};
 /// A *cushion* keeps an output in hand until another has come so much later. Behind a backlog, cores finish in
 /// bursts, and a little more delay costs nothing.
 const BACKLOG_CUSHION: Duration = ms(500);
-/// During a switch, nodes build kernels and run two plans, so any unit may be late. Here delay does count.
+/// During a switch, nodes build kernels and run two plans, so any unit may be late. Here delay does count. But
+/// the further output trails, the less the nodes have to spare, and from half a window on it counts as a backlog.
 const SWITCH_CUSHION: Duration = ms(150);
 /// It grows by this much with each output, and outlasts the old plan by this long.
 const GROWTH: Duration = ms(50);
 const AFTERMATH: Duration = ms(1000);
 /// While none comes, those in hand are doled out at this pace. The quicker the stream, the longer a gap they bridge.
 const PACE: Duration = ms(250);
+/// Output may also slow to a trickle. So as much is kept as a cushion held at the rate of about this long.
+const RATE_MEMORY: Duration = ms(4000);
 /// The natural spacing of outputs is the median of so many.
 const SPACINGS: usize = 5;
 /// A gap of so many cushions is a failure or the input's own, and holding back serves nobody any more.
@@ -38,10 +41,13 @@ pub(crate) struct Playout {
     last: Option<Slot>,
     /// When the last output was taken.
     taken: Option<Time>,
-    /// When an output last came during a switch.
+    /// When an output last came during a switch, and while the disks were full.
     switching: Option<Time>,
+    full: Option<Time>,
     /// The latest times from one token's arrival to the next one's.
     spacings: VecDeque<Duration>,
+    /// The tokens that came within the rate's memory.
+    recent: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +72,11 @@ impl Playout {
 
     pub fn push(&mut self, now: Time, view: &View, position: Position, delivery: Delivery) {
         let ramps = view.plans.log.iter().filter_map(|entry| Some((entry.ramp?, entry.cut)));
-        let cushion = self.cushion(now, view.marks.is_behind(position), view.plans.is_switching());
+        // Sources that wait for room have a backlog too, which only they can see.
+        self.full = view.marks.is_nearly_full().then_some(now).or(self.full);
+        let is_full = self.full.is_some_and(|then| now < then + RATE_MEMORY);
+        let behind = if is_full { f64::INFINITY } else { view.marks.windows_behind(position) };
+        let cushion = self.cushion(now, behind, view.plans.is_switching());
         self.hold(now, position, ramps, cushion, delivery);
     }
 
@@ -75,12 +85,13 @@ impl Playout {
         self.last = self.last.map(|last| Slot { cushion: Duration::ZERO, ..last });
     }
 
-    fn cushion(&mut self, now: Time, is_behind: bool, is_switching: bool) -> Duration {
+    fn cushion(&mut self, now: Time, windows_behind: f64, is_switching: bool) -> Duration {
         self.switching = if is_switching { Some(now) } else { self.switching };
         match self.last {
-            _ if is_behind => BACKLOG_CUSHION,
+            _ if windows_behind > 1.0 => BACKLOG_CUSHION,
             Some(last) if self.switching.is_some_and(|then| now < then + AFTERMATH) => {
-                (last.cushion + GROWTH).min(SWITCH_CUSHION)
+                let wanted = BACKLOG_CUSHION.mul_f64(2.0 * windows_behind);
+                (last.cushion + GROWTH).min(wanted.clamp(SWITCH_CUSHION, BACKLOG_CUSHION).max(last.cushion))
             }
             _ => Duration::ZERO,
         }
@@ -110,11 +121,19 @@ impl Playout {
             from = from.max((last.from + gap).min(now + longest));
         }
         let from = self.last.map_or(from, |last| from.max(last.from));
-        self.spacings.extend(self.last.map(|last| (now - last.arrived).div_f64(delivery.count as f64)));
-        self.spacings.drain(..self.spacings.len().saturating_sub(SPACINGS));
+        self.note_arrival(now, delivery.count as f64);
         let (first, end) = (delivery.first, delivery.first + delivery.count);
         let slot = *self.last.insert(Slot { first, end, position, arrived: now, from, cushion });
         self.queue.push_back((slot, delivery));
+    }
+
+    fn note_arrival(&mut self, now: Time, tokens: f64) {
+        let Some(gap) = self.last.map(|last| now - last.arrived) else { return };
+        let recent = self.recent * (1.0 - gap.div_duration_f64(RATE_MEMORY)).max(0.0) + tokens;
+        // A switch that slows output down must not use up the cushion by that.
+        self.recent = if self.switching == Some(now) { recent.max(self.recent) } else { recent };
+        self.spacings.push_back(gap.div_f64(tokens));
+        self.spacings.drain(..self.spacings.len().saturating_sub(SPACINGS));
     }
 
     /// A ramp's height is a generous forecast. The new plan's first output shows that the rest of it is not needed.
@@ -147,11 +166,11 @@ impl Playout {
     }
 
     fn is_cushion(&self, now: Time, slot: &Slot) -> bool {
-        self.last.is_some_and(|Slot { end, arrived, cushion, .. }| {
-            end - slot.first <= self.deepest
-                && arrived < slot.arrived + cushion.min(slot.cushion)
-                && now < arrived + cushion * LONGEST_GAP
-        })
+        let Some(last) = self.last else { return false };
+        let (cushion, tokens) = (last.cushion.min(slot.cushion), last.end - slot.first);
+        let is_recent = last.arrived < slot.arrived + cushion
+            || tokens as f64 <= self.recent * cushion.div_duration_f64(RATE_MEMORY);
+        is_recent && tokens <= self.deepest && now < last.arrived + last.cushion * LONGEST_GAP
     }
 
     /// The tokens that have arrived and may not be taken yet.
@@ -192,7 +211,7 @@ mod tests {
         for now in 0..10_000 {
             for (first, _) in (0..).zip(arrivals).filter(|&(_, &at)| at == now) {
                 let delivery = Delivery { first, count: 1, bytes: Default::default(), epoch: 1 };
-                let cushion = playout.cushion(ms(now), is_behind, switch.contains(&now));
+                let cushion = playout.cushion(ms(now), 2.0 * f64::from(is_behind), switch.contains(&now));
                 playout.hold(ms(now), Position(first), ramp.into_iter(), cushion, delivery);
             }
             played.extend(std::iter::from_fn(|| playout.take(ms(now))).map(|_| now));
@@ -236,6 +255,13 @@ mod tests {
         let arrivals = [0, 1000, 2000, 3000, 4700, 5000, 6000, 7000];
         let expected = [0, 1000, 2250, 3250, 4700, 5250, 6000, 7000];
         assert_eq!(played_around(1500..4900, &arrivals, None, false), expected);
+    }
+
+    #[test]
+    fn a_backlog_that_slows_to_a_trickle_does_not_spend_its_cushion_at_the_first_gap() {
+        let arrivals: Vec<u64> =
+            (0..150).map(|index| index * 30).chain((1..5).map(|index| 4470 + index * 900)).collect();
+        assert!(played(&arrivals, None, true).windows(2).all(|pair| pair[1] - pair[0] <= 450));
     }
 
     #[test]

@@ -189,6 +189,14 @@ pub struct Marks {
 impl Marks {
     /// Whether whoever reads at `position` has a backlog ahead.
     pub(crate) fn is_behind(&self, position: Position) -> bool {
-        self.ingested.0.saturating_sub(position.0) > self.window
+        self.windows_behind(position) > 1.0
+    }
+
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        self.limit.0.saturating_sub(self.ingested.0) < self.window / 8
+    }
+
+    pub(crate) fn windows_behind(&self, position: Position) -> f64 {
+        self.ingested.0.saturating_sub(position.0) as f64 / self.window.max(1) as f64
     }
 }
