@@ -16,6 +16,8 @@ const SLACK: Duration = ms(500);
 const LEAST_GAIN: Duration = ms(120);
 /// A node whose pace is this far behind another's leaves old tasks to that one.
 const SLOWER: Duration = ms(500);
+/// After losing a task to another's claim, a node lets that claim be for so long. Each try costs its needs in traffic.
+const RESPITE: Duration = ms(500);
 /// A spare task is taken this long before a core is free, so that its look-ahead is here by then.
 const AHEAD: Duration = ms(40);
 /// Fetching a whole frame takes about this long.
@@ -70,6 +72,11 @@ impl Work {
             return false;
         }
         let due = self.hints.get(&job).filter(|hint| up.now < hint.claimed_until).map(|hint| hint.due);
+        // Until one of its kind has finished, a task looks the longer the further it has got.
+        let is_guess = self.pace.ours(entry.kind).is_zero();
+        if due.is_some() && (is_guess || home.lost.is_some_and(|lost| up.now < lost + RESPITE)) {
+            return false;
+        }
         let theirs = due.map_or(self.rival_pace(up, job), |due| Some(due.saturating_sub(up.now)));
         if due.is_none() && home.is_here {
             // It costs its look-ahead in traffic, so it must be clearly older than our own next.

@@ -44,6 +44,8 @@ pub(super) struct Home {
     pub is_offered: bool,
     pub taken: Option<Time>,
     pub claimed: Option<Time>,
+    /// When our claim last gave way to another's.
+    pub lost: Option<Time>,
 }
 
 impl Home {
@@ -118,7 +120,8 @@ impl Work {
             if is_claimed && may_steal && is_probing && self.pace.is_slow() {
                 home.claimed = None;
             } else if is_claimed {
-                *home = Home { runnable: home.runnable, ..Home::new(home.frame) };
+                let lost = home.claimed.map(|_| up.now).or(home.lost);
+                *home = Home { runnable: home.runnable, lost, ..Home::new(home.frame) };
                 self.enter(up, job, Phase::StandingBy);
                 if may_steal {
                     self.locate(up, holdings, job);
