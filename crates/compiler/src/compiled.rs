@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use retune_graph::{Graph, Name, Position, Slice, StreamId};
+use retune_graph::{Graph, Name, Position, RUN_BYTES, Slice, StreamId};
 
 use crate::circuit::scatter;
 use crate::{Circuit, Crew, NodeId, Plan, PlanError, Shard, TaskId, check, segments, waits};
@@ -127,6 +127,23 @@ impl Compiled {
         let tables = segments.iter().map(|segment| segment.table_bytes(graph, slice));
         let buffers = segments.iter().map(|segment| segment.worker_bytes(graph, slice, piece));
         (tables.sum(), buffers.sum())
+    }
+
+    /// The most of its tables that lies in memory beside a shard's kernel while that is built.
+    pub fn passing_bytes(&self, piece: usize, slice: &Slice) -> usize {
+        let graph = &*self.graph;
+        let passing =
+            segments(graph, &self.plan.pieces[piece].stages, slice, &[]).into_iter().map(|segment| {
+                let tables = segment.stages.iter().flat_map(|&stage| &graph[stage].tables);
+                let mut sizes: Vec<usize> = tables.map(|&table| graph[table].shape.bytes()).collect();
+                if let Some(last) =
+                    sizes.last_mut().filter(|_| segment.recipe.is_some_and(|it| it.arranges()))
+                {
+                    *last = RUN_BYTES.min(*last);
+                }
+                sizes.into_iter().sum()
+            });
+        passing.max().unwrap_or(0)
     }
 
     /// The piece that writes `stream`. `None` for an input.

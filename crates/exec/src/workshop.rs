@@ -8,14 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::{Compiled, Segment, Task, segments};
-use retune_graph::{Fault, Graph, Kernel, Name, Part, Region, Shape, Slice, StageId, StreamId};
+use retune_graph::{Fault, Graph, Kernel, Name, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId};
 
 use crate::plain::Plain;
 use crate::schedule::{self, Scratch};
 use crate::step::Step;
 use crate::versions::{Hash, Tables, Versions};
-
-const RUN_BYTES: usize = 16 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Stopped {

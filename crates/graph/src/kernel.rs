@@ -16,6 +16,9 @@ pub struct Chain<'a> {
     pub slice: &'a Slice,
 }
 
+/// About how much of a table [`Recipe::arrange`] gets at a time.
+pub const RUN_BYTES: usize = 16 << 20;
+
 /// An offer of a kernel. Making one is cheap, so the cost model can ask for many.
 pub trait Recipe: Send + Sync {
     /// How many stages of the chain it covers. A recipe for several covers none that is sequential.
@@ -39,6 +42,11 @@ pub trait Recipe: Send + Sync {
     /// in memory twice. The table comes in runs of whole rows, which are read only as they are asked for.
     fn arrange(&self, _rows: &mut dyn Iterator<Item = Bytes>) -> Option<Arrangement> {
         None
+    }
+
+    /// Whether `arrange` gives an arrangement.
+    fn arranges(&self) -> bool {
+        false
     }
 
     /// Like `build`, with `last` in place of the last table, if that is an arrangement which it can use.

@@ -25,7 +25,7 @@ pub(super) struct Kernels {
     built: Order,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
-    /// While a new kernel is built, a whole table may lie in memory beside it.
+    /// While a new kernel is built, some of its tables lie in memory beside it.
     pub passing_bytes: usize,
 }
 
@@ -86,9 +86,8 @@ impl Kernels {
             }
         }
         if self.resident_bytes > resident_before || order.tables != self.built.tables {
-            let tables = order.tables.chunks.values();
-            self.passing_bytes =
-                tables.map(|chunks| chunks.iter().map(|chunk| chunk.len).sum()).max().unwrap_or(0);
+            let passing = shards.iter().map(|(plan, piece, slice)| plan.passing_bytes(*piece, slice));
+            self.passing_bytes = passing.max().unwrap_or(0);
         }
         let effect = Effect::Prepare { run: order.run, shards: shards.clone(), tables: order.tables.clone() };
         self.building = Some(order);

@@ -3,8 +3,11 @@
 //! Each lane may always admit its oldest task, and evicts its youngest to pay for it. The oldest work in the
 //! cluster therefore always has memory, which is why pulling cannot deadlock.
 
+use std::time::Duration;
+
 use super::{Lane, Phase, Work};
 use crate::Job;
+use crate::machine::ms;
 use crate::uplink::Uplink;
 
 /// A holder's input is on its own disk, so reading further ahead than this gains nothing.
@@ -17,14 +20,17 @@ const MOST_AHEAD: usize = 32;
 const GATHERING_BYTES_PER_CORE: usize = 32 << 20;
 const LEAST_GATHERING: usize = 2;
 
+/// Short of memory, a new plan leaves the old one to finish. But that one may be serving a reader far behind.
+const GIVING_WAY: Duration = ms(2000);
+
 impl Work {
     pub fn admit(&mut self, up: &mut Uplink, most_bytes: usize) {
-        let share = most_bytes / self.lanes.len().max(1);
         let lanes = self.lanes.iter().filter(|(_, lane)| !lane.waiting.is_empty()).map(|(&key, _)| key);
         for key @ (epoch, ..) in lanes.collect::<Vec<_>>() {
             if up.view().plans.log.iter().skip(1).any(|entry| entry.epoch == epoch && entry.held) {
                 continue;
             }
+            let share = self.share(epoch, most_bytes);
             while let Some(lane) = self.lanes.get(&key)
                 && let Some(&task) = lane.waiting.first()
             {
@@ -35,6 +41,9 @@ impl Work {
                 // State that lags must catch up, and only what it has asked for is being computed meanwhile.
                 let is_sequential = entry.plan.is_sequential(task.piece);
                 let is_crowded = entry.home.is_none() && !is_sequential && self.is_crowded(epoch, lane);
+                let gives_way = self.lanes.keys().next().is_some_and(|&(oldest, ..)| oldest < epoch)
+                    && self.bytes() + entry.bytes > most_bytes
+                    && up.now < entry.since + GIVING_WAY;
                 let is_running =
                     |&&task: &&_| matches!(self.entries[&Job { epoch, task }].phase, Phase::Running { .. });
                 let youngest = lane
@@ -44,6 +53,7 @@ impl Work {
                     .filter(|young| young.unit > task.unit);
                 match youngest {
                     Some(&young) if !fits => self.enter(up, Job { epoch, task: young }, Phase::Waiting),
+                    _ if gives_way => break,
                     _ if (fits && !is_crowded)
                         || lane.admitted.first().is_none_or(|&oldest| task < oldest) =>
                     {
@@ -53,6 +63,15 @@ impl Work {
                 }
             }
         }
+    }
+
+    /// For each lane of a plan. The oldest plan also gets what the others do not use, so a switch evicts nothing of it.
+    fn share(&self, epoch: u64, most_bytes: usize) -> usize {
+        let (ours, others): (Vec<_>, Vec<_>) = self.lanes.iter().partition(|(id, _)| id.0 == epoch);
+        let taken: usize = others.iter().map(|(_, lane)| lane.bytes + lane.carry_bytes).sum();
+        let (even, left) =
+            (most_bytes / self.lanes.len().max(1), most_bytes.saturating_sub(taken) / ours.len().max(1));
+        if others.iter().all(|(id, _)| id.0 > epoch) { even.max(left) } else { even }
     }
 
     fn is_crowded(&self, epoch: u64, lane: &Lane) -> bool {

@@ -112,6 +112,10 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
         Some(self.weights(rows)?)
     }
 
+    fn arranges(&self) -> bool {
+        self.beams.is_some()
+    }
+
     fn build_around(&self, others: &[Bytes], last: Arrangement) -> Option<Box<dyn Kernel>> {
         let weights = self.beams.and(last.downcast().ok())?;
         Some(self.assemble(others, Some(weights)))
