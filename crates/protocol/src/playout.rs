@@ -22,6 +22,10 @@ const AFTERMATH: Duration = ms(1000);
 const PACE: Duration = ms(250);
 /// Output may also slow to a trickle. So as much is kept as a cushion held at the rate of about this long.
 const RATE_MEMORY: Duration = ms(4000);
+/// What is in hand is not confirmed, so its input stays on the disks. It may take this part of them, and nothing
+/// if they are full while output is within this part of a window of the input.
+const OF_THE_DISKS: f64 = 1.0 / 6.0;
+const CAUGHT_UP: f64 = 1.0 / 8.0;
 /// The natural spacing of outputs is the median of so many.
 const SPACINGS: usize = 5;
 /// A gap of so many cushions is a failure or the input's own, and holding back serves nobody any more.
@@ -37,6 +41,8 @@ const EARLINESS: Duration = ms(150);
 pub(crate) struct Playout {
     /// The most tokens in a cushion. One that filled the consumer's buffer would keep it from asking for more.
     deepest: u64,
+    /// And the most positions.
+    widest: u64,
     queue: VecDeque<(Slot, Delivery)>,
     last: Option<Slot>,
     /// When the last output was taken.
@@ -63,7 +69,7 @@ struct Slot {
 
 impl Playout {
     pub fn new(buffered_tokens: u64) -> Playout {
-        Playout { deepest: buffered_tokens / 2, ..Playout::default() }
+        Playout { deepest: buffered_tokens / 2, widest: u64::MAX, ..Playout::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,11 +78,16 @@ impl Playout {
 
     pub fn push(&mut self, now: Time, view: &View, position: Position, delivery: Delivery) {
         let ramps = view.plans.log.iter().filter_map(|entry| Some((entry.ramp?, entry.cut)));
+        let (marks, mut behind) = (&view.marks, view.marks.windows_behind(position));
+        let is_in_the_way = marks.is_nearly_full() && behind < CAUGHT_UP;
         // Sources that wait for room have a backlog too, which only they can see.
-        self.full = view.marks.is_nearly_full().then_some(now).or(self.full);
-        let is_full = self.full.is_some_and(|then| now < then + RATE_MEMORY);
-        let behind = if is_full { f64::INFINITY } else { view.marks.windows_behind(position) };
+        self.full = marks.is_nearly_full().then_some(now).or(self.full);
+        if self.full.is_some_and(|then| now < then + RATE_MEMORY) {
+            behind = f64::INFINITY;
+        }
         let cushion = self.cushion(now, behind, view.plans.is_switching());
+        let cushion = if is_in_the_way { Duration::ZERO } else { cushion };
+        self.widest = (marks.limit.0.saturating_sub(marks.floor.0) as f64 * OF_THE_DISKS) as u64;
         self.hold(now, position, ramps, cushion, delivery);
     }
 
@@ -170,7 +181,8 @@ impl Playout {
         let (cushion, tokens) = (last.cushion.min(slot.cushion), last.end - slot.first);
         let is_recent = last.arrived < slot.arrived + cushion
             || tokens as f64 <= self.recent * cushion.div_duration_f64(RATE_MEMORY);
-        is_recent && tokens <= self.deepest && now < last.arrived + last.cushion * LONGEST_GAP
+        let fits = tokens <= self.deepest && last.position.0 - slot.position.0 <= self.widest;
+        is_recent && fits && now < last.arrived + last.cushion * LONGEST_GAP
     }
 
     /// The tokens that have arrived and may not be taken yet.
