@@ -31,6 +31,7 @@ twenty-search       70%turned  switches/twenty-search
 stop-the-world      70%turned  switches/twenty --stop-the-world
 two-hundred         70%turned  switches/two-hundred
 backlog            100%four    switches/backlog
+overloaded         520MB/s     switches/overloaded
 large-state         70%large   switches/large-state
 large-unfused       14MB/s     switches/large-state-unfused
 large-layouts       70%unfused switches/large-state-layouts
