@@ -77,8 +77,17 @@ each failed by a p99 just over 2 s. The model holds that seed at 2.56 with 1.36 
 - **Frame 1971** began on a node at a pace of 0.24 s, which then dropped to 0.3 speed. It took 1.6 s, and its other holder, at a pace of 0.22 s, never stole it.
 - **Frame 1024** began on a slow node that expected to take 0.83 s, and took 1.84. Nobody stole that either.
 
-Our reading, not yet tested: a claim's time left is too hopeful on a slow node, whose worker gets less than the fifth of its core that `pace.rs` assumes, and it shrinks as the task goes on.
-So stealing never looks worth while. The things to try are to judge a claim also by how long it has already lasted, and to let both holders run a task that is over a second old.
+We took a claim's time left to be too hopeful on a slow node, whose worker may get less than the fifth of its core that `pace.rs` assumes. **That cure lost.**
+With the pace taken from what the worker had really had, the model's mean p99 went from 1.94 to 2.10 s, and three pairs of real runs on the EPYC, at 1.3 GB/s, gave:
+
+| p99 delay, by seed | 8301 | 8302 | 8303 |
+|---|--:|--:|--:|
+| as it is | 4.71 s | 2.60 s | 3.44 s |
+| by what the worker had | 4.39 s | 6.31 s | 4.92 s |
+
+Their traces also mend our reading of that machine. At 1.3 GB/s it is simply full: a task takes 0.5 s on a sound node, and the late frames had waited one to three seconds for a core,
+along with all their neighbours. No rule for stealing will raise that; only cheaper arithmetic would. In a queue, tasks also went back and forth between holders, and 4 to 5% of the work was repeated.
+A node that has lost a task now lets it be for half a second, which changed nothing in the model. Letting both holders run a task that is over a second old has not been tried.
 
 ## Processor time
 

@@ -5,7 +5,7 @@
 Change the plan under load, with state and with a backlog, and never stall output for 500 ms.
 
 Asking by name ([state-by-name.md](state-by-name.md)) makes a switch correct with no barrier, and we expected that to
-make it smooth as well. In the simulator and at small shapes it did. At full size it did not, for six reasons that
+make it smooth as well. In the simulator and at small shapes it did. At full size it did not, for seven reasons that
 have nothing to do with the handover. Four come from one fact: a standard frame keeps a core for 170 to 800 ms.
 
 ## 1. The new plan answers later
@@ -99,6 +99,31 @@ It needs no word from the controller. Each output in hand bridges 250 ms. A stre
 
 **The cushion makes the median worse and the worst better.** We took the promise over the aim. It hides no lateness, which shows in full as
 a rise in delay. We did not keep it on between switches, where it would add to every output's delay.
+
+## 7. With nothing to spare
+
+The tuner's surveys switch among odd plans at full stretch, and still showed gaps of seconds. We made the worst pair into
+`switches/overloaded`: quarter cores, little memory, a quarter more input than they can compute. Here we did look for causes, and traces of tasks had four.
+
+- **A build evicted the old plan's work.** A node set a whole table aside while it built kernels, long after builds had come to read 16 MB at a time.
+- **So did the new plan's first tasks,** since every lane had an equal share. The old plan now keeps what the new does not use, and a new task that does not fit waits for it, 2 s at most.
+- **The new plan's first units were stolen over and over.** Until one task of a kind has finished, a running one looks the longer the further it has got,
+  while an idle node quotes no time at all. One unit was begun three times, and one node fetched another's input ten times in 1.3 s. Neither is done now.
+- **Only shards could overtake,** so the old plan's tasks for holders waited behind units four times as long.
+
+The cushion also grows to that of a backlog as output trails or the disks fill, and is counted in outputs as well as in time. Before, the first late arrival spent all of it.
+
+| six switches at 520 MB/s, one run each | longest stall with 375 MB a node | with 750 MB |
+|---|--:|--:|
+| the cushion of section 6 alone | 3,541 ms | 481 ms |
+| all of the above | 240 ms | 243 ms |
+
+We did not measure the changes one by one, because of **a wrong turn.** For a quarter of an hour's trials we used `flat-out`, whose sources stay a second ahead
+of the *output*. So a cushion starves its input, and a plan with longer units lets in a flood. We took both for the cluster's doing. Under that load the final code still had
+gaps of 1.6 and 1.9 s, which touched 3 of 24 switches. In one, output had caught up with the input. The other was not traced. Only sources that go by the clock can judge a stall.
+
+**A cushion has costs of its own,** and we met two: it filled a consumer's small buffer, and it kept small disks full, since what is in hand is not confirmed.
+Either made output crawl. It now takes at most half of the one and a sixth of the other.
 
 ## Memory
 
