@@ -132,8 +132,11 @@ kernel that was being built from them. They are now arranged 16 MB at a time (`R
 
 The compiler let a plan have a node's whole allowance, where the node itself plans with three quarters. So it accepted an
 `unfused` plan of 1.7 GiB for a node of 2 GB. It now uses the node's figure, and for that program finds shorter units, of 1.17 GiB.
-A switch is refused, with the node and the sizes, if the old plan's kernels would not fit beside the new plan. That sum once had a set of
-workers' buffers for each old kernel, though a worker has one for all, and so it refused switches to `unfused` that do fit.
+A switch is refused, with the node and the sizes, if the old plan's kernels would not fit beside the new plan.
+
+That sum has a set of workers' buffers for each old kernel, though a worker has one for all, and it refuses `large-state-layouts` its switches to `unfused` by 2%.
+**Counting the buffers once was a mistake** (71cf594, since undone). The first run then made all 20 switches within 1,803 MB, with stalls of up to 0.92 s. Four more, on a machine that other
+benchmarks shared, peaked at 1,889 to 2,479 MB of the 2,000 allowed, and stalled for seconds: builds outlasted the controller's patience, and plan followed plan. The slack was needed.
 
 ## Figures
 

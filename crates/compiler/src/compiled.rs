@@ -116,17 +116,12 @@ impl Compiled {
 
     /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.
     pub fn resident_bytes(&self, piece: usize, slice: &Slice) -> usize {
-        let (tables, buffers) = self.resident_parts(piece, slice);
-        tables + buffers
-    }
-
-    /// The same, as the tables' bytes and the buffers'.
-    pub fn resident_parts(&self, piece: usize, slice: &Slice) -> (usize, usize) {
         let (graph, piece) = (&*self.graph, &self.plan.pieces[piece]);
         let segments = segments(graph, &piece.stages, slice, &[]);
-        let tables = segments.iter().map(|segment| segment.table_bytes(graph, slice));
-        let buffers = segments.iter().map(|segment| segment.worker_bytes(graph, slice, piece));
-        (tables.sum(), buffers.sum())
+        segments
+            .iter()
+            .map(|segment| segment.table_bytes(graph, slice) + segment.worker_bytes(graph, slice, piece))
+            .sum()
     }
 
     /// The most of its tables that lies in memory beside a shard's kernel while that is built.

@@ -103,22 +103,19 @@ impl Controller {
         let mut sizes = BTreeMap::new();
         new.prediction.nodes.iter().find_map(|load| {
             let mut kept: Vec<_> = kernels_on(&new.compiled, load.id).map(|(_, kernel)| kernel).collect();
-            // A worker has one set of buffers for all its kernels, so of the old plans' only the largest counts.
-            let (mut bytes, mut largest) = (load.memory_bytes, 0);
+            let mut bytes = load.memory_bytes;
             for plan in old() {
                 for (piece, kernel) in kernels_on(plan, load.id) {
                     if !kept.contains(&kernel) {
                         let lengths: Vec<_> =
                             kernel.1.0.iter().map(|(axis, range)| (axis.clone(), range.len())).collect();
-                        let (tables, buffers) = *sizes
+                        bytes += *sizes
                             .entry((kernel.0, lengths))
-                            .or_insert_with(|| plan.resident_parts(piece, &kernel.1));
-                        (bytes, largest) = (bytes + tables as u64, largest.max(buffers as u64));
+                            .or_insert_with(|| plan.resident_bytes(piece, &kernel.1) as u64);
                         kept.push(kernel);
                     }
                 }
             }
-            let bytes = bytes + largest;
             let (name, has) = (view.roster.name(load.id), view.roster.get(load.id)?.profile.memory_bytes);
             (bytes > budget(has).midpoint(has)).then(|| {
                 format!(
