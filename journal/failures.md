@@ -53,6 +53,20 @@ These ran once each on B, at full size, at commit 3627a68. Every output was exac
 | every fault of a client | 1,000 | output waits while a source or that consumer is away, and 10 GB are refused meanwhile |
 | a kill at 70% with state (a later commit) | 1,750 | stall 623 ms, worst delay 946 ms, nothing refused |
 
+And these once each on B at commit 50af831, where 70% is of 3,340 MB/s. Other benchmarks had the remaining cores. Every output was exact, and nothing was lost.
+
+| scenario | MB/s | measured |
+|---|--:|---|
+| a kill | 2,338 | stall 334 ms, worst delay 630 ms, nothing refused |
+| a kill with state | 2,338 | stall 1,033 ms, worst delay 1.47 s, nothing refused; copies restored in 1.8 s |
+| pauses on every node | 2,338 | p99 delay 1.03 s, 1.1% repeated |
+| rolling restart | 2,338 | nothing refused; longest stall 775 ms |
+| twice the capacity for 30 s | 2,338 | 1,540 MB at most, and flat; 252 GB refused; clear about 65 s after the load fell |
+| all of etcd down for a minute | 150 | nothing refused; longest stall 70 ms |
+| every fault of a disk | 1,002 | nothing refused; longest stall 294 ms |
+| a node cut off, one way or both, or on a bad link | 1,336 | 298 to 384 ms. Down the middle, output waited 5.4 s, and delay was under 2 s again after 17 s |
+| a fault in each step of a switch (314da62) | 633 | longest stall 1.1 s, nothing refused |
+
 ## Not explained
 
 - At an eighth of the size, `faults/control` once refused input in three runs out of three. The harness's own readings

@@ -98,7 +98,9 @@ Peak memory was 7.9 of 10 GB, and every output matched.
 
 On D it was 1.97 s again, and acknowledgements took up to 5 s meanwhile. So the likelier cause is that `fetched` crosses the network a third time, and clears a
 backlog as fast as the links allow: each frame then comes through one connection among hundreds. On 200 machines the switch itself stalled for 362 ms, but
-the new plan left gaps of up to 1.6 s while it cleared the backlog. Consumers now dole out what they hold in that state (cd4156d), which has not been run on real machines.
+the new plan left gaps of up to 1.6 s while it cleared the backlog. Consumers now dole out what they hold in that state (cd4156d).
+On another 16 machines, at 2 GB/s and encrypted, the switch to `fetched` behind 67 GB then stalled for 230 ms, and the switch back for 229. The new plans' first outputs came 2.6 and 3.7 s after the commit.
+With no backlog a third switch, to `fetched`, stalled for 235 ms. That plan then had gaps of up to 1.6 s of its own, and does not suit those links.
 
 ## Hundreds of nodes, before the circuit
 

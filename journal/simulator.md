@@ -153,21 +153,16 @@ Of 120 seeds, these many broke the promise that the bug should break. With no bu
 
 ## The long sweep
 
-Seeds 0..100000 ran on c386fc3, in 19 minutes on a busy machine. **Three failed**, none with wrong output or lost input. Of
-the 99,997 that passed, 64,351 had a fault inside a switch; they made 338,439 switches under 455,481 faults, and 728 million
-outputs were checked. All three were cured afterwards (75887, the undone drain; 79029, the panic; and 73705, the long units). The build was a release one with checks for overflow.
+Seeds 0..100000 ran on 9988523, and **none failed.** 64,784 had a fault inside a switch. They made 339,765 switches under 462,953 faults, and 725 million
+outputs were checked. The longest stall in a switch without faults was 419 ms. It takes about three core-hours, in a plain release build.
 
-On the same commit, with the circuit:
+| nodes | seeds | commit | failed | had a fault inside a switch |
+|--:|--:|---|--:|--:|
+| 66 | 0..200 | c386fc3 | 0 | 124 |
+| 200 | 0..40 | 314da62 | 0 | 28 |
+| 1,000 | 4..12 | 9988523 | 0 | 7 |
 
-| nodes | seeds | failed | had a fault inside a switch |
-|--:|--:|--:|--:|
-| 66 | 0..200 | 0 | 124 |
-| 200 | 0..40 | 0 | 27 |
-| 1,000 | 4..12 | 0 | 8 |
-
-With packing in little memory and the older partner restored, seeds 200000..232000 all passed, spread over three commits. Hung disks
-were drawn from 204000 on. The longest stall in a switch without faults was 448 ms.
-
+The same 100,000 had three failures on c386fc3, with checks for overflow (75887, the undone drain; 79029, the panic; and 73705, the long units), one on 30a6080 (94108), and none on 314da62.
 Earlier sweeps, each on a commit of its own, had 11 failures in 42,000 seeds, 10 in 48,000, 3 in 30,000 and 2 in 49,000.
 Three of the first (22645, 38283 and 41617) no longer failed on the next build, and were never traced.
 

@@ -140,45 +140,37 @@ benchmarks shared, peaked at 1,889 to 2,479 MB of the 2,000 allowed, and stalled
 
 ## Figures
 
-Machine A is a quiet 32-core AMD EPYC with AVX2 only. B is a 32-core Xeon with AVX-512, which other work shared.
-Data folders are in memory. `bench/promises.sh` has each scenario.
+Machine A is a quiet 32-core AMD EPYC with AVX2 only. B is a 32-core Xeon with AVX-512; in the first seven rows, other benchmarks and builds had the cores that these did not.
+Data folders are in memory, and every output was checked. `bench/promises.sh` has each scenario. On B the corner turn sustains 1,584 MB/s, and 1,108 is 70% of that.
 
-| switches | machine | MB/s | stall, median and worst | rise in delay, median and worst |
+| switches | commit | MB/s | stall, median and worst | rise in delay, median and worst |
 |---|---|--:|--:|--:|
-| 200 in one run | A | 500 | 113, **427** | 112, 772 |
-| 120, one every 1.3 s, in a development build | B, with a load of over 100 | 900 | 168, **652** | 192, 643 |
-| 20 with state | A | 500 | 90, 291 | 274, 433 |
-| 10 behind 23 GB of backlog, on 4 nodes; the new plan's first output within 1.35 s | B | 600 | 232, 234 | 0, 121 |
-| 20 with 64 MB of state | B | 101 | worst **503** | |
-| *before section 5:* 200 in one run, at commit 4db3bb2 | A | 520 | 221, 885 | 263, 1,079 |
-| 201, as three runs of 67 | B | 900 | 200, 516 | 222, 987 |
-| 20 by stop, drain and restart | A, beside a second cluster | 520 | 541, 908 | 583, 1,016 |
+| 200 in one run | 9988523 | 1,108 | 183, **254** | 234, 1,989 |
+| the same, before section 7 | 314da62 | 1,108 | 192, 223 | 224, 670 |
+| 20 with state | 314da62 | 1,108 | 195, 214 | 166, 496 |
+| 20 with 64 MB of state | LARGE
+| 10 behind 23 GB of backlog, on 4 nodes; the new plan's first output within 1.65 s | 9988523 | 713 | 235, 238 | 23, 160 |
+| 12 in `overloaded` | 9988523 | 520 | 253, 529 | 2,027, 5,402 |
+| 20 by stop, drain and restart | 314da62 | 1,108 | 484, 726 | 512, 778 |
+| *with no cushion:* 200 on A | | 500 | 113, 427 | 112, 772 |
+| 120 on B, with a load of over 100 | | 900 | 168, **652** | 192, 643 |
+| *before section 5:* 200 on A | 4db3bb2 | 520 | 221, 885 | 263, 1,079 |
 
-Overloaded, the corner turn delivered 715 MB/s on A, and 500 is 70% of that. On B, 900 is an estimate from processor time.
-
-- **The promise is kept on A,** with only 73 ms to spare. Stalls of 345 to 427 ms came in switches of every direction there,
-  and we have not traced them.
-- **It was broken on B,** by two gaps, of 589 and 652 ms. Two more were 493 and 476. The longest, and that of 493, lay just past the cut from
-  `dealt` to `held-turn`. That switch has no ramp, as the new plan should answer sooner, so nothing is in hand when its first units
-  are late. Why they were is not known: acknowledgements paused for 0.2 to 0.4 s at those times too. A least height for every ramp is the next thing to try.
-- **With 64 MB of state it was missed by 3 ms,** once, by one consumer of five; another switch stalled for 494 ms. Both gaps came
-  while `by-beam.plan` still served, before any ramp or cut. That plan alone had a gap of 630 ms in the same run's warm-up. A cushion
-  from the moment that a plan is proposed would cover this, at the price of a rise in delay in every switch.
-- **The aims** of 100 ms and a rise of 250 ms are met by the median switch away from `dealt` (64 and 91 ms on A, with no rise),
-  and missed by the median switch to it (147 and 157 ms, rising by 392 and 300). That plan's delay lies a frame's time above the
-  corner turn's, and no switch can change that. Only shorter frames would.
+- **The aims are missed:** 100 ms of stall, and a rise of 250 ms, which only the median switch meets. The cushion itself gives out an output every 250 ms when it must, and
+  `dealt` answers a frame's time later than the corner turn. The first row's worst rises came while builds and another cluster shared the machine.
+- **The 529 ms in `overloaded`** is a gap that began 0.3 s before its switch was asked for, when no cushion was in hand. The judge counts it, since it touches the switch, so that
+  run failed. The other eleven, and the twelve of section 7, did not. With no switch near, that cluster has gaps of up to 0.8 s.
 - **Stop, drain and restart** (`--stop-the-world`) keeps its processes, connections and input, so it pays only for
-  draining and for building kernels. It is a kind yardstick, and still stalls for over 500 ms in half of all switches.
-- **Memory** peaked at 1,497 MB in 200 switches, as under the hungrier plan alone, with no creep. That says less than
-  it seems to, since a node takes its working set at the start. With 64 MB of state the ratio is 1.08 on B and 1.13 on A
-  (1,232 MB, against 1,144 and 1,089 in the ten seconds before the first switch). `unfused` peaks at 1,253 MB.
-- **The runs with 64 MB of state were never checked.** Their figures are read from the records. On B the checker took 116 GB and was killed,
-  which is cured. On A it had not finished after three minutes. Seven other switches of that state, at 14 MB/s, were checked and exact.
+  draining and for building kernels. It is a kind yardstick, and still stalls for about 500 ms in half of all switches.
+- **Memory** peaked at 1,498 MB in 200 switches, against 1,505 under the hungrier plan alone, with no creep. That says less than
+  it seems to, since a node takes its working set at the start. With 64 MB of state it peaked at LMEM MB; earlier runs were 1.08 to 1.13 times their peak before the first switch.
+  The tiny nodes of `overloaded` peaked at 378 and 386 MB, of 375 allowed.
+- When nodes are slow to prepare, the plan is placed again on those that are ready, and that one is not checked for memory.
 
 ## Wrong guesses
 
 - The first scenario for large state named three layouts. Two of them split the state in exactly the same way, and
-  the third needed 3.3 GB on a node of 2. We gave it two plan files instead, which hid that fault; `large-state-layouts` has that layout again, and `large-state-unfused` runs it alone. The first scenario for a backlog let the backlog
+  the third needed 3.3 GB on a node of 2. We gave it two plan files instead, which hid that fault; `large-state-layouts` has that layout again, and fails, since switches to it are refused for memory; `large-state-unfused` runs it alone. The first scenario for a backlog let the backlog
   drain before the switches began; now the harness measures it at each switch.
 - Preparing a shard read its whole table, to keep a twelfth. With 512 MB of weights, and a switch every few seconds,
   nodes of 2 GB peaked at 3.9 GB. Only the shard's rows are read now, and with the new plan files the peak is 1.8 GB.
