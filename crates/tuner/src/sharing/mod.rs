@@ -24,6 +24,11 @@ const FAR: f64 = 1.5;
 const NEAR: f64 = 1.2;
 
 const LATER: Duration = Duration::from_secs(10);
+/// Where a team is the limit, the best shares swing widely with noise, and gain nothing. Each change has all requests
+/// routed again. So shares move at once only for a clear gain, after a rest for a slight one, and else only later.
+const CLEAR_GAIN: f64 = 1.2;
+const SLIGHT_GAIN: f64 = 1.02;
+const REST: Duration = Duration::from_secs(2);
 /// Below this load no share is urgent, and below the second none matters.
 const BUSY: f64 = 0.5;
 const IDLE: f64 = 0.05;
@@ -74,6 +79,8 @@ impl Sharing {
         errors.first()?;
 
         let before = predict(at.plan, at.shares, &machines).positions_per_second;
+        let gain = predict(at.plan, &shares, &machines).positions_per_second / before;
+        let pays = gain > CLEAR_GAIN || (gain > SLIGHT_GAIN && at.now >= self.changed + REST);
         let is_due = |&(error, node): &(f64, NodeId)| {
             let has_lasted = at.now >= self.wrong_since[&node] + LATER;
             // Then input is held up, and what comes in is no measure of the load.
@@ -82,7 +89,7 @@ impl Sharing {
                 _ if is_choked && held(node) > new[&node] => error > FAR || has_lasted,
                 ..IDLE => false,
                 ..BUSY => error > FAR && has_lasted,
-                _ => error > FAR || has_lasted,
+                _ => (error > FAR && pays) || has_lasted,
             }
         };
         if !errors.iter().any(is_due) {
