@@ -5,7 +5,7 @@ The simulator and `retune bench` were written with the system, and may share its
 
 ## Method
 
-[promises.md](../checks/promises/promises.md) numbers 51 promises, of which the judge covers 31. Five one-core nodes with
+[promises.md](../checks/promises/promises.md) numbers 57 promises, of which the judge covers 32. Five one-core nodes with
 256 MiB of disk each, three controllers and three members of etcd take 16 MB/s from up to four uneven sources. There are four
 jobs: the standard chain with live and with fixed tables, the search chain, and a feedback loop of written stages.
 Each output has a whole and a sliced consumer. An operator switches layouts and changes tables every few seconds throughout.
@@ -22,7 +22,7 @@ disks are lost, and the consumers return while plans are switched.
 
 ## Results
 
-All on one machine of 32 cores, with a load of 40 to 190 from other work. Only short trials of the check itself are left out.
+Up to 7dbb853, all on one machine of 32 cores, with a load of 40 to 190 from other work. From 50af831, each alone on a virtual EPYC of 8 cores. Only short trials of the check itself are left out.
 
 | seed | commit | options | faults | tokens compared | broken |
 |--:|---|---|--:|--:|---|
@@ -48,6 +48,17 @@ All on one machine of 32 cores, with a load of 40 to 190 from other work. Only s
 | 251908 | 7dbb853 | again | 47 | 34,311 | none |
 | 202999 | 7dbb853 | again | 35 | 43,427 | none |
 | 228889 | 7dbb853 | after the last fixes | 49 | 54,722 | status, with disks frozen; the longest stall of 31 switches was 0.23 s |
+| 182356 | 50af831 | | 50 | 54,706 | none; 37 switches, 0.24 s |
+| 139487 | 50af831 | `--forwarding always --no-etcd` | 51 | 54,714 | none; 40 switches, 0.23 s |
+| 221028 | 50af831 | `--duration 260`, with the Rust binary | 65 | 69,518 | none; 37 switches, 0.23 s |
+| 168044 | 50af831 | `--faults hang --rate 8 --jobs search standard --duration 150` | 20 | 25,114 | none: status named the store in all 20, and a disk in all 10 |
+| 168044 | 9988523 | likewise | 20 | 25,114 | likewise; 20 switches, 0.32 s |
+| 190426 | 9988523 | `--faults kill_controllers --rate 8 --jobs search fixed --duration 80` | 14 | 18,706 | none |
+| 654447 | 9988523 | | 52 | 54,715 | none; 37 switches, 0.15 s |
+| 751396 | 9988523 | `--forwarding always --no-etcd` | 53 | 54,722 | none; 33 switches, 0.23 s |
+| 748039 | 8638f51 | | 50 | 54,731 | none; 36 switches, 0.15 s |
+| 848966 | 8638f51 | `--forwarding always --no-etcd` | 52 | 54,746 | none; 47 switches, 0.20 s |
+| 94175 | 423ce6d | | 52 | 54,965 | none; 41 switches, 0.21 s |
 
 No run had a wrong or repeated output, or lost an acknowledged sample. Only on c386fc3 did any output fail to come.
 
@@ -93,7 +104,15 @@ A second, on 82e3da9 with folders in memory, ran the full hour, through 191 faul
 tests, and nodes stayed at 56 MiB, 30 files and 37 MiB of disk. The slowest recovery took 16 s.
 A third, on 0ee93be with seed 726302, ran the hour through 180 faults and 456 switches, with 439,452 right tokens. The two nodes that it spares stayed
 at 81 MiB and 30 files, and the slowest recovery took 12 s. It broke two promises: the long source waited for ever, as that commit predates the cure,
-and status did not name the control store in 6 of 13 hangs. No soak has been run on 7dbb853.
+and status did not name the control store in 6 of 13 hangs.
+A fourth, on 50af831 with seed 579888, ran the hour through 185 faults and 446 switches, with 439,476 right tokens. The spared nodes stayed at 80 MiB, 30 files
+and 37 MiB of disk, and the slowest recovery took 9 s. **It broke promise 15 once.** A fifth, on 9988523 with seed 701462, ran for only 41 minutes: 132 faults,
+297 switches, 300,372 right tokens, as flat, and nothing broken. No soak has been run on later commits.
+
+**A node that is stopped when `up` returns dies without a word** (promises 15 and 22; not mended at 423ce6d). In the fourth soak an emptied node joined, and was gone
+half a second later, so the check waited 30 s in vain for all to be up. `up` gives its children their own process group, but leaves them in its session. When it exits
+that group is orphaned, and the kernel sends SIGHUP to such a group if a member is stopped, as drift does to nodes. Stopping a node in bursts while `up` ran killed it
+in 4 of 6 tries. That this is what happened in the soak is inferred. Nothing was lost.
 
 Tried by hand, once: killed `feed` and `read` commands go on exactly, a saved history replays, bad tables are refused, and
 nodes refuse a control store that was rolled back. Found on the way, at 8c85b5c:
@@ -119,9 +138,55 @@ The faults were power cuts that drop unsynced writes (of one machine, of all nod
 partitions (one way, in halves, from the clients), a lossy link, a slow disk and a machine destroyed and replaced. In the second run three
 disks were also emptied in turn behind a stopped consumer, just before a power cut. Every token was right, and nothing acknowledged was lost.
 
-**The promise on stalls was broken in the second run, and is not mended.** The load was near what the shared cores carry: the search chain was
+**The promise on stalls was broken in the second run.** The load was near what the shared cores carry: the search chain was
 about 2 s behind by the end of the calm, and up to 39 s behind under faults. All three gaps fell in the calm's last 8 s. Two began near the end of a switch, to
 `unfused` and to `fetched`, and the third began 0.3 s before its switch was asked for. Each cluster's switches took cores from the other, so the cause is not isolated.
+
+### Again, with the consumers' cushion
+
+The machines are laid out as before, but are not the same ones. Those with controllers have 2 cores, and that with the clients 8. Each node has
+`--cores 2 --memory 3GiB --disk 3GiB`. The first runs' timetable of faults and allowances were not kept, so these are alike and not equal.
+The old load kept the nodes' cores only 20 to 45% busy here, so it was raised: 300 and 90 MB/s took about half, and 500 and 150 took 60 to 90% and ran up to 34 s behind.
+
+| commit | MB/s | seconds | seeds | faults of machines | tokens compared | calm switches | longest stall, ms | longest trickle, s |
+|---|---|--:|---|--:|--:|--:|--:|--:|
+| 50af831 | 200 and 60 | 220 | 984383, 839817 | 13 | 877,634 | 33 | 478 | 0 |
+| | | 220 | 222179, 568324 | 13 | 877,634 | 28 | 233 | 0 |
+| | | 120 | 849512, 695764 | 0 | 478,708 | 92 | 259 | 1.4 |
+| | 300 and 90 | 120 | 189952, 334863 | 0 | 718,062 | 94 | 301 | 3.5 |
+| 9988523 | 200 and 60 | 220 | 984383, 839817 | 13 | 877,634 | 31 | 248 | 1.1 |
+| | | 220 | 907873, 199998 | 13 | 877,634 | 28 | 260 | 1.3 |
+| | 400 and 120 | 120 | 371546, 401914 | 0 | 957,420 | 88 | 266 | 5.5 |
+| | | 150 | 642871, 578857 | 4 | 1,196,889 | 20 | 264 | 0 |
+| | 500 and 150 | 120 | 579938, 321481 | 0 | 1,196,774 | 64 | **11,308, and 1,154** | 16.5 |
+| | | 120 | the same | 0 | 1,196,774 | 63 | 268 | 26.1 |
+| 8638f51 | 200 and 60 | 220 | 984383, 839817 | 13 | 877,634 | 28 | 241 | 0 |
+| | | 220 | 828484, 519383 | 8 | 877,666 | 32 | 246 | 0 |
+| 423ce6d | 500 and 150 | 120 | 579938, 321481 | 0 | 1,196,774 | 71 | 383 | 8.6 |
+| | | 120 | the same | 0 | 1,196,774 | 66 | 269 | 27.0 |
+
+The faults were as before, and also a clock that stepped by an hour. Every token was right, and nothing acknowledged was lost.
+A *trickle* is a time in the calm during which a consumer got less than a quarter of the due rate in every second.
+
+**Under overload, a stall of 250 ms is the cushion being doled out,** four blocks a second, which here is 1 to 11% of the stream. That keeps the promise's
+letter. But runs with trickles of 26 and 27 s passed, so the longest stall no longer says whether output flows.
+
+**The promise on stalls was broken once, by 11.3 s, and is not mended.** It was the feedback job, with `--seed 321481 --rate 150 --duration 120 --faults none`,
+beside the search chain with `--seed 579938 --rate 500`. No node was marked down, nothing was warned of, and no source waited half a second for an acknowledgement.
+
+| second | what happened |
+|--:|---|
+| 54, 57 | epochs 18 and 19 are asked for: `unfused`, then `held-turn` |
+| 60 | epoch 20: the best other, without one node. It takes 2.9 s. From here both consumers get a trickle, some 6 s behind |
+| 64 | epoch 21, `dealt`, is committed. The sliced consumer is handed 4,321 tokens within a second, where 1,172 are due, and then **nothing for 11.3 s** |
+| 65 to 76 | the controller sees no output. Its model says that the nodes can carry about 60 MB/s. Shares flip between 1 and 14% up to four times a second |
+| 67 | epoch 22, `corner-turn`, is asked for |
+| 69 | the whole consumer is handed 2,253 tokens at once, and then nothing for 2.4 s |
+| 74 | epoch 22 is committed. Output comes again 1.5 s later, and at its full rate 4 s later |
+| 107 | after epoch 29, `unfused` without one node, the sliced consumer is handed 6,087 tokens and then nothing for 1.2 s. Epoch 30, `fetched`, is asked for 0.9 s into that gap |
+
+So two things are to be found: why the nodes stood still, and why a cushion is let go all at once with nothing behind it. Since 423ce6d shares move at once only for a gain:
+the feedback job changed them 24 and 32 times in its 120 s, against 141. That is not known to be the cure, as the stall did not come again on 9988523 either.
 
 ## A second reading of changed tests
 
@@ -146,6 +211,18 @@ Every change to an existing test, scenario or check from c349543 to 7dbb853, rea
 | `bench/tuner` | Loads now come from a flat-out rate, which is no easier. The search for the best plan is **a little weaker**: 5 s a plan for 7, and three finalists for four. The tuner scored up to 112% of that best |
 | This check's judge (a85ea12) | Looser, as guarantees.md is: it excuses the refusal of a long source, and late input on an open slice. Another reader accepted it |
 
+And from 8e87d3a to 423ce6d. No limit, load or seed of an existing test or scenario changed, and none was removed.
+
+| change | as strict? |
+|---|---|
+| The simulated operator forgets a node in one more case (seed 94108) | **Looser, as the promise now is, and within the design:** a node gone for good and a damaged only copy are two losses. It first excused damage from an earlier run too, and now asks for the present run and a restarted source. It does not ask that the absent node was a candidate |
+| `Observer::loss`; stuck disks; packing with scarce memory; unpacked bytes are counted | Stricter. That closes two of the gaps above |
+| `switches/overloaded`, and new tests of status, of `why` and in the simulator | New |
+| `bench/tuner`, the harness, the other tests | Yes. Names and the order of runs changed, and `--plan-seconds` is 5 as before |
+| `switches/large-state-layouts` | Unchanged, and still says that it fails |
+| guarantees.md | **Looser than the design.** It excuses a gap that is under way when a switch is asked for, in an overloaded cluster too. This judge does not |
+| This check | Stricter: promise 52 is new |
+
 ## Mistakes of the check itself
 
 - It took `limit` for exact, but a block is admitted if it begins below it. It now allows less than one frame more.
@@ -154,9 +231,10 @@ Every change to an existing test, scenario or check from c349543 to 7dbb853, rea
 - It took a source's bytes for stored although they were refused, and so reported 172 wrong tokens with seed 251908. It had also
   excused those refusals. Now the earlier life's bytes stand, all tokens match, and any error but a takeover or a closed stream counts.
 - A soak allowed 8 more open files, but a controller that becomes leader gains 14. It allows 20.
+- It looks for processes that have died only after its own `up`, so it blamed repair for a node that died in the middle of a fault.
 - The store was first filled at the start, which put the horizon, and so every table update, beyond the end of the stream.
 
 ## What it cannot see
 
-Outputs here are small, so a consumer has many in hand, and that hides short stalls in a backlog. An isolated node's new
+Outputs here are small, so a consumer has many in hand, and that hides short stalls in a backlog. The judge times gaps, and so passes a trickle. An isolated node's new
 connections work for 50 ms before they are cut. Without `--cluster` there is one host, no TLS, and no load near capacity.
