@@ -148,7 +148,7 @@ Data folders are in memory, and every output was checked. `bench/promises.sh` ha
 | 200 in one run | 9988523 | 1,108 | 183, **254** | 234, 1,989 |
 | the same, before section 7 | 314da62 | 1,108 | 192, 223 | 224, 670 |
 | 20 with state | 314da62 | 1,108 | 195, 214 | 166, 496 |
-| 20 with 64 MB of state | LARGE
+| 20 with 64 MB of state | 9988523 | 101 | 257, 277 | 467, 838 |
 | 10 behind 23 GB of backlog, on 4 nodes; the new plan's first output within 1.65 s | 9988523 | 713 | 235, 238 | 23, 160 |
 | 12 in `overloaded` | 9988523 | 520 | 253, 529 | 2,027, 5,402 |
 | 20 by stop, drain and restart | 314da62 | 1,108 | 484, 726 | 512, 778 |
@@ -163,9 +163,19 @@ Data folders are in memory, and every output was checked. `bench/promises.sh` ha
 - **Stop, drain and restart** (`--stop-the-world`) keeps its processes, connections and input, so it pays only for
   draining and for building kernels. It is a kind yardstick, and still stalls for about 500 ms in half of all switches.
 - **Memory** peaked at 1,498 MB in 200 switches, against 1,505 under the hungrier plan alone, with no creep. That says less than
-  it seems to, since a node takes its working set at the start. With 64 MB of state it peaked at LMEM MB; earlier runs were 1.08 to 1.13 times their peak before the first switch.
+  it seems to, since a node takes its working set at the start. With 64 MB of state it peaked at 1,269 MB; earlier runs were 1.08 to 1.13 times their peak before the first switch.
   The tiny nodes of `overloaded` peaked at 378 and 386 MB, of 375 allowed.
 - When nodes are slow to prepare, the plan is placed again on those that are ready, and that one is not checked for memory.
+
+## Still broken
+
+On twelve machines that two clusters overloaded, the independent check's feedback job once **stood still for 11.3 s** across two switches, and for 1.15 s at another
+([the record](promise-check.md)). The same seeds did not do it again, and we have not found the cause. What is known:
+
+- Switches came every 2.6 s with output seconds behind, and output had been falling through the two before. The next took 7.3 s to prepare.
+- Shares flipped between 1% and 14% up to four times a second, and each change has all requests routed again. That has since been stopped, but not shown to be the cause.
+- Three plans with state were probably in force. What is in a cushion is not confirmed, so the floor, and with it the oldest plan's retirement, is later than it was.
+- The cushion was let go after 4 s without an arrival, as it should be. Doling it out for longer would hide the standstill and cure nothing.
 
 ## Wrong guesses
 

@@ -32,6 +32,10 @@ Our own first version (7a4c69d) thrashed too. It mended any share that was 25% o
 because one task's processor time varies that much with what shares its core. That part of speed is now averaged, and only the
 part of a core that a node is granted may jump.
 
+It thrashed a second time, where we had thought changes free. Under a plan whose teams are the limit, the best shares swing with every noisy speed. On twelve crowded
+machines they flipped between 1% and 14% four times a second, for forecast gains of 0 to 17%, and each change has every standing request routed again. A change must now promise a gain to be made at once.
+In the drift model, over 14 seeds, mean p99 delay went from 1.36 to 1.38 s on the main job, from 1.58 to 1.39 s on the search chain, and from 1.78 to 1.83 s with slow arithmetic, where 10 seeds held in place of 13.
+
 ## Links and disks
 
 A node with a bad link looks idle and fast, and a link that nobody fills shows no limit. What we tried, on 12 nodes with every link
