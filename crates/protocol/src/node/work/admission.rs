@@ -21,7 +21,7 @@ const GATHERING_BYTES_PER_CORE: usize = 32 << 20;
 const LEAST_GATHERING: usize = 2;
 
 /// Short of memory, a new plan leaves the old one to finish. But that one may be serving a reader far behind.
-const GIVING_WAY: Duration = ms(2000);
+const OLD_PLAN_PATIENCE: Duration = ms(2000);
 
 impl Work {
     pub fn admit(&mut self, up: &mut Uplink, most_bytes: usize) {
@@ -41,9 +41,9 @@ impl Work {
                 // State that lags must catch up, and only what it has asked for is being computed meanwhile.
                 let is_sequential = entry.plan.is_sequential(task.piece);
                 let is_crowded = entry.home.is_none() && !is_sequential && self.is_crowded(epoch, lane);
-                let gives_way = self.lanes.keys().next().is_some_and(|&(oldest, ..)| oldest < epoch)
+                let must_wait = self.has_older_plan(epoch)
                     && self.bytes() + entry.bytes > most_bytes
-                    && up.now < entry.since + GIVING_WAY;
+                    && up.now < entry.since + OLD_PLAN_PATIENCE;
                 let is_running =
                     |&&task: &&_| matches!(self.entries[&Job { epoch, task }].phase, Phase::Running { .. });
                 let youngest = lane
@@ -53,7 +53,7 @@ impl Work {
                     .filter(|young| young.unit > task.unit);
                 match youngest {
                     Some(&young) if !fits => self.enter(up, Job { epoch, task: young }, Phase::Waiting),
-                    _ if gives_way => break,
+                    _ if must_wait => break,
                     _ if (fits && !is_crowded)
                         || lane.admitted.first().is_none_or(|&oldest| task < oldest) =>
                     {
@@ -67,11 +67,17 @@ impl Work {
 
     /// For each lane of a plan. The oldest plan also gets what the others do not use, so a switch evicts nothing of it.
     fn share(&self, epoch: u64, most_bytes: usize) -> usize {
-        let (ours, others): (Vec<_>, Vec<_>) = self.lanes.iter().partition(|(id, _)| id.0 == epoch);
-        let taken: usize = others.iter().map(|(_, lane)| lane.bytes + lane.carry_bytes).sum();
-        let (even, left) =
-            (most_bytes / self.lanes.len().max(1), most_bytes.saturating_sub(taken) / ours.len().max(1));
-        if others.iter().all(|(id, _)| id.0 > epoch) { even.max(left) } else { even }
+        let even = most_bytes / self.lanes.len().max(1);
+        if self.has_older_plan(epoch) {
+            return even;
+        }
+        let newer = || self.lanes.range((epoch + 1, 0, None)..).map(|(_, lane)| lane);
+        let taken: usize = newer().map(|lane| lane.bytes + lane.carry_bytes).sum();
+        even.max(most_bytes.saturating_sub(taken) / (self.lanes.len() - newer().count()).max(1))
+    }
+
+    fn has_older_plan(&self, epoch: u64) -> bool {
+        self.lanes.keys().next().is_some_and(|&(oldest, ..)| oldest < epoch)
     }
 
     fn is_crowded(&self, epoch: u64, lane: &Lane) -> bool {
