@@ -69,7 +69,10 @@ def Write(token: Element, *, push: int | str = 1) -> Any:
 
 
 def State(token: Element) -> Any:
-    """A value that lasts from one firing to the next, wherever the stage is moved. It starts as zeros."""
+    """A value that lasts from one firing to the next, wherever the stage is moved.
+
+    It starts as the parameter's default, which is a number for all its elements or a list, or else as zeros.
+    """
 
 
 def Table(token: Element) -> Any:

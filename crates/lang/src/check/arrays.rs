@@ -88,6 +88,18 @@ impl Checker<'_> {
         Ok(())
     }
 
+    /// An annotation on an assignment cannot change the type of the array that it stores into.
+    pub(super) fn expect_element_type(&self, view: &View, declared: Option<Type>) -> Checked<()> {
+        let ty = self.b.body[view.array].ty;
+        match declared.filter(|&declared| declared != ty) {
+            None => Ok(()),
+            Some(other) => {
+                let help = format!("remove the annotation; to convert the value, write `{other}(...)`");
+                Err(self.error(format!("`{}` is already {ty}", view.name), help))
+            }
+        }
+    }
+
     pub(super) fn zeros(&mut self, dims: Vec<usize>, ty: Type) -> Checked<View> {
         let locals = self.b.body.arrays.iter().filter(|array| array.home == Home::Local);
         let elements = dims.iter().fold(1, |product: usize, &len| product.saturating_mul(len));

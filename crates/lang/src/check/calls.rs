@@ -3,6 +3,7 @@
 use ruff_python_ast::{Expr, ExprCall, Stmt, StmtFunctionDef};
 
 use super::builtins::builtin_name;
+use super::expressions::items;
 use super::module::stage_decorator;
 use super::names::{Frame, Value, Variable};
 use super::numbers::Number;
@@ -142,16 +143,33 @@ impl<'a> Checker<'a> {
                 into.iter().map(|variable| self.get(variable)).collect()
             }
         };
-        let declared = def.returns.as_deref().filter(|annotation| !annotation.is_none_literal_expr());
-        Ok(match (&numbers[..], declared) {
-            ([], _) => Value::Nothing,
-            ([number], None) => Value::Number(*number),
-            ([number], Some(annotation)) => {
-                let ty = self.within(def, Frame::default(), |this| this.annotation(annotation))?;
-                Value::Number(self.coerce(*number, ty)?)
-            }
+        let numbers = self.declared_results(def, numbers)?;
+        Ok(match &numbers[..] {
+            [] => Value::Nothing,
+            [number] => Value::Number(*number),
             _ => Value::Tuple(numbers.into_iter().map(Value::Number).collect()),
         })
+    }
+
+    /// Converts what a function returns to the types after its `->`, if it has one.
+    fn declared_results(&mut self, def: &'a StmtFunctionDef, numbers: Vec<Number>) -> Checked<Vec<Number>> {
+        let Some(annotation) = def.returns.as_deref() else { return Ok(numbers) };
+        let types = match annotation {
+            Expr::NoneLiteral(_) => &[],
+            Expr::Subscript(tuple) if builtin_name(&tuple.value) == Some("tuple") => items(&tuple.slice),
+            _ => items(annotation),
+        };
+        if types.len() != numbers.len() {
+            let message =
+                format!("`{}` returns {} values, but declares {}", def.name, numbers.len(), types.len());
+            let help = "write `-> None`, `-> f32` or `-> tuple[f32, i32]`, or leave it out";
+            return self.at(annotation, |this| Err(this.error(message, help)));
+        }
+        let converted = numbers.into_iter().zip(types).map(|(number, ty)| {
+            let ty = self.within(def, Frame::default(), |this| this.annotation(ty))?;
+            self.coerce(number, ty)
+        });
+        converted.collect()
     }
 
     /// Checks a function's body once, and returns its steps and what each `return` gave. They leave the next label.
@@ -184,7 +202,7 @@ impl<'a> Checker<'a> {
         let (steps, _) = self.block(|this| this.statements(&def.body))?;
         self.scope(label, steps);
         match self.frame.returns.seen.iter().all(Vec::is_empty) {
-            true => Ok(()),
+            true => self.declared_results(def, vec![]).map(drop),
             false => Err(self.error("a stage returns nothing", "assign to its write, as in `y[0] = ...`")),
         }
     }

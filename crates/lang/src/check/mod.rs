@@ -5,6 +5,7 @@ mod arrays;
 mod builtins;
 mod calls;
 mod expressions;
+mod initial;
 mod loops;
 mod module;
 mod names;

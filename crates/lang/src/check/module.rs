@@ -1,6 +1,6 @@
 //! The top level of a file: imports, constants and functions.
 
-use retune_graph::{Site, suggest};
+use retune_graph::{Diagnostic, Site, suggest};
 use ruff_python_ast::{Expr, ModModule, Stmt, StmtFunctionDef};
 
 use super::builtins::builtin_name;
@@ -26,9 +26,10 @@ impl<'a> Checker<'a> {
                 if def.decorator_list.len() > usize::from(stage_decorator(def).is_some()) {
                     return Err(self.error("the only decorator is `@stage`", "remove the others"));
                 }
-                match self.functions.insert(def.name.as_str(), def) {
-                    Some(_) => Err(self.error(format!("`{}` is defined twice", def.name), "rename one")),
-                    None => Ok(()),
+                let name = def.name.as_str();
+                match self.functions.insert(name, def).is_some() || self.globals.contains_key(name) {
+                    true => Err(self.defined_twice(name)),
+                    false => Ok(()),
                 }
             }
             Stmt::Import(import) => import.names.iter().try_for_each(|alias| self.import(&alias.name)),
@@ -38,6 +39,10 @@ impl<'a> Checker<'a> {
             Stmt::ImportFrom(import) => self.import(import.module.as_ref().map_or(".", |name| name.as_str())),
             _ => self.statement(statement).and_then(|_| self.publish_constants()),
         }
+    }
+
+    fn defined_twice(&self, name: &str) -> Diagnostic {
+        self.error(format!("`{name}` is defined twice"), "rename one")
     }
 
     fn import(&self, module: &str) -> Checked<()> {
@@ -53,6 +58,7 @@ impl<'a> Checker<'a> {
     fn publish_constants(&mut self) -> Checked<()> {
         for (name, binding) in std::mem::take(&mut self.frame.bindings) {
             match binding {
+                _ if self.functions.contains_key(name.as_str()) => return Err(self.defined_twice(&name)),
                 Binding::Known(value) if self.is_constant(&value) && !self.globals.contains_key(&name) => {
                     self.globals.insert(name, value);
                 }

@@ -153,6 +153,7 @@ impl Checker<'_> {
     /// The first value that a name is given fixes its type, unless `declared` does.
     pub(super) fn bind(&mut self, name: &str, value: Value, declared: Option<Type>) -> Checked<()> {
         if let Some(Binding::Cell(view)) = self.frame.bindings.get(name).cloned() {
+            self.expect_element_type(&view, declared)?;
             let number = self.number(value)?;
             return self.store(&view, number);
         }

@@ -1,7 +1,7 @@
 //! The annotations `Read(...)`, `Write(...)`, `State(...)` and `Table(...)`, and the shapes that they stand for.
 
 use retune_graph::{Axis, Shape, Site};
-use ruff_python_ast::{Expr, ExprCall};
+use ruff_python_ast::{Expr, ExprCall, ParameterWithDefault};
 
 use super::builtins::builtin_name;
 use super::expressions::items;
@@ -23,15 +23,17 @@ pub struct Port<'a> {
     pub name: &'a str,
     pub role: Role,
     pub call: &'a ExprCall,
+    /// What follows `=`. Only a state may have it.
+    pub initial: Option<&'a Expr>,
 }
 
 impl<'a> Port<'a> {
-    pub fn new(name: &'a str, annotation: &'a Expr) -> Option<Port<'a>> {
-        let call = annotation.as_call_expr()?;
+    pub fn new(parameter: &'a ParameterWithDefault) -> Option<Port<'a>> {
+        let call = parameter.annotation()?.as_call_expr()?;
         let roles =
             [("Read", Role::Read), ("Table", Role::Table), ("Write", Role::Write), ("State", Role::State)];
         let (_, role) = roles.into_iter().find(|row| Some(row.0) == builtin_name(&call.func))?;
-        Some(Port { name, role, call })
+        Some(Port { name: parameter.name().as_str(), role, call, initial: parameter.default() })
     }
 }
 

@@ -6,6 +6,7 @@ use retune_graph::{Axis, Definition, Elem, Shape, Site, suggest};
 use ruff_python_ast::{Expr, ParameterWithDefault, StmtFunctionDef};
 use ruff_text_size::Ranged;
 
+use super::arrays::View;
 use super::module::stage_decorator;
 use super::names::{Binding, Frame, Value};
 use super::numbers::Number;
@@ -32,7 +33,7 @@ impl<'a> Checker<'a> {
         let mut independent = self.options(stage_decorator(def).expect("only stages are chosen"))?;
         let mut ports = vec![];
         for parameter in parameters() {
-            match parameter.annotation().and_then(|annotation| Port::new(parameter.name(), annotation)) {
+            match Port::new(parameter) {
                 Some(port) => ports.push(port),
                 None => self.at(parameter, |this| this.argument(site, parameter))?,
             }
@@ -181,6 +182,21 @@ impl<'a> Checker<'a> {
         Ok(first.axes.iter().filter(|axis| independent.contains(&axis.name)).cloned().collect())
     }
 
+    fn port_default(&mut self, port: &Port<'_>, view: View, default: &Expr) -> Checked<()> {
+        let help = match port.role {
+            Role::State => return self.initialize(view, default),
+            Role::Read => {
+                "for tokens before the stream's first, give the read a `delay` and an `initial` in the program"
+            }
+            Role::Table => "give the table's contents as an argument of the stage, in the program",
+            Role::Write => "a write starts as zeros at each firing; assign to it in the function",
+        };
+        Err(self.error(
+            format!("`{}` cannot have a default, as only a `State` or an argument can", port.name),
+            help,
+        ))
+    }
+
     /// Gives each port's name its array, and returns the shape that holds all the state.
     fn bind_ports(&mut self, declared: &[Declared<'_>], lanes: &[Axis]) -> Checked<Option<Shape>> {
         let (mut slots, mut slot_bytes) = (0, 0);
@@ -200,6 +216,9 @@ impl<'a> Checker<'a> {
                     (slots + array.elements() * ty.parts(), slot_bytes.max(ty.scalar.bytes()));
             }
             let view = self.new_array(port.name, array);
+            if let Some(initial) = port.initial {
+                self.at(initial, |this| this.port_default(port, view.clone(), initial))?;
+            }
             match self.dims(&view).is_empty() {
                 true => drop(self.frame.bindings.insert(port.name.into(), Binding::Cell(view))),
                 false => self.at(port.call, |this| this.bind(port.name, Value::Array(view), None))?,

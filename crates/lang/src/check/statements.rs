@@ -38,7 +38,7 @@ impl Checker<'_> {
                 }
                 Stmt::AugAssign(assign) => this.update(assign)?,
                 Stmt::Assert(assert) => this.assert(assert)?,
-                Stmt::Expr(expression) => drop(this.value(&expression.value)?),
+                Stmt::Expr(expression) => this.bare_expression(&expression.value)?,
                 Stmt::For(each) => this.for_loop(statement, each)?,
                 Stmt::While(each) => return this.while_loop(statement, each),
                 Stmt::If(choice) => {
@@ -52,11 +52,24 @@ impl Checker<'_> {
         })
     }
 
+    /// Only a call to one of the file's functions can do anything by itself. A string is a comment.
+    fn bare_expression(&mut self, expression: &Expr) -> Checked<()> {
+        self.value(expression)?;
+        let called = expression.as_call_expr().and_then(|call| call.func.as_name_expr());
+        let may_act = called.is_some_and(|name| self.functions.contains_key(name.id.as_str()));
+        if may_act || expression.is_string_literal_expr() {
+            return Ok(());
+        }
+        Err(self
+            .error("this value is computed and never used", "assign it with `=`, or test it with `assert`"))
+    }
+
     pub(super) fn assign(&mut self, target: &Expr, value: Value, declared: Option<Type>) -> Checked<()> {
         match (target, value) {
             (Expr::Name(name), value) => self.bind(&name.id, value, declared),
             (Expr::Subscript(subscript), value) => {
                 let view = self.value(&subscript.value).and_then(|array| self.indexed(array, subscript))?;
+                self.expect_element_type(&view, declared)?;
                 self.store(&view, self.number(value)?)
             }
             (Expr::Tuple(targets), Value::Tuple(values)) if targets.len() == values.len() => {

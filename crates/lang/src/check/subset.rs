@@ -1,5 +1,7 @@
 //! Parses a file, and refuses syntax outside the subset wherever it is, even in code that never runs.
 
+use std::collections::BTreeSet;
+
 use retune_graph::Diagnostic;
 use ruff_python_ast::visitor::{Visitor, walk_expr, walk_stmt};
 use ruff_python_ast::{CmpOp, Expr, ModModule, Operator, Stmt};
@@ -77,6 +79,9 @@ fn refuse_statement(statement: &Stmt, at_top: bool) -> Refusal {
         Stmt::FunctionDef(def) if def.parameters.vararg.is_some() || def.parameters.kwarg.is_some() => {
             ("`*args` or `**kwargs`", "name each parameter")
         }
+        Stmt::FunctionDef(def) if !all_differ(def.parameters.iter().map(|it| it.name().as_str())) => {
+            ("two parameters of one name", "rename one")
+        }
         Stmt::FunctionDef(_) | Stmt::Import(_) | Stmt::ImportFrom(_) => return None,
         Stmt::Assign(_) | Stmt::AnnAssign(_) => return None,
         Stmt::Expr(statement) if statement.value.is_string_literal_expr() => return None,
@@ -100,6 +105,9 @@ fn refuse_expression(expression: &Expr) -> Refusal {
         Expr::Call(call) if call.arguments.keywords.iter().any(|keyword| keyword.arg.is_none()) => {
             ("`**` in a call", "name each argument")
         }
+        Expr::Call(call) if !all_differ(call.arguments.keywords.iter().flat_map(|it| it.arg.as_deref())) => {
+            ("two arguments of one name", "remove one")
+        }
         Expr::BoolOp(_) | Expr::BinOp(_) | Expr::UnaryOp(_) | Expr::Compare(_) | Expr::If(_) => return None,
         Expr::Call(_) | Expr::Attribute(_) | Expr::Subscript(_) | Expr::Name(_) => return None,
         Expr::NumberLiteral(_) | Expr::BooleanLiteral(_) | Expr::StringLiteral(_) => return None,
@@ -112,4 +120,9 @@ fn refuse_expression(expression: &Expr) -> Refusal {
         Expr::Dict(_) | Expr::Set(_) => ("dictionaries or sets", "use a list or a table"),
         _ => ("this kind of expression", SEE_GUIDE),
     })
+}
+
+fn all_differ<'a>(mut names: impl Iterator<Item = &'a str>) -> bool {
+    let mut seen = BTreeSet::new();
+    names.all(|name| seen.insert(name))
 }

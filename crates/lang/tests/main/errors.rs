@@ -88,3 +88,31 @@ fn in_a_signature() {
     let wrong = chain("i8", "@stage\ndef f(x: Read(f32), y: Write(f32)): pass", &["f"], "").unwrap_err();
     assert_eq!(wrong.to_string(), "`f` reads f32[] as `x`");
 }
+
+#[test]
+fn nothing_is_accepted_and_then_ignored() {
+    let stage = |port: &str| format!("@stage\ndef f(\n    x: Read(f32['channel']),\n    {port}, #!\n): pass");
+    refuses(&stage("y: Write(f32) = 1"), "`y` cannot have a default");
+    refuses(&stage("y: Write(f32, push=1, push=2)"), "");
+    let ports = [
+        ("t: Table(f32) = 1", "`t` cannot have a default"),
+        ("s: State(i8) = 300", "300 does not fit in i8"),
+        ("s: State(i8) = 0.5", "expected i8"),
+        ("s: State(f32) = [1, 2]", "takes one number here, not a list of 2"),
+        ("s: State(f32['channel']) = [1, 2]", "takes 8 values here, not a list of 2"),
+        ("s: State(f32) = None", "expected a number"),
+        ("s: State(f32) = x[0, 0]", "knows no `x`"),
+    ];
+    for (port, message) in ports {
+        refuses(&stage(&format!("y: Write(f32), {port}")), message);
+    }
+    let head = "@stage\ndef f(x: Read(f32[...]), y: Write(f32[...]), s: State(f32[...]))";
+    refuses(&format!("{head} -> f32: #!\n    pass"), "returns 0 values, but declares 1");
+    refuses(&format!("{head}:\n    y[0] == x[0] #!"), "never used");
+    refuses(&format!("{head}:\n    clip(s, 0, 1) #!"), "never used");
+    refuses(&format!("{head}:\n    y[0]: i8 = 1 #!"), "`y` is already f32");
+    refuses(&format!("{head}:\n    s: f64 = 1 #!"), "`s` is already f32");
+    refuses(&format!("def g(a) -> None: return a #!\n{head}: y[0] = g(1)"), "declares 0");
+    refuses(&format!("def g(a, a): return a #!\n{head}: y[0] = g(1, 2)"), "");
+    refuses(&format!("def g(a): return a\ng = 2 #!\n{head}: y[0] = g(1)"), "defined twice");
+}

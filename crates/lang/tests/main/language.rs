@@ -185,3 +185,44 @@ fn a_guard_prevents_its_fault_in_every_lane() {
     let body = "k = int(x[0])\nif k != 0 and 6 // k > 1:\n    y[0] = [7, 8, 9][k] if k < 3 else -1";
     assert_eq!(run(&stage(body), "", &[0.0, 1.0, 3.0, 1e9, 2.0]), Ok(vec![0.0, 8.0, -1.0, 0.0, 9.0]));
 }
+
+#[test]
+fn a_state_starts_as_its_default() {
+    let cases = [
+        ("a: State(f32) = 7", "a += 1; y[0] = a", [8.0, 9.0, 10.0]),
+        ("a: State(i8) = -START", "a += 1; y[0] = a", [-4.0, -3.0, -2.0]),
+        ("a: State(cf32) = 1 + 2j", "a *= 2; y[0] = a.imag", [4.0, 8.0, 16.0]),
+        ("a: State(f64['i=3', 'j=2']) = 0.5", "y[0] = a[firing(), 1]", [0.5; 3]),
+        ("a: State(u8['i=3']) = ROW", "y[0] = a[firing()]", [3.0, 1.0, 4.0]),
+        ("a: State(i16['i=3', 'j=3']) = [ROW, 9, (5, 6, 7)]", "y[0] = a[firing(), 2]", [4.0, 9.0, 7.0]),
+        ("a: State(u8), b: State(f64) = 2, c: State(i16) = -1", "a += 1; y[0] = a * b + c", [1.0, 3.0, 5.0]),
+    ];
+    for (states, body, expected) in cases {
+        let source = format!(
+            "START = 5\nROW = [3, 1, 4]\n@stage\ndef f(x: Read(f64), y: Write(f64), {states}): {body}"
+        );
+        assert_eq!(run(&source, "", &[0.0; 3]).unwrap(), expected, "{states}");
+    }
+}
+
+#[test]
+fn every_lane_gets_the_default_once_however_the_firings_are_batched() {
+    let source =
+        "@stage\ndef f(x: Read(u8[...]), y: Write(u8[...]), a: State(u8[...]) = 7): a += x[0]; y[0] = a";
+    let graph = chain("u8[channel=7]", source, &["f"], "").unwrap();
+    let rig = Rig { graph, input: vec![1; 7 * 6].into(), tables: vec![] };
+    let whole = rig.interpreted().unwrap();
+    assert_eq!(whole[0], (8..14).flat_map(|sum| [sum; 7]).collect::<Vec<u8>>());
+    for slice in [Slice::default(), Slice([("channel".into(), 2..7)].into())] {
+        for batch in [1, 4] {
+            assert_eq!(rig.compiled(&slice, batch).unwrap(), rig.sliced(&whole, &slice));
+        }
+    }
+}
+
+#[test]
+fn a_tuple_is_converted_to_its_declared_types() {
+    let source =
+        format!("def g(a) -> tuple[f32, f64]: return a, a\n{}", stage("p, q = g(x[0])\ny[0] = p - q"));
+    assert_eq!(run(&source, "", &[0.1; 3]).unwrap(), [f64::from(0.1f32) - 0.1; 3]);
+}
