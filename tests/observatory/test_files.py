@@ -118,7 +118,7 @@ def test_a_dump_is_read_by_baseband_and_the_stream_goes_on(site):
     feed = site.start(f"feed antennas --from in.npy --rate {pace * 2 * ANTENNAS}B/s --close")
 
     def dump(options):
-        site.retune(f"dump {options} --output dump.dada")
+        site.retune(f"dump {options} --output dump.dada --force")
         with dada.open(str(site.folder / "dump.dada"), "rs") as file:
             assert file.sample_rate == RATE * u.Hz and file.header0["FREQ"] == FREQUENCY / 1e6
             return round(((file.start_time - Time(START)) * file.sample_rate).to_value(u.one)), file.read()

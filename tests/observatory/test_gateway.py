@@ -17,7 +17,7 @@ def read_outputs(site):
 def stored(site, end):
     """The samples before `end` and their flags, as the cluster has them."""
     for name in ["antennas", "arrived"]:
-        site.retune(f"dump {name} --from 0 --to {end} --output {name}.npy")
+        site.retune(f"dump {name} --from 0 --to {end} --output {name}.npy --force")
     return site.load("antennas.npy"), site.load("arrived.npy")
 
 

@@ -47,6 +47,7 @@ def test_every_process_can_be_restarted_and_nodes_added_replaced_and_retired(sit
     wait_for("the cluster to be whole", is_whole)
 
     source.kill()
-    site.run(*feed, "--close")
+    # On a very slow machine the feed has finished, and repeating it would be refused.
+    site.run(*(feed[:2] if source.wait() == 0 else feed), "--close")
     assert reader.wait(PATIENCE) == 0
     assert np.array_equal(np.load(site.folder / "beams.npy"), site.reference("kestrel.toml"))

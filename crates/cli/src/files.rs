@@ -1,15 +1,18 @@
 //! The `--input` and `--output` files of the commands that need no cluster.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_formats::Reader;
 use retune_formats::history::Folder;
 use retune_formats::npy::Writer;
-use retune_graph::{Endpoint, Position, TableId, TableVersion, suggest};
+use retune_formats::overwrite::remove_provenance;
+use retune_formats::{Error, Reader};
+use retune_graph::{Endpoint, Position, Shape, TableId, TableVersion, suggest};
 use retune_stages::Loaded;
 
+use crate::overwrite::{
+    expect_extension, expect_replaceable, is_recomputable, is_same_file, mark_recomputable,
+};
 use crate::program::assignment;
 
 #[derive(clap::Args)]
@@ -23,12 +26,15 @@ pub struct FileArgs {
     /// Change the tables just as a run on a cluster did; `retune tables --save` makes this folder
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
+    /// Overwrite an output's file even if it is not what `run` or `reference` left there
+    #[arg(long)]
+    force: bool,
 }
 
 /// In the order of the graph's inputs and outputs.
 pub struct Files {
     pub inputs: Vec<Reader>,
-    pub outputs: Vec<Option<Writer>>,
+    pub outputs: Vec<Option<Output>>,
     pub tables: Vec<Vec<TableVersion>>,
 }
 
@@ -52,19 +58,51 @@ impl FileArgs {
         if self.outputs.is_empty() {
             eprintln!("note: nothing will be saved; add --output {}=FILE.npy", graph.outputs[0].name);
         }
-        let mut used: Vec<&str> = inputs.into_iter().flatten().collect();
+        let inputs = inputs.into_iter().flatten().map(PathBuf::from);
+        let tables = (0..graph.tables.len()).filter_map(|table| loaded.table_file(TableId(table)));
+        self.check_outputs(inputs.chain(tables).chain([loaded.program.file.clone().into()]).collect())?;
         for (output, path) in graph.outputs.iter().zip(outputs) {
-            if let Some(path) = path.filter(|path| used.iter().any(|other| same_file(path, other))) {
-                bail!(
-                    help = "give each output a file of its own",
-                    "{path} is named twice, and would be overwritten"
-                );
-            }
-            let writer = path.map(|path| Writer::create(path, &graph[output.stream].shape));
-            files.outputs.push(writer.transpose().into_diagnostic()?);
-            used.extend(path);
+            let file = path.map(|path| Output::create(path.as_ref(), &graph[output.stream].shape));
+            files.outputs.push(file.transpose()?);
         }
         Ok(files)
+    }
+
+    /// `used` are the files that are read. Not even `--force` overwrites one of those.
+    fn check_outputs(&self, mut used: Vec<PathBuf>) -> Result<()> {
+        for path in self.outputs.iter().map(|(_, path)| Path::new(path)) {
+            if used.iter().any(|other| is_same_file(path, other)) {
+                let help = "give each output a file of its own";
+                bail!(help = help, "{} is named twice, and would be overwritten", path.display());
+            }
+            expect_extension(path, &["npy"])?;
+            expect_replaceable(path, self.force || is_recomputable(path))?;
+            used.push(path.into());
+        }
+        Ok(())
+    }
+}
+
+/// The file of one output.
+pub struct Output {
+    path: PathBuf,
+    writer: Writer,
+}
+
+impl Output {
+    fn create(path: &Path, shape: &Shape) -> Result<Output> {
+        if path.is_file() {
+            remove_provenance(path).into_diagnostic()?;
+        }
+        Ok(Output { path: path.into(), writer: Writer::create(path, shape).into_diagnostic()? })
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        self.writer.append(bytes)
+    }
+
+    pub fn finish(self) -> Result<(), Error> {
+        self.writer.finish().map(|()| mark_recomputable(&self.path))
     }
 }
 
@@ -111,13 +149,6 @@ fn replay(folder: &Folder, loaded: &Loaded, inputs: &[Reader]) -> Result<Vec<Vec
         Ok(versions)
     };
     graph.tables.iter().enumerate().map(versions).collect()
-}
-
-fn same_file(a: &str, b: &str) -> bool {
-    let identity = |path| {
-        std::fs::metadata(path).ok().filter(|file| file.is_file()).map(|file| (file.dev(), file.ino()))
-    };
-    identity(a).is_some() && identity(a) == identity(b)
 }
 
 /// The path given for each endpoint.

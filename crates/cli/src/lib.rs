@@ -5,6 +5,7 @@ mod commands;
 mod display;
 mod files;
 mod observation;
+mod overwrite;
 mod program;
 mod progress;
 mod slice;

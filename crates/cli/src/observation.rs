@@ -14,6 +14,12 @@ pub struct ObservationArgs {
 }
 
 impl ObservationArgs {
+    /// For a command that has no use for a time.
+    pub fn expect_none(&self, help: &'static str) -> Result<()> {
+        miette::ensure!(self.start.is_none(), help = help, "--start would have no effect here");
+        Ok(())
+    }
+
     pub fn observation(&self, client: &Client) -> Result<Observation> {
         let stated = Stated::of(client)?;
         let needed = |name, value: Option<f64>| {

@@ -71,6 +71,11 @@ impl Consumer {
         self.position
     }
 
+    /// Whether the stream is known to have ended at [`Consumer::position`].
+    pub fn is_at_end(&self) -> bool {
+        self.driver.look(StateMachine::ended)
+    }
+
     /// The next tokens, or nothing at the end of the stream. Loses nothing if cancelled.
     pub async fn next(&mut self) -> Result<Option<Delivery>> {
         let delivery = self.driver.until(take).await?;

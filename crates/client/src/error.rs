@@ -29,6 +29,16 @@ pub enum Error {
     Listen(std::io::Error),
     #[error("cannot write {}: {reason}", path.display())]
     Write { path: std::path::PathBuf, reason: std::io::Error },
+    #[error("{} already exists, and is not an earlier part of this recording", .0.display())]
+    FileExists(std::path::PathBuf),
+    #[error("{} holds other output of this run, which may not be readable again", .0.display())]
+    FileHoldsOtherOutput(std::path::PathBuf),
+    #[error(
+        "`{output}` has ended, and none of its {tokens} tokens is left for the subscription `{subscription}`"
+    )]
+    NothingToRead { output: String, subscription: String, tokens: u64 },
+    #[error("these samples have been fed already, so this would append a second copy")]
+    AlreadyFed,
     #[error(transparent)]
     Failed(#[from] Failure),
 }

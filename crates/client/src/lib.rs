@@ -40,7 +40,7 @@ pub use client::Client;
 pub use consumer::{Consumer, ConsumerOptions};
 pub use endpoint::{check_slice, find_input, find_output};
 pub use error::{Error, Result};
-pub use feed::Feed;
+pub use feed::{Feed, FeedPosition};
 pub use recording::{Format, Recording};
 pub use retriever::{Retrieval, Retriever};
 pub use retune_net::ClusterFile;

@@ -79,7 +79,7 @@ impl Samples {
             let first = tokens.saturating_sub(stretch) * probe / PROBES;
             hasher.update(&self.read(first..tokens.min(first + stretch))?);
         }
-        Ok(Some(hasher.finalize().to_hex()[..32].into()))
+        Ok(Some(hasher.finalize().to_hex()[..12].into()))
     }
 
     pub(crate) fn read(&self, tokens: Range<u64>) -> Result<Bytes> {

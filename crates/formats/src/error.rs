@@ -21,6 +21,10 @@ pub enum Problem {
     Mismatch { found: String, expected: String, advice: &'static str },
     #[error("the file is cut short: its header promises {promised} bytes of data, and there are {found}")]
     Truncated { promised: u64, found: u64 },
+    #[error(
+        "{0} bytes follow the array; if it is still being written, wait, or else save one array to a file"
+    )]
+    TrailingBytes(u64),
     #[error("its header has no room for a longer stream; remove the file or name another")]
     NoRoom,
     /// In a format other than `.npy`.

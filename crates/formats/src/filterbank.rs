@@ -117,6 +117,11 @@ impl FileSet {
     }
 }
 
+/// Whether these bytes are a filterbank with no spectrum in it.
+pub(crate) fn is_only_header(file: &[u8]) -> bool {
+    file.get(4..).is_some_and(|file| file.starts_with(b"HEADER_START")) && file.ends_with(b"HEADER_END")
+}
+
 fn channels(shape: &Shape) -> Option<usize> {
     let last = shape.axes.last().filter(|axis| axis.name == "channel")?;
     (shape.elem == Elem::F32 && shape.axes.len() <= 2).then_some(last.len)

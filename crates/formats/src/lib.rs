@@ -9,6 +9,7 @@ pub mod history;
 mod noise;
 pub mod npy;
 mod observation;
+pub mod overwrite;
 mod reader;
 mod sky;
 pub mod spead;

@@ -19,7 +19,7 @@ impl Reader {
     pub fn open(paths: &[impl AsRef<Path>], shape: &Shape) -> Result<Reader, Error> {
         match (paths.iter().find(|path| !has_extension(path.as_ref(), "dada")), paths) {
             (None, _) => dada::Reader::open(paths, shape).map(Reader::Dada),
-            (Some(path), [_]) => npy::Reader::open(path, shape).map(Reader::Npy),
+            (Some(path), [_]) => npy::Reader::open(path, shape)?.complete().map(Reader::Npy),
             (Some(path), _) => Err(Error {
                 path: path.as_ref().into(),
                 problem: Problem::Unfit("only .dada files can be joined; give this one by itself".into()),

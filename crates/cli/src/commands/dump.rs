@@ -3,14 +3,16 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use miette::{IntoDiagnostic, Result, bail, miette};
+use miette::{IntoDiagnostic, Result, bail, ensure, miette};
 use retune_client::{Client, Retriever, check_slice, find_input};
+use retune_formats::overwrite::remove_provenance;
 use retune_formats::{Observation, Timestamp, dada, has_extension, npy};
 use retune_graph::{Graph, Position, Shape};
 use tokio::task::spawn_blocking;
 
 use crate::cluster::ClusterArgs;
 use crate::observation::{ObservationArgs, Stated};
+use crate::overwrite::{expect_extension, expect_replaceable};
 use crate::progress::{byte_counter, explaining};
 use crate::slice::SliceArgs;
 use crate::units::seconds;
@@ -28,6 +30,9 @@ pub struct Dump {
     /// A .dada or .npy file [default: INPUT-FROM.dada]
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Overwrite the file if it exists
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     slice: SliceArgs,
     #[command(flatten)]
@@ -51,6 +56,13 @@ fn when(word: &str) -> Result<When, String> {
 
 impl Dump {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        if let Some(path) = &self.output {
+            expect_extension(path, &["dada", "npy"])?;
+            let has_time = [Some(self.from), self.to].iter().any(|when| matches!(when, Some(When::Time(_))));
+            if has_extension(path, "npy") && !has_time {
+                self.observation.expect_none("it dates a .dada file, or a time in --from or --to")?;
+            }
+        }
         cluster.with_client(async |client| {
             let retriever = client.retriever().await.into_diagnostic()?;
             let name = self.input.as_ref().unwrap_or(&retriever.graph().inputs[0].name);
@@ -58,12 +70,16 @@ impl Dump {
             check_slice(whole, &self.slice.slice()).into_diagnostic()?;
             let tokens = self.tokens(&client, retriever.graph(), input)?;
             let path = self.output.clone().unwrap_or_else(|| format!("{name}-{}.dada", tokens.start).into());
+            // The draft is renamed, which would replace a device instead of writing to it.
+            ensure!(path.is_file() || !path.exists(), "{} is not a plain file", path.display());
+            expect_replaceable(&path, self.force)?;
             // Half a dump must not pass for a whole one, nor take the place of an earlier one.
             let draft = path.with_added_extension("part");
             let saved = self.save(&client, &retriever, input, &tokens, &path, &draft).await;
             saved.inspect_err(|_| _ = std::fs::remove_file(&draft))?;
-            let finish =
-                std::fs::rename(&draft, &path).and_then(|()| retune_formats::durable::sync_folder(&path));
+            let finish = remove_provenance(&path)
+                .and_then(|()| std::fs::rename(&draft, &path))
+                .and_then(|()| retune_formats::durable::sync_folder(&path));
             finish.into_diagnostic()?;
             println!("{} has tokens {tokens:?} of `{name}`", path.display());
             Ok(())

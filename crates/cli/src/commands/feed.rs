@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use miette::{IntoDiagnostic, Result};
-use retune_client::{Feed as Feeding, Samples, SourceOptions};
+use miette::{IntoDiagnostic, Result, bail};
+use retune_client::{Error, Feed as Feeding, FeedPosition, Samples, SourceOptions};
 
 use crate::cluster::ClusterArgs;
 use crate::observation::Stated;
@@ -11,28 +11,34 @@ use crate::progress::{byte_counter, explaining, waiting};
 use crate::slice::SliceArgs;
 use crate::units::rate;
 
+const ALREADY_FED_HELP: &str =
+    "add --again if that is meant; to end the stream, leave out --from and give only --close";
+
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("samples").required(true))]
+#[command(group = clap::ArgGroup::new("samples"))]
 pub struct Feed {
     input: String,
     /// Append a .npy file, or the .dada files of one observation. If their last feed was interrupted, go on with it
-    #[arg(long, value_name = "FILE", num_args = 1.., group = "samples")]
+    #[arg(long, value_name = "FILE", num_args = 1.., group = "samples", required_unless_present_any = ["sky", "close"])]
     from: Vec<PathBuf>,
     /// Feed the synthetic sky with this seed; for an input that is not antennas, noise
     #[arg(long, value_name = "SEED", group = "samples")]
     sky: Option<u64>,
     /// Stop the sky once the stream is this long [default: never]
-    #[arg(long, value_name = "SAMPLES", conflicts_with = "from")]
+    #[arg(long, value_name = "SAMPLES", requires = "sky", conflicts_with = "from")]
     until: Option<u64>,
     /// Send by the clock, such as 200MB/s [default: as fast as the cluster takes it]
-    #[arg(long, value_parser = rate)]
+    #[arg(long, value_parser = rate, requires = "samples")]
     rate: Option<f64>,
-    /// End the stream afterwards
+    /// End the stream afterwards, or with neither --from nor --sky, where it is
     #[arg(long)]
     close: bool,
     /// Begin at this sample of the stream. Whatever is there already must be the same
-    #[arg(long, value_name = "SAMPLE")]
+    #[arg(long, value_name = "SAMPLE", requires = "samples")]
     at: Option<u64>,
+    /// Append the file even though it has been fed before
+    #[arg(long, requires = "from", conflicts_with_all = ["at", "sky"])]
+    again: bool,
     #[command(flatten)]
     slice: SliceArgs,
 }
@@ -43,6 +49,11 @@ impl Feed {
             let graph = client.graph().await.into_diagnostic()?;
             let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
             let (slice, range) = (self.slice.slice(), self.slice.first_axis(&self.input, shape)?);
+            let options = SourceOptions { range, ..SourceOptions::default() };
+            if self.from.is_empty() && self.sky.is_none() {
+                let close = async { client.source(&self.input, options).await?.close().await };
+                return waiting(&client, close).await.into_diagnostic();
+            }
             // A file that will not do must not cost a running source its place.
             let samples = match self.sky {
                 None => Samples::files(&self.from, shape, &slice),
@@ -50,10 +61,19 @@ impl Feed {
             };
             let samples = samples.into_diagnostic()?;
             let headers = samples.observation();
-            let options = SourceOptions { range, ..SourceOptions::default() };
             let source = waiting(&client, client.source(&self.input, options)).await;
-            let feeding =
-                Feeding::begin(source.into_diagnostic()?, samples, self.at).await.into_diagnostic()?;
+            let position = match self.at {
+                Some(at) => FeedPosition::At(at),
+                None if self.again => FeedPosition::AppendAgain,
+                None => FeedPosition::Append,
+            };
+            let feeding = match Feeding::begin(source.into_diagnostic()?, samples, position).await {
+                Err(error @ Error::AlreadyFed) => bail!(help = ALREADY_FED_HELP, "{error}"),
+                feeding => feeding.into_diagnostic()?,
+            };
+            if feeding.bytes_left() == Some(0) {
+                eprintln!("note: the stream has all these samples already, so nothing is added");
+            }
             if let Some(headers) = headers {
                 let corrections = Stated::of(&client)?.corrections(headers, feeding.start());
                 if !corrections.is_empty() {

@@ -8,6 +8,8 @@ use std::path::PathBuf;
 use miette::{IntoDiagnostic, Result, bail};
 use retune_net::{Authority, ClusterFile, Right};
 
+const HTTP_FILES: [&str; 3] = ["control.token", "watch.token", "authority.pem"];
+
 #[derive(clap::Args)]
 pub struct Init {
     /// Where to write the files
@@ -30,7 +32,8 @@ impl Init {
             (Right::Read, "read.toml", "consumers"),
             (Right::Watch, "watch.toml", "those who only look"),
         ];
-        if let Some(taken) = files.iter().map(|(_, name, _)| self.dir.join(name)).find(|path| path.exists()) {
+        let names = files.iter().map(|(_, name, _)| *name).chain(HTTP_FILES);
+        if let Some(taken) = names.map(|name| self.dir.join(name)).find(|path| path.exists()) {
             let help = "new credentials would shut out all who have the old; remove it if you mean to";
             bail!(help = help, "{} already exists", taken.display());
         }
@@ -50,11 +53,11 @@ impl Init {
             println!("{} is for {users}", path.display());
         }
         let for_http = [
-            ("control.token", member.token(Right::Control), "operators, on the dashboard and the API"),
-            ("watch.token", member.token(Right::Watch), "those who only look there, and Prometheus"),
-            ("authority.pem", member.authority, "browsers and scripts, to know the controllers by"),
+            (member.token(Right::Control), "operators, on the dashboard and the API"),
+            (member.token(Right::Watch), "those who only look there, and Prometheus"),
+            (member.authority, "browsers and scripts, to know the controllers by"),
         ];
-        for (name, text, users) in for_http {
+        for (name, (text, users)) in HTTP_FILES.into_iter().zip(for_http) {
             let path = self.dir.join(name);
             let mode = if name.ends_with(".token") { 0o600 } else { 0o644 };
             let file = File::options().write(true).create(true).truncate(true).mode(mode).open(&path);

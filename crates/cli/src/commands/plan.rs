@@ -7,6 +7,7 @@ use miette::{IntoDiagnostic, Result, WrapErr};
 use retune_compiler::{Compiled, Layout, Machine, Machines, NodeId, Proposal, best_where};
 
 use super::switch::read_plan;
+use crate::overwrite::{expect_replaceable, is_same_file};
 use crate::program::ProgramArgs;
 use crate::text::print;
 use crate::units::{bytes, rate};
@@ -45,6 +46,9 @@ pub struct Plan {
     /// Also write the plan to a file, as JSON if its name ends in .json and else as TOML
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    /// Overwrite that file if it holds anything but the same plan
+    #[arg(long, requires = "save")]
+    force: bool,
 }
 
 impl Plan {
@@ -69,6 +73,10 @@ impl Plan {
         if let Some(path) = &self.save {
             let json = path.extension().is_some_and(|extension| extension == "json");
             let text = if json { proposal.plan().to_json(&graph) } else { proposal.plan().to_toml(&graph) };
+            let is_program = is_same_file(path, &self.program.program);
+            miette::ensure!(!is_program, help = "name another file", "{} is the program", path.display());
+            let is_unchanged = path.is_file() && std::fs::read_to_string(path).is_ok_and(|old| old == text);
+            expect_replaceable(path, self.force || is_unchanged)?;
             std::fs::write(path, text)
                 .into_diagnostic()
                 .wrap_err_with(|| format!("cannot write {}", path.display()))?;

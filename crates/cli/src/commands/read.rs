@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
-use miette::{IntoDiagnostic, Result};
-use retune_client::{ConsumerOptions, DEFAULT_SUBSCRIPTION, Format, Recording};
+use miette::{IntoDiagnostic, Report, Result, miette};
+use retune_client::{ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording};
 use retune_formats::has_extension;
 
 use crate::cluster::ClusterArgs;
 use crate::observation::ObservationArgs;
+use crate::overwrite::expect_extension;
 use crate::progress::{byte_counter, explaining};
 use crate::slice::SliceArgs;
 
@@ -21,6 +22,9 @@ pub struct Read {
     /// Created if it is new. Readers that run side by side need one each
     #[arg(long, value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscription: String,
+    /// Overwrite a file that is not an earlier part of this recording, and accept a stream with nothing left to read
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     slice: SliceArgs,
     #[command(flatten)]
@@ -29,6 +33,12 @@ pub struct Read {
 
 impl Read {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        if self.to.as_os_str() != "-" {
+            expect_extension(&self.to, &["npy", "fil"])?;
+        }
+        if !has_extension(&self.to, "fil") {
+            self.observation.expect_none("only a .fil file has a time in its header")?;
+        }
         let options = ConsumerOptions {
             subscription: self.subscription,
             slice: self.slice.slice(),
@@ -42,10 +52,12 @@ impl Read {
                 Format::Npy
             };
             let recording = match self.to.to_str() {
-                Some("-") => Recording::to_pipe(&client, &self.output, options, std::io::stdout()).await,
-                _ => Recording::to_file(&client, &self.output, options, &self.to, format).await,
+                Some("-") => {
+                    Recording::to_pipe(&client, &self.output, options, std::io::stdout(), self.force).await
+                }
+                _ => Recording::to_file(&client, &self.output, options, &self.to, format, self.force).await,
             };
-            let recording = recording.into_diagnostic()?;
+            let recording = recording.map_err(with_remedy)?;
             if recording.first() > 0 {
                 eprintln!("note: this begins at token {} of `{}`", recording.first(), self.output);
             }
@@ -53,4 +65,18 @@ impl Read {
             explaining(&client, &bar, recording.run(|bytes| bar.inc(bytes))).await.into_diagnostic()
         })
     }
+}
+
+/// Adds to a refusal the flag that overrides it.
+fn with_remedy(error: Error) -> Report {
+    let help = match error {
+        Error::FileExists(_) | Error::FileHoldsOtherOutput(_) => {
+            "name another file, or add --force to overwrite it"
+        }
+        Error::NothingToRead { .. } => {
+            "output is gone once it has been read; add --force to accept an empty result"
+        }
+        _ => return Report::from_err(error),
+    };
+    miette!(help = help, "{error}")
 }

@@ -10,7 +10,7 @@ use crate::local::{Chain, Local, wait_for};
 
 const CHAIN: Chain = Chain::STANDARD;
 
-fn running(flags: &str, tokens: u64) -> Local {
+pub fn running(flags: &str, tokens: u64) -> Local {
     let local = Local::up("--nodes 3");
     local.make_input(tokens, tokens);
     local.retune(&format!("submit {} {flags}", CHAIN.words()));
@@ -27,37 +27,37 @@ fn contents(local: &Local, file: &str, shape: &Shape) -> Vec<u8> {
 }
 
 /// Copies some tokens of `in.npy` to a file of their own.
-fn excerpt(local: &Local, file: &str, tokens: Range<u64>) {
+pub fn excerpt(local: &Local, file: &str, tokens: Range<u64>) {
     let shape = CHAIN.input_shape();
     let mut writer = Writer::create(local.path(file), &shape).unwrap();
     writer.append(&Reader::open(local.path("in.npy"), &shape).unwrap().read(tokens).unwrap()).unwrap();
     writer.finish().unwrap();
 }
 
-fn acknowledged(local: &Local) -> u64 {
+pub fn acknowledged(local: &Local) -> u64 {
     local.status()["run"]["sources"][0]["acknowledged"].as_u64().unwrap_or(0)
 }
 
 #[track_caller]
-fn assert_refused(local: &Local, line: &str, words: &str) {
+pub fn assert_refused(local: &Local, line: &str, words: &str) {
     let refusal = local.refusal(line);
     assert!(refusal.contains(words), "`retune {line}` said: {refusal}");
 }
 
 #[test]
-fn each_feed_appends_even_the_same_file_in_the_middle_of_a_frame() {
+fn each_feed_appends_even_in_the_middle_of_a_frame_and_the_same_file_on_request() {
     let local = running("", 100_003);
     excerpt(&local, "a.npy", 0..40_001);
     excerpt(&local, "b.npy", 40_001..100_003);
     let shape = CHAIN.input_shape();
     let mut whole = Writer::create(local.path("in.npy"), &shape).unwrap();
-    for (file, flags) in [("a.npy", ""), ("a.npy", ""), ("b.npy", "--close")] {
+    for (file, flags) in [("a.npy", ""), ("a.npy", "--again"), ("b.npy", "--close")] {
         local.retune(&format!("feed antennas --from {file} {flags}"));
         whole.append(&contents(&local, file, &shape)).unwrap();
     }
     whole.finish().unwrap();
     local.retune("feed antennas --from b.npy --close");
-    assert_refused(&local, "feed antennas --from a.npy", "closed");
+    assert_refused(&local, "feed antennas --from a.npy --again", "closed");
     local.check(CHAIN, local.read(CHAIN), "reference");
 }
 
@@ -136,7 +136,7 @@ fn the_sky_is_the_same_however_it_is_fed_and_a_new_run_starts_a_new_file() {
     let [whole, pieced] = ways.map(|feeds| {
         local.retune(&format!("submit {}", CHAIN.words()));
         feeds.iter().for_each(|flags| drop(local.retune(&format!("feed antennas --sky 5 {flags}"))));
-        local.retune("read beams --to beams.npy");
+        local.retune("read beams --to beams.npy --force");
         assert_eq!(local.status()["run"]["subscriptions"][0]["confirmed"], 146);
         local.retune("stop");
         contents(&local, "beams.npy", &beams(8))
@@ -150,8 +150,8 @@ fn output_that_cannot_be_read_again_is_never_overwritten() {
     local.retune("feed antennas --from in.npy --close");
     local.retune("read beams --to beams.npy");
     fs::copy(local.path("beams.npy"), local.path("copy.npy")).unwrap();
-    assert_refused(&local, "read beams --to copy.npy", "cannot be read again");
-    assert_refused(&local, "read beams --to beams.npy --slice beam=1", "cannot be read again");
+    assert_refused(&local, "read beams --to copy.npy", "already exists");
+    assert_refused(&local, "read beams --to beams.npy --slice beam=1", "other output of this run");
     assert!(contents(&local, "copy.npy", &beams(8)) == contents(&local, "beams.npy", &beams(8)));
     local.check(CHAIN, local.read(CHAIN), "reference");
 }

@@ -7,6 +7,7 @@ mod compiled;
 mod local;
 mod mistakes;
 mod operating;
+mod refusals;
 mod security;
 mod trickle;
 mod truthful;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use retune_formats::{Observation, filterbank};
 use tokio::time::{Instant, timeout_at};
 
-use self::provenance::{Provenance, lock};
+use self::provenance::{Lock, Provenance};
 use self::sink::{Sink, Target};
 use crate::endpoint::{check_slice, find_output};
 use crate::{Client, Consumer, ConsumerOptions, Error, Result};
@@ -28,29 +28,32 @@ pub struct Recording {
     consumer: Consumer,
     sink: Sink,
     first: u64,
-    _lock: Option<std::fs::File>,
+    _lock: Option<Lock>,
 }
 
 impl Recording {
     /// A token counts as safe once the pipe has taken it, so after a crash the last few may come again.
+    /// Unless `force`, it refuses a stream that has ended and been read.
     pub async fn to_pipe(
         client: &Client,
         output: &str,
         options: ConsumerOptions,
         pipe: impl Write + Send + 'static,
+        force: bool,
     ) -> Result<Recording> {
-        let consumer = client.consumer(output, options).await?;
+        let consumer = open_afresh(client, output, options, force).await?;
         Ok(Recording { first: consumer.position(), consumer, sink: Sink::Pipe(Box::new(pipe)), _lock: None })
     }
 
-    /// Goes on with the file if it is of this run, output and slice. Otherwise starts it afresh, unless it
-    /// may hold tokens that the cluster has forgotten.
+    /// Goes on with the file if it is of this run, output and slice. Otherwise starts it afresh, but
+    /// unless `force` it refuses a file that holds data, and a stream that has ended and been read.
     pub async fn to_file(
         client: &Client,
         output: &str,
         mut options: ConsumerOptions,
         path: &Path,
         format: Format,
+        force: bool,
     ) -> Result<Recording> {
         let (run, graph) = client.run().await?;
         let (index, whole) = find_output(&graph, output)?;
@@ -67,8 +70,8 @@ impl Recording {
         let ours =
             |first| Provenance { run: run.clone(), output: output.into(), first, slice: slice.clone() };
 
-        let (lock, has_contents) = lock(path)?;
-        let found = Provenance::read(path).filter(|_| has_contents);
+        let lock = Lock::take(path)?;
+        let found = Provenance::read(path).filter(|_| !lock.is_file_empty());
         let (consumer, sink, first) = match found {
             Some(found) if found == ours(found.first) => {
                 let subscriptions = client.view().subscriptions;
@@ -79,13 +82,15 @@ impl Recording {
                 options.from = Some(found.first + tokens);
                 (client.consumer(output, options).await?, sink, found.first)
             }
-            Some(found) if found.run == run => return Err(would_lose(path)),
             _ => {
-                let consumer = client.consumer(output, options).await?;
-                let first = consumer.position();
-                if found.is_none() && first > 0 && has_contents && target.may_hold_tokens() {
-                    return Err(would_lose(path));
+                if let Some(occupied) = target.occupied().filter(|_| !force) {
+                    return Err(match found {
+                        Some(found) if found.run == run => Error::FileHoldsOtherOutput(occupied.into()),
+                        _ => Error::FileExists(occupied.into()),
+                    });
                 }
+                let consumer = open_afresh(client, output, options, force).await?;
+                let first = consumer.position();
                 // In this order, no crash leaves a provenance that describes other contents.
                 Provenance::remove(path)?;
                 let sink = target.create(first)?;
@@ -136,11 +141,23 @@ impl Recording {
     }
 }
 
-fn would_lose(path: &Path) -> Error {
-    let path = path.display();
-    Error::Invalid(format!(
-        "{path} may hold output of this run that cannot be read again; move it, or name another file"
-    ))
+/// A consumer for a new recording, which must not be empty merely because an earlier one took everything.
+async fn open_afresh(
+    client: &Client,
+    output: &str,
+    options: ConsumerOptions,
+    force: bool,
+) -> Result<Consumer> {
+    let subscription = options.subscription.clone();
+    let consumer = client.consumer(output, options).await?;
+    if !force && consumer.position() > 0 && consumer.is_at_end() {
+        return Err(Error::NothingToRead {
+            output: output.into(),
+            subscription,
+            tokens: consumer.position(),
+        });
+    }
+    Ok(consumer)
 }
 
 fn failed(path: &Path) -> impl FnOnce(std::io::Error) -> Error {

@@ -4,7 +4,8 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use retune_formats::durable::{replace, sync_folder};
+use retune_formats::durable::replace;
+use retune_formats::overwrite::{is_locked, provenance_path, remove_provenance};
 use retune_graph::Slice;
 use serde::{Deserialize, Serialize};
 
@@ -21,36 +22,47 @@ pub(super) struct Provenance {
 }
 
 impl Provenance {
-    fn beside(path: &Path) -> PathBuf {
-        path.with_file_name(format!(".{}.retune", path.file_name().unwrap_or_default().display()))
-    }
-
     pub fn read(path: &Path) -> Option<Provenance> {
-        toml::from_str(&std::fs::read_to_string(Provenance::beside(path)).ok()?).ok()
+        toml::from_str(&std::fs::read_to_string(provenance_path(path)).ok()?).ok()
     }
 
     pub fn remove(path: &Path) -> Result<()> {
-        let path = Provenance::beside(path);
-        if path.exists() {
-            std::fs::remove_file(&path).and_then(|()| sync_folder(&path)).map_err(failed(&path))
-        } else {
-            Ok(())
-        }
+        remove_provenance(path).map_err(failed(&provenance_path(path)))
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
-        let (path, text) = (Provenance::beside(path), toml::to_string(self).expect("it is plain data"));
+        let (path, text) = (provenance_path(path), toml::to_string(self).expect("it is plain data"));
         replace(&path, |draft| std::fs::write(draft, text)).map_err(failed(&path))
     }
 }
 
-/// Keeps other recordings off the file for as long as the handle lives, and says whether it has any contents.
-pub(super) fn lock(path: &Path) -> Result<(File, bool)> {
-    let file = File::options().append(true).create(true).open(path).map_err(failed(path))?;
-    // Some network file systems have no locks, which is no reason to refuse them.
-    if let Err(std::fs::TryLockError::WouldBlock) = file.try_lock() {
-        return Err(Error::Invalid(format!("another reader is writing {}", path.display())));
+/// Keeps other recordings off a file for as long as it lives.
+pub(super) struct Lock {
+    file: File,
+    /// The file's path, if it was created only in order to be locked.
+    created: Option<PathBuf>,
+}
+
+impl Lock {
+    pub fn take(path: &Path) -> Result<Lock> {
+        let created = (!path.is_symlink() && !path.exists()).then(|| path.into());
+        let file = File::options().append(true).create(true).open(path).map_err(failed(path))?;
+        if is_locked(&file) {
+            return Err(Error::Invalid(format!("another reader is writing {}", path.display())));
+        }
+        Ok(Lock { file, created })
     }
-    let has_contents = file.metadata().map_err(failed(path))?.len() > 0;
-    Ok((file, has_contents))
+
+    pub fn is_file_empty(&self) -> bool {
+        self.file.metadata().is_ok_and(|file| file.len() == 0)
+    }
+}
+
+impl Drop for Lock {
+    /// A recording that was refused leaves no empty file behind.
+    fn drop(&mut self) {
+        if let Some(path) = self.created.as_ref().filter(|_| self.is_file_empty()) {
+            let _ = std::fs::remove_file(path);
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use retune_formats::overwrite::holds_data;
 use retune_formats::{filterbank, npy};
 use retune_graph::Shape;
 use tokio::task::spawn_blocking;
@@ -31,10 +32,11 @@ impl Target {
         }
     }
 
-    pub fn may_hold_tokens(&self) -> bool {
+    /// A file that [`Target::create`] would overwrite, and that holds data.
+    pub fn occupied(&self) -> Option<&Path> {
         match self {
-            Target::Npy(path, shape) => npy::Reader::open(path, shape).is_ok_and(|file| file.tokens() > 0),
-            Target::Filterbank(_) => true,
+            Target::Npy(path, _) => holds_data(path).then_some(path),
+            Target::Filterbank(file_set) => file_set.paths().find(|path| holds_data(path)),
         }
     }
 

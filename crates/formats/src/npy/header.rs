@@ -70,6 +70,10 @@ impl Header {
         Some(Header { code, dims: dims.collect::<Option<_>>()? })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.dims.first() == Some(&0)
+    }
+
     /// Checks that this is a stream of `shape`, and returns its length.
     pub fn stream_of(&self, shape: &Shape) -> Result<u64, Problem> {
         let tokens = self.dims.first().copied().unwrap_or(0);

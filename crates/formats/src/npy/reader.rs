@@ -41,6 +41,16 @@ impl Reader {
         })
     }
 
+    /// Fails if bytes follow the array, because whoever reads the file as a whole would silently skip them.
+    pub fn complete(self) -> Result<Reader, Error> {
+        let end = self.start + self.tokens * self.token_bytes as u64;
+        on_file(&self.path, || match self.file.metadata()?.len().saturating_sub(end) {
+            0 => Ok(()),
+            extra => Err(super::Problem::TrailingBytes(extra)),
+        })?;
+        Ok(self)
+    }
+
     pub fn tokens(&self) -> u64 {
         self.tokens
     }
@@ -61,5 +71,11 @@ impl Reader {
 
 /// The contents of a file that holds exactly one array of `shape`.
 pub fn read_table(path: impl AsRef<Path>, shape: &Shape) -> Result<Bytes, Error> {
-    Reader::open_with(path.as_ref(), shape, |header| header.table_of(shape).map(|()| 1))?.read(0..1)
+    Reader::open_with(path.as_ref(), shape, |header| header.table_of(shape).map(|()| 1))?
+        .complete()?
+        .read(0..1)
+}
+
+pub(crate) fn is_empty_array(path: &Path) -> bool {
+    File::open(path).is_ok_and(|file| Header::read(&file).is_ok_and(|(header, _)| header.is_empty()))
 }
