@@ -75,7 +75,7 @@ agree_on_start() {
     local etcd=http://${hosts[ME % 3]}:2379/v3/kv key value='' deadline=$((SECONDS + 90))
     key=$(printf 'bench/%s' "$1" | base64)
     if ((ME == CONDUCTING)); then
-        "${retune[@]}" stop >/dev/null 2>&1 || true
+        "${retune[@]}" stop --discard-unread >/dev/null 2>&1 || true
         curl -sf -o /dev/null "$etcd/put" -d "{\"key\":\"$key\",\"value\":\"$(echo $((EPOCHSECONDS + $2)) | base64)\"}"
     fi
     until value=$(curl -sf -m 10 "$etcd/range" -d "{\"key\":\"$key\"}" | grep -oP '"value":"\K[^"]+'); do
@@ -87,7 +87,7 @@ agree_on_start() {
 
 # Clients would wait for ever on a run that has gone wrong.
 conduct() {
-    "$@" || "${retune[@]}" stop
+    "$@" || "${retune[@]}" stop --discard-unread
 }
 
 # Returns when this machine's clients have finished.

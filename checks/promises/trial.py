@@ -313,7 +313,7 @@ class Trial:
                 process.wait()
         try:
             self.log("tables", **json.loads(self.command("tables", "--json")))
-            self.command("stop")
+            self.command("stop", "--discard-unread")
         except Stuck as stuck:
             self.log("stuck", error=str(stuck))
 

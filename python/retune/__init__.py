@@ -5,7 +5,7 @@ own are functions marked with `stage`; `retune.language` has what they may use.
 """
 
 from retune.cluster import Cluster, LocalCluster
-from retune.errors import ClusterError, Error, ProgramError, StageFault, Unreachable
+from retune.errors import ClusterError, Error, OutcomeUnknown, ProgramError, StageFault, Unreachable
 from retune.language import stage
 from retune.program import Program, Stream
 from retune.sky import Sky
@@ -19,6 +19,7 @@ __all__ = [
     "Consumer",
     "Error",
     "LocalCluster",
+    "OutcomeUnknown",
     "Program",
     "ProgramError",
     "Sky",

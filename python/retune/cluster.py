@@ -112,9 +112,12 @@ class Cluster:
         """Stops holding output for a subscription."""
         self._client.unsubscribe(subscription)
 
-    def stop(self) -> None:
-        """Ends the program and discards its data, read or not. The cluster stays up."""
-        self._client.stop()
+    def stop(self, *, discard_unread: bool = False) -> None:
+        """Ends the program and discards its data. The cluster stays up.
+
+        If there is finished output that has not been read, this raises `ClusterError` unless `discard_unread`.
+        """
+        self._client.stop(discard_unread)
 
 
 class LocalCluster(Cluster):

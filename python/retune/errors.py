@@ -31,3 +31,7 @@ class ClusterError(Error):
 
 class Unreachable(ClusterError, ConnectionError):
     """No leading controller answers."""
+
+
+class OutcomeUnknown(Unreachable):
+    """A request was sent, and no answer came. It may have acted, or may yet, but only once and on its own run."""

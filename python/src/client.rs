@@ -92,7 +92,7 @@ impl Client {
         wait(py, self.0.unsubscribe(subscription))
     }
 
-    fn stop(&self, py: Python<'_>) -> PyResult<()> {
-        wait(py, self.0.stop())
+    fn stop(&self, py: Python<'_>, discard_unread: bool) -> PyResult<()> {
+        if discard_unread { wait(py, self.0.stop_discarding_unread()) } else { wait(py, self.0.stop()) }
     }
 }

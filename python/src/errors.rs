@@ -9,6 +9,7 @@ import_exception!(retune.errors, ProgramError);
 import_exception!(retune.errors, StageFault);
 import_exception!(retune.errors, ClusterError);
 import_exception!(retune.errors, Unreachable);
+import_exception!(retune.errors, OutcomeUnknown);
 
 pub fn program(error: Diagnostic) -> PyErr {
     ProgramError::new_err(format!("\n{}", error.render().trim_end()))
@@ -20,6 +21,7 @@ pub fn fault(fault: Fault) -> PyErr {
 
 pub fn cluster(error: Error) -> PyErr {
     match error {
+        _ if error.is_outcome_unknown() => OutcomeUnknown::new_err(error.to_string()),
         Error::Failed(Failure::Halted(halted)) => fault(halted),
         Error::Program(diagnostic) => program(*diagnostic),
         Error::Invalid(problem) => PyValueError::new_err(problem),

@@ -57,7 +57,7 @@ def test_a_fault_halts_the_program_keeps_its_input_and_takes_no_node_down(cluste
     assert pids(cluster) == before and len(before) == 4
 
     # The same processes then take a stage that they have never seen.
-    cluster.stop()
+    cluster.stop(discard_unread=True)
     cluster.submit(alone(count, "i32[channel=8]"))
     cluster.feed("x", x, close=True)
     np.testing.assert_array_equal(cluster.read("y").all(), x.cumsum(axis=0))

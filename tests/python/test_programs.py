@@ -171,5 +171,5 @@ def test_through_switches_and_a_kill(cluster, name):
             for output, array in expected.items():
                 assert reading[output].result(timeout=120).tobytes() == array.tobytes()
         finally:
-            cluster.stop()
+            cluster.stop(discard_unread=True)
     assert len(set(epochs)) == 3

@@ -19,11 +19,16 @@ use crate::{Error, Result};
 /// Long enough for etcd and then the controllers each to elect a leader.
 const PATIENCE: Duration = Duration::from_secs(15);
 
-/// Cheap to clone. A request that is dropped before its reply may still be carried out.
+/// Cheap to clone.
+///
+/// A request is meant for the run that the client knows of when it is made, and acts at most once. After an error it
+/// never acts, unless [`Error::is_outcome_unknown`]. One that is dropped is not sent again, but may have got through.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) access: Access,
     pub(crate) operator: Arc<Driver<Operator>>,
+    /// The run that every request is meant for, if one has been chosen.
+    run: Option<RunId>,
     /// How long a request, or the opening of a source or consumer, goes on with no controller in reach.
     pub patience: Duration,
 }
@@ -45,7 +50,12 @@ impl Client {
     pub fn new(file: &ClusterFile) -> Result<Client> {
         let access = Access { controllers: file.controllers.clone(), security: Security::new(file)? };
         let operator = Arc::new(Driver::start(&access, Operator::new(build, rand::random())));
-        Ok(Client { access, operator, patience: PATIENCE })
+        Ok(Client { access, operator, run: None, patience: PATIENCE })
+    }
+
+    /// A client whose requests are meant for `run`, and are refused while another is running.
+    pub fn for_run(&self, run: RunId) -> Client {
+        Client { run: Some(run), ..self.clone() }
     }
 
     /// What the controller has committed, as of a moment ago.
@@ -123,9 +133,14 @@ impl Client {
         self.order(Request::Unsubscribe { name: name.into() }).await
     }
 
-    /// Ends the run and discards all its data, read or not.
+    /// Ends the run. Refused if it has finished output that has not been read.
     pub async fn stop(&self) -> Result<()> {
-        self.order(Request::Stop).await
+        self.order(Request::Stop { discard_unread: false }).await
+    }
+
+    /// Ends the run and discards all its data, read or not.
+    pub async fn stop_discarding_unread(&self) -> Result<()> {
+        self.order(Request::Stop { discard_unread: true }).await
     }
 
     pub(crate) async fn order(&self, request: Request) -> Result<()> {
@@ -133,12 +148,16 @@ impl Client {
     }
 
     pub(crate) async fn request(&self, request: Request) -> Result<Reply> {
-        let id = self.operator.act(|operator| operator.request(request));
-        self.until(|operator| {
-            let reply = operator.reply(id).or_else(|| operator.refusal().map(|why| Err(why.into())));
-            reply.transpose().map_err(Error::Rejected)
-        })
-        .await
+        let id = self.operator.act(|operator| operator.request_for(self.run, request));
+        let in_flight = InFlight { operator: &self.operator, id };
+        let answer = self.until(|operator| match (operator.reply(id), operator.refusal()) {
+            (None, Some(why)) => Err(Error::Rejected(why.into())),
+            (reply, _) => Ok(reply),
+        });
+        match answer.await.map_err(|error| error.giving_up(in_flight.withdraw()))? {
+            Ok(Reply::OutcomeUnknown) => Err(Failure::OutcomeUnknown.into()),
+            reply => reply.map_err(Error::Rejected),
+        }
     }
 
     pub(crate) async fn until<T>(
@@ -146,6 +165,28 @@ impl Client {
         attempt: impl FnMut(&mut Operator) -> Result<Option<T>>,
     ) -> Result<T> {
         self.operator.until_or_alone(self.patience, attempt).await
+    }
+}
+
+/// A request that is withdrawn when its caller stops waiting, for whatever reason.
+struct InFlight<'a> {
+    operator: &'a Driver<Operator>,
+    id: u64,
+}
+
+impl InFlight<'_> {
+    /// Returns whether the request may act all the same.
+    fn withdraw(&self) -> bool {
+        self.operator.act(|operator| operator.withdraw(self.id))
+    }
+}
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        // If the machine has panicked, its lock would panic again.
+        if !std::thread::panicking() {
+            self.withdraw();
+        }
     }
 }
 

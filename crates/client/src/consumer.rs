@@ -47,8 +47,9 @@ impl Client {
         let machine =
             StateMachine::new(&subscription, output, slice, from, buffered_bytes, build, rand::random());
         let driver = Driver::start(&self.access, machine);
+        let position = driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.position())).await;
         let position =
-            driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.position())).await?;
+            position.map_err(|error| error.giving_up(driver.act(StateMachine::withdraw_requests)))?;
         if driver.look(|consumer| consumer.outlook().view.run_id()) != Some(run) {
             return Err(Error::Rejected("another program was submitted meanwhile; try again".into()));
         }

@@ -12,6 +12,9 @@ pub enum Error {
     Setup(#[from] SetupError),
     #[error("no leading controller answers at {controllers} ({why}); is the cluster up?")]
     Unreachable { controllers: String, why: String },
+    /// The request was sent and no answer came. It may have acted, or may yet, but only once and on its own run.
+    #[error("the outcome is unknown, since the request may have got through: {0}")]
+    OutcomeUnknown(Box<Error>),
     /// The credentials, the release or the cluster's name do not fit.
     #[error("refused: {0}")]
     Denied(String),
@@ -44,6 +47,21 @@ pub enum Error {
 }
 
 impl Error {
+    /// For an error that ended the wait for a request. If that `may_act`, the caller must not take it to have failed.
+    pub(crate) fn giving_up(self, may_act: bool) -> Error {
+        match self {
+            // The controller never sees a request that the credentials do not allow.
+            Error::Denied(_) => self,
+            _ if may_act => Error::OutcomeUnknown(Box::new(self)),
+            _ => self,
+        }
+    }
+
+    /// Whether the request may have acted all the same. After any other error it never does.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Error::OutcomeUnknown(_) | Error::Failed(Failure::OutcomeUnknown))
+    }
+
     pub(crate) fn unknown<'a>(what: &str, name: &str, known: impl IntoIterator<Item = &'a str>) -> Error {
         Error::Invalid(format!("the program has no {what} `{name}`; {}", retune_graph::suggest(name, known)))
     }

@@ -65,7 +65,8 @@ impl Client {
             StateMachine::new(input, options.range, options.unacknowledged_bytes, build, rand::random())
                 .with_packing(options.packing);
         let driver = Driver::start(&self.access, machine);
-        let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await?;
+        let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await;
+        let found = found.map_err(|error| error.giving_up(driver.act(StateMachine::withdraw_requests)))?;
         let receipts = Receipts(Arc::new(driver));
         let Found { extent, strays, note } = found;
         Ok(Source { receipts, shape, note, strays, packing: options.packing, position: extent, begun: false })

@@ -87,14 +87,18 @@ impl Client {
     }
 
     async fn until_running(&self, id: RunId) -> Result<()> {
-        self.until(|operator| match &operator.outlook().view {
+        let running = self.until(|operator| match &operator.outlook().view {
             view if view.run_id() != Some(id) => Err(Failure::Stopped.into()),
             view => match &view.marks.fault {
                 Some(fault) => Err(Failure::Halted(fault.clone()).into()),
                 None => Ok((!view.plans.log.is_empty()).then_some(())),
             },
+        });
+        // The run has been accepted, and may start whether or not we hear of it.
+        running.await.map_err(|error| {
+            let may_start = matches!(error, Error::Unreachable { .. });
+            error.giving_up(may_start)
         })
-        .await
     }
 
     /// Gives a table new contents from position `at`, or from the earliest possible, which it returns.
@@ -122,9 +126,9 @@ impl Client {
 
         let entry = entry(table.0, &bytes, origin.into());
         let (update, hash) = (entry.update, entry.hash);
-        self.order(Request::StageTable { run, entry }).await?;
+        self.for_run(run).order(Request::StageTable { run, entry }).await?;
         self.operator.act(|operator| operator.upload(run, hash, bytes));
-        match self.request(Request::SetTable { run, update, at }).await? {
+        match self.for_run(run).request(Request::SetTable { run, update, at }).await? {
             Reply::TableSet { from } => Ok(from),
             other => Err(unexpected(other)),
         }

@@ -162,6 +162,11 @@ impl Consumer {
         }
     }
 
+    /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
+    pub fn withdraw_requests(&mut self) -> bool {
+        self.up.withdraw_all()
+    }
+
     pub fn committed(&self) -> u64 {
         self.reading.as_ref().map_or(0, |reading| reading.committed)
     }

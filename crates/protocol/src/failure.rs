@@ -23,6 +23,10 @@ pub enum Failure {
     Different { first: u64, end: u64 },
     #[error("another source ended this input after {end} tokens, and no more of it is taken")]
     Ended { end: u64 },
+    #[error(
+        "the outcome is unknown: the request was so long on its way that the controller has no record of it"
+    )]
+    OutcomeUnknown,
     #[error("{0}")]
     Refused(String),
 }
@@ -45,7 +49,10 @@ pub(crate) fn check_run(up: &Uplink, mine: &mut Option<RunId>) -> Result<Option<
 
 /// The controller's reply to a request, once it has come.
 pub(crate) fn granted(up: &mut Uplink, request: u64) -> Result<Option<Reply>, Failure> {
-    up.reply(request).transpose().map_err(Failure::Refused)
+    match up.reply(request).transpose().map_err(Failure::Refused)? {
+        Some(Reply::OutcomeUnknown) => Err(Failure::OutcomeUnknown),
+        reply => Ok(reply),
+    }
 }
 
 /// Finds an input or output by name.

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::Right;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::report::{ClientReport, NodeReport};
-use crate::request::{Reply, Request};
+use crate::request::{Origin, Reply, Request};
 use crate::view::{Head, Profile, RunId, Update};
 
 pub type Nodes = SmallVec<[NodeId; 3]>;
@@ -171,6 +171,7 @@ pub enum Message {
     },
     Request {
         id: u64,
+        origin: Origin,
         request: Box<Request>,
     },
     Reply {
@@ -181,7 +182,7 @@ pub enum Message {
 
 impl Message {
     /// Raise it with any change to how a message is encoded. Peers that differ refuse each other.
-    pub const VERSION: u32 = 2;
+    pub const VERSION: u32 = 3;
 
     /// The right that a caller needs in order to send this.
     pub fn right(&self) -> Right {

@@ -59,8 +59,19 @@ impl Operator {
         self.up.refusal
     }
 
+    /// The request is meant for the run that we know of now, and acts on no other. Returns its number.
     pub fn request(&mut self, request: Request) -> u64 {
         self.up.request(request)
+    }
+
+    /// The same, but meant for `run` if that is given.
+    pub fn request_for(&mut self, run: Option<RunId>, request: Request) -> u64 {
+        self.up.request_for(run, request)
+    }
+
+    /// Gives up on a request. Returns whether its outcome is unknown; if not, it never acts.
+    pub fn withdraw(&mut self, id: u64) -> bool {
+        self.up.withdraw(id)
     }
 
     pub fn reply(&mut self, id: u64) -> Option<Result<Reply, String>> {

@@ -1,4 +1,7 @@
-//! What clients ask of the controller. Each request may be sent twice, because a reply can be lost.
+//! What clients ask of the controller.
+//!
+//! A reply can be lost, so a request may arrive twice, and a copy may arrive very late. It still acts at most once,
+//! and only on the run that it was meant for.
 
 use std::ops::Range;
 
@@ -11,10 +14,24 @@ use crate::block::SourceId;
 use crate::status::{Decision, Status};
 use crate::view::{Run, RunId, TableEntry};
 
+/// Who made a request, and what they knew. Every copy of the request carries the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Drawn at random by each client. With the request's number, it identifies the request.
+    pub client: u64,
+    /// Of the client's view, when it first sent the request.
+    pub version: u64,
+    /// The run that the caller meant, or `None` if it knew of none. The request never acts on another.
+    pub run: Option<RunId>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Submit(Submission),
-    Stop,
+    /// Refused if that would discard finished output which nobody has confirmed, unless `discard_unread`.
+    Stop {
+        discard_unread: bool,
+    },
     /// Replies once the new plan has taken over.
     Switch(Switch),
     /// Pauses or releases the tuner. Dead nodes are routed round either way.
@@ -49,7 +66,6 @@ pub enum Request {
         run: RunId,
         input: usize,
         range: Range<usize>,
-        nonce: u64,
     },
     /// The incarnation has looked at what there is, and writes nothing before frame `from`.
     Adopt {
@@ -119,15 +135,38 @@ pub enum Target {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,
-    Switched { epoch: u64, cut: Position },
-    TableSet { from: Position },
-    Opened { source: SourceId, incarnation: u32 },
-    Subscribed { from: u64 },
+    Switched {
+        epoch: u64,
+        cut: Position,
+    },
+    TableSet {
+        from: Position,
+    },
+    Opened {
+        source: SourceId,
+        incarnation: u32,
+    },
+    Subscribed {
+        from: u64,
+    },
     Status(Box<Status>),
     Why(Vec<Decision>),
+    /// The request is so old that the controller no longer knows whether it was carried out. It never will be again.
+    OutcomeUnknown,
 }
 
 impl Request {
+    /// Whether it changes nothing.
+    pub fn is_query(&self) -> bool {
+        matches!(self, Request::Status | Request::Why)
+    }
+
+    /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a ledger.
+    pub(crate) fn is_idempotent(&self) -> bool {
+        self.is_query()
+            || matches!(self, Request::Adopt { .. } | Request::Mark { .. } | Request::Confirm { .. })
+    }
+
     pub fn right(&self) -> Right {
         use Request::*;
         match self {

@@ -10,7 +10,7 @@ use axum::extract::{Path, Query};
 use base64::prelude::*;
 use bytes::Bytes;
 use retune_client::view::Forwarding;
-use retune_client::{SubmitOptions, Switch, Target};
+use retune_client::{Client, SubmitOptions, Switch, Target};
 use retune_compiler::{Layout, Plan};
 use retune_formats::npy;
 use retune_graph::{Graph, Position, Program, TableId, suggest};
@@ -60,6 +60,12 @@ struct Choice {
     stop_the_world: bool,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Stop {
+    discard_unread: bool,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Change {
@@ -74,15 +80,22 @@ pub async fn submit(site: Site, body: Bytes) -> Answer {
     Ok(Json(json!({ "run": run.to_string() })))
 }
 
-pub async fn stop(site: Site) -> Answer {
-    done(site.client()?.stop().await)
+pub async fn stop(site: Site, body: Bytes) -> Answer {
+    let (stop, client) = (parse::<Stop>(&body)?, site.client()?);
+    done(if stop.discard_unread { client.stop_discarding_unread().await } else { client.stop().await })
 }
 
 pub async fn switch(site: Site, body: Bytes) -> Answer {
-    let (choice, client) = (parse::<Choice>(&body)?, site.client()?);
-    let switch = choice.switch(&*client.graph().await?)?;
-    let (epoch, cut) = client.switch(switch).await?;
-    Ok(Json(json!({ "epoch": epoch, "cut": cut })))
+    Ok(switch_plan(&site, &body).await?.1)
+}
+
+/// Also returns a client for the run that was switched.
+async fn switch_plan(site: &Site, body: &[u8]) -> Answer<(Client, Json<Value>)> {
+    let (choice, client) = (parse::<Choice>(body)?, site.client()?);
+    let (run, graph) = client.run().await?;
+    let client = client.for_run(run);
+    let (epoch, cut) = client.switch(choice.switch(&graph)?).await?;
+    Ok((client, Json(json!({ "epoch": epoch, "cut": cut }))))
 }
 
 pub async fn pause(site: Site) -> Answer {
@@ -94,8 +107,9 @@ pub async fn release(site: Site) -> Answer {
 }
 
 pub async fn pin(site: Site, body: Bytes) -> Answer {
-    let switched = switch(site.clone(), body).await?;
-    pause(site).await.and(Ok(switched))
+    let (client, switched) = switch_plan(&site, &body).await?;
+    client.tune(false).await?;
+    Ok(switched)
 }
 
 pub async fn set(

@@ -32,6 +32,7 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Problem {
         match error {
+            _ if error.is_outcome_unknown() => Problem::new(StatusCode::GATEWAY_TIMEOUT, error),
             Error::Rejected(_) | Error::Failed(_) => Problem::new(StatusCode::CONFLICT, error),
             Error::Unreachable { .. } | Error::Denied(_) | Error::Setup(_) => Problem::unavailable(error),
             Error::Program(diagnostic) => (*diagnostic).into(),

@@ -36,7 +36,8 @@ pub struct PlanArgs {
 impl Switch {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
         cluster.with_client(async |client| {
-            let graph = client.graph().await.into_diagnostic()?;
+            let (run, graph) = client.run().await.into_diagnostic()?;
+            let client = client.for_run(run);
             let switch =
                 retune_client::Switch { stop_the_world: self.stop_the_world, ..self.plan.switch(&graph)? };
             let (epoch, cut) = waiting(&client, client.switch(switch)).await.into_diagnostic()?;

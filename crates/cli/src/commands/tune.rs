@@ -41,7 +41,8 @@ impl Tune {
 }
 
 async fn pin(client: &Client, path: &Path) -> Result<()> {
-    let plan = read_plan(path, &*client.graph().await.into_diagnostic()?)?;
+    let (run, graph) = client.run().await.into_diagnostic()?;
+    let (client, plan) = (&client.for_run(run), read_plan(path, &graph)?);
     // A plan that is turned down leaves the tuner as it was, and one that is taken up holds it off meanwhile.
     let switch = client.switch(Switch { to: Target::Plan(plan), ..Switch::default() });
     let (epoch, _) = waiting(client, switch).await.into_diagnostic()?;

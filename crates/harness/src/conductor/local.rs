@@ -135,7 +135,7 @@ impl Local<'_> {
         for saboteur in self.rig.saboteurs().filter(Saboteur::wants_earlier_run) {
             saboteur.save_disks().await?;
         }
-        Ok(client.stop().await?)
+        Ok(client.stop_discarding_unread().await?)
     }
 
     /// Returns only if the start goes wrong.

@@ -59,7 +59,7 @@ impl Controller {
         }
     }
 
-    pub(super) fn open(&mut self, run: RunId, input: usize, range: Range<usize>, nonce: u64) -> Outcome {
+    pub(super) fn open(&mut self, run: RunId, input: usize, range: Range<usize>) -> Outcome {
         let graph = &self.current(Some(run))?.graph;
         let (name, width) = graph
             .inputs
@@ -89,15 +89,15 @@ impl Controller {
                 input,
                 range,
                 incarnation: 1,
-                nonce,
                 adoptions,
                 note,
+                last_mark: 0,
                 acknowledged: 0,
                 end: None,
             });
-        } else if sources[source].nonce != nonce {
+        } else {
             let entry = &mut edit!(self, sources)[source];
-            (entry.incarnation, entry.nonce) = (entry.incarnation + 1, nonce);
+            (entry.incarnation, entry.last_mark) = (entry.incarnation + 1, 0);
         }
         Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
     }
@@ -142,21 +142,27 @@ impl Controller {
         DONE
     }
 
+    /// `id` is the request's number, which rises with each that an incarnation makes.
     pub(super) fn mark(
         &mut self,
+        id: u64,
         run: RunId,
-        source: SourceId,
-        incarnation: u32,
+        (source, incarnation): (SourceId, u32),
         acknowledged: u64,
         note: String,
         end: bool,
     ) -> Outcome {
         self.vouched(run, source, incarnation, acknowledged)?;
+        // A late copy must not bring back an older note.
+        if id <= self.view().sources[source].last_mark {
+            return DONE;
+        }
         if acknowledged > self.credible(source) {
             return Ok(None);
         }
         let entry = &mut edit!(self, sources)[source];
         (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
+        entry.last_mark = id;
         entry.end = entry.end.or(end.then_some(entry.acknowledged));
         DONE
     }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use super::Effect;
-use crate::Time;
 use crate::outlook::{Build, Outlook};
-use crate::view::View;
+use crate::request::Origin;
+use crate::view::{Ledger, Progress, View};
+use crate::{Right, Time};
 
 pub(super) struct Log {
     pub draft: Outlook,
@@ -46,6 +47,28 @@ impl Log {
         self.asked = now;
         let (expect, view) = (self.committed.version(), self.committing.insert(self.draft.view.clone()));
         Some(Effect::Commit { expect, version: view.version(), entries: view.update_since(expect).entries() })
+    }
+
+    /// The draft's record of the requests that need `right`.
+    pub fn ledger(&self, right: Right) -> &Ledger {
+        let view = &self.draft.view;
+        match right {
+            Right::Feed => &view.feed_ledger,
+            Right::Read => &view.read_ledger,
+            _ => &view.control_ledger,
+        }
+    }
+
+    pub fn record(&mut self, right: Right, origin: &Origin, id: u64, progress: Progress) {
+        let (version, view) = (self.next(), &mut self.draft.view);
+        let ledger = match right {
+            Right::Feed => &mut view.feed_ledger,
+            Right::Read => &mut view.read_ledger,
+            _ => &mut view.control_ledger,
+        };
+        ledger.edit(version).record(origin, id, progress, version);
+        // Followers are not sent the ledgers, and learn of a version only from a section that changed in it.
+        view.marks.edit(version);
     }
 
     /// Returns the view before.

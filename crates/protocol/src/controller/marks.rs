@@ -116,7 +116,7 @@ impl Controller {
         entry.acknowledged.max(reported).max(passed.min(run.bounds.ends[entry.input]))
     }
 
-    fn ingested(&self, run: &Running) -> Position {
+    pub(super) fn ingested(&self, run: &Running) -> Position {
         let (mut open, mut ended) = (None::<Position>, Position(0));
         for (input, &end) in run.bounds.ends.iter().enumerate() {
             let sources = self.view().sources.iter().enumerate().filter(|(_, source)| source.input == input);

@@ -31,12 +31,13 @@ use self::decisions::Decisions;
 use self::flow::Flow;
 use self::log::{Log, edit};
 use self::membership::Presence;
+use self::requests::Outcome;
 use self::switch::Switching;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::report::ClientReport;
-use crate::request::{Reply, Request, Target};
-use crate::view::{Head, RunId, View};
+use crate::request::{Origin, Reply, Request, Target};
+use crate::view::{Head, Progress, View};
 use crate::{Link, Message, Net, StateMachine, Time};
 
 const TICK: Duration = ms(50);
@@ -105,9 +106,10 @@ struct Client {
 struct Pending {
     link: Link,
     id: u64,
+    origin: Origin,
     request: Request,
-    /// How far a request that takes time has got.
-    run: Option<RunId>,
+    /// How far a request that takes time has got. The ledger has the last word on the first two.
+    has_begun: bool,
     epoch: Option<u64>,
     since: Option<Time>,
 }
@@ -207,12 +209,37 @@ impl Controller {
     }
 
     fn attempt(&mut self, mut pending: Pending) {
-        let Some(reply) = self.carry_out(&mut pending).transpose() else { return self.pending.push(pending) };
-        let is_query = matches!(pending.request, Request::Status | Request::Why);
+        let Some(reply) = self.carry_out_once(&mut pending).transpose() else {
+            return self.pending.push(pending);
+        };
+        let is_query = pending.request.is_query();
         let version = if is_query { self.term_began } else { self.view().version() };
         self.is_commit_due |= !is_query;
         self.owed.push((version, pending.link, pending.id, reply));
         self.pay();
+    }
+
+    /// Carries a request on from where the ledger says that it has got to, and records how far it gets.
+    fn carry_out_once(&mut self, pending: &mut Pending) -> Outcome {
+        if pending.request.is_idempotent() {
+            return self.carry_out(pending);
+        }
+        let right = pending.request.right();
+        match self.log.ledger(right).progress(&pending.origin, pending.id) {
+            Some(Progress::Answered(reply)) => return reply.map(Some),
+            Some(Progress::Begun { epoch }) => (pending.has_begun, pending.epoch) = (true, epoch),
+            None => {}
+        }
+        let epoch = pending.epoch;
+        let outcome = self.carry_out(pending);
+        // A refusal is recorded too, or a late copy might act after its caller had been told that it failed.
+        let progress = match outcome.clone().transpose() {
+            Some(reply) => Progress::Answered(reply),
+            None if pending.has_begun && pending.epoch == epoch => return outcome,
+            None => Progress::Begun { epoch: pending.epoch },
+        };
+        self.log.record(right, &pending.origin, pending.id, progress);
+        outcome
     }
 
     fn greet(&mut self, link: Link, have: Head) -> &mut Caller {
@@ -256,8 +283,16 @@ impl StateMachine for Controller {
                 self.clients.insert(link, Client { heard: self.now, version: have.version, report });
                 self.tell(link);
             }
-            Message::Request { id, request } => {
-                self.attempt(Pending { link, id, request: *request, run: None, epoch: None, since: None });
+            Message::Request { id, origin, request } => {
+                self.attempt(Pending {
+                    link,
+                    id,
+                    origin,
+                    request: *request,
+                    has_begun: false,
+                    epoch: None,
+                    since: None,
+                });
             }
             _ => self.hang_up(link),
         }

@@ -29,9 +29,15 @@ impl Controller {
         if !pending.request.is_plausible() {
             return Err("no stream is that long".into());
         }
+        self.check_run(pending)?;
         let outcome = match pending.request.clone() {
             Request::Submit(submission) => self.submit(submission),
-            Request::Stop => self.stop(),
+            Request::Stop { discard_unread } => {
+                if !discard_unread {
+                    self.check_all_is_read()?;
+                }
+                self.stop()
+            }
             Request::Switch(switch) => self.switch(switch, pending),
             Request::Tune { on } => {
                 self.current(None)?;
@@ -45,15 +51,14 @@ impl Controller {
             Request::StageTable { run, entry } => self.stage_table(run, entry),
             Request::SetTable { run, update, at } => self.set_table(run, update, at, &mut pending.since),
             Request::Drain { node, undo: false } => {
-                Ok(self.drain(self.node_named(&node)?)?.then_some(Reply::Done))
+                let node = self.node_named(&node)?;
+                if pending.has_begun && self.view().roster[node].state == State::Up {
+                    return Err("the drain was undone, or the node was restarted".into());
+                }
+                Ok(self.drain(node)?.then_some(Reply::Done))
             }
             Request::Drain { node: name, undo: true } => {
                 let node = self.node_named(&name)?;
-                // One that still waits would be tried again, and drain the node once more.
-                let is_undone = |other: &mut Pending| matches!(&other.request, Request::Drain { node, .. } if *node == name);
-                for Pending { link, id, .. } in self.pending.extract_if(.., is_undone) {
-                    self.owed.push((self.term_began, link, id, Err("the drain was undone".into())));
-                }
                 if self.view().roster.is_alive(node) {
                     edit!(self, roster)[node].state = State::Up;
                 }
@@ -69,10 +74,10 @@ impl Controller {
             }
             Request::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
             Request::Why => return Ok(Some(Reply::Why(self.why()))),
-            Request::Open { run, input, range, nonce } => self.open(run, input, range, nonce),
+            Request::Open { run, input, range } => self.open(run, input, range),
             Request::Adopt { run, source, incarnation, from } => self.adopt(run, source, incarnation, from),
             Request::Mark { run, source, incarnation, acknowledged, note, end } => {
-                self.mark(run, source, incarnation, acknowledged, note, end)
+                self.mark(pending.id, run, (source, incarnation), acknowledged, note, end)
             }
             Request::Subscribe { run, name, output, slice, from } => {
                 self.subscribe(run, name, output, slice, from)
@@ -91,6 +96,54 @@ impl Controller {
             self.log.draft.refresh();
         }
         outcome
+    }
+
+    /// Refuses a request that was meant for another run than the one that is running.
+    fn check_run(&self, pending: &Pending) -> Result<(), String> {
+        let is_exempt = match pending.request {
+            // A submission names the run that it starts.
+            Request::Status | Request::Why | Request::Submit(_) => true,
+            // Once begun, a drain is seen through, whatever runs.
+            Request::Drain { .. } => pending.has_begun,
+            _ => false,
+        };
+        match self.view().run_id() {
+            Some(run) if !is_exempt && pending.origin.run != Some(run) => Err(match pending.origin.run {
+                Some(meant) => format!("run {meant} was stopped, and run {run} has been left as it is"),
+                None => format!("run {run} began after the request was made, and has been left as it is"),
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses if finished output has yet to be confirmed. Output counts as finished once its input is stored,
+    /// unless a consumer is there and still waiting for it.
+    fn check_all_is_read(&self) -> Result<(), String> {
+        let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return Ok(()) };
+        let stored = view.marks.ingested.max(self.ingested(run));
+        let halted = view.marks.fault.as_ref().map(|fault| fault.position);
+        let front = run.graph.front(halted.map_or(stored, |halted| halted.min(stored)), &run.bounds.ends);
+        let finished = |output: usize| run.graph.written(&front, run.graph.outputs[output].stream);
+        let unread = view.subscriptions.iter().map(|subscription| {
+            let Subscription { name, output, confirmed, .. } = subscription;
+            let end = self.consumer_of(subscription).map_or(finished(*output), |consumer| consumer.delivered);
+            (*output, end.saturating_sub(*confirmed), format!("subscription `{name}`"))
+        });
+        // With no subscription, all output above the floor is held for the first.
+        let unclaimed = run.graph.outputs.iter().enumerate().filter(|_| view.subscriptions.is_empty()).map(
+            |(output, endpoint)| {
+                let released = run.graph.written(&run.floor, endpoint.stream);
+                (output, finished(output).saturating_sub(released), "any subscription".into())
+            },
+        );
+        match unread.chain(unclaimed).find(|&(_, tokens, _)| tokens > 0) {
+            None => Ok(()),
+            Some((output, tokens, reader)) => Err(format!(
+                "{tokens} tokens of `{}` have not been read by {reader}; read them first, or discard them with \
+                 `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
+                run.graph.outputs[output].name
+            )),
+        }
     }
 
     /// The run, if there is one and it is the one that the client means.
@@ -208,7 +261,7 @@ impl Controller {
     }
 
     fn switch(&mut self, switch: Switch, pending: &mut Pending) -> Outcome {
-        pending.run = Some(self.current(pending.run)?.id);
+        self.current(pending.origin.run)?;
         let Some(epoch) = pending.epoch else {
             // One plan too many would push out the oldest before its work is done.
             let plans = self.view().plans.log.len();

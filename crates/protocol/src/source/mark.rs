@@ -24,9 +24,12 @@ impl Source {
         let Identity { run, source, incarnation, input, .. } = writer.id;
         let marks = &up.view().marks;
         let is_at_limit = writer.settled >= writer.id.graph.input_before(input, marks.limit);
-        if let Some(fault) = marks.fault.as_ref().filter(|_| is_at_limit) {
+        // A mark that is on its way may yet end the stream, so its caller must not be told that it failed.
+        let is_marking = matches!(self.mark, Mark::Requested(_));
+        if let Some(fault) = marks.fault.as_ref().filter(|_| is_at_limit && !is_marking) {
             return Err(Failure::Halted(fault.clone()));
         }
+        let is_halted = marks.fault.is_some();
         // The limit follows the floor, which may never pass the end.
         let (end, entry) = (up.view().input_end(input), &up.view().sources[source]);
         let is_cut_short = is_at_limit && (end..writer.cursor).contains(&writer.settled);
@@ -46,7 +49,7 @@ impl Source {
                 self.mark = Mark::Requested(up.request(mark(writer.settled, note.clone(), *end)));
             }
             &Mark::Requested(id) if granted(up, id)?.is_some() => {
-                (self.mark, self.stirred) = (Mark::Done, is_cut_short)
+                (self.mark, self.stirred) = (Mark::Done, is_cut_short || is_halted)
             }
             _ => {}
         }

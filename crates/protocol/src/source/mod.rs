@@ -110,6 +110,11 @@ impl Source {
         Some(Found { extent: writer.extent, strays: writer.strays(), note })
     }
 
+    /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
+    pub fn withdraw_requests(&mut self) -> bool {
+        self.up.withdraw_all()
+    }
+
     /// Says which token the first `push` starts with. Without this it is token zero.
     pub fn begin(&mut self, token: u64) {
         let writer = self.writer_mut();

@@ -42,8 +42,8 @@ impl Source {
         let (up, Phase::Opening(request)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
         let graph = up.outlook.run.as_ref().expect("the run was checked").graph.clone();
         let input = find_endpoint("input", &graph.inputs, &self.input)?;
-        let (range, nonce) = (self.range.clone().unwrap_or(0..input_width(&graph, input)), up.dice.roll());
-        let id = *request.get_or_insert_with(|| up.request(Request::Open { run, input, range, nonce }));
+        let range = self.range.clone().unwrap_or(0..input_width(&graph, input));
+        let id = *request.get_or_insert_with(|| up.request(Request::Open { run, input, range }));
         let Some(Reply::Opened { source, incarnation }) = granted(up, id)? else { return Ok(()) };
         let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());
         let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);

@@ -1,12 +1,12 @@
 //! The link to whichever controller leads: beats, and requests that outlive a leader.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Uplink;
 use crate::machine::ms;
 use crate::report::ClientReport;
 use crate::request::{Reply, Request};
+use crate::view::RunId;
 use crate::{Link, Message, Time};
 
 const CLIENT_BEAT: Duration = ms(100);
@@ -20,9 +20,9 @@ pub(super) struct ControllerLink {
     unanswered_since: Option<Time>,
     heard: Option<Time>,
     failed_dials: u32,
-    requests: BTreeMap<u64, Request>,
-    replies: BTreeMap<u64, Result<Reply, String>>,
-    next_request: u64,
+    /// Whether a leader has sent a view that we believe on this connection. Requests wait for that, so one that
+    /// fails while no leader is in reach is known not to have acted.
+    is_led: bool,
 }
 
 impl ControllerLink {
@@ -30,16 +30,10 @@ impl ControllerLink {
         (self.heard, self.unanswered_since, self.failed_dials) = (Some(now), None, 0);
     }
 
-    pub fn replied(&mut self, id: u64, reply: Result<Reply, String>) {
-        if self.open && self.requests.remove(&id).is_some() {
-            self.replies.insert(id, reply);
-        }
-    }
-
     pub fn lose(&mut self, now: Time) {
         self.failed_dials += 1;
         self.next_beat = now + CONTROLLER_REDIAL * self.failed_dials.min(6);
-        (self.open, self.unanswered_since) = (false, None);
+        (self.open, self.is_led, self.unanswered_since) = (false, false, None);
     }
 
     /// Returns whether a beat has gone unanswered for too long. Our own `lull` does not count.
@@ -78,11 +72,7 @@ impl Uplink {
         self.send(Link::Controller, message);
         self.controller.next_beat = self.now + next_in;
         self.controller.unanswered_since.get_or_insert(self.now);
-        if !std::mem::replace(&mut self.controller.open, true) {
-            for (id, request) in self.controller.requests.clone() {
-                self.send(Link::Controller, Message::Request { id, request: Box::new(request) });
-            }
-        }
+        self.controller.open = true;
     }
 
     pub fn beat_as_client(&mut self, report: ClientReport) {
@@ -92,18 +82,45 @@ impl Uplink {
         self.beat(Message::Watch { have: self.view().head(), report }, interval);
     }
 
-    /// It is sent again to each new leader until one replies. The view is at least as new as the reply.
+    /// Makes a request about the run that is in the view. It is sent again to each new leader until one replies
+    /// or it is withdrawn, and acts at most once. The view is at least as new as the reply.
     pub fn request(&mut self, request: Request) -> u64 {
-        self.controller.next_request += 1;
-        let id = self.controller.next_request;
-        if self.controller.open {
-            self.send(Link::Controller, Message::Request { id, request: Box::new(request.clone()) });
+        self.request_for(None, request)
+    }
+
+    /// The same, but about `run` if that is given.
+    pub fn request_for(&mut self, run: Option<RunId>, request: Request) -> u64 {
+        let id = self.outbox.push(request, run, &self.outlook.view);
+        if self.controller.is_led {
+            self.send_requests_from(id);
         }
-        self.controller.requests.insert(id, request);
         id
     }
 
+    /// Call when the controller has sent a view that we believe.
+    pub(super) fn found_leader(&mut self) {
+        if self.controller.open && !std::mem::replace(&mut self.controller.is_led, true) {
+            self.send_requests_from(0);
+        }
+    }
+
+    fn send_requests_from(&mut self, first: u64) {
+        for message in self.outbox.send_from(first, &self.outlook.view) {
+            self.send(Link::Controller, message);
+        }
+    }
+
     pub fn reply(&mut self, id: u64) -> Option<Result<Reply, String>> {
-        self.controller.replies.remove(&id)
+        self.outbox.take_reply(id)
+    }
+
+    /// Gives up on a request. Returns whether its outcome is unknown; if not, it never acts.
+    pub fn withdraw(&mut self, id: u64) -> bool {
+        self.outbox.withdraw(id)
+    }
+
+    /// The same for every request that has no reply.
+    pub fn withdraw_all(&mut self) -> bool {
+        self.outbox.withdraw_all()
     }
 }

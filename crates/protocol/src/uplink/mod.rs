@@ -1,6 +1,7 @@
 //! What nodes and clients have in common: a link to the controller, a view kept fresh, and peers.
 
 mod controller;
+mod outbox;
 mod peers;
 mod views;
 
@@ -11,9 +12,10 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 use self::controller::ControllerLink;
+use self::outbox::Outbox;
 use self::peers::{Chore, Peers};
 use self::views::{OTHER_VIEW, Rumour};
-use crate::dice::Dice;
+use crate::dice::{Dice, mix};
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook, Running};
 use crate::view::{Head, View};
@@ -47,6 +49,7 @@ pub(crate) struct Uplink {
     pub head: Head,
     pub refusal: Option<&'static str>,
     controller: ControllerLink,
+    outbox: Outbox,
     rumour: Option<Rumour>,
     next_tick: Time,
 }
@@ -65,6 +68,7 @@ impl Uplink {
             head: Head::default(),
             refusal: None,
             controller: ControllerLink::default(),
+            outbox: Outbox::new(mix(!seed)),
             rumour: None,
             next_tick: Time::ZERO,
         }
@@ -131,7 +135,9 @@ impl Uplink {
             Message::Update(update) => self.update(link, *update),
             // A controller that has forgotten would answer by what it last knew, such as that our run does not exist.
             Message::Reply { .. } if self.refusal.is_some() => {}
-            Message::Reply { id, reply } if link == Link::Controller => self.controller.replied(id, *reply),
+            Message::Reply { id, reply } if link == Link::Controller && self.is_connected() => {
+                self.outbox.answer(id, *reply)
+            }
             other => return Some(other),
         }
         None

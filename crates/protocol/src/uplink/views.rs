@@ -52,6 +52,9 @@ impl Uplink {
             self.redial_restarted(&old);
             self.news.push_back(News::View(old));
         }
+        if link == Link::Controller {
+            self.found_leader();
+        }
     }
 
     fn redial_restarted(&mut self, old: &View) {

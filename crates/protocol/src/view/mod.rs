@@ -2,6 +2,7 @@
 //!
 //! An old view can waste time but cannot make an answer wrong.
 
+mod ledger;
 mod lineage;
 mod placement;
 mod roster;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use ledger::*;
 pub use lineage::*;
 pub use placement::*;
 pub use roster::*;
@@ -106,6 +108,10 @@ sections! {
     tables: Vec<TableEntry>,
     subscriptions: Vec<Subscription>,
     marks: Marks,
+    // One for each right, so that a flood of one kind of request cannot evict the others.
+    control_ledger: Ledger,
+    feed_ledger: Ledger,
+    read_ledger: Ledger,
 }
 
 impl View {
@@ -135,6 +141,8 @@ impl View {
     /// What to send to someone who has `have`.
     pub(crate) fn update_for(&self, have: Head) -> Update {
         let mut update = self.update_since(have.version);
+        // Only controllers need the ledgers, and they read them from the store.
+        (update.control_ledger, update.feed_ledger, update.read_ledger) = (None, None, None);
         if have.term != update.head.term {
             update.lineage = Some(self.lineage.clone());
         }

@@ -109,10 +109,11 @@ pub struct SourceEntry {
     /// Along the input's first axis; `0..1` if it has none.
     pub range: Range<usize>,
     pub incarnation: u32,
-    pub nonce: u64,
     /// Each incarnation that got as far as writing, and the frame from which it took over.
     pub adoptions: Vec<(u32, u64)>,
     pub note: String,
+    /// The number of this incarnation's last request for a mark.
+    pub last_mark: u64,
     /// As of its last mark.
     pub acknowledged: u64,
     pub end: Option<u64>,

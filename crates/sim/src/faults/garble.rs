@@ -25,11 +25,15 @@ impl World {
         match postcard::from_bytes(&bytes).ok()? {
             // Views are believed, as only members can send them. And after a stop there is nothing left to upset.
             Message::Update(_) => None,
-            Message::Request { request, .. } if matches!(*request, Request::Stop | Request::Submit(_)) => {
+            Message::Request { request, .. }
+                if matches!(*request, Request::Stop { .. } | Request::Submit(_)) =>
+            {
                 None
             }
             // Its reply must not be taken for that of the real one.
-            Message::Request { request, .. } => Some(Message::Request { id: u64::MAX, request }),
+            Message::Request { id, origin, request } => {
+                Some(Message::Request { id: id | 1 << 63, origin, request })
+            }
             garbled => Some(garbled),
         }
     }

@@ -134,7 +134,7 @@ impl OperatorShell {
             &Errand::Submit(run) => Request::Submit(self.submission(world, run)),
             &Errand::Stop(run) => {
                 world.observer.runs[run].is_stopped = true;
-                Request::Stop
+                Request::Stop { discard_unread: true }
             }
             &Errand::Switch(run) => {
                 world.reach(Step::Requested);
