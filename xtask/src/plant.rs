@@ -38,6 +38,13 @@ const BUGS: &[Bug] = &[
         broken: "needed.map_or(0, |frame| frame + u64::from(frame > 0))",
     },
     Bug {
+        name: "free a block that cannot be read",
+        breaks: "TwoCopies",
+        file: "node/holdings.rs",
+        sound: "held.into_iter().for_each(|held| self.quarantine.insert(held));",
+        broken: "self.out.extend(held.map(|_| Effect::Free(label)));",
+    },
+    Bug {
         name: "history off by one at a cut",
         breaks: "ExactOutput",
         file: "node/work/running.rs",

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use crossbeam_channel::Sender;
 use retune_protocol::block::Label;
-use retune_protocol::node::Event;
+use retune_protocol::node::{Event, ReadError};
 use retune_store::{Error, Reader};
 
 use crate::{Events, spawn};
@@ -18,11 +18,15 @@ pub fn start(store: Reader, events: Events) -> Sender<Label> {
     reads
 }
 
-/// Says why in the log if the block is there and cannot be read.
-pub fn read(store: &Reader, label: &Label) -> Option<Bytes> {
+/// The node warns once of an unreadable block, so each retry is logged only in detail.
+pub fn read(store: &Reader, label: &Label) -> Result<Bytes, ReadError> {
     let result = store.read(&label.encode());
     if let Err(error @ (Error::Corrupt | Error::Io(_))) = &result {
-        tracing::warn!(block = ?label.key, %error, "cannot read a block");
+        tracing::debug!(block = ?label.key, %error, "cannot read a block");
     }
-    result.ok().map(|record| record.payload)
+    match result {
+        Ok(record) => Ok(record.payload),
+        Err(Error::Corrupt) => Err(ReadError::Checksum),
+        Err(_) => Err(ReadError::Io),
+    }
 }

@@ -59,6 +59,12 @@ fn recover(
     memo: &retune_store::Memo,
 ) -> retune_store::Result<(Store, Option<Vec<Label>>, Option<Memo>)> {
     let (store, found) = Store::open(&settings.dir, settings.disk_bytes)?;
+    if let Some(path) = &found.set_aside {
+        let path = path.display();
+        tracing::warn!(
+            "the store was unreadable and has been moved to {path}; delete that once no copies are single"
+        );
+    }
     if found.damaged {
         tracing::warn!("the store is damaged; what is missing will be copied from other nodes");
     }

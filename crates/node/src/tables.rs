@@ -31,7 +31,7 @@ impl<'a> StoredTables<'a> {
             let shared = wanted.start.max(start)..wanted.end.min(start + chunk.len);
             if !shared.is_empty() {
                 bytes[shared.start - wanted.start..][..shared.len()]
-                    .copy_from_slice(&read(self.store, chunk)?[shared.start - start..][..shared.len()]);
+                    .copy_from_slice(&read(self.store, chunk).ok()?[shared.start - start..][..shared.len()]);
             }
             start += chunk.len;
         }

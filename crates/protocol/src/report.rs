@@ -29,6 +29,8 @@ pub struct NodeReport {
     /// The last frame of which it holds any input.
     pub newest_frame: u64,
     pub single_copies: u64,
+    /// Blocks of any kind that are on its disk, and whose last read failed.
+    pub unreadable_copies: u64,
     pub stored_bytes: u64,
     /// The part of the memory budget in use.
     pub memory_bytes: u64,

@@ -13,8 +13,10 @@ pub struct Status {
     pub run: Option<RunStatus>,
     /// All but those that were forgotten.
     pub nodes: Vec<NodeStatus>,
-    /// Blocks of input, tables and snapshots that are known to be on only one node.
+    /// Blocks of input, tables and snapshots that are known to be readable on fewer than two nodes.
     pub single_copies: u64,
+    /// Copies whose last read failed. Their nodes keep them, read them again and fetch replacements.
+    pub unreadable_copies: u64,
     /// In plain words, whatever holds up output or ingress.
     pub waiting_for: Vec<String>,
     /// Where the leading controller can be reached, and its process.
@@ -110,6 +112,7 @@ pub struct NodeStatus {
     pub blame: Option<String>,
     pub blocks: u64,
     pub single_copies: u64,
+    pub unreadable_copies: u64,
     pub stored_bytes: u64,
     pub memory_bytes: u64,
     pub usage: Usage,

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rayon::prelude::*;
+use retune_protocol::block::Key;
 
 use crate::{Scenario, Violation};
 
@@ -15,6 +16,9 @@ pub struct Tally {
     pub seeds_with_a_fault_in_a_switch: u64,
     pub faults: u64,
     pub disks_destroyed: u64,
+    pub failed_reads: FailedReads,
+    /// The times that `status` counted unreadable copies, and single ones with them.
+    pub unreadable_in_status: u64,
     pub switches: u64,
     /// How far into a simulation the latest came.
     pub last_switch: Duration,
@@ -33,6 +37,24 @@ pub struct Tally {
     pub events: u64,
     /// Of the time and place of every message, so that two runs can be told to be the same.
     pub digest: u64,
+}
+
+/// Reads that failed, by the kind of block.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FailedReads {
+    pub input: u64,
+    pub snapshots: u64,
+    pub tables: u64,
+}
+
+impl FailedReads {
+    pub(crate) fn count(&mut self, key: Key) {
+        match key {
+            Key::Input { .. } => self.input += 1,
+            Key::Snapshot { .. } => self.snapshots += 1,
+            Key::Table { .. } => self.tables += 1,
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -61,6 +83,10 @@ impl Tally {
         self.seeds_with_a_fault_in_a_switch += other.seeds_with_a_fault_in_a_switch;
         self.faults += other.faults;
         self.disks_destroyed += other.disks_destroyed;
+        self.failed_reads.input += other.failed_reads.input;
+        self.failed_reads.snapshots += other.failed_reads.snapshots;
+        self.failed_reads.tables += other.failed_reads.tables;
+        self.unreadable_in_status += other.unreadable_in_status;
         self.switches += other.switches;
         self.sharings += other.sharings;
         self.last_switch = self.last_switch.max(other.last_switch);

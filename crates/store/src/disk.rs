@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::Duration;
 
 use retune_buffer::PAGE;
 use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags, fadvise, fallocate, fstatfs};
@@ -23,6 +24,8 @@ pub trait Disk: Send + Sync {
     /// Gives the pages back to the file system, if it can take them.
     fn discard(&self, extent: Extent);
     fn is_in_memory(&self) -> bool;
+    /// Gives a fault time to pass.
+    fn wait(&self, delay: Duration);
 }
 
 /// Opens for direct I/O where the file system has it: that saves a copy, and keeps a backlog out of memory.
@@ -92,6 +95,10 @@ impl Disk for File {
 
     fn is_in_memory(&self) -> bool {
         fstatfs(self).is_ok_and(|system| system.f_type == TMPFS)
+    }
+
+    fn wait(&self, delay: Duration) {
+        std::thread::sleep(delay);
     }
 }
 

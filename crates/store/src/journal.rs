@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, Writes};
 use crate::payload::Place;
+use crate::retry::Retry;
 use crate::seal::{OVERHEAD, seal, unseal};
 use crate::space::{Extent, pages, window};
 use crate::{Error, Label, Result};
@@ -116,7 +117,7 @@ impl Head {
     }
 
     /// The heads that can be read, the newest first. After torn tries, the two copies of one may differ.
-    pub fn read_all(disk: &dyn Disk) -> Result<Vec<Head>> {
+    pub fn read_all(disk: &dyn Disk, retry: &mut Retry) -> Result<Vec<Head>> {
         let mut heads = Vec::<Head>::new();
         for turn in [0, 0, 1, 1] {
             let is_new = |head: &Head| {
@@ -124,7 +125,8 @@ impl Head {
                     && head.generation % 2 == turn
                     && heads.iter().all(|seen| seen.nonce != head.nonce)
             };
-            let head = either_copy(disk, &[2 * turn..2 * turn + 2], is_new)?;
+            let head =
+                retry.read_if_intact(|| either_copy(disk, &[2 * turn..2 * turn + 2], is_new))?.flatten();
             heads.extend(head);
         }
         heads.sort_by_key(|head| std::cmp::Reverse(head.generation));
@@ -132,35 +134,36 @@ impl Head {
     }
 
     /// The leaves that can be read, in order.
-    pub fn read_leaves(&self, disk: &dyn Disk) -> Result<Vec<Leaf>> {
-        let read = |index| {
-            either_copy(disk, &self.pages_of(index), |leaf: &Leaf| {
-                leaf.nonce == self.nonce && leaf.index == index
-            })
-        };
-        (1..self.capacity()).filter_map(|index| read(index).transpose()).collect()
+    pub fn read_leaves(&self, disk: &dyn Disk, retry: &mut Retry) -> Result<Vec<Leaf>> {
+        let mut leaves = Vec::new();
+        for index in 1..self.capacity() {
+            let fits = |leaf: &Leaf| leaf.nonce == self.nonce && leaf.index == index;
+            leaves.extend(retry.read_if_intact(|| either_copy(disk, &self.pages_of(index), fits))?.flatten());
+        }
+        Ok(leaves)
     }
 }
 
-/// An error of the disk is passed on only if it spoils both copies: to take it for an absent leaf would forget
-/// records that a second try may find.
+/// Returns the first copy that `fits`, or `None` if a copy is blank or soundly holds something else.
+///
+/// If no copy can be read it fails, and an I/O error takes precedence over a wrong checksum: to take either for an
+/// absent leaf would forget records that a later try may find.
 fn either_copy<T: DeserializeOwned>(
     disk: &dyn Disk,
     copies: &[Extent],
     fits: impl Fn(&T) -> bool,
 ) -> Result<Option<T>> {
-    let (mut buffer, mut failed_before) = (Buffer::new(PAGE), false);
+    let (mut buffer, mut is_absent, mut failure) = (Buffer::new(PAGE), false, Error::Corrupt);
     for page in copies.iter().cloned().flatten() {
         match disk.read(page, &mut buffer).map(|()| unseal(&buffer)) {
             Ok(Ok(body)) => match postcard::take_from_bytes(body) {
                 Ok((value, [])) if fits(&value) => return Ok(Some(value)),
-                _ => {}
+                _ => is_absent = true,
             },
-            Ok(Err(Error::Corrupt)) => {}
+            Ok(Err(Error::Corrupt)) => is_absent |= buffer.iter().all(|&byte| byte == 0),
             Ok(Err(error)) => return Err(error),
-            Err(error) if failed_before => return Err(error.into()),
-            Err(_) => failed_before = true,
+            Err(error) => failure = Error::Io(error),
         }
     }
-    Ok(None)
+    if is_absent { Ok(None) } else { Err(failure) }
 }

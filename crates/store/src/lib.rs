@@ -1,13 +1,14 @@
 //! Records on disk: checksummed, synced in groups, recovered after a power cut.
 //!
 //! A record is a payload under a label. What labels mean is the caller's business. One file holds the payloads,
-//! on whole pages, and a journal of where they lie. Three rules make it safe:
+//! on whole pages, and a journal of where they lie. Four rules make it safe:
 //!
 //! 1. No page that a synced record or its journal entry depends on is ever written. Freed space is used again
 //!    only once the journal's note of that is synced.
 //! 2. A group's payloads and its journal entries share one sync, so either may survive without the other. But
 //!    a group is begun only after the one before it was synced, so only the last one has to be read back.
 //! 3. After a failure or a restart the journal's tail is in doubt, so a new journal is begun.
+//! 4. An I/O error says nothing about the bytes. Opening retries, and then fails without changing the file.
 //!
 //! ```
 //! use retune_store::{Record, Store, checksum};
@@ -26,6 +27,7 @@ mod lock;
 mod memo;
 mod payload;
 mod recover;
+mod retry;
 mod seal;
 mod space;
 mod store;

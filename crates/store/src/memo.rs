@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use crate::lock::sync_folder;
+use crate::retry::Retry;
 use crate::seal::{seal, unseal};
 use crate::{Error, Result};
 
@@ -23,6 +24,10 @@ impl Memo {
 
     /// `None` if nothing was ever saved.
     pub fn load(&self) -> Result<Option<Vec<u8>>> {
+        Retry::new(&std::thread::sleep).read(|| self.read())
+    }
+
+    fn read(&self) -> Result<Option<Vec<u8>>> {
         let bytes = match fs::read(self.dir.join("memo")) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             other => other?,

@@ -1,12 +1,14 @@
 //! Finds what the disk holds, whatever happened to it.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use crate::disk::Disk;
 use crate::journal::{Entry, FIRST_EXTENT, Head, Leaf};
 use crate::payload::Place;
+use crate::retry::Retry;
 use crate::space::Extent;
-use crate::{Label, Result};
+use crate::{Error, Label, Result};
 
 /// What a store held when it was opened.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +17,8 @@ pub struct Found {
     pub labels: Vec<(Label, u64)>,
     /// The file shows harm that no power cut explains, so synced records may be missing.
     pub damaged: bool,
+    /// Where the old file was moved to, if none of its journal could be read. The store has then begun a new one.
+    pub set_aside: Option<PathBuf>,
 }
 
 pub struct Recovered {
@@ -27,23 +31,29 @@ pub struct Recovered {
 pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     let end = disk.pages()?;
     let inside = |extents: &[Extent]| extents.iter().all(|extent| extent.end <= end);
-    let is_intact = |place: &Place| inside(&place.extents) && place.read(disk).is_ok();
-    let heads = Head::read_all(disk)?;
+    let wait = |delay| disk.wait(delay);
+    let retry = &mut Retry::new(&wait);
+    let heads = read_heads(disk, retry)?;
     // A journal's pages are synced before its head is written, so no power cut leaves them past the end.
     let truncated = heads.iter().any(|head| !inside(&head.extents));
-    let Some((head, leaves)) = newest_journal(disk, heads)? else {
+    let Some((head, leaves)) = newest_journal(disk, heads, retry)? else {
         return Ok(Recovered { head: None, places: BTreeMap::new(), damaged: end > FIRST_EXTENT.end });
     };
     let unproven = leaves.last().map_or(0, |leaf| leaf.group).max(head.first_group);
     let has_holes = leaves.iter().filter(|leaf| leaf.index < unproven).count() as u64 != unproven - 1;
 
+    let mut is_intact = |place: &Place| -> Result<bool> {
+        Ok(inside(&place.extents) && retry.read_if_intact(|| place.read(disk))?.is_some())
+    };
     let mut places = BTreeMap::new();
     for leaf in leaves {
         for entry in leaf.entries {
             match entry {
-                Entry::Written(label, place) if leaf.index >= unproven && !is_intact(&place) => {
+                Entry::Written(label, place) if leaf.index >= unproven && !is_intact(&place)? => {
                     // If this was synced and then harmed, the pages of the record that it replaced were let go.
-                    if places.get(&label).is_some_and(|replaced| !is_intact(replaced)) {
+                    if let Some(replaced) = places.get(&label)
+                        && !is_intact(replaced)?
+                    {
                         places.remove(&label);
                     }
                 }
@@ -58,17 +68,32 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     // A lost leaf may have freed records whose pages now hold something else.
     let lost_leaves = has_holes || truncated;
     if lost_leaves {
-        places.retain(|_, place| is_intact(place));
+        for (label, place) in std::mem::take(&mut places) {
+            if is_intact(&place)? {
+                places.insert(label, place);
+            }
+        }
     }
     drop_overlaps(&head, &mut places);
     Ok(Recovered { damaged: lost_leaves || places.len() < listed, head: Some(head), places })
 }
 
+/// A file that has outgrown its first extent once had a head, so finding none is retried like a wrong checksum.
+fn read_heads(disk: &dyn Disk, retry: &mut Retry) -> Result<Vec<Head>> {
+    let heads = Head::read_all(disk, retry)?;
+    if !heads.is_empty() || disk.pages()? <= FIRST_EXTENT.end {
+        return Ok(heads);
+    }
+    let wait = |delay| disk.wait(delay);
+    let read = || Some(Head::read_all(disk, retry)?).filter(|heads| !heads.is_empty()).ok_or(Error::Corrupt);
+    Ok(Retry::new(&wait).read_if_intact(read)?.unwrap_or_default())
+}
+
 /// A journal counts once its opening list is whole, or a later leaf shows that it once was.
-fn newest_journal(disk: &dyn Disk, heads: Vec<Head>) -> Result<Option<(Head, Vec<Leaf>)>> {
+fn newest_journal(disk: &dyn Disk, heads: Vec<Head>, retry: &mut Retry) -> Result<Option<(Head, Vec<Leaf>)>> {
     let mut best_effort = None;
     for head in heads {
-        let leaves = head.read_leaves(disk)?;
+        let leaves = head.read_leaves(disk, retry)?;
         let went_on = leaves.last().is_some_and(|leaf| leaf.index >= head.first_group);
         if went_on || leaves.len() as u64 + 1 == head.first_group {
             return Ok(Some((head, leaves)));

@@ -51,9 +51,16 @@ impl Store {
     /// the 256 KiB of an empty one. The journal takes about 1% of that, and more if records are tiny.
     pub fn open(dir: &Path, allowance: u64) -> Result<(Store, Found)> {
         let lock = Lock::take(dir)?;
-        let file = disk::open(&dir.join("blocks"))?;
+        let path = dir.join("blocks");
+        let open = || Store::on(Arc::new(disk::open(&path)?), allowance);
+        let (mut store, mut found) = open()?;
+        // With no journal every page would count as free, though the payloads may be the last copies.
+        if found.damaged && store.head.extents.is_empty() {
+            let aside = dir.join(format!("blocks.unreadable-{:08x}", rand::random::<u32>()));
+            std::fs::rename(&path, &aside)?;
+            (store, found.set_aside) = (open()?.0, Some(aside));
+        }
         sync_folder(dir)?;
-        let (store, found) = Store::on(Arc::new(file), allowance)?;
         Ok((Store { _lock: Some(lock), ..store }, found))
     }
 
@@ -77,7 +84,7 @@ impl Store {
             reserved: 0,
             _lock: None,
         };
-        Ok((store, Found { labels, damaged }))
+        Ok((store, Found { labels, damaged, set_aside: None }))
     }
 
     pub fn reader(&self) -> Reader {

@@ -15,6 +15,7 @@ type Figure<T> = (&'static str, &'static str, fn(&T) -> f64);
 
 const OF_CLUSTER: &[Figure<Status>] = &[
     ("epoch", "The number of the newest plan.", |it| it.epoch as f64),
+    ("unreadable_copies", "Copies on disk whose last read failed.", |it| it.unreadable_copies as f64),
     ("single_copies", "Blocks, tables and snapshots on only one node.", |it| it.single_copies as f64),
     ("waiting_for", "How many things the status says are being waited for.", |it| {
         it.waiting_for.len() as f64

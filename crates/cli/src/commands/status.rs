@@ -35,6 +35,9 @@ fn describe(status: &status::Status) -> String {
         status.controller
     )];
     lines.extend(status.run.iter().flat_map(summary));
+    if status.unreadable_copies > 0 {
+        lines.push(format!("copies that cannot be read: {}", status.unreadable_copies));
+    }
     if status.single_copies > 0 {
         lines.push(format!("blocks with only one copy: {}", status.single_copies));
     }

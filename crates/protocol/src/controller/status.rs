@@ -46,6 +46,7 @@ impl Controller {
             state: state.into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
                 + self.scarce(view.roster.alive()),
+            unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
             waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| self.waiting_for(run, it)),
             run: figures,
             controller: self.address.clone(),
@@ -78,6 +79,7 @@ impl Controller {
             blame: self.blame(node),
             blocks: report.blocks,
             single_copies: report.single_copies,
+            unreadable_copies: report.unreadable_copies,
             stored_bytes: report.stored_bytes,
             memory_bytes: report.memory_bytes,
             usage: report.usage,

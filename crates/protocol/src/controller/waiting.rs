@@ -96,6 +96,14 @@ impl Controller {
             let why = "which may hold input that a restarted source must not contradict";
             lines.push(format!("{away}, {why} (or `retune forget`)"));
         }
+        let has_unreadable = |&node: &NodeId| self.report(node).is_some_and(|it| it.unreadable_copies > 0);
+        if let names = self.names(view.roster.alive().filter(has_unreadable))
+            && !names.is_empty()
+        {
+            lines.push(format!(
+                "unreadable blocks on {names}, which are being read again and fetched from other nodes"
+            ));
+        }
         let troubles = view.roster.alive().filter_map(|node| {
             let why = self.report(node)?.disk_trouble.as_ref()?;
             Some(format!("the disk of {}: {why}", view.roster.name(node)))

@@ -68,8 +68,7 @@ pub struct Assignment {
 pub enum Event {
     /// Synced, or else why not.
     Written(Label, Result<(), String>),
-    /// `None` if the block is damaged or gone.
-    Read(Label, Option<Bytes>),
+    Read(Label, Result<Bytes, ReadError>),
     /// With the table that could not be read, if one could not.
     Prepared {
         unreadable: Option<Hash>,
@@ -80,6 +79,15 @@ pub enum Event {
         elapsed: Duration,
         processor: Duration,
     },
+}
+
+/// Why a block could not be read. Either may pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadError {
+    /// The disk returned no bytes.
+    Io,
+    /// The disk returned bytes that do not match their checksum.
+    Checksum,
 }
 
 #[derive(Debug)]

@@ -74,12 +74,11 @@ impl Node {
     fn join(&mut self) -> bool {
         let view = self.up.view();
         let me = view.roster.find(&self.profile.name).filter(|&me| view.roster[me].boot == self.boot);
-        for label in me.map_or(Vec::new(), |_| std::mem::take(&mut self.chores.recovered)) {
-            match view.run_id() == Some(label.run) {
-                true => self.holdings.recover(label),
-                false => self.holdings.out.push_back(Effect::Free(label)),
-            }
-        }
+        let recovered = me.map_or(Vec::new(), |_| std::mem::take(&mut self.chores.recovered));
+        let (current, old): (Vec<_>, Vec<_>) =
+            recovered.into_iter().partition(|label| view.run_id() == Some(label.run));
+        self.holdings.recover(current);
+        self.holdings.out.extend(old.into_iter().map(Effect::Free));
         self.up.me = me;
         me.is_some()
     }

@@ -6,17 +6,18 @@ use std::ops::Range;
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
-use super::Effect;
-use crate::Link;
+use super::quarantine::Quarantine;
+use super::{Effect, ReadError};
 use crate::block::{Holder, Item, Key, Label, Refusal};
 use crate::uplink::Uplink;
+use crate::{Link, Time};
 
 #[derive(Default)]
 pub(super) struct Holdings {
     pub held: BTreeMap<Key, Held>,
     writing: BTreeMap<Key, Vec<Writing>>,
-    /// Blocks that the disk gave back wrong. They are still owned up to, so that nobody thinks they never were.
-    pub damaged: BTreeMap<Key, Item>,
+    /// Blocks that could not be read. They are still reported, so that nobody concludes that they never existed.
+    quarantine: Quarantine,
     reading: BTreeSet<Label>,
     cache: BTreeMap<Key, Bytes>,
     pub cached_bytes: usize,
@@ -49,9 +50,22 @@ struct Writing {
 }
 
 impl Holdings {
-    /// Nothing that was on disk is known to be settled until a partner says so.
-    pub fn recover(&mut self, label: Label) {
-        self.keep(Held { item: Item { label, settled: 0 }, partner: None, arrived: 0 });
+    /// Takes in what was found on disk. None of it is known to be settled until a partner says so.
+    pub fn recover(&mut self, mut labels: Vec<Label>) {
+        labels.sort_unstable();
+        for label in labels {
+            let held = Held { item: Item { label, settled: 0 }, partner: None, arrived: 0 };
+            if self.held.contains_key(&label.key) {
+                // The later of two blocks replaces the earlier only once it has been read, as it may be damaged.
+                self.quarantine.insert(held);
+            } else {
+                self.keep(held);
+            }
+        }
+    }
+
+    pub fn quarantine(&self) -> &Quarantine {
+        &self.quarantine
     }
 
     /// The latest block under `key`, synced or not.
@@ -71,7 +85,7 @@ impl Holdings {
         if self.latest(label.key).is_some_and(|old| old.label.run != label.run) {
             return Err(Refusal::NotNow);
         }
-        if let Some(old) = self.latest(label.key).or(self.damaged.get(&label.key).copied()) {
+        for old in self.latest(label.key).into_iter().chain(self.quarantine.under(label.key)) {
             let is_fixed = old.settled == old.label.len || old.label.incarnation == label.incarnation;
             let begins_alike =
                 || old.label.len <= label.len && old.label.describes(&label.unpack(&bytes, 0..old.label.len));
@@ -110,7 +124,6 @@ impl Holdings {
         let write = write.expect("only what was being written is reported");
         self.writing_bytes -= write.bytes.len();
         if is_synced && self.keep(Held { arrived: roster, ..write.held }) {
-            self.damaged.remove(&label.key);
             self.cache(label.key, write.bytes);
         }
         write.owed
@@ -128,20 +141,31 @@ impl Holdings {
                 return false;
             }
             new.item.settled = new.item.settled.max(old.settled.min(label.len));
-            self.remove(label.key);
+            self.free(old.label);
         }
         self.held_bytes += label.len as u64;
         self.held.insert(label.key, new);
+        // The store has replaced an unreadable copy of this very block, so that one must not be freed.
+        self.quarantine.remove(label);
+        let earlier =
+            self.quarantine.under(label.key).map(|old| old.label).filter(|old| label.supersedes(old));
+        earlier.collect::<Vec<_>>().into_iter().for_each(|old| self.free(old));
         true
     }
 
-    pub fn remove(&mut self, key: Key) -> Option<Held> {
-        self.uncache(key);
-        self.damaged.remove(&key);
-        let held = self.held.remove(&key)?;
-        self.held_bytes -= held.item.label.len as u64;
-        self.out.push_back(Effect::Free(held.item.label));
-        Some(held)
+    /// Deletes a block from the disk, whether it is readable or not.
+    pub fn free(&mut self, label: Label) {
+        if self.take(label).or_else(|| self.quarantine.remove(label)).is_some() {
+            self.out.push_back(Effect::Free(label));
+        }
+    }
+
+    /// Stops counting on a block, and leaves it on the disk.
+    fn take(&mut self, label: Label) -> Option<Held> {
+        self.held.get(&label.key).filter(|held| held.item.label == label)?;
+        self.uncache(label.key);
+        self.held_bytes -= label.len as u64;
+        self.held.remove(&label.key)
     }
 
     /// The record of exactly this block, synced or not.
@@ -166,18 +190,30 @@ impl Holdings {
         }
     }
 
-    /// Returns whether the block turned out to be damaged.
-    pub fn was_read(&mut self, label: Label, bytes: Option<Bytes>) -> bool {
+    /// Returns whether this brought the block back from quarantine.
+    pub fn read_succeeded(&mut self, label: Label, bytes: Bytes) -> bool {
         self.reading.remove(&label);
-        if self.held.get(&label.key).is_none_or(|held| held.item.label != label) {
-            return false;
+        let is_restored = self.quarantine.remove(label).is_some_and(|held| self.keep(held));
+        if self.held.get(&label.key).is_some_and(|held| held.item.label == label) {
+            self.cache(label.key, bytes);
         }
-        let is_damaged = bytes.is_none();
-        match bytes {
-            Some(bytes) => self.cache(label.key, bytes),
-            None => drop(self.remove(label.key).map(|held| self.damaged.insert(label.key, held.item))),
-        }
-        is_damaged
+        is_restored
+    }
+
+    /// Returns whether this put the block in quarantine.
+    pub fn read_failed(&mut self, label: Label, error: ReadError) -> bool {
+        self.reading.remove(&label);
+        let held = self.take(label);
+        held.into_iter().for_each(|held| self.quarantine.insert(held));
+        self.quarantine.failed(label, error);
+        held.is_some()
+    }
+
+    /// Reads the blocks in quarantine whose turn it is, and returns them.
+    pub fn retry_reads(&mut self, now: Time) -> Vec<Label> {
+        let labels = self.quarantine.due(now);
+        labels.iter().for_each(|&label| self.read(label));
+        labels
     }
 
     fn cache(&mut self, key: Key, bytes: Bytes) {
@@ -228,4 +264,74 @@ impl Holdings {
 
 fn keys(frames: Range<u64>) -> Range<Key> {
     Key::Input { frame: frames.start, source: 0 }..Key::Input { frame: frames.end, source: 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::RunId;
+
+    const KEY: Key = Key::Input { frame: 0, source: 0 };
+    const SHORT: Bytes = Bytes::from_static(b"sam");
+    const LONG: Bytes = Bytes::from_static(b"samples");
+
+    fn label(bytes: &[u8]) -> Label {
+        Label::new(RunId(1), KEY, 1, bytes)
+    }
+
+    fn write(holdings: &mut Holdings, bytes: Bytes, is_synced: bool) {
+        let label = label(&bytes);
+        assert_eq!(holdings.put(Item { label, settled: 0 }, bytes, None), Ok(None));
+        holdings.written(label, is_synced, 0);
+    }
+
+    fn freed(holdings: &mut Holdings) -> Vec<Label> {
+        let effects = holdings.out.drain(..);
+        effects.filter_map(|it| if let Effect::Free(label) = it { Some(label) } else { None }).collect()
+    }
+
+    fn with_unreadable(bytes: Bytes) -> Holdings {
+        let mut holdings = Holdings::default();
+        holdings.recover(vec![label(&bytes)]);
+        assert!(holdings.read_failed(label(&bytes), ReadError::Checksum));
+        holdings
+    }
+
+    #[test]
+    fn an_unreadable_block_stays_on_disk_and_returns_once_it_reads_well() {
+        let mut holdings = with_unreadable(LONG);
+        assert_eq!(holdings.body(KEY), None);
+        assert_eq!(holdings.retry_reads(Time::ZERO), [label(&LONG)]);
+        assert!(holdings.read_succeeded(label(&LONG), LONG));
+        assert_eq!((holdings.body(KEY), freed(&mut holdings)), (Some(LONG), vec![]));
+    }
+
+    #[test]
+    fn neither_a_failed_write_nor_a_shorter_block_displaces_an_unreadable_one() {
+        let mut holdings = with_unreadable(LONG);
+        write(&mut holdings, LONG, false);
+        write(&mut holdings, SHORT, true);
+        assert_eq!((holdings.quarantine.items().count(), freed(&mut holdings)), (1, vec![]));
+        write(&mut holdings, LONG, true);
+        assert_eq!((holdings.quarantine.items().count(), freed(&mut holdings)), (0, vec![label(&SHORT)]));
+    }
+
+    #[test]
+    fn an_unreadable_block_refuses_other_bytes_and_is_freed_after_its_successor_is_synced() {
+        let (mut holdings, other) = (with_unreadable(SHORT), Bytes::from_static(b"nonsense"));
+        let refusal = holdings.put(Item { label: label(&other), settled: 0 }, other, None);
+        assert_eq!(refusal, Err(Refusal::Different));
+        write(&mut holdings, LONG, true);
+        assert_eq!(freed(&mut holdings), [label(&SHORT)]);
+    }
+
+    #[test]
+    fn after_a_restart_the_earlier_block_is_kept_until_the_later_has_been_read() {
+        let mut holdings = Holdings::default();
+        holdings.recover(vec![label(&LONG), label(&SHORT)]);
+        holdings.read_failed(label(&LONG), ReadError::Io);
+        assert_eq!(freed(&mut holdings), []);
+        holdings.read_succeeded(label(&LONG), LONG);
+        assert_eq!(freed(&mut holdings), [label(&SHORT)]);
+    }
 }

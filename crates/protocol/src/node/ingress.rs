@@ -99,7 +99,7 @@ impl Node {
         };
         self.disk.written_bytes += label.len as u64;
         if !self.is_wanted(label) {
-            self.holdings.remove(label.key);
+            self.holdings.free(label);
             return;
         }
         self.repair.expect(self.up.now, label.key);
@@ -128,8 +128,10 @@ impl Node {
             item.label.run == run && matches!(item.label.key, Key::Input { source: s, .. } if s == source)
         };
         let items = self.holdings.held.values().map(|held| held.item).filter(is_theirs).collect();
-        let writing = self.holdings.writing().filter(is_theirs).collect();
-        let damaged = self.holdings.damaged.values().copied().filter(is_theirs).collect();
+        // A block that may yet be read is reported like one that is being written: it exists, but is no copy.
+        let quarantine = self.holdings.quarantine();
+        let writing = self.holdings.writing().chain(quarantine.undecided()).filter(is_theirs).collect();
+        let damaged = quarantine.damaged().filter(is_theirs).collect();
         let first_frame = self.up.view().marks.first_frame;
         self.up.send(from, Message::Surveyed { incarnation, items, writing, damaged, first_frame, receipt });
     }
@@ -146,11 +148,11 @@ impl Node {
                 held.range(old_input).chain(held.range(other)).map(|(_, held)| held.item.label).collect()
             }
         };
-        let damaged: Vec<Label> = self.holdings.damaged.values().map(|item| item.label).collect();
+        let unreadable = self.holdings.quarantine().items().map(|item| item.label);
         for label in
-            suspects.into_iter().chain(damaged).filter(|&label| !self.is_wanted(label)).collect::<Vec<_>>()
+            suspects.into_iter().chain(unreadable).filter(|&label| !self.is_wanted(label)).collect::<Vec<_>>()
         {
-            self.holdings.remove(label.key);
+            self.holdings.free(label);
             self.repair.forget(label.key);
         }
     }

@@ -15,6 +15,7 @@ mod ingress;
 mod kernels;
 mod memory;
 mod partners;
+mod quarantine;
 mod reads;
 mod repair;
 mod report;
@@ -126,7 +127,7 @@ impl Node {
         self.is_unsettled = true;
         match event {
             Event::Written(label, outcome) => self.written(label, outcome),
-            Event::Read(label, bytes) => self.was_read(label, bytes),
+            Event::Read(label, result) => self.was_read(label, result),
             Event::Prepared { unreadable } => {
                 self.kernels.finished(unreadable.is_none());
                 unreadable.into_iter().for_each(|hash| self.check_table(hash));
@@ -237,7 +238,11 @@ impl Node {
     }
 
     fn is_idle(&self) -> bool {
-        self.work.is_idle() && self.repair.is_idle() && self.forwards.is_idle() && self.tables.is_idle()
+        self.work.is_idle()
+            && self.repair.is_idle()
+            && self.forwards.is_idle()
+            && self.tables.is_idle()
+            && self.holdings.quarantine().is_empty()
     }
 }
 
@@ -270,6 +275,7 @@ impl StateMachine for Node {
         self.digest();
         self.work.tick(&mut self.up, &self.holdings);
         self.forwards.watch(&mut self.up);
+        self.retry_reads();
         self.tables.fetch(&mut self.up, &self.holdings);
         if self.up.outlook.run.is_some() {
             self.rounds.tick(&mut self.up, neighbours);

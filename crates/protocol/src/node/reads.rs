@@ -1,9 +1,9 @@
-//! Whole blocks on their way back from the disk: for whoever fetches them, and to find those that are damaged.
+//! Whole blocks on their way back from the disk: for whoever fetches them, and to find those that are unreadable.
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
-use super::Node;
+use super::{Node, ReadError};
 use crate::block::{Hash, Key, Label};
 use crate::view::RunId;
 use crate::{Link, Message};
@@ -34,18 +34,40 @@ impl Node {
         }
     }
 
-    pub(super) fn was_read(&mut self, label: Label, bytes: Option<Bytes>) {
-        if self.holdings.was_read(label, bytes) {
-            tracing::warn!(key = ?label.key, "a block was damaged on disk, and will be fetched again");
-            self.repair.worry(label.key, self.up.now);
-            if !matches!(label.key, Key::Input { .. }) {
-                self.holdings.damaged.remove(&label.key);
+    pub(super) fn was_read(&mut self, label: Label, result: Result<Bytes, ReadError>) {
+        match result {
+            Ok(bytes) => {
+                if self.holdings.read_succeeded(label, bytes) {
+                    tracing::info!(key = ?label.key, "a block is readable again");
+                    self.repair.worry(label.key, self.up.now);
+                }
+            }
+            Err(error) => {
+                if self.holdings.read_failed(label, error) {
+                    tracing::warn!(key = ?label.key, ?error, "a block is unreadable; keeping it and retrying");
+                }
             }
         }
         self.stirred.insert(label.key);
     }
 
-    /// Reading each chunk finds the damaged one, which is then fetched like any that is missing.
+    /// Reads the blocks in quarantine again, and asks other nodes for the input among them. A table or a snapshot
+    /// with a chunk in quarantine counts as incomplete, and is replaced like any that is missing.
+    pub(super) fn retry_reads(&mut self) {
+        for Label { run, key, .. } in self.holdings.retry_reads(self.up.now) {
+            let (Key::Input { frame, .. }, up) = (key, &mut self.up) else { continue };
+            // The other copy may lie outside the candidates, if it was placed by an old view.
+            let anyone = up.dice.pick(up.outlook.view.roster.alive());
+            let me = up.me;
+            for node in
+                up.outlook.candidates(frame).into_iter().chain(anyone).filter(|&node| Some(node) != me)
+            {
+                up.send(Link::Node(node), Message::Fetch { run, key });
+            }
+        }
+    }
+
+    /// Reading each chunk finds the unreadable one, which is then fetched like any that is missing.
     pub(super) fn check_table(&mut self, hash: Hash) {
         self.tables
             .index

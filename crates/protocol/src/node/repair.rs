@@ -224,29 +224,22 @@ impl Repair {
             let mut lacking = std::mem::take(&mut self.worries.get_mut(&key).expect("it is due").lacking);
             lacking.sort_by_key(|node| others.iter().position(|other| other == node));
             lacking.retain(|node| others.contains(node));
-            match (holdings.held.get(&key), holdings.damaged.get(&key)) {
-                (Some(held), _) if is_safe(up, held, &candidates) => self.forget(key),
-                (Some(held), _) if !lacking.is_empty() => {
+            match holdings.held.get(&key) {
+                Some(held) if is_safe(up, held, &candidates) => self.forget(key),
+                Some(held) if !lacking.is_empty() => {
                     if let Some(to) = self.destination(up, held, frame, &lacking) {
                         self.to_copy.insert((!is_urgent(up, held, &candidates), key), to);
                     }
                     self.worry(key, up.now + COMPARE_AGAIN);
                 }
-                (Some(held), _) => {
+                Some(held) => {
                     let is_queued = [false, true].iter().any(|&calm| self.to_copy.contains_key(&(calm, key)));
                     if !is_queued && !self.copying.contains_key(&held.item.label) {
                         others.iter().for_each(|&node| compare.entry(node).or_default().push(held.item));
                     }
                     self.worry(key, up.now + COMPARE_AGAIN);
                 }
-                (None, Some(item)) => {
-                    let anyone = up.dice.pick(up.outlook.view.roster.alive());
-                    for node in others.into_iter().chain(anyone).filter(|&node| node != receipt.holder.node) {
-                        up.send(Link::Node(node), Message::Fetch { run: item.label.run, key });
-                    }
-                    self.worry(key, up.now + COMPARE_AGAIN * 2);
-                }
-                (None, None) => self.forget(key),
+                None => self.forget(key),
             }
         }
         for (node, items) in compare {
@@ -283,11 +276,13 @@ impl Repair {
         // A copy that waits for room on a candidate is in the wrong place, but it is a second copy.
         let serves = |node: Option<NodeId>| node.is_some_and(|node| up.view().roster.serves(node));
         let is_double = |held: &Held| serves(up.me) && serves(held.live_partner(up));
-        if holdings.damaged.is_empty() && worried().all(|held| held.arrived >= roster || is_double(held)) {
+        // The controller counts the copies of tables and snapshots itself.
+        let unreadable = holdings.quarantine().items().filter(|item| frame(item.label.key).is_some()).count();
+        if unreadable == 0 && worried().all(|held| held.arrived >= roster || is_double(held)) {
             self.repaired = roster;
         }
         let is_overdue = |held: &&Held| held.item.settled > 0 || held.arrived < roster;
         let singles = worried().filter(is_overdue).filter(|held| held.live_partner(up).is_none()).count();
-        (self.repaired, (singles + holdings.damaged.len()) as u64)
+        (self.repaired, (singles + unreadable) as u64)
     }
 }

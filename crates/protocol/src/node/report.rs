@@ -70,6 +70,7 @@ impl Node {
             blocks: self.holdings.held.len() as u64,
             newest_frame: self.holdings.newest_frame(),
             single_copies,
+            unreadable_copies: self.holdings.quarantine().items().count() as u64,
             stored_bytes: self.holdings.held_bytes,
             memory_bytes: (in_use + self.kernels.resident_bytes) as u64,
             silent: self.up.peers.accused(self.up.now),

@@ -174,7 +174,7 @@ impl ModelNode {
     fn read(&mut self, now: Time, seconds: f64) -> f64 {
         let spent = spend(&mut self.reads[0].1, seconds);
         if let Some((label, _)) = self.reads.pop_front_if(|(_, left)| *left <= 0.0) {
-            self.node.handle(now, Event::Read(label, Some(zeros(label.len))));
+            self.node.handle(now, Event::Read(label, Ok(zeros(label.len))));
         }
         spent
     }

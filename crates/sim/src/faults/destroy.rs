@@ -83,6 +83,8 @@ impl World {
 
     pub fn heard_status(&mut self, status: Status) {
         self.check_committed(&status);
+        self.tally.unreadable_in_status +=
+            u64::from(status.unreadable_copies > 0 && status.single_copies > 0);
         let is_settled = |node: &retune_protocol::status::NodeStatus| !node.catching_up;
         if status.single_copies == 0
             && status.nodes.iter().all(is_settled)
@@ -151,6 +153,17 @@ impl World {
                     format!("table {} from {:?} is in force, but not on two nodes", entry.table, entry.from);
                 self.observer.violate(Promise::TwoCopies, what);
             }
+        }
+    }
+
+    /// No node may free the last copy of a table or a snapshot that the view relies on. The observer checks input.
+    pub fn check_free(&mut self, node: usize, label: Label) {
+        if !matches!(label.key, Key::Input { .. })
+            && self.mischief.rolled_back.is_none()
+            && self.observer.loss(node, label, &self.disks, &self.control.records.view) == Loss::Certain
+        {
+            self.observer
+                .violate(Promise::TwoCopies, format!("n{node} freed the last copy of {:?}", label.key));
         }
     }
 

@@ -1,5 +1,7 @@
 //! Draws a scenario's faults. Each scenario keeps to a few kinds, so that rare pairs of them meet often.
 
+use retune_protocol::node::ReadError;
+
 use super::{Fault, Return, Target};
 use crate::Scenario;
 use crate::chance::{Chance, ms};
@@ -42,6 +44,14 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
     if apart.odds(0.1) {
         let stuck = Fault::StuckDisk(apart.within(0..scenario.nodes), apart.millis(200..8000));
         faults.push((apart.pick(&faults).0, stuck));
+    }
+    // Beside another fault, since a healthy cluster serves nearly everything from memory.
+    let apart = &mut Chance::new(scenario.seed, 14);
+    if apart.odds(0.3) {
+        let node = apart.odds(0.3).then(|| apart.within(0..scenario.nodes));
+        let error = apart.pick(&[ReadError::Io, ReadError::Checksum]);
+        let failing = Fault::FailingReads { node, error, duration: apart.millis(200..8000) };
+        faults.push((apart.pick(&faults).0, failing));
     }
     faults
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use retune_protocol::Time;
 use retune_protocol::block::Label;
+use retune_protocol::node::ReadError;
 
 pub use self::draw::draw;
 use crate::chance::ms;
@@ -72,6 +73,12 @@ pub enum Fault {
     BreakConnections(Target),
     FullDisk(usize, Duration),
     FailingSyncs(usize, Duration),
+    /// Every read fails, on one node or on all, and no byte is harmed.
+    FailingReads {
+        node: Option<usize>,
+        error: ReadError,
+        duration: Duration,
+    },
     /// No sync begins.
     StuckDisk(usize, Duration),
     FlipBits(usize),
@@ -277,6 +284,13 @@ impl World {
             }
             Fault::FullDisk(node, duration) => self.disk(node).full_until = self.lasts(duration),
             Fault::FailingSyncs(node, duration) => self.disk(node).failing_until = self.lasts(duration),
+            Fault::FailingReads { node, error, duration } => {
+                let spell = Some((error, self.lasts(duration)));
+                match node {
+                    Some(node) => self.disk(node).failing_reads = spell,
+                    None => self.disks.iter_mut().for_each(|disk| disk.failing_reads = spell),
+                }
+            }
             Fault::StuckDisk(node, duration) => self.disk(node).stuck_until = self.lasts(duration),
             Fault::FlipBits(node) => self.flip_bits(node % self.disks.len())?,
             Fault::Backup => {

@@ -18,7 +18,7 @@ use super::memory::Memory;
 use super::{Input, Pid, Shell, Turn, build};
 use crate::chance::ms;
 use crate::observer::Promise;
-use crate::world::{Change, Image, World};
+use crate::world::{Change, Disk, World};
 
 type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
 
@@ -48,7 +48,10 @@ struct Running {
     is_abandoned: bool,
 }
 
-struct StoredTables<'a>(&'a TableIndex, &'a Image);
+/// A disk and the world's time, which the node's own clock need not show.
+type DiskAt<'a> = (&'a Disk, Time);
+
+struct StoredTables<'a>(&'a TableIndex, DiskAt<'a>);
 
 impl Tables for StoredTables<'_> {
     fn versions(&self, table: TableId) -> Vec<(Position, Hash)> {
@@ -56,7 +59,9 @@ impl Tables for StoredTables<'_> {
     }
 
     fn contents(&self, hash: &Hash, bytes: std::ops::Range<usize>) -> Option<Bytes> {
-        let chunks = self.0.chunks.get(hash)?.iter().map(|label| self.1.read(label).map(|bytes| &bytes[..]));
+        let (disk, now) = self.1;
+        let chunks =
+            self.0.chunks.get(hash)?.iter().map(|label| disk.read(now, label).ok().map(|bytes| &bytes[..]));
         chunks.collect::<Option<Vec<_>>>()?.concat().get(bytes).map(Bytes::copy_from_slice)
     }
 }
@@ -136,10 +141,10 @@ impl NodeShell {
         );
     }
 
-    fn compute(&mut self, now: Time, ticket: u64, image: &Image) -> Option<Event> {
+    fn compute(&mut self, now: Time, ticket: u64, disk: DiskAt) -> Option<Event> {
         let Running { work, _unpacked, workshop, started, slowdown, duration, is_abandoned } =
             self.running.remove(&ticket)?;
-        let tables = StoredTables(&work.tables, image);
+        let tables = StoredTables(&work.tables, disk);
         let outcome =
             match workshop
                 .run(&work.plan, &work.task, &opened(&work), &tables, &mut self.scratch, &|| is_abandoned)
@@ -164,10 +169,10 @@ impl NodeShell {
         Some(Event::Finished { ticket, outcome, elapsed, processor })
     }
 
-    fn prepare(&mut self, image: &Image) -> Option<Event> {
+    fn prepare(&mut self, disk: DiskAt) -> Option<Event> {
         let (workshop, shards, index) = self.preparing.take()?;
         let (shards, tables) =
-            (shards.iter().map(|(plan, piece, slice)| (&**plan, *piece, slice)), StoredTables(&index, image));
+            (shards.iter().map(|(plan, piece, slice)| (&**plan, *piece, slice)), StoredTables(&index, disk));
         workshop.keep_only(&shards.clone().collect::<Vec<_>>(), &tables);
         let mut outcomes = shards.map(|(plan, piece, slice)| workshop.prepare(plan, piece, slice, &tables));
         let unreadable = outcomes
@@ -178,14 +183,18 @@ impl NodeShell {
 
 impl Shell for NodeShell {
     fn take(&mut self, turn: &mut Turn, input: Input) {
-        let image = &turn.world.disks[self.index].image;
+        let (disk, now) = (&turn.world.disks[self.index], turn.world.now());
         let event = match input {
             Input::Node(event) => Some(event),
             Input::Read(label) => {
-                Some(Event::Read(label, image.read(&label).map(|bytes| self.memory.lend(bytes))))
+                let result = disk.read(now, &label).map(|bytes| self.memory.lend(bytes));
+                if result.is_err() && disk.image.blocks.contains_key(&label) {
+                    turn.world.tally.failed_reads.count(label.key);
+                }
+                Some(Event::Read(label, result))
             }
-            Input::Prepare => self.prepare(image),
-            Input::Compute(ticket) => self.compute(turn.now, ticket, image),
+            Input::Prepare => self.prepare((disk, now)),
+            Input::Compute(ticket) => self.compute(turn.now, ticket, (disk, now)),
             Input::Message(link, message, body) => {
                 return self.node.receive(turn.now, link, message, self.memory.lend(&body));
             }

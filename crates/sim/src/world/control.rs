@@ -111,7 +111,7 @@ impl World {
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
         }
-        take!(roster run plans tables marks);
+        take!(roster run plans tables sources marks);
 
         let plans = view.plans.clone();
         self.trace(commit.pid, format_args!("committed {}", BriefView(&self.control.records.view)));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use retune_protocol::Time;
 use retune_protocol::block::Label;
-use retune_protocol::node::{self, Memo};
+use retune_protocol::node::{self, Memo, ReadError};
 
 use super::{Event, Host, World};
 use crate::chance::ms;
@@ -34,6 +34,8 @@ pub struct Disk {
     pub full_until: Time,
     pub failing_until: Time,
     pub stuck_until: Time,
+    /// How every read fails, and until when. The bytes are not harmed.
+    pub failing_reads: Option<(ReadError, Time)>,
     used: u64,
     /// The group that is being synced, and those that wait for the next.
     syncing: Vec<Change>,
@@ -55,6 +57,14 @@ impl Image {
 }
 
 impl Disk {
+    pub fn read(&self, now: Time, label: &Label) -> Result<&Bytes, ReadError> {
+        match self.failing_reads {
+            Some((error, until)) if now < until => Err(error),
+            _ if self.image.rotten.contains(label) => Err(ReadError::Checksum),
+            _ => self.image.blocks.get(label).ok_or(ReadError::Io),
+        }
+    }
+
     pub fn replace(&mut self, image: Image) {
         self.used = image.blocks.keys().map(|label| label.len as u64).sum();
         self.image = image;
@@ -120,13 +130,14 @@ impl World {
     }
 
     fn free(&mut self, node: usize, label: Label) {
+        self.check_free(node, label);
         let disk = &mut self.disks[node];
         let Some(bytes) = disk.image.blocks.remove(&label) else { return };
         disk.used -= label.len as u64;
         if !disk.image.rotten.remove(&label) {
             disk.ghosts.push((label, bytes.clone()));
-            self.observer.freed(node, label, &label.unpack(&bytes, 0..label.len), &self.disks);
         }
+        self.observer.freed(node, label, &label.unpack(&bytes, 0..label.len), &self.disks);
     }
 
     /// Any of the unreported writes may have reached the disk, and any of the last frees may not.

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use retune_protocol::node::ReadError;
 use retune_sim::scenario::When;
 use retune_sim::{Fault, Return, Scenario, Target};
 
@@ -70,6 +71,37 @@ fn a_source_goes_on_past_an_unacknowledged_block_whose_only_copy_has_rotted() {
         let restart = Fault::RestartSource { feed: 0, contradicts: seed < 4, zombie: None };
         script(seed, 2, &[&faults[..], &[(1220, restart)]].concat())
     });
+}
+
+#[test]
+fn reads_that_fail_on_every_node_for_a_while_lose_no_input_table_or_snapshot() {
+    for error in [ReadError::Io, ReadError::Checksum] {
+        // After a power cut nothing is in memory, so all that is needed has to be read.
+        let failing = Fault::FailingReads { node: None, error, duration: ms(8000) };
+        let tally = holds(0..48, |seed| {
+            let mut scenario = script(seed, 3, &[(2500, Fault::PowerCut(ms(100))), (2500, failing)]);
+            scenario.programs[0].lengthen(200, ms(20));
+            scenario
+        });
+        let failed = tally.failed_reads;
+        assert!(failed.input > 0 && failed.tables > 0 && failed.snapshots > 0, "{failed:?}");
+        assert!(tally.unreadable_in_status > 0);
+    }
+}
+
+#[test]
+fn a_restarted_source_waits_for_the_last_copy_of_a_block_while_it_is_unreadable() {
+    // One holder loses its disk. The other restarts, and so no longer knows that the block was acknowledged.
+    for (error, duration) in [(ReadError::Io, ms(25_000)), (ReadError::Checksum, ms(8000))] {
+        let faults = [
+            (60, Fault::StopReading(0, ms(5000))),
+            (1000, Fault::FailingReads { node: Some(1), error, duration }),
+            (1000, crash(0, Return::Empty, 100)),
+            (1000, crash(1, Return::Intact, 100)),
+            (2500, Fault::RestartSource { feed: 0, contradicts: true, zombie: None }),
+        ];
+        assert!(holds(0..12, |seed| script(seed, 2, &faults)).failed_reads.input > 0);
+    }
 }
 
 #[test]

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::frail_disk::FrailDisk;
+use super::frail_disk::{BadReads, FrailDisk};
 use super::record;
 use crate::disk::Disk;
 use crate::{Error, Found, Label, Record, Store};
@@ -216,6 +217,37 @@ fn a_group_takes_one_sync_and_opening_reads_only_the_last() {
     assert_eq!(disk.state().syncs - before, 7);
     assert_eq!(Store::on(disk.clone(), 1 << 30).unwrap().1.labels.len(), 32);
     assert!(disk.state().bytes_read < 5 << 20);
+}
+
+/// Opens a store of three groups once for each read that opening makes, with a spell that begins at that read.
+fn open_during_bad_reads(duration: Duration, garbles: bool, check: impl Fn(crate::Result<Found>)) {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    (0..3).for_each(|group| store.write(&[0, 1].map(|it| record(2 * group + it, 5000, 0))).unwrap());
+    let before = disk.state().cache.clone();
+    for after in 0.. {
+        disk.state().bad_reads = Some(BadReads { after, duration, garbles, hits: 0 });
+        let opened = Store::on(disk.clone(), 1 << 30).map(|(_, found)| found);
+        assert!(disk.state().cache == before);
+        if disk.state().bad_reads.as_ref().is_some_and(|spell| spell.hits == 0) {
+            return assert!(after > 20, "opening made too few reads");
+        }
+        check(opened);
+    }
+}
+
+#[test]
+fn bad_reads_that_pass_while_a_store_opens_lose_nothing() {
+    for (milliseconds, garbles) in [(5000, false), (900, true)] {
+        open_during_bad_reads(Duration::from_millis(milliseconds), garbles, |opened| {
+            let found = opened.unwrap();
+            assert_eq!((found.labels.len(), found.damaged), (6, false));
+        });
+    }
+}
+
+#[test]
+fn read_errors_that_last_keep_a_store_shut() {
+    open_during_bad_reads(Duration::MAX, false, |opened| assert!(matches!(opened, Err(Error::Io(_)))));
 }
 
 #[test]

@@ -88,3 +88,12 @@ fn a_memo_survives_any_one_flipped_bit_and_never_lies() {
         assert!(memo.load().map_or(true, |loaded| loaded.unwrap() == b"newer"));
     }
 }
+
+#[test]
+fn a_file_with_no_readable_journal_is_set_aside_and_not_written_over() {
+    let (dir, noise) = (tempfile::tempdir().unwrap(), record(0, 1 << 20, 0).payload);
+    fs::write(dir.path().join("blocks"), &noise).unwrap();
+    let (mut store, found) = Store::open(dir.path(), 1 << 30).unwrap();
+    store.write(&[record(1, 1 << 20, 2)]).unwrap();
+    assert!(found.damaged && fs::read(found.set_aside.unwrap()).unwrap() == noise);
+}

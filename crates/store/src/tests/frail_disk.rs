@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use rand::Rng;
 use retune_buffer::{PAGE, is_aligned};
@@ -24,8 +25,20 @@ pub struct State {
     pub calls_left: Option<u32>,
     /// Pages from here on find the file system full.
     pub full_from: Option<u64>,
+    pub bad_reads: Option<BadReads>,
     pub syncs: u64,
     pub bytes_read: usize,
+}
+
+/// A spell of reads that fail, although the bytes on the disk are sound.
+pub struct BadReads {
+    /// It begins after this many more reads.
+    pub after: u32,
+    /// It ends once the store has waited for this long.
+    pub duration: Duration,
+    /// Whether reads return wrong bytes, or else an error.
+    pub garbles: bool,
+    pub hits: u32,
 }
 
 impl FrailDisk {
@@ -83,7 +96,24 @@ impl Disk for FrailDisk {
         let count = there.len().min(into.len());
         into[..count].copy_from_slice(&there[..count]);
         into[count..].fill(0);
+        match state.bad_reads.as_mut().filter(|spell| !spell.duration.is_zero()) {
+            Some(spell) if spell.after > 0 => spell.after -= 1,
+            Some(spell) => {
+                spell.hits += 1;
+                into[0] ^= 1;
+                if !spell.garbles {
+                    return Err(io::Error::other("injected"));
+                }
+            }
+            None => {}
+        }
         Ok(())
+    }
+
+    fn wait(&self, delay: Duration) {
+        if let Some(spell) = &mut self.state().bad_reads {
+            spell.duration = spell.duration.saturating_sub(delay);
+        }
     }
 
     fn write(&self, page: u64, slices: &[&[u8]]) -> io::Result<()> {
