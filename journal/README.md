@@ -8,6 +8,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 
 - [The program file](program-file.md): a tree of values that keep their places, so that every error points at a line.
 - [The general stages](general-stages.md): one definition that takes a batch is both the reference and the kernel.
+- [Refusals](refusals.md): what a command may overwrite or repeat, and how a state gets its initial value.
 - [Written stages](written-stages.md): a function is written for one lane, so its independence cannot be false.
 - [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.

@@ -61,6 +61,8 @@ class Cluster:
             layout: The first plan's, such as "corner-turn"; by default the best.
             subscriptions: Every output is held for each of these until it has been read.
         """
+        if fixed_tables and lead is not None:
+            raise ValueError("fixed tables have no lead; give one or the other")
         wait = None if lead is None else timedelta(seconds=lead)
         self._client.submit(program._check(), fixed_tables, wait, tune, layout, _listed(subscriptions))
 
@@ -164,7 +166,8 @@ class LocalCluster(Cluster):
 
     def restart(self) -> None:
         """Starts whatever is down, and returns when it is ready."""
-        _command("up", self.directory, *(f"--{key}={value}" for key, value in self._options.items() if value))
+        options = (f"--{key}={value}" for key, value in self._options.items() if value is not None)
+        _command("up", self.directory, *options)
 
     def close(self) -> None:
         """Ends every process."""

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import io
 import itertools
 import json
 import os
@@ -48,6 +49,8 @@ class Stream:
             initial: Every element of those tokens; zero if not given.
             token: The stream's type, in case a loop leaves it open.
         """
+        if self._options:
+            raise ProgramError(f"{self.name!r} is delayed already; give the whole delay in one call")
         options = {"delay": tokens, "initial": initial, "token": token}
         return replace(
             self, _options={key: _plain(value) for key, value in options.items() if value is not None}
@@ -92,7 +95,8 @@ class Program:
 
     def input(self, name: str, token: Token | str) -> Stream:
         """Adds an input, whose token is written as in "ci8[antenna=512]"."""
-        self._section("inputs")[name] = str(token)
+        if self._section("inputs").setdefault(name, str(token)) != str(token):
+            raise ProgramError(f"the program already has another input called {name!r}")
         return self.stream(name)
 
     def stage(
@@ -130,9 +134,12 @@ class Program:
         """Makes a stage read other streams, for instance to put a stage of your own before it."""
         find(self._section("stages"), stage, "stage")["from"] = self._reads(reads)
 
-    def output(self, name: str, stream: Stream) -> None:
-        """Makes what a stage writes an output."""
-        self._section("outputs")[name] = self._reads((stream,))
+    def output(self, name: str, stream: Stream, *, overwrite: bool = False) -> None:
+        """Makes what a stage writes an output. With `overwrite`, it may take the place of another."""
+        outputs, read = self._section("outputs"), self._reads((stream,))
+        if outputs.get(name, read) != read and not overwrite:
+            raise ProgramError(f"the program already has an output {name!r}; rename it, or use overwrite=True")
+        outputs[name] = read
 
     @property
     def inputs(self) -> dict[str, Token]:
@@ -168,23 +175,22 @@ class Program:
 
     def run(self, /, *, threads: int | None = None, **inputs: ArrayLike) -> dict[str, Array]:
         """Like `reference`, to the bit, but compiled and on all cores unless `threads` says otherwise."""
+        if threads is not None and threads < 1:
+            raise ValueError(f"threads must be 1 or more, or None for all cores, not {threads}")
         return self._run(inputs, threads or len(os.sched_getaffinity(0)))
 
     def save(self, path: str | os.PathLike[str], *, overwrite: bool = False) -> None:
         """Writes the TOML, with its written stages and large tables beside it, for the `retune` command.
 
         Args:
-            overwrite: Whether to replace a `.py` file that holds other source than the program's.
+            overwrite: Whether to replace files that hold something else. Without it, such a file stops all writing.
         """
         path, loaded, document = Path(path), self._check(), copy.deepcopy(self._document)
-        sources = {path.parent / file: _tidy(text) for file, text in loaded.includes().items()}
-        changed = {
-            file: text
-            for file, text in sources.items()
-            if not file.exists() or _tidy(file.read_text()) != text
-        }
-        if clash := next((file for file in changed if file.exists() and not overwrite), None):
-            raise FileExistsError(f"{clash} holds other source; save elsewhere, or with overwrite=True")
+        files: dict[Path, bytes] = {}
+        for name, source in loaded.includes().items():
+            file = path.parent / name
+            if not file.exists() or _tidy(file.read_text(errors="replace")) != _tidy(source):
+                files[file] = _tidy(source).encode()
         for name, value in self._defines.items():
             if name in document.get("parameters", {}):
                 document["parameters"][name] = value
@@ -192,12 +198,11 @@ class Program:
                 _place_table(document, name, value)
         for index, (name, _) in enumerate(loaded.tables()):
             if name in self._tables or loaded.table_file(index):
-                np.save(path.parent / f"{path.stem}.{name}.npy", self.table(name))
+                np.save(array := io.BytesIO(), self.table(name))
+                files[path.parent / f"{path.stem}.{name}.npy"] = array.getvalue()
                 _place_table(document, name, f"{path.stem}.{name}.npy")
-        for file, text in changed.items():
-            file.parent.mkdir(parents=True, exist_ok=True)
-            file.write_text(text)
-        path.write_text(tomli_w.dumps(document))
+        files[path] = tomli_w.dumps(document).encode()
+        _write_all(files, overwrite)
 
     def _section(self, heading: str) -> dict[str, Any]:
         self._text = None
@@ -262,6 +267,16 @@ def _plain(value: Any) -> Any:
 def _place_table(document: dict[str, Any], name: str, contents: Any) -> None:
     stage, _, argument = name.rpartition(".")
     (document["stages"][stage] if stage else document["tables"])[argument] = contents
+
+
+def _write_all(files: dict[Path, bytes], overwrite: bool) -> None:
+    """Writes every file, or none if one of them holds something else and `overwrite` is false."""
+    for file, contents in files.items():
+        if not overwrite and file.exists() and file.read_bytes() not in (b"", contents):
+            raise FileExistsError(f"{file} holds something else; save elsewhere, or with overwrite=True")
+    for file, contents in files.items():
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_bytes(contents)
 
 
 def _tidy(source: str) -> str:

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from retune import _native
+from retune.errors import ClusterError
 from retune.tokens import Array, as_bytes, as_stream, conform, token_of
 
 
@@ -71,7 +72,7 @@ class Consumer:
     """
 
     def __init__(self, native: _native.Consumer) -> None:
-        self._native = native
+        self._native, self._first = native, native.position()
         self.token = token_of(native.token())
         """What it gives."""
 
@@ -91,9 +92,20 @@ class Consumer:
             raise StopIteration
         return as_stream(data, self.token)
 
-    def all(self) -> Array:
-        """All the rest of the stream, once it has ended. It is confirmed as it arrives."""
-        return np.concatenate([as_stream(bytearray(), self.token), *self])
+    def all(self, *, allow_empty: bool = False) -> Array:
+        """All the rest of the stream, once it has ended. It is confirmed as it arrives.
+
+        Args:
+            allow_empty: Whether to return an empty array, and not raise `ClusterError`, if the whole stream
+                had been read before this consumer was opened.
+        """
+        rest = np.concatenate([as_stream(bytearray(), self.token), *self])
+        if 0 < self._first == self.position and not allow_empty:
+            raise ClusterError(
+                f"the stream has ended, and its {self._first} tokens were read before; "
+                "use allow_empty=True to accept an empty array"
+            )
+        return rest
 
     def commit(self) -> None:
         """Confirms all that has been given, and waits until the subscription is sure to go on from here."""

@@ -60,6 +60,8 @@ def find(known: Mapping[str, T], name: str, what: str) -> T:
 
 def conform(values: ArrayLike, token: Token, name: str, *, stream: bool) -> Array:
     """Gives values the token's type. Floats may be rounded, but nothing else is lost silently."""
+    if np.ma.is_masked(values):
+        raise ValueError(f"{name!r} cannot have masked values; choose what they become, as with .filled(0)")
     array = np.asarray(values)
     if array.shape[stream:] != token.shape or array.ndim < stream:
         wanted = ", ".join(["time"] * stream + [str(length) for length in token.shape])

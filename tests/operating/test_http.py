@@ -102,6 +102,11 @@ def test_mistakes_are_explained_and_no_file_of_the_controller_is_read(site):
     refused(400, "missing field", "POST", "submit")
     refused(400, "unknown field", "POST", "submit", json=KESTREL | {"tuned": False})
     refused(400, "seconds", "POST", "submit", json=KESTREL | {"lead": -1})
+    refused(400, "no `lead`", "POST", "submit", json=KESTREL | {"lead": 1, "fixed_tables": True})
+    refused(400, "for a switch", "POST", "submit", json=KESTREL | {"first_plan": {"stop_the_world": True}})
+    refused(400, "no query", "POST", "switch?layout=dealt")
+    refused(400, "no arguments", "POST", "nodes/node0/drain", json={"undo": True})
+    refused(400, "no arguments", "POST", "nodes/node0/drain?undo=true")
     refused(400, "1 GiB", "POST", "submit", json=KESTREL | {"defines": {"channels": 8192}})
     refused(
         400, "comes from a file", "POST", "submit", json=KESTREL | {"defines": SMALL | {"gains": str(secret)}}

@@ -1,5 +1,6 @@
 //! The words by which every command names a program.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use retune_stages::Loaded;
@@ -15,8 +16,20 @@ pub struct ProgramArgs {
 
 impl ProgramArgs {
     pub fn load(&self) -> miette::Result<Loaded> {
+        expect_one_value_each(&self.defines)?;
         Ok(retune_stages::load(&self.program, self.defines.iter().cloned())?)
     }
+}
+
+/// Refuses two `-D` settings that disagree, since one of them would be ignored.
+pub fn expect_one_value_each(defines: &[(String, String)]) -> miette::Result<()> {
+    let mut values = BTreeMap::new();
+    for (name, value) in defines {
+        if let Some(other) = values.insert(name, value).filter(|&other| other != value) {
+            miette::bail!(help = "remove one", "-D sets `{name}` to both {other} and {value}");
+        }
+    }
+    Ok(())
 }
 
 /// Parses `name=value`.

@@ -13,8 +13,17 @@ pub struct SliceArgs {
 }
 
 impl SliceArgs {
-    pub fn slice(&self) -> Slice {
-        Slice(self.slice.iter().cloned().collect())
+    pub fn slice(&self) -> Result<Slice> {
+        let mut slice = Slice::default();
+        for (axis, range) in &self.slice {
+            if slice.0.insert(axis.clone(), range.clone()).is_some() {
+                bail!(
+                    help = "give one range for each axis, such as beam=0..16",
+                    "--slice names `{axis}` twice"
+                );
+            }
+        }
+        Ok(slice)
     }
 
     /// Sources share an input along its first axis only.
@@ -22,7 +31,7 @@ impl SliceArgs {
         if let Some((axis, _)) = self.slice.iter().find(|(axis, _)| shape.axis(axis) != Some(0)) {
             bail!("`{input}` is {shape}, and is fed in slices of its first axis, not of `{axis}`");
         }
-        Ok(self.slice.last().map(|(_, range)| range.clone()))
+        Ok(self.slice()?.0.into_values().next())
     }
 }
 

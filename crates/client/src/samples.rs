@@ -15,6 +15,8 @@ use crate::endpoint::check_slice;
 /// How many stretches of a file, and how much of each, go into its digest.
 const PROBES: u64 = 256;
 const PROBE_BYTES: usize = 16 << 10;
+/// Up to this size, the stretches are so long that they cover the file.
+const MAX_FULLY_HASHED_BYTES: u64 = 64 << 20;
 /// One core makes the sky more slowly than one link carries it, so it is made in stretches of this length.
 const SKY_TOKENS: usize = 4096;
 
@@ -69,10 +71,14 @@ impl Samples {
         }
     }
 
-    /// Tells a file from others without reading all of it. The sky has none.
+    /// Tells a file from others without reading all of a large one. The sky has none.
     pub(crate) fn digest(&self) -> Result<Option<String>> {
         let Origin::File { reader, .. } = &self.origin else { return Ok(None) };
-        let (tokens, stretch) = (reader.tokens(), PROBE_BYTES.div_ceil(self.whole.bytes()) as u64);
+        let tokens = reader.tokens();
+        let stretch = match tokens.saturating_mul(self.whole.bytes() as u64) {
+            ..=MAX_FULLY_HASHED_BYTES => tokens.div_ceil(PROBES),
+            _ => PROBE_BYTES.div_ceil(self.whole.bytes()) as u64,
+        };
         let mut hasher = blake3::Hasher::new();
         hasher.update(&tokens.to_le_bytes());
         for probe in 0..=PROBES {

@@ -16,6 +16,7 @@ use crate::{Error, Problem, npy};
 const LIST: &str = "history.toml";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct History {
     pub run: String,
     /// The program file and its `-D` settings, for people.
@@ -29,6 +30,7 @@ pub struct History {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Version {
     pub table: String,
     pub from: Position,

@@ -120,6 +120,9 @@ fn taps(graph: &Graph, endpoints: &[Endpoint], groups: &[Group]) -> Result<Vec<T
 fn slices(shape: &Shape, group: &Group) -> Result<Vec<Slice>> {
     ensure!(group.count.is_none() || group.shares.is_empty(), "give `count` or `shares`, not both");
     let shares = group.count.map_or(group.shares.clone(), |count| vec![1; count]);
+    ensure!(group.count != Some(0), "`count` must be 1 or more");
+    let has_axis = group.axis.as_ref().is_none_or(|name| shape.axis(name).is_some());
+    ensure!(has_axis, "its tokens are {shape}, which has no such axis");
     if shares.len() <= 1 {
         return Ok(vec![Slice::default()]);
     }

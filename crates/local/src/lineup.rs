@@ -37,6 +37,7 @@ pub struct Lineup {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Saved {
     version: u32,
     /// A random loopback address. Nobody else uses it, so a port is still free when its process returns.

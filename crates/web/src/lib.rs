@@ -3,6 +3,7 @@
 //! This is a client of the cluster like any other, on threads of its own. So a controller that stands by serves
 //! the same as the leader, and no flood of requests can hold up a heartbeat.
 
+mod arguments;
 mod guard;
 mod metrics;
 mod monitor;

@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
+use crate::arguments::{NoArguments, NoQuery};
 use crate::problem::{Answer, Problem};
 use crate::routes::Site;
 
@@ -73,19 +74,19 @@ pub struct Change {
     origin: Option<String>,
 }
 
-pub async fn submit(site: Site, body: Bytes) -> Answer {
+pub async fn submit(site: Site, _: NoQuery, body: Bytes) -> Answer {
     let (loaded, options) = block_in_place(|| parse::<Submission>(&body)?.load())?;
     drop(body);
     let run = site.client()?.submit(&loaded, options).await?;
     Ok(Json(json!({ "run": run.to_string() })))
 }
 
-pub async fn stop(site: Site, body: Bytes) -> Answer {
+pub async fn stop(site: Site, _: NoQuery, body: Bytes) -> Answer {
     let (stop, client) = (parse::<Stop>(&body)?, site.client()?);
     done(if stop.discard_unread { client.stop_discarding_unread().await } else { client.stop().await })
 }
 
-pub async fn switch(site: Site, body: Bytes) -> Answer {
+pub async fn switch(site: Site, _: NoQuery, body: Bytes) -> Answer {
     Ok(switch_plan(&site, &body).await?.1)
 }
 
@@ -98,15 +99,15 @@ async fn switch_plan(site: &Site, body: &[u8]) -> Answer<(Client, Json<Value>)> 
     Ok((client, Json(json!({ "epoch": epoch, "cut": cut }))))
 }
 
-pub async fn pause(site: Site) -> Answer {
+pub async fn pause(site: Site, _: NoArguments) -> Answer {
     done(site.client()?.tune(false).await)
 }
 
-pub async fn release(site: Site) -> Answer {
+pub async fn release(site: Site, _: NoArguments) -> Answer {
     done(site.client()?.tune(true).await)
 }
 
-pub async fn pin(site: Site, body: Bytes) -> Answer {
+pub async fn pin(site: Site, _: NoQuery, body: Bytes) -> Answer {
     let (client, switched) = switch_plan(&site, &body).await?;
     client.tune(false).await?;
     Ok(switched)
@@ -128,19 +129,19 @@ pub async fn set(
     Ok(Json(json!({ "from": client.set_table(&name, bytes, origin, change.at.map(Position)).await? })))
 }
 
-pub async fn drain(site: Site, Path(node): Path<String>) -> Answer {
+pub async fn drain(site: Site, Path(node): Path<String>, _: NoArguments) -> Answer {
     done(site.client()?.drain(&node).await)
 }
 
-pub async fn undrain(site: Site, Path(node): Path<String>) -> Answer {
+pub async fn undrain(site: Site, Path(node): Path<String>, _: NoArguments) -> Answer {
     done(site.client()?.undrain(&node).await)
 }
 
-pub async fn forget(site: Site, Path(node): Path<String>) -> Answer {
+pub async fn forget(site: Site, Path(node): Path<String>, _: NoArguments) -> Answer {
     done(site.client()?.forget(&node).await)
 }
 
-pub async fn unsubscribe(site: Site, Path(name): Path<String>) -> Answer {
+pub async fn unsubscribe(site: Site, Path(name): Path<String>, _: NoArguments) -> Answer {
     done(site.client()?.unsubscribe(&name).await)
 }
 
@@ -191,6 +192,12 @@ impl Submission {
         {
             let name = &loaded.graph[table].name;
             return Err(Problem::invalid(format!("`{name}` comes from a file, so put that in `tables`")));
+        }
+        if self.fixed_tables == Some(true) && self.lead.is_some() {
+            return Err(Problem::invalid("fixed tables have no `lead`; give one or the other"));
+        }
+        if self.first_plan.stop_the_world {
+            return Err(Problem::invalid("`stop_the_world` is for a switch, and not for `first_plan`"));
         }
         let usual = SubmitOptions::default();
         let seconds = |given: Option<f64>, usual| match given {

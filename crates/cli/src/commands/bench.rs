@@ -20,7 +20,7 @@ use tempfile::TempDir;
 
 use crate::cluster::ClusterArgs;
 use crate::display::{explain, watching};
-use crate::program::assignment;
+use crate::program::{assignment, expect_one_value_each};
 
 #[derive(clap::Args)]
 pub struct Bench {
@@ -128,6 +128,7 @@ enum Role {
 
 impl Bench {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        expect_one_value_each(&self.changes.defines)?;
         let scenario =
             Scenario::read(&self.scenario).and_then(|it| self.changes.apply(it)).map_err(explain)?;
         let seed = self.seed.unwrap_or_else(new_seed);
@@ -211,6 +212,10 @@ impl Changes {
         cluster.hedging &= !self.no_hedging;
         cluster.forwarding = self.forwarding.unwrap_or(cluster.forwarding);
         cluster.packing &= !self.no_packing;
+        anyhow::ensure!(
+            switches.is_some() || !self.stop_the_world,
+            "--stop-the-world needs a scenario with `switches`"
+        );
         switches.iter_mut().for_each(|switches| switches.stop_the_world |= self.stop_the_world);
         define.extend(self.defines.iter().map(|(name, value)| (name.clone(), value.as_str().into())));
         scenario.validate().map(|()| scenario)

@@ -7,12 +7,16 @@ use retune_harness::Machine;
 use retune_harness::demo;
 
 use crate::display::{explain, watching};
+use crate::overwrite::{expect_extension, expect_replaceable};
 
 #[derive(clap::Args)]
 pub struct Demo {
-    /// Where to leave the picture of the pulse
-    #[arg(long, default_value = "pulse.png")]
-    picture: PathBuf,
+    /// A new file for the picture of the pulse [default: pulse.png, which every demo replaces]
+    #[arg(long, value_name = "FILE.png")]
+    picture: Option<PathBuf>,
+    /// Overwrite that file if it exists
+    #[arg(long, requires = "picture")]
+    force: bool,
     /// Picks the sky, and the nodes that suffer [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -20,13 +24,18 @@ pub struct Demo {
 
 impl Demo {
     pub fn run(self) -> Result<()> {
+        if let Some(path) = &self.picture {
+            expect_extension(path, &["png"])?;
+            expect_replaceable(path, self.force)?;
+        }
+        let picture = self.picture.unwrap_or("pulse.png".into());
         println!(
             "Four nodes turn a synthetic sky into beams. One will slow down, the plan will change, one will crash."
         );
         let seed = self.seed.unwrap_or_else(super::bench::new_seed);
         let machine = Machine { private_network: false, ..Machine::this().map_err(explain)? };
         let demo::Demo { report, pulse, true_beam } =
-            watching(|observer| demo::run(seed, &machine, &self.picture, observer))?;
+            watching(|observer| demo::run(seed, &machine, &picture, observer))?;
         let Some(pulse) = pulse else { bail!("the demo went wrong:\n{report}") };
 
         let (measures, outputs) = (&report.measures, report.outputs);
@@ -44,7 +53,7 @@ impl Demo {
         }
         println!(
             "The pulse is in beam {beam}, as it should be, at {strength:.0} sigma: see {}",
-            self.picture.display()
+            picture.display()
         );
         println!(
             "{} of {} outputs matched a run in one process, bit for bit; {} were also checked against the plain reference.",

@@ -67,7 +67,7 @@ impl Dump {
             let retriever = client.retriever().await.into_diagnostic()?;
             let name = self.input.as_ref().unwrap_or(&retriever.graph().inputs[0].name);
             let (input, whole) = find_input(retriever.graph(), name).into_diagnostic()?;
-            check_slice(whole, &self.slice.slice()).into_diagnostic()?;
+            check_slice(whole, &self.slice.slice()?).into_diagnostic()?;
             let tokens = self.tokens(&client, retriever.graph(), input)?;
             let path = self.output.clone().unwrap_or_else(|| format!("{name}-{}.dada", tokens.start).into());
             // The draft is renamed, which would replace a device instead of writing to it.
@@ -121,7 +121,7 @@ impl Dump {
         path: &Path,
         draft: &Path,
     ) -> Result<()> {
-        let (graph, slice) = (retriever.graph(), self.slice.slice());
+        let (graph, slice) = (retriever.graph(), self.slice.slice()?);
         let stream = &graph[graph.inputs[input].stream];
         let shape = stream.shape.sliced(&slice);
         let observation = (!has_extension(path, "npy")).then(|| self.observation.observation(client));

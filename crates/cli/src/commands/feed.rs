@@ -48,7 +48,7 @@ impl Feed {
         cluster.with_client(async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
-            let (slice, range) = (self.slice.slice(), self.slice.first_axis(&self.input, shape)?);
+            let (slice, range) = (self.slice.slice()?, self.slice.first_axis(&self.input, shape)?);
             let options = SourceOptions { range, ..SourceOptions::default() };
             if self.from.is_empty() && self.sky.is_none() {
                 let close = async { client.source(&self.input, options).await?.close().await };

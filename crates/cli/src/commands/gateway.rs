@@ -60,6 +60,11 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        let is_group = self.listen.is_ipv4() && self.listen.ip().is_multicast();
+        if self.interface.is_some() && !is_group {
+            let help = "to listen on one interface, give its address to --listen";
+            miette::bail!(help = help, "--interface is only for an IPv4 multicast group");
+        }
         cluster.with_client(async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let shape = find_input(&graph, &self.input).into_diagnostic()?.1;

@@ -41,7 +41,7 @@ impl Read {
         }
         let options = ConsumerOptions {
             subscription: self.subscription,
-            slice: self.slice.slice(),
+            slice: self.slice.slice()?,
             ..ConsumerOptions::default()
         };
         cluster.with_client(async |client| {

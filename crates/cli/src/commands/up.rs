@@ -46,6 +46,11 @@ impl Up {
         let lineup = Lineup::create(&self.dir, &wish).into_diagnostic()?;
         let started = lineup.up().into_diagnostic()?;
         let nodes = lineup.processes().iter().filter(|process| process.role == Role::Node).count();
+        if self.nodes.is_some_and(|wanted| usize::from(wanted) < nodes) {
+            eprintln!(
+                "note: the cluster has {nodes} nodes already, and `up` never removes one; see `retune drain`"
+            );
+        }
         if nodes == 1 {
             eprintln!("warning: input is acknowledged only when it is on two nodes, so one node takes none");
         }

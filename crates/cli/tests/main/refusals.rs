@@ -110,3 +110,35 @@ fn a_saved_plan_replaces_only_the_same_plan() {
     local.retune(&line("a.plan --layout unfused --force"));
     assert_refused(&local, &line("kestrel.toml --force"), "is the program");
 }
+
+#[test]
+fn a_flag_that_would_be_ignored_is_refused() {
+    let local = Local::laid_out(2, false);
+    let calm = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/calm.toml");
+    fs::create_dir(local.path("keys")).unwrap();
+    for file in ["keys/watch.token", "mine.png"] {
+        fs::write(local.path(file), "precious").unwrap();
+    }
+    let cases = [
+        ("check kestrel.toml -D beams=2 -D beams=4", "both 2 and 4"),
+        ("read beams --to - --slice beam=1 --slice beam=2", "twice"),
+        ("feed antennas --close --rate 1MB/s", "--from"),
+        ("gateway antennas --listen 127.0.0.1:0 --interface 127.0.0.1", "multicast"),
+        (&format!("bench {calm} --stop-the-world"), "`switches`"),
+        ("demo --picture pulse.jpg", ".png"),
+        ("demo --picture mine.png", "--force"),
+        ("init --dir keys --controllers a:1", "already exists"),
+    ];
+    cases.into_iter().for_each(|(line, words)| assert_refused(&local, line, words));
+}
+
+#[test]
+fn a_file_that_differs_in_one_byte_is_another_file() {
+    let local = running("", 400_000);
+    let mut other = bytes(&local, "in.npy");
+    other[30_000] ^= 1;
+    fs::write(local.path("other.npy"), other).unwrap();
+    local.retune("feed antennas --from in.npy");
+    local.retune("feed antennas --from other.npy");
+    assert_eq!(acknowledged(&local), 800_000);
+}

@@ -171,6 +171,11 @@ fn read(value: &Value, parameters: &Parameters) -> Result<ReadOutline, Diagnosti
         return Ok(ReadOutline { stream, span, delay: 0, initial: None, token: None });
     };
     section.allow(&["stream", "delay", "initial", "token"], "a read has no")?;
+    if let (Some(initial), None) = (section.entry("initial"), section.get("delay")) {
+        return Err(Diagnostic::new("`initial` has no effect without `delay`")
+            .at(initial.span.clone(), "")
+            .help("say how many initial tokens there are, as in `delay = 1`"));
+    }
     let stream = section.get("stream");
     let stream =
         stream.ok_or_else(|| value.expected("the name of a stream", "{ stream = \"a\", delay = 1 }"))?;

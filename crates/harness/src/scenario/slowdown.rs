@@ -66,6 +66,14 @@ impl Slowdown {
         ensure!((0.05..=1.0).contains(&self.speed), "a slowdown's `speed` must be between 0.05 and 1");
         let timed = self.shape == Curve::Constant || self.period.is_some_and(|period| period > 0.0);
         ensure!(timed, "a slowdown of any shape but \"constant\" needs a positive `period`");
+        ensure!(
+            self.shape != Curve::Constant || self.period.is_none(),
+            "a \"constant\" slowdown has no `period`"
+        );
+        ensure!(
+            self.until.is_none_or(|until| until > self.from),
+            "a slowdown's `until` must be after its `from`"
+        );
         Ok(())
     }
 }

@@ -67,6 +67,10 @@ fn mistakes_are_explained() {
         ("fault = [{ kind = 'kill', on = 'etcd0' }]", "cluster.etcd"),
         ("fault = [{ kind = 'kill', on = 'leader', during = { switch = 1, step = 'commit' } }]", "no switch"),
         ("sources = [{ count = 17 }]", "at least one antenna"),
+        ("sources = [{ count = 0 }]", "1 or more"),
+        ("sources = [{ axis = 'antena' }]", "no such axis"),
+        ("slowdown = [{ nodes = 1, shape = 'constant', speed = 0.5, period = 3 }]", "has no `period`"),
+        ("slowdown = [{ nodes = 1, shape = 'constant', speed = 0.5, from = 5, until = 3 }]", "must be after"),
         ("consumers = [{ output = 'peaks' }]", "only beams"),
     ];
     for (changes, advice) in cases {
