@@ -23,6 +23,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 ## Keeping input
 
 - [One content for ever](one-content-for-ever.md): how a restarted source is kept from contradicting what was acknowledged.
+- [Forgotten nodes](forgotten-nodes.md): why forgetting a node does not let a source write without it, and what the waiver risks.
 - [The block store](block-store.md): direct I/O from recycled buffers, with one sync for each group of blocks.
 - [A failed read frees nothing](read-errors.md): an unreadable block is kept and read again, because the fault may pass.
 - [What a byte costs on the wire](network.md): no copies, few wake-ups, and the price of encryption.

@@ -45,5 +45,5 @@ repair loop (`node/repair.rs`) covers lost copies, late cuts, restarts and drain
 ## What it costs
 
 With two nodes away at once, running sources go on, but a source that *restarts* waits until one of them
-returns, the floor outruns them, or an operator says `retune forget`. `retune status` says so. The same holds when all
+returns, the floor outruns them, or an operator says `retune forget --accept-loss` (see [forgotten nodes](forgotten-nodes.md)). `retune status` says so. The same holds when all
 nodes restart and one never returns. We think that is right: in that state nobody can know what was acknowledged.

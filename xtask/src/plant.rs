@@ -103,6 +103,27 @@ const BUGS: &[Bug] = &[
         sound: "if !agrees {",
         broken: "if !agrees && frame == u64::MAX {",
     },
+    Bug {
+        name: "stop waiting for any forgotten node",
+        breaks: "OneContent",
+        file: "controller/membership.rs",
+        sound: "let (name, member) = (roster.name(node), &roster[node]);",
+        broken: "let (name, member, accept_loss) = (roster.name(node), &roster[node], accept_loss | true);",
+    },
+    Bug {
+        name: "write again over acknowledged input that is lost",
+        breaks: "TwoCopies",
+        file: "controller/clients.rs",
+        sound: "if extent < acknowledged {",
+        broken: "if extent < acknowledged && write_offs.is_none() {",
+    },
+    Bug {
+        name: "let a node return after a source has gone on without it",
+        breaks: "OneContent",
+        file: "controller/clients.rs",
+        sound: "if write_offs.is_some() {",
+        broken: "if write_offs == Some(0) {",
+    },
 ];
 
 impl Bug {

@@ -123,9 +123,10 @@ impl Client {
         self.order(Request::Drain { node: node.into(), undo: true }).await
     }
 
-    /// Stops waiting for a node that is gone for good.
-    pub async fn forget(&self, node: &str) -> Result<()> {
-        self.order(Request::Forget { node: node.into() }).await
+    /// Drops a node that is down from the status. This is refused if the node may have the last copy of
+    /// acknowledged input, unless `accept_loss` gives that input up.
+    pub async fn forget(&self, node: &str, accept_loss: bool) -> Result<()> {
+        self.order(Request::Forget { node: node.into(), accept_loss }).await
     }
 
     /// Stops holding output for a subscription.

@@ -19,7 +19,7 @@ use crate::pull::Puller;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Reply, Request};
 use crate::route::Origin;
-use crate::uplink::Uplink;
+use crate::uplink::{News, Uplink};
 use crate::view::{RunId, SourceEntry, View};
 use crate::{Message, Time};
 
@@ -380,6 +380,13 @@ impl Client for Consumer {
             self.fail(failure);
         }
         while let Some(news) = self.up.news.pop_front() {
+            // What has not been taken yet may come from an expelled node's input, so it is asked for again.
+            if let (News::View(old), Some(reading)) = (&news, &mut self.reading)
+                && old.marks.last_expulsion != self.up.view().marks.last_expulsion
+            {
+                reading.skip_to(reading.taken);
+                self.puller.clear(&mut self.up);
+            }
             self.puller.hear(&mut self.up, &news);
         }
     }

@@ -54,9 +54,10 @@ pub enum Request {
         node: String,
         undo: bool,
     },
-    /// Stops waiting for a node that is gone for good, and with it for any block that only it had.
+    /// Drops a node that is down from the status. With `accept_loss`, restarted sources also stop waiting for it.
     Forget {
         node: String,
+        accept_loss: bool,
     },
     Status,
     Why,
@@ -67,12 +68,12 @@ pub enum Request {
         input: usize,
         range: Range<usize>,
     },
-    /// The incarnation has looked at what there is, and writes nothing before frame `from`.
+    /// The incarnation has surveyed the nodes, and asks for leave to write.
     Adopt {
         run: RunId,
         source: SourceId,
         incarnation: u32,
-        from: u64,
+        adoption: Adoption,
     },
     /// Leaves a note for the next incarnation, and perhaps ends the stream at `acknowledged`.
     Mark {
@@ -101,6 +102,17 @@ pub enum Request {
     Unsubscribe {
         name: String,
     },
+}
+
+/// What a new incarnation of a source concludes from its survey.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Adoption {
+    /// It writes nothing before this frame.
+    pub from: u64,
+    /// How many tokens it found before the first gap.
+    pub extent: u64,
+    /// The roster's version, if the survey could finish only because nodes are written off in it.
+    pub write_offs: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,6 +158,8 @@ pub enum Reply {
         source: SourceId,
         incarnation: u32,
     },
+    /// The roster has changed under a survey that relied on write-offs.
+    SurveyAgain,
     Subscribed {
         from: u64,
     },

@@ -17,7 +17,7 @@ pub mod scenario;
 mod sweep;
 mod world;
 
-pub use faults::{Fault, Return, Target};
+pub use faults::{Absence, Fault, Return, Target};
 pub use observer::{Promise, Violation};
 pub use scenario::Scenario;
 pub use sweep::{Sweep, Tally, sweep};

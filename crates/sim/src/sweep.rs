@@ -19,6 +19,12 @@ pub struct Tally {
     pub failed_reads: FailedReads,
     /// The times that `status` counted unreadable copies, and single ones with them.
     pub unreadable_in_status: u64,
+    /// Requests to forget a node that were granted, and that were refused.
+    pub forgets: u64,
+    pub forgets_refused: u64,
+    /// The times that a source went on without nodes that were written off, and that one was refused instead.
+    pub expulsions: u64,
+    pub sources_refused: u64,
     pub switches: u64,
     /// How far into a simulation the latest came.
     pub last_switch: Duration,
@@ -87,6 +93,10 @@ impl Tally {
         self.failed_reads.snapshots += other.failed_reads.snapshots;
         self.failed_reads.tables += other.failed_reads.tables;
         self.unreadable_in_status += other.unreadable_in_status;
+        self.forgets += other.forgets;
+        self.forgets_refused += other.forgets_refused;
+        self.expulsions += other.expulsions;
+        self.sources_refused += other.sources_refused;
         self.switches += other.switches;
         self.sharings += other.sharings;
         self.last_switch = self.last_switch.max(other.last_switch);

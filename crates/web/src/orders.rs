@@ -137,8 +137,20 @@ pub async fn undrain(site: Site, Path(node): Path<String>, _: NoArguments) -> An
     done(site.client()?.undrain(&node).await)
 }
 
-pub async fn forget(site: Site, Path(node): Path<String>, _: NoArguments) -> Answer {
-    done(site.client()?.forget(&node).await)
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Forgetting {
+    #[serde(default)]
+    accept_loss: bool,
+}
+
+pub async fn forget(
+    site: Site,
+    Path(node): Path<String>,
+    options: Result<Query<Forgetting>, QueryRejection>,
+) -> Answer {
+    let Query(options) = options.map_err(Problem::invalid)?;
+    done(site.client()?.forget(&node, options.accept_loss).await)
 }
 
 pub async fn unsubscribe(site: Site, Path(name): Path<String>, _: NoArguments) -> Answer {

@@ -88,7 +88,7 @@ enum Command {
     Tables(tables::Tables),
     /// Move a node's work and copies away, for maintenance
     Drain(drain::Drain),
-    /// Drop a node that is gone for good, and stop waiting for anything that only it had
+    /// Drop a node that is gone for good from the status
     Forget(forget::Forget),
     /// Stop holding output for a subscription
     Unsubscribe(unsubscribe::Unsubscribe),

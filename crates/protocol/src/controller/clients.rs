@@ -11,7 +11,7 @@ use crate::block::SourceId;
 use crate::frames::{frame_tokens, input_width};
 use crate::machine::ms;
 use crate::report::{ClientReport, ConsumerReport};
-use crate::request::Reply;
+use crate::request::{Adoption, Reply};
 use crate::view::{RunId, SourceEntry, Subscription};
 
 const CLIENT_SILENT: std::time::Duration = ms(2000);
@@ -130,8 +130,30 @@ impl Controller {
         frame_tokens(&run.graph, view.sources[source].input, newest + UNREPORTED_FRAMES).end
     }
 
-    pub(super) fn adopt(&mut self, run: RunId, source: SourceId, incarnation: u32, from: u64) -> Outcome {
+    pub(super) fn adopt(
+        &mut self,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        adoption: Adoption,
+    ) -> Outcome {
+        let Adoption { from, extent, write_offs } = adoption;
         self.source(run, source, incarnation)?;
+        // A node that was written off may have returned since, with blocks that the survey did not see.
+        if write_offs.is_some_and(|version| version != self.view().roster.changed) {
+            return Ok(Some(Reply::SurveyAgain));
+        }
+        // Outputs of these tokens may have been delivered, so they must not be given other bytes.
+        let acknowledged = self.acknowledged(self.current(Some(run))?, source);
+        if extent < acknowledged {
+            return Err(format!(
+                "{acknowledged} tokens were acknowledged, but no node in service has token {extent}, and a position \
+                 keeps its content for ever; bring back a node that has it, or `retune stop` and submit again"
+            ));
+        }
+        if write_offs.is_some() {
+            self.expel_written_off();
+        }
         let adoptions = &mut edit!(self, sources)[source].adoptions;
         // An earlier adoption from a later frame rules out nothing that this one does not.
         adoptions.retain(|&(_, earlier)| earlier < from);

@@ -13,7 +13,7 @@ use super::log::edit;
 use crate::machine::ms;
 use crate::node::beat_interval;
 use crate::report::{ClientReport, NodeReport};
-use crate::view::{Doubt, Member, Profile, State};
+use crate::view::{Doubt, Member, Profile, Standing, State};
 use crate::{Link, Time};
 
 /// Longer than nearly any pause, which hedging rides out more cheaply.
@@ -71,6 +71,9 @@ impl Controller {
             return None;
         }
         if old.as_ref().is_none_or(|old| old.boot != boot) {
+            if old.as_ref().is_some_and(|old| old.standing == Standing::Expelled) {
+                return None;
+            }
             // It may have come back with an old or empty disk, and there is no telling.
             tracing::info!(
                 node = profile.name,
@@ -79,7 +82,7 @@ impl Controller {
                 "joined"
             );
             let (since, doubt) = (self.log.next(), old.and_then(|_| self.doubt()));
-            let member = Member { profile, boot, state: State::Up, since, doubt, is_forgotten: false };
+            let member = Member { profile, boot, state: State::Up, since, doubt, standing: Standing::Member };
             let members = &mut edit!(self, roster).0;
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,
@@ -96,6 +99,9 @@ impl Controller {
     }
 
     pub(super) fn beat(&mut self, node: NodeId, report: NodeReport) {
+        if self.view().roster[node].standing == Standing::Expelled {
+            return;
+        }
         self.measure_node(node, &report);
         let (now, is_down) = (self.now, !self.view().roster.is_alive(node));
         // Where beats are rare, much of the usual time would have passed before the next was even due.
@@ -107,7 +113,7 @@ impl Controller {
             let since = self.log.next();
             let member = &mut edit!(self, roster)[node];
             tracing::info!(node = member.profile.name, "marked up");
-            (member.state, member.since, member.is_forgotten) = (State::Up, since, false);
+            (member.state, member.since, member.standing) = (State::Up, since, Standing::Member);
         }
     }
 
@@ -237,6 +243,46 @@ impl Controller {
             .collect();
         for node in cleared {
             edit!(self, roster)[node].doubt = None;
+        }
+    }
+
+    pub(super) fn forget(&mut self, node: NodeId, accept_loss: bool) -> Result<(), String> {
+        let roster = &self.view().roster;
+        let (name, member) = (roster.name(node), &roster[node]);
+        if roster.is_alive(node) {
+            return Err(format!("{name} is not down; to take it out of service, drain it"));
+        }
+        let is_needed = member.is_awaited() && member.standing < Standing::WrittenOff;
+        if let Some(other) = roster.in_doubt().find(|&other| other != node && is_needed && !accept_loss) {
+            return Err(format!(
+                "{name} may have the last copy of acknowledged input, since {} also went down or restarted; \
+                 bring it back with its disk, or give that input up with --accept-loss",
+                roster.name(other)
+            ));
+        }
+        let asked = if accept_loss && is_needed { Standing::WrittenOff } else { Standing::Forgotten };
+        let standing = asked.max(member.standing);
+        edit!(self, roster)[node].standing = standing;
+        Ok(())
+    }
+
+    /// A source is about to write without having heard from the nodes that are written off.
+    pub(super) fn expel_written_off(&mut self) {
+        let is_passed_over = |it: &&mut Member| it.is_awaited() && it.standing == Standing::WrittenOff;
+        for member in edit!(self, roster).0.iter_mut().filter(is_passed_over) {
+            tracing::warn!(node = member.profile.name, "expelled for the rest of the run");
+            member.standing = Standing::Expelled;
+        }
+        edit!(self, marks).last_expulsion = self.log.next();
+    }
+
+    /// Doubts and write-offs concern the blocks of one run, and end with it.
+    pub(super) fn reset_roster(&mut self) {
+        let roster = &self.view().roster;
+        if roster.in_doubt().next().is_some() || roster.has_write_offs() {
+            for member in &mut edit!(self, roster).0 {
+                (member.doubt, member.standing) = (None, member.standing.min(Standing::Forgotten));
+            }
         }
     }
 

@@ -64,18 +64,15 @@ impl Controller {
                 }
                 DONE
             }
-            Request::Forget { node: name } => {
-                let node = self.node_named(&name)?;
-                if self.view().roster.is_alive(node) {
-                    return Err(format!("{name} is not down; to take it out of service, drain it"));
-                }
-                edit!(self, roster)[node].is_forgotten = true;
-                DONE
+            Request::Forget { node, accept_loss } => {
+                self.forget(self.node_named(&node)?, accept_loss).and(DONE)
             }
             Request::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
             Request::Why => return Ok(Some(Reply::Why(self.why()))),
             Request::Open { run, input, range } => self.open(run, input, range),
-            Request::Adopt { run, source, incarnation, from } => self.adopt(run, source, incarnation, from),
+            Request::Adopt { run, source, incarnation, adoption } => {
+                self.adopt(run, source, incarnation, adoption)
+            }
             Request::Mark { run, source, incarnation, acknowledged, note, end } => {
                 self.mark(pending.id, run, (source, incarnation), acknowledged, note, end)
             }
@@ -216,9 +213,7 @@ impl Controller {
         edit!(self, sources).clear();
         edit!(self, tables).clear();
         edit!(self, subscriptions).clear();
-        if self.view().roster.0.iter().any(|member| member.doubt.is_some()) {
-            edit!(self, roster).0.iter_mut().for_each(|member| member.doubt = None);
-        }
+        self.reset_roster();
         (self.flow, self.switching, self.tuner, self.decisions) = Default::default();
         self.log.draft.refresh();
         DONE

@@ -9,7 +9,7 @@ use crate::frames::position_bytes;
 use crate::outlook::Running;
 use crate::report::ClientReport;
 use crate::status::{NodeStatus, PlanStatus, RunStatus, SourceStatus, Status, SubscriptionStatus};
-use crate::view::{Member, State};
+use crate::view::{Member, Standing, State};
 
 impl Controller {
     /// People act on it, so it speaks of what is committed. The draft may never be, and to wait and see would leave
@@ -29,9 +29,9 @@ impl Controller {
         let shares: BTreeMap<NodeId, f64> =
             shares.iter().map(|&(node, share)| (node, f64::from(share) / total)).collect();
         let nodes =
-            view.roster.iter().filter(|(_, member)| !member.is_forgotten).map(|(node, member)| {
-                self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0))
-            });
+            view.roster.iter().filter(|(_, member)| member.standing == Standing::Member).map(
+                |(node, member)| self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0)),
+            );
         let nodes: Vec<NodeStatus> = nodes.collect();
         let figures = run.map(|run| self.run_status(run));
         let state = match run {

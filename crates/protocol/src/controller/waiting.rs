@@ -11,7 +11,7 @@ use crate::machine::ms;
 use crate::outlook::Running;
 use crate::report::{ConsumerReport, Waiting};
 use crate::status::RunStatus;
-use crate::view::Subscription;
+use crate::view::{Standing, Subscription};
 
 /// Output is late once its input has been there for this long.
 const LATE: Duration = ms(1500);
@@ -60,9 +60,9 @@ impl Controller {
         if rest == 0 { listed } else { format!("{listed} and {rest} more") }
     }
 
-    /// The nodes that are down and may have taken a block's last copy with them.
-    fn away(&self) -> String {
-        let away = self.view().roster.iter().filter(|(_, it)| it.is_awaited());
+    /// The nodes that are down and may have taken a block's last copy with them, unless given up beyond `standing`.
+    fn away(&self, standing: Standing) -> String {
+        let away = self.view().roster.iter().filter(|(_, it)| it.is_awaited() && it.standing <= standing);
         self.names(away.map(|(node, _)| node))
     }
 
@@ -89,12 +89,12 @@ impl Controller {
             .sources
             .iter()
             .any(|source| source.adoptions.last().is_some_and(|last| last.0 != source.incarnation));
-        if let away = self.away()
+        if let away = self.away(Standing::Forgotten)
             && is_surveying
             && !away.is_empty()
         {
             let why = "which may hold input that a restarted source must not contradict";
-            lines.push(format!("{away}, {why} (or `retune forget`)"));
+            lines.push(format!("{away}, {why} (or `retune forget --accept-loss`)"));
         }
         let has_unreadable = |&node: &NodeId| self.report(node).is_some_and(|it| it.unreadable_copies > 0);
         if let names = self.names(view.roster.alive().filter(has_unreadable))
@@ -168,7 +168,7 @@ impl Controller {
         let mut waits: Vec<&Waiting> = by_nodes.chain(by_consumers).filter(|it| due(it) > LATE).collect();
         waits.sort_by_key(|waiting| (waiting.position, &waiting.what));
         waits.dedup_by_key(|waiting| &waiting.what);
-        let away = self.away();
+        let away = self.away(Standing::WrittenOff);
         let elsewhere = if away.is_empty() { away } else { format!("; it may be only on {away} (down)") };
         let lines = waits.into_iter().take(MOST_MENTIONED).map(|waiting| {
             let Waiting { position, what, on, .. } = waiting;

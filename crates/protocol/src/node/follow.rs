@@ -2,7 +2,7 @@
 
 use super::{Effect, Node};
 use crate::uplink::News;
-use crate::view::View;
+use crate::view::{Standing, View};
 
 impl Node {
     pub(super) fn digest(&mut self) {
@@ -22,15 +22,21 @@ impl Node {
 
     fn follow(&mut self, old: &View) {
         let view = self.up.view().clone();
+        if view.marks.last_expulsion != old.marks.last_expulsion {
+            self.warn_if_expelled();
+        }
         let has_joined = self.up.me.is_none() && self.join();
         if self.up.me.is_none() {
             return;
         }
         let is_new_run = view.run_id() != old.run_id() || has_joined;
-        if is_new_run {
+        let is_work_void = is_new_run || view.marks.last_expulsion != old.marks.last_expulsion;
+        if is_work_void {
             self.work.clear(&mut self.up);
-            self.fences.clear();
-            (self.results, self.snapshots, self.repair) = Default::default();
+            (self.results, self.snapshots) = Default::default();
+        }
+        if is_new_run {
+            (self.fences, self.repair) = Default::default();
         }
         self.trim(is_new_run);
         if is_new_run
@@ -52,11 +58,21 @@ impl Node {
         let are_bounds_new =
             view.plans.changed != old.plans.changed || view.sources.changed != old.sources.changed;
         let mut orphans = self.work.revise(&mut self.up, are_bounds_new);
-        if is_new_run {
+        if is_work_void {
             orphans.extend(self.demand.wants.keys());
         }
         self.reconsider(orphans);
         self.snapshots.pull(&mut self.up, &mut self.work.puller, &self.holdings);
+    }
+
+    fn warn_if_expelled(&self) {
+        let roster = &self.up.view().roster;
+        if roster.find(&self.profile.name).is_some_and(|me| roster[me].standing == Standing::Expelled) {
+            tracing::warn!(
+                "this node was forgotten with --accept-loss and a source went on without it, so it stays out until \
+                 the run ends; to use the machine sooner, start it under a new name with an empty folder"
+            );
+        }
     }
 
     /// Opens the links that a proposed plan will need most, while the old plan still runs.

@@ -7,14 +7,16 @@ use retune_graph::Position;
 use super::Node;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::frames::{frame_tokens, source_token_bytes};
-use crate::view::RunId;
+use crate::view::{RunId, Standing};
 use crate::{Link, Message};
 
 impl Node {
-    /// `None` until the controller has let this process in.
+    /// `None` until the controller has let this process in, and while it is expelled.
     pub(super) fn receipt(&self) -> Option<Receipt> {
         let (node, roster) = (self.up.me?, &self.up.view().roster);
-        let member = roster.get(node).filter(|member| member.boot == self.boot)?;
+        let member = roster
+            .get(node)
+            .filter(|member| member.boot == self.boot && member.standing != Standing::Expelled)?;
         Some(Receipt { holder: Holder { node, since: member.since }, roster: roster.changed })
     }
 
@@ -56,9 +58,15 @@ impl Node {
         }
         // An old incarnation's block must not gain a second copy behind the back of the new one's survey.
         let fence = entry.incarnation.max(self.fences.get(&source).copied().unwrap_or(0));
-        let is_final =
-            settled == label.len || (fence == entry.incarnation && entry.stands(label.incarnation, frame));
-        if label.incarnation < fence && !is_final { Err(Refusal::Fenced) } else { Ok(()) }
+        // A survey finds every settled block, unless it passes over nodes that are written off. Even then no
+        // source may begin before `ingested`.
+        let is_ingested = || {
+            tokens.end <= run.graph.input_before(entry.input, self.up.view().marks.ingested)
+                && !entry.is_taken_over(label.incarnation, frame)
+        };
+        let is_found = || settled == label.len && (!self.up.view().roster.has_write_offs() || is_ingested());
+        let stands = || fence == entry.incarnation && entry.stands(label.incarnation, frame);
+        if label.incarnation < fence && !is_found() && !stands() { Err(Refusal::Fenced) } else { Ok(()) }
     }
 
     /// Returns whether the block was taken.

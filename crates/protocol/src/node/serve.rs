@@ -45,10 +45,15 @@ impl Node {
 
     fn consider(&mut self, asker: Asker) {
         let want = &self.demand.wants[&asker];
-        if want.routing > self.up.view().version() || self.up.me.is_none() {
+        if want.routing > self.up.view().version() || self.receipt().is_none() {
             self.up.need_view(asker.0, want.routing);
             self.demand.parked.insert(asker);
             return;
+        }
+        // The asker may hold values of input that has been replaced, and must not mix them with ours.
+        if want.routing < self.up.view().marks.last_expulsion {
+            self.up.send(asker.0, Message::Pong { version: self.up.view().version() });
+            return self.cancel(asker);
         }
         if matches!(want.via, Via::Job(job) if self.is_far_off(job)) {
             self.demand.parked.insert(asker);

@@ -1,11 +1,11 @@
 //! How an incarnation comes to write: it gets a number, surveys what earlier ones left, and adopts that.
 
 use super::Source;
-use super::survey::Survey;
+use super::survey::{Conclusion, Survey};
 use super::writer::{Identity, Writer};
 use crate::failure::{Failure, find_endpoint, granted};
 use crate::frames::{input_width, source_token_bytes};
-use crate::request::{Reply, Request};
+use crate::request::{Adoption, Reply, Request};
 use crate::view::RunId;
 
 /// The numbers are those of requests to the controller.
@@ -30,8 +30,9 @@ impl Source {
         }
         self.survey()?;
         if let Phase::Adopting(request, _) = self.phase
-            && granted(&mut self.up, request)?.is_some()
+            && let Some(reply) = granted(&mut self.up, request)?
             && let Phase::Adopting(_, writer) = std::mem::replace(&mut self.phase, Phase::Opening(None))
+            && !matches!(reply, Reply::SurveyAgain)
         {
             self.phase = Phase::Writing(writer);
         }
@@ -60,9 +61,10 @@ impl Source {
             if is_first { Some(Default::default()) } else { survey.advance(up, run, source, incarnation) };
         // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
         let is_current = up.view().marks.first_frame >= survey.first_frame;
-        let Some(found) = found.filter(|_| is_current) else { return Ok(()) };
-        let (writer, from) = Writer::new(id.clone(), found, up.view())?;
-        let request = up.request(Request::Adopt { run, source, incarnation, from });
+        let Some(Conclusion { findings, write_offs }) = found.filter(|_| is_current) else { return Ok(()) };
+        let (writer, from) = Writer::new(id.clone(), findings, up.view())?;
+        let adoption = Adoption { from, extent: writer.extent, write_offs };
+        let request = up.request(Request::Adopt { run, source, incarnation, adoption });
         self.phase = Phase::Adopting(request, Box::new(writer));
         Ok(())
     }

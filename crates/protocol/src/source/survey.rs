@@ -1,7 +1,8 @@
 //! How a restarted source learns what its earlier incarnations left, so that it never contradicts them.
 //!
 //! Any two nodes can acknowledge a block, so all nodes but one must answer. A node that is in doubt may have
-//! lost its disk, so it counts as that one, unless every node has answered.
+//! lost its disk, so it counts as that one, unless every node has answered. Only the operator can waive this, by
+//! writing nodes off. The survey then says that it relied on that, and the controller expels them.
 //!
 //! A damaged block that no other node knows of was never acknowledged. Its bytes are gone, so it is passed over.
 
@@ -13,7 +14,7 @@ use retune_compiler::NodeId;
 use crate::block::{Item, Key, Label, Receipt, SourceId};
 use crate::machine::ms;
 use crate::uplink::Uplink;
-use crate::view::{RunId, State};
+use crate::view::{RunId, Standing, State};
 use crate::{Link, Message, Time};
 
 const ASK_AGAIN: Duration = ms(500);
@@ -44,6 +45,14 @@ pub(super) struct Finding {
     pub copies: usize,
 }
 
+#[derive(Default)]
+pub(super) struct Conclusion {
+    /// By frame.
+    pub findings: BTreeMap<u64, Finding>,
+    /// The roster's version, if too few nodes answered and the others are written off in it.
+    pub write_offs: Option<u64>,
+}
+
 impl Survey {
     /// `items` are those that are synced, being written and damaged.
     pub fn answer(&mut self, node: NodeId, receipt: Receipt, items: [Vec<Item>; 3], first_frame: u64) {
@@ -53,14 +62,14 @@ impl Survey {
         self.answers.insert(node, (receipt, items.collect()));
     }
 
-    /// Asks whoever has not answered, and returns the findings by frame once enough have.
+    /// Asks whoever has not answered, and concludes once enough have.
     pub fn advance(
         &mut self,
         up: &mut Uplink,
         run: RunId,
         source: SourceId,
         incarnation: u32,
-    ) -> Option<BTreeMap<u64, Finding>> {
+    ) -> Option<Conclusion> {
         let roster = up.view().roster.clone();
         // Repair may move a block to a node that has answered, from one that then loses it and answers too.
         // Any such loss shows in the roster, so only answers under the newest roster count.
@@ -91,12 +100,15 @@ impl Survey {
         }
         // A node that is only slow is waited for, or blocks that it shares might look single and be written again.
         let are_absent = missing.iter().all(|&node| !roster.is_alive(node) || up.peers.is_silent(node));
-        let doubted =
-            roster.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node).collect();
-        let can_spare = are_absent && missing.union(&doubted).count() == 1;
+        let can_spare = are_absent && missing.union(&roster.in_doubt().collect()).count() == 1;
+        let are_written_off = missing.iter().all(|&node| roster[node].standing == Standing::WrittenOff);
+        let lone = (can_spare || are_written_off).then(|| self.lone_damaged())?;
         // The absent node could have the other copy of a damaged block.
-        let lone = (missing.is_empty() || can_spare).then(|| self.lone_damaged())?;
-        (missing.is_empty() || lone.is_empty()).then(|| self.findings(&lone))
+        let is_complete = missing.is_empty() || (can_spare && lone.is_empty());
+        (is_complete || are_written_off).then(|| Conclusion {
+            findings: self.findings(&lone),
+            write_offs: (!is_complete).then_some(roster.changed),
+        })
     }
 
     /// The damaged blocks of which nothing shows that they were ever on two nodes.

@@ -38,8 +38,21 @@ pub struct Member {
     /// The version in which it last came up.
     pub since: u64,
     pub doubt: Option<Doubt>,
-    /// The operator says that it will never be back. It is not waited for, but the partners of its blocks must be.
-    pub is_forgotten: bool,
+    pub standing: Standing,
+}
+
+/// How far a node that is down has been given up. Each step includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    Member,
+    /// The operator does not expect it back, so `status` leaves it out. No guarantee relies on that.
+    Forgotten,
+    /// The operator accepts the loss of whatever only it holds, so a survey may go on without it.
+    /// Until one has, the node may still return with its blocks.
+    WrittenOff,
+    /// A source has gone on without it, and may have written other bytes for positions that it holds.
+    /// Nothing that it has or has computed can be trusted, so it stays down until the run ends.
+    Expelled,
 }
 
 /// A node went down or restarted, so it may have had blocks that it will never show again.
@@ -54,7 +67,7 @@ pub struct Doubt {
 impl Member {
     /// Whether it is down, and may yet come back with blocks that nobody else has.
     pub fn is_awaited(&self) -> bool {
-        self.state == State::Down && self.doubt.is_some() && !self.is_forgotten
+        self.state == State::Down && self.doubt.is_some() && self.standing < Standing::Expelled
     }
 }
 
@@ -104,6 +117,15 @@ impl Roster {
 
     pub fn alive(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.iter().filter(|(_, member)| member.state != State::Down).map(|(node, _)| node)
+    }
+
+    pub fn in_doubt(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node)
+    }
+
+    /// Whether a survey may have passed over some node's blocks.
+    pub fn has_write_offs(&self) -> bool {
+        self.0.iter().any(|member| member.standing >= Standing::WrittenOff)
     }
 
     /// Whether this holder's word still stands.

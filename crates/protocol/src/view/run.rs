@@ -185,6 +185,9 @@ pub struct Marks {
     /// Who is to store which snapshot next.
     pub saving: Option<(Position, Vec<NodeId>)>,
     pub fault: Option<Fault>,
+    /// The version in which nodes were last expelled, or zero. Values that were computed or asked for under an
+    /// older view may come from input that has been replaced since, so everybody discards them.
+    pub last_expulsion: u64,
 }
 
 impl Marks {

@@ -100,9 +100,10 @@ impl World {
         let are_two_in_doubt = status.nodes.iter().filter(|node| node.catching_up).count() > 1;
         if is_asked && (are_two_in_doubt || self.has_input_with_no_sound_copy()) {
             for node in self.mischief.gone.clone() {
-                self.send_operator(Duration::ZERO, Errand::Forget(node));
+                self.send_operator(Duration::ZERO, Errand::Forget { node, accept_loss: true });
             }
         }
+        self.forget_absent(&status);
         self.observer.status = status;
     }
 

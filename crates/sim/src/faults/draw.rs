@@ -2,7 +2,7 @@
 
 use retune_protocol::node::ReadError;
 
-use super::{Fault, Return, Target};
+use super::{Absence, Fault, Return, Target};
 use crate::Scenario;
 use crate::chance::{Chance, ms};
 use crate::scenario::{Step, When};
@@ -52,6 +52,20 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
         let error = apart.pick(&[ReadError::Io, ReadError::Checksum]);
         let failing = Fault::FailingReads { node, error, duration: apart.millis(200..8000) };
         faults.push((apart.pick(&faults).0, failing));
+    }
+    let apart = &mut Chance::new(scenario.seed, 21);
+    if apart.odds(0.08) {
+        let absence = apart.pick(&[
+            Absence::Paused,
+            Absence::CutOff,
+            Absence::Crashed(Return::Intact),
+            Absence::Crashed(Return::Stale),
+        ]);
+        let (when, count, duration) =
+            (apart.pick(&faults).0, apart.within(1..=2), apart.millis(4000..10_000));
+        faults.push((when, Fault::ForgetHolders { count, absence, accept_loss: false, duration }));
+        faults
+            .push((when, Fault::RestartSource { feed: apart.within(0..2), contradicts: true, zombie: None }));
     }
     faults
 }

@@ -2,6 +2,7 @@
 
 mod destroy;
 mod draw;
+mod forget;
 mod garble;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use retune_protocol::block::Label;
 use retune_protocol::node::ReadError;
 
 pub use self::draw::draw;
+pub use self::forget::Absence;
 use crate::chance::ms;
 use crate::observer::Promise;
 use crate::process::{Errand, Habit, Input, Pid, Seat};
@@ -99,6 +101,13 @@ pub enum Fault {
         contradicts: bool,
         zombie: Option<Duration>,
     },
+    /// Holders of the newest block go away, and the operator tries to forget them before they return.
+    ForgetHolders {
+        count: usize,
+        absence: Absence,
+        accept_loss: bool,
+        duration: Duration,
+    },
     StopReading(usize, Duration),
     /// Once it is drained its disk is emptied.
     Drain(usize, Duration),
@@ -118,6 +127,8 @@ pub struct Mischief {
     /// Nodes that never come back, and those that are being drained, with until when.
     gone: BTreeSet<usize>,
     draining: BTreeMap<usize, Time>,
+    /// Nodes that the operator is to forget: whether it accepts the loss of their blocks, and when they return.
+    forgetting: BTreeMap<usize, (bool, Time)>,
     /// By how much each node is slowed, and until when.
     slow: BTreeMap<usize, (u32, Time)>,
     trusting: Option<usize>,
@@ -321,6 +332,9 @@ impl World {
                     feed,
                     habit: if contradicts { Habit::Contradicts } else { Habit::Repeats },
                 });
+            }
+            Fault::ForgetHolders { count, absence, accept_loss, duration } => {
+                self.forget_holders(count, absence, accept_loss, duration)?
             }
             Fault::StopReading(reading, duration) => {
                 self.lasts(duration);

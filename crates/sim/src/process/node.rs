@@ -125,7 +125,9 @@ impl NodeShell {
         let is_ours = plan.nodes(task.id).is_none_or(|nodes| nodes.first().copied() == me);
         world.tally.stood_in += u64::from(plan.is_sequential(task.id.piece) && !is_ours);
         let given = opened(&work);
-        world.observer.computed_from(work.run, &given);
+        if !world.is_given_up(self.index) {
+            world.observer.computed_from(work.run, &given);
+        }
         let packed = work.given.iter().zip(&given).filter(|(parcel, _)| parcel.is_packed());
         let _unpacked = packed.map(|(_, part)| self.memory.lend(&part.bytes)).collect();
         let alike = self.running.values().filter(|other| other.work.overtakes == work.overtakes).count();

@@ -24,7 +24,7 @@ pub enum Errand {
     StageTable { run: usize, table: usize, version: TableVersion },
     SetTable { run: usize, table: usize, version: TableVersion },
     Drain { node: usize, undo: bool },
-    Forget(usize),
+    Forget { node: usize, accept_loss: bool },
     Status,
 }
 
@@ -157,7 +157,9 @@ impl OperatorShell {
                 Request::SetTable { run: record.id, update: self.updates, at }
             }
             Errand::Drain { node, undo } => Request::Drain { node: format!("n{node}"), undo: *undo },
-            Errand::Forget(node) => Request::Forget { node: format!("n{node}") },
+            &Errand::Forget { node, accept_loss } => {
+                Request::Forget { node: format!("n{node}"), accept_loss }
+            }
             Errand::Status => Request::Status,
         };
         self.errands.insert(self.operator.request(request), errand);
@@ -189,8 +191,10 @@ impl OperatorShell {
                 world.heard_status(*status);
                 turn.later(ms(400), Input::Errand(Errand::Status));
             }
+            (Errand::Forget { .. }, Ok(_)) => world.tally.forgets += 1,
+            (Errand::Forget { .. }, Err(_)) => world.tally.forgets_refused += 1,
             // These may be overtaken or come too late, and are then refused.
-            (Errand::Switch(_) | Errand::SetTable { .. } | Errand::Drain { .. } | Errand::Forget(_), _) => {}
+            (Errand::Switch(_) | Errand::SetTable { .. } | Errand::Drain { .. }, _) => {}
             (errand, reply) => world.observer.violate(Promise::Progress, format!("{errand:?} got {reply:?}")),
         }
     }

@@ -95,6 +95,10 @@ impl SourceShell {
     /// Returns whether another incarnation should take over.
     fn judge(&self, turn: &mut Turn, failure: &Failure) -> bool {
         turn.trace(format_args!("fails: {failure}"));
+        let is_input_lost =
+            matches!(failure, Failure::Refused(why) if why.contains("no node in service has"));
+        turn.world.tally.sources_refused += u64::from(is_input_lost);
+        let has_accepted_loss = turn.world.has_accepted_loss();
         let (observer, has_changed_leader) = (&mut turn.world.observer, turn.world.control.elections > 1);
         let (is_stopped, feed) =
             (observer.runs[self.run].is_stopped, &observer.runs[self.run].feeds[self.feed]);
@@ -111,7 +115,7 @@ impl SourceShell {
                 record.is_cut_short(self.feed, end) && (has_told || passed >= end)
             }
             Failure::NoRun => has_changed_leader,
-            _ => false,
+            _ => is_input_lost && has_accepted_loss,
         };
         if !is_fair && !is_stopped {
             observer.violate(Promise::Progress, format!("source {} failed: {failure}", self.feed));

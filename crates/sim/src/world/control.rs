@@ -108,6 +108,7 @@ impl World {
         records.entries.extend(commit.entries);
         self.tally.sharings += u64::from(new.placements.changed > 0 && new.plans.changed == 0);
         let view = &mut records.view;
+        self.tally.expulsions += u64::from(new.marks.last_expulsion == commit.version);
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
         }

@@ -1,6 +1,7 @@
 //! The promises, under drawn faults and under scripted ones.
 
 mod drawn;
+mod forgotten;
 mod peers;
 mod scripted;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use retune_compiler::{Bounds, Circuit, Compiled, Layout, Machines, NodeId, TaskId, best_where, seat};
 use retune_graph::Graph;
-use retune_protocol::view::{Member, Placement, Placements, Profile, Roster, State};
+use retune_protocol::view::{Member, Placement, Placements, Profile, Roster, Standing, State};
 use retune_sim::Scenario;
 
 use crate::holds;
@@ -28,7 +28,7 @@ fn roster() -> Roster {
         state: State::Up,
         since: 0,
         doubt: None,
-        is_forgotten: false,
+        standing: Standing::Member,
     };
     Roster((0..NODES).map(member).collect())
 }
