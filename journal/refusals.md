@@ -33,8 +33,9 @@ The source's note, which the controller keeps, lists digests of the files. It ha
 a script that is run again begins with the first. A digest covers all of a file up to 64 MiB. Of a longer one it covers the length and 257
 stretches, so that a feed starts at once, and two files that differ only between those are taken for one. That gives a needless refusal, which `--again` overrides.
 
+Any other source that sends first marks an interrupted file as finished. The file is then refused, where it once resumed too far on.
+
 ## Left as it is
 
 - Python's `feed` and `send` append whatever array they are given, because sending equal blocks is ordinary there.
-- They do not touch the note. If one appends between an interrupted `feed --from` and its repetition, the file resumes too far on.
 - `-D` may set a parameter that no stage uses, because headers and people read some of them.

@@ -1,9 +1,13 @@
 """No argument is accepted and then ignored, and no call destroys a file unasked."""
 
+import subprocess
+import time
+
 import numpy as np
 import pytest
 
 import retune
+from retune.cluster import COMMAND
 from retune.language import Read, State, Write, i64, stage
 
 START = [100, 200]
@@ -75,3 +79,20 @@ def test_save_writes_nothing_if_a_file_holds_something_else(tmp_path):
     counting().save(path, overwrite=True)
     counting().save(path)
     assert list(retune.Program.load(path).outputs) == ["y"]
+
+
+def test_an_interrupted_file_does_not_resume_after_other_tokens(tmp_path):
+    np.save(tmp_path / "x.npy", np.ones((1_000_000, 6), np.int64))
+    with retune.LocalCluster(2) as cluster:
+        cluster.submit(counting())
+        feed = [*COMMAND, "-c", cluster.file, "feed", "x", "--from", tmp_path / "x.npy"]
+        with subprocess.Popen([*feed, "--rate", "1MB/s"]) as first:
+            while not any(source["acknowledged"] for source in cluster.status()["run"]["sources"]):
+                assert first.poll() is None
+                time.sleep(0.05)
+            first.kill()
+        with cluster.source("x") as source:
+            assert 0 < source.position < 1_000_000, "the feed was not interrupted"
+            source.send(np.zeros((10, 6), np.int64))
+        second = subprocess.run(feed, capture_output=True, text=True)
+        assert second.returncode and "--again" in second.stderr

@@ -10,6 +10,7 @@ use retune_shell::build;
 use tokio::task::spawn_blocking;
 
 use crate::driver::Driver;
+use crate::feed::FeedLog;
 use crate::{Client, Error, Result, find_input};
 
 /// Frames of this size are packed on another thread, so that the one before can be sent meanwhile.
@@ -121,7 +122,16 @@ impl Source {
 
     /// Returns once there was room for all these tokens. Nothing leaves until its frame is full or flushed.
     /// If this is cancelled, [`Source::position`] says how far it got.
-    pub async fn send(&mut self, mut tokens: Bytes) -> Result<()> {
+    pub async fn send(&mut self, tokens: Bytes) -> Result<()> {
+        // An interrupted feed of a file would take these tokens for its own, and resume too far on.
+        let log = FeedLog::parse(&self.note);
+        if log.has_unfinished() && !tokens.is_empty() {
+            self.mark(&log.finished().to_string()).await?;
+        }
+        self.send_keeping_note(tokens).await
+    }
+
+    pub(crate) async fn send_keeping_note(&mut self, mut tokens: Bytes) -> Result<()> {
         let token_bytes = self.shape.bytes();
         if !tokens.len().is_multiple_of(token_bytes) {
             let (bytes, shape) = (tokens.len(), &self.shape);

@@ -6,7 +6,7 @@ use std::fmt;
 const MAX_FILES: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct FeedLog {
+pub(crate) struct FeedLog {
     /// The digests of the files that were begun, oldest first.
     files: Vec<String>,
     /// If the feed of the newest file has not finished, the token of the stream at which that file begins.
@@ -23,6 +23,10 @@ impl FeedLog {
 
     pub fn contains(&self, digest: &str) -> bool {
         self.files.iter().any(|file| file == digest)
+    }
+
+    pub fn has_unfinished(&self) -> bool {
+        self.unfinished.is_some()
     }
 
     /// Where this file begins, if it is the one whose feed has not finished.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
-use self::log::FeedLog;
+pub(crate) use self::log::FeedLog;
 use crate::{Error, Result, Samples, Source};
 
 /// Where in the stream a feed puts its samples.
@@ -91,7 +91,7 @@ impl Feed {
                 sleep_until(due).await;
             }
             sent(bytes.len() as u64);
-            self.source.send(bytes).await?;
+            self.source.send_keeping_note(bytes).await?;
         }
         // A closing feed keeps its note, so that running it again adds nothing.
         match self.log_due {
