@@ -36,6 +36,19 @@ It thrashed a second time, where we had thought changes free. Under a plan whose
 machines they flipped between 1% and 14% four times a second, for forecast gains of 0 to 17%, and each change has every standing request routed again. A change must now promise a gain to be made at once.
 In the drift model, over 14 seeds, mean p99 delay went from 1.36 to 1.38 s on the main job, from 1.58 to 1.39 s on the search chain, and from 1.78 to 1.83 s with slow arithmetic, where 10 seeds held in place of 13.
 
+It thrashed a third time, on processors without AVX-512. A node whose task would take over 0.6 s had its latest speed squared, which
+doubles the noise, and with slower kernels that is half of the nodes. Only a test on such a machine showed it. The tests now pin the kernels'
+costs (`KernelCosts::pin`), and replay the traces with those of every instruction set, whatever the processor has.
+
+| the penalty goes by | changes of shares on the crowded trace: AVX-512, AVX2, portable | drift model at 0.8 and 0.95 GB/s: mean p99 | repeated work |
+|---|--:|--:|--:|
+| the latest speed | 41, 80, 96 | 1.77 s, 1.92 s | 2.4%, 2.3% |
+| the expected speed | 43, 53, 60 | not run | |
+| **the dependable speed** | 41, 46, 43 | 1.60 s, 1.93 s | 2.3%, 2.1% |
+| nothing: no penalty | 41, 40, 41 | 1.60 s, 1.96 s | 3.2%, 3.0% |
+
+The model ran `scenarios/main.toml --kernels 3.6 --seeds 8`. With AVX-512's costs, at 2.6 GB/s, its figures did not change.
+
 ## Links and disks
 
 A node with a bad link looks idle and fast, and a link that nobody fills shows no limit. What we tried, on 12 nodes with every link

@@ -17,7 +17,7 @@ pub use beamform::beamform;
 pub use channelize::channelize;
 pub use correct::correct;
 pub use detect::detect;
-pub use kernels::Variant;
+pub use kernels::{KernelCosts, Variant};
 pub use peak::peak;
 
 /// A real part and an imaginary part, as they lie in a token.

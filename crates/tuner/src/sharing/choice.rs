@@ -22,8 +22,10 @@ fn in_time(at: &Situation, model: &Model) -> Machines {
     let seconds = pieces
         .filter_map(|(index, piece)| Some(model.norms.pieces.get(&(at.epoch, index))? * piece.span as f64));
     let least = (seconds.fold(0.0, f64::max) / LONGEST_TASK_SECONDS).min(model.norms.speed.unwrap_or(1.0));
-    for node in machines.nodes.iter_mut().filter(|node| node.speed < least) {
-        node.speed *= node.speed / least;
+    // The penalty goes by the dependable speed. Going by the latest would square that, and so double its noise.
+    let dependable = model.machines(&at.machines, Purpose::Plan);
+    for (node, dependable) in machines.nodes.iter_mut().zip(&dependable.nodes) {
+        node.speed *= (dependable.speed / least).min(1.0);
     }
     machines
 }

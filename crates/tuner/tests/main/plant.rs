@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use retune_compiler::{Crew, Layout, Machine, Machines, NodeId, Piece, Proposal, Style, predict};
 use retune_graph::{Graph, StageId};
+use retune_stages::chain::KernelCosts;
 use retune_tuner::{Action, Decision, PieceUsage, PutUsage, Situation, Tuner, Usage};
 
 const STEP: f64 = 0.25;
@@ -65,9 +66,15 @@ pub struct Plant {
     delivered: f64,
 }
 
+/// With the costs of the fastest kernels, whichever this processor has. The cases choose their links and disks
+/// to be scarce beside those.
 pub fn program(name: &str) -> Arc<Graph> {
+    program_with(name, KernelCosts::all()[0].1)
+}
+
+pub fn program_with(name: &str, costs: KernelCosts) -> Arc<Graph> {
     let path = format!("{}/../../programs/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    Arc::new(retune_stages::load(&path, []).unwrap().graph)
+    Arc::new(costs.pin(retune_stages::load(&path, []).unwrap().graph))
 }
 
 impl Plant {

@@ -13,6 +13,7 @@ mod by_bytes;
 mod by_halves;
 #[cfg(target_arch = "x86_64")]
 mod by_pairs;
+mod costs;
 mod factor;
 mod fft;
 mod filter_bank;
@@ -29,6 +30,7 @@ mod variant;
 mod voltages;
 mod weights;
 
+pub use costs::KernelCosts;
 pub use variant::Variant;
 
 /// Nobody wants the batch's results any more.

@@ -9,9 +9,10 @@ use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe};
 
 use super::beamformer::Beamformer;
 use super::beams::{BeamWriter, Detector, HELD_CHANNELS, Powers};
+use super::costs::KernelCosts;
 use super::filter_bank::{Filter, FilterBank, SpectraWriter};
 use super::multipliers::Multiplies;
-use super::product::{Wide, width};
+use super::product::Wide;
 use super::scratch::Scratch;
 use super::voltages::{Corrector, Gains, Voltages};
 use super::weights::{Geometry, Weights};
@@ -27,6 +28,7 @@ const SWEEP: usize = 64;
 #[derive(Clone)]
 pub struct Pipeline<S> {
     pub simd: S,
+    pub costs: KernelCosts,
     pub antennas: usize,
     pub channels: usize,
     pub channelize: Option<Arc<dyn Op>>,
@@ -70,7 +72,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
 
     fn seconds(&self) -> f64 {
         // Nanoseconds for each element, fitted to AVX-512 at 3 GHz with three real products for a complex one.
-        let voltages = self.antennas.next_multiple_of(S::LANES) as f64 * self.channels as f64;
+        let voltages = self.antennas.next_multiple_of(self.costs.lanes) as f64 * self.channels as f64;
         let front = self.channelize().map_or(1.1, |op| {
             let operations = 20.0 + 2.0 * op.taps as f64 + 3.0 * f64::from(op.channels.ilog2());
             let written = match (self.corrects, self.beams) {
@@ -78,11 +80,11 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
                 (true, None) => 0.6,
                 (true, Some(_)) => 0.0,
             };
-            0.4 + 0.014 * operations * S::FLOAT_COST + written
+            0.4 + 0.014 * operations * self.costs.float + written
         });
-        let beams = self.beams.map_or(0, |beams| beams.next_multiple_of(width::<S>())) as f64;
+        let beams = self.beams.map_or(0, |beams| beams.next_multiple_of(self.costs.beam_width)) as f64;
         let after_beams = if self.integrate.is_some() { 0.3 } else { 3.5 };
-        let back = beams * (0.0093 * S::DOT_COST * voltages + after_beams * self.channels as f64);
+        let back = beams * (0.0093 * self.costs.dot * voltages + after_beams * self.channels as f64);
         (front * voltages + back) * self.spectra_per_firing() as f64 * 1e-9
     }
 

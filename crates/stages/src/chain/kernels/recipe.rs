@@ -4,6 +4,7 @@ use std::any::Any;
 
 use retune_graph::{Chain, Op, Recipe, Shape, Stage};
 
+use super::costs::KernelCosts;
 use super::multipliers::Multiplies;
 use super::pipeline::Pipeline;
 use super::tokenwise::{Light, Tokenwise};
@@ -14,21 +15,24 @@ use crate::chain::correct::Correct;
 use crate::chain::detect::Detect;
 use crate::chain::peak::Peak;
 
-pub fn recipe<S: Multiplies>(simd: S, chain: &Chain) -> Option<Box<dyn Recipe>> {
+pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Option<Box<dyn Recipe>> {
     let first = &chain.graph[*chain.stages.first()?];
-    let read = chain.graph[first.reads[0].stream].shape.sliced(chain.slice);
+    let read = chain.graph[first.reads.first()?.stream].shape.sliced(chain.slice);
     let op = &*first.op;
     let light = match (downcast::<Detect>(op), downcast::<Peak>(op)) {
         (Some(detect), _) => Light::Detect { integrate: detect.integrate },
         (_, Some(peak)) => Light::Peak(*peak),
         _ if downcast::<Correct>(op).is_some() => Light::Correct,
         _ if downcast::<Baseline>(op).is_some() => Light::Baseline,
-        _ => return Some(Box::new(pipeline(simd, chain, &read)?)),
+        _ if is::<Channelize>(&first) || is::<Beamform>(&first) => {
+            return Some(Box::new(pipeline(simd, costs, chain, &read)?));
+        }
+        _ => return None,
     };
-    Some(Box::new(Tokenwise { simd, stage: light, elements: read.elements() }))
+    Some(Box::new(Tokenwise { simd, costs, stage: light, elements: read.elements() }))
 }
 
-fn pipeline<S: Multiplies>(simd: S, chain: &Chain, read: &Shape) -> Option<Pipeline<S>> {
+fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain, read: &Shape) -> Option<Pipeline<S>> {
     let written = |stage: &Stage| chain.graph[stage.writes[0].stream].shape.sliced(chain.slice);
     let first = &chain.graph[chain.stages[0]];
     let (antennas, channels) = (read.axes[0].len, written(first).axes[1].len);
@@ -44,6 +48,7 @@ fn pipeline<S: Multiplies>(simd: S, chain: &Chain, read: &Shape) -> Option<Pipel
         detect.map(|detect| detect.integrate).filter(|&integrate| powers_fit(antennas, integrate));
     (channelize.is_some() || beams.is_some()).then_some(Pipeline {
         simd,
+        costs,
         antennas,
         channels,
         channelize,

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_graph::{Batch, Fault, Kernel, Name, Recipe, Window, gather};
 
+use super::costs::KernelCosts;
 use super::scratch::Scratch;
 use super::simd::{Simd, voltage};
 use crate::chain::Complex;
@@ -22,6 +23,7 @@ pub enum Light {
 #[derive(Clone, Copy)]
 pub struct Tokenwise<S> {
     pub simd: S,
+    pub costs: KernelCosts,
     pub stage: Light,
     /// In the slice of each token that it reads.
     pub elements: usize,
@@ -45,7 +47,7 @@ impl<S: Simd> Recipe for Tokenwise<S> {
 
     fn seconds(&self) -> f64 {
         let nanoseconds = match self.stage {
-            Light::Correct => 1.0 + 0.03 * S::FLOAT_COST,
+            Light::Correct => 1.0 + 0.03 * self.costs.float,
             Light::Detect { integrate } => 1.2 * integrate as f64 + 2.0,
             Light::Baseline => 1.0,
             Light::Peak(_) => 0.2,
@@ -78,7 +80,7 @@ struct Built<S> {
 
 impl<S: Simd> Kernel for Built<S> {
     fn run(&self, batch: Batch<'_>) -> Result<(), Fault> {
-        let Tokenwise { simd, stage, elements } = self.recipe;
+        let Tokenwise { simd, stage, elements, .. } = self.recipe;
         let (room, [low, high]) = self.recipe.carve(&mut Scratch::new(batch.scratch));
         let (pop, element_bytes) = match stage {
             Light::Correct => (1, size_of::<Complex<f32>>()),

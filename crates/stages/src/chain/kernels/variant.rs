@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use retune_graph::{Chain, Recipe};
 
+use super::costs::KernelCosts;
 use super::recipe::recipe;
 use super::simd::Portable;
 #[cfg(target_arch = "x86_64")]
@@ -74,12 +75,12 @@ impl Variant {
     pub fn recipe(self, chain: &Chain) -> Option<Box<dyn Recipe>> {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
-            Set::Avx512(simd) => recipe(simd, chain),
+            Set::Avx512(simd) => recipe(simd, KernelCosts::of::<Avx512>(), chain),
             #[cfg(target_arch = "x86_64")]
-            Set::AvxVnni(simd) => recipe(simd, chain),
+            Set::AvxVnni(simd) => recipe(simd, KernelCosts::of::<AvxVnni>(), chain),
             #[cfg(target_arch = "x86_64")]
-            Set::Avx2(simd) => recipe(simd, chain),
-            Set::Portable => recipe(Portable, chain),
+            Set::Avx2(simd) => recipe(simd, KernelCosts::of::<Avx2>(), chain),
+            Set::Portable => recipe(Portable, KernelCosts::of::<Portable>(), chain),
         }
     }
 }
