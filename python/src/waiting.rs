@@ -16,8 +16,11 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(threads).enable_all().build().expect("threads for the client")
 });
 
+/// Python runs signal handlers on the main thread alone, so no other takes the interpreter's lock to look for them.
+/// None may: a daemon thread can outlive the interpreter, and asking for the lock then crashes the process.
 fn signals() -> PyResult<()> {
-    Python::attach(|py| py.check_signals())
+    let is_main_thread = rustix::thread::gettid() == rustix::process::getpid();
+    if is_main_thread { Python::attach(|py| py.check_signals()) } else { Ok(()) }
 }
 
 pub fn wait<T: Send>(
