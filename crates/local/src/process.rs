@@ -64,11 +64,17 @@ impl Process {
         self
     }
 
-    /// Writes to the log, and is in a process group of its own, so that it outlives the terminal.
+    /// Writes to the log, and runs in a session of its own, so that it outlives its parent and the terminal.
+    ///
+    /// A process group would not be enough. When the parent of a group in the same session exits while a member
+    /// is stopped, the kernel sends the group SIGHUP.
+    #[allow(unsafe_code)] // The standard library has no stable way to start a session.
     pub fn command(&self) -> Result<Command> {
         let log = || File::options().append(true).create(true).open(&self.log).map_err(at(&self.log));
         let mut command = Command::new(&self.words[0]);
-        command.args(&self.words[1..]).stdin(Stdio::null()).stdout(log()?).stderr(log()?).process_group(0);
+        command.args(&self.words[1..]).stdin(Stdio::null()).stdout(log()?).stderr(log()?);
+        // SAFETY: between fork and exec this makes one system call, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
         Ok(command)
     }
 
