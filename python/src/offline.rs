@@ -8,9 +8,6 @@ use retune_exec::{Local, LocalError, Stopped, Stretch};
 use retune_graph::{Fault, Graph, Name, Part, Position, TableVersion};
 use retune_reference::Interpreter;
 
-/// The reference is fed in crumbs, between which it can stop. Compiled code would take this long over one.
-const CRUMB_SECONDS: f64 = 1e-4;
-
 type Outputs = Result<Vec<Vec<u8>>, Fault>;
 
 pub fn interpreted(
@@ -20,19 +17,16 @@ pub fn interpreted(
     unwanted: Arc<AtomicBool>,
 ) -> Outputs {
     let (mut interpreter, mut rest) = (Interpreter::new(graph, tables), inputs.to_vec());
-    let costs =
-        graph.stages.iter().map(|stage| stage.op.seconds() * stage.rate.count as f64 / stage.rate.per as f64);
-    let (crumb, mut position) =
-        (((CRUMB_SECONDS / costs.sum::<f64>()) as u64).clamp(1, graph.frame), Position(0));
+    let (abandoned, mut position) = (|| unwanted.load(Ordering::Relaxed), Position(0));
     loop {
-        position.0 += crumb;
+        position.0 += graph.frame;
         for (input, rest) in rest.iter_mut().enumerate() {
             let due = graph.input_before(input, position) - interpreter.fed(input);
             let bytes = (due as usize).saturating_mul(graph[graph.inputs[input].stream].shape.bytes());
             interpreter.feed(input, &rest.split_to(bytes.min(rest.len())));
         }
-        interpreter.run()?;
-        if unwanted.load(Ordering::Relaxed) || rest.iter().all(Bytes::is_empty) {
+        interpreter.run_unless(&abandoned)?;
+        if abandoned() || rest.iter().all(Bytes::is_empty) {
             return Ok((0..graph.outputs.len()).map(|output| interpreter.take(output)).collect());
         }
     }

@@ -90,7 +90,7 @@ impl Plain {
                 count => &mut (0..count).map(next).collect::<Vec<_>>(),
             };
             let state = self.state.as_ref().map(|shape| TokensMut { shape, bytes: &mut *state });
-            op.fire(Firing { index, reads: &seen, writes, state, tables: &tables })?;
+            op.fire(Firing { index, reads: &seen, writes, state, tables: &tables, abandoned })?;
         }
         Ok(())
     }

@@ -81,6 +81,6 @@ pub struct Batch<'a> {
     pub state: &'a mut [u8],
     /// Aligned to 64 bytes, and holding rubbish.
     pub scratch: &'a mut [u8],
-    /// Polled every few milliseconds. Once it is true the results are unwanted, and the kernel may return.
+    /// Polled every few milliseconds. Once it is true it stays so: the results are unwanted, and the kernel may return.
     pub abandoned: &'a (dyn Fn() -> bool + Sync),
 }

@@ -41,6 +41,9 @@ pub struct Firing<'a> {
     pub writes: &'a mut [TokensMut<'a>],
     pub state: Option<TokensMut<'a>>,
     pub tables: &'a [Tokens<'a>],
+    /// A firing that can take long polls this every few milliseconds. Once it is true it stays so: the results
+    /// are unwanted, and the firing may return and leave rubbish.
+    pub abandoned: &'a dyn Fn() -> bool,
 }
 
 /// A stage could not fire. The same firing fails the same way everywhere.

@@ -5,6 +5,9 @@ use retune_graph::Firing;
 use crate::addressing::{Addressing, Shapes, local_bytes};
 use crate::ir::{Access, ArrayId, Body, Home, Label, Step, evaluate};
 
+/// Steps between two looks at whether the firing is still wanted: about a millisecond.
+const POLL_INTERVAL: usize = 1 << 16;
+
 /// Fires once, or says why it cannot.
 pub fn interpret(body: &Body, independent: &[String], firing: Firing<'_>) -> Result<(), String> {
     let shapes = Shapes {
@@ -23,13 +26,16 @@ pub fn interpret(body: &Body, independent: &[String], firing: Firing<'_>) -> Res
         regs: body.regs.iter().map(|reg| reg.constant.unwrap_or(0)).collect(),
         vars: vec![0; body.vars.len()],
         at: vec![0; counts.len()],
+        steps_since_poll: 0,
     };
     for mut number in 0..counts.iter().product() {
         for (at, count) in lane.at.iter_mut().zip(&counts).rev() {
             (*at, number) = (number % count, number / count);
         }
-        if let Err(Stop::Fault(complaint)) = lane.run(&body.steps) {
-            return Err(complaint);
+        match lane.run(&body.steps) {
+            Ok(()) | Err(Stop::Leave(_)) => {}
+            Err(Stop::Fault(complaint)) => return Err(complaint),
+            Err(Stop::Abandoned) => break,
         }
     }
     Ok(())
@@ -38,6 +44,7 @@ pub fn interpret(body: &Body, independent: &[String], firing: Firing<'_>) -> Res
 enum Stop {
     Leave(Label),
     Fault(String),
+    Abandoned,
 }
 
 struct Lane<'a, 'f> {
@@ -49,10 +56,18 @@ struct Lane<'a, 'f> {
     vars: Vec<u64>,
     /// This lane's place on each independent axis.
     at: Vec<usize>,
+    steps_since_poll: usize,
 }
 
 impl Lane<'_, '_> {
     fn run(&mut self, steps: &[Step]) -> Result<(), Stop> {
+        self.steps_since_poll += 1 + steps.len();
+        if self.steps_since_poll >= POLL_INTERVAL {
+            self.steps_since_poll = 0;
+            if (self.firing.abandoned)() {
+                return Err(Stop::Abandoned);
+            }
+        }
         for step in steps {
             match step {
                 Step::Compute(to, operator, arguments) => {

@@ -11,7 +11,7 @@ use retune_graph::{
 use crate::addressing::{Shapes, local_bytes};
 use crate::fuse::{Fusion, Link, fuse};
 use crate::ir::{Home, Step, any_step};
-use crate::jit::{Code, Memory, Rates, WIDTH};
+use crate::jit::{Code, Interruption, Memory, Rates, WIDTH};
 use crate::written::{SECONDS_PER_WORK, Written};
 
 /// Limits on a fused loop, which keep its inner tokens in the first cache and its compilation quick.
@@ -161,7 +161,7 @@ impl Recipe for Fused {
         let Fusion { body, partial_writes } = fuse(&links.collect::<Vec<_>>());
         let can_fault = any_step(&body.steps, &|step| matches!(step, Step::Check { .. }));
         let independent = &self.members[0].written.independent;
-        let code = Code::compile(Arc::new(body), &self.shapes, independent, &self.rates);
+        let code = Code::compile(Arc::new(body), &self.shapes, independent, &self.rates, self.chunk);
         Box::new(Compiled { fused: self.clone(), code, tables: tables.to_vec(), partial_writes, can_fault })
     }
 }
@@ -202,8 +202,12 @@ impl Kernel for Compiled {
                 state_before.copy_from_slice(state);
             }
             let memory = Memory { reads: &reads, writes: &mut writes, tables: &self.tables, state, locals };
-            if !self.code.run(start..start + count, memory) {
-                return Err(self.first_fault(start..start + count, &reads, state_before));
+            match self.code.run(start..start + count, memory, abandoned) {
+                Ok(()) => {}
+                Err(Interruption::Abandoned) => break,
+                Err(Interruption::Fault) => {
+                    return self.find_fault(start..start + count, &reads, state_before, abandoned);
+                }
             }
         }
         Ok(())
@@ -233,12 +237,23 @@ fn contiguous<'a>(
 impl Compiled {
     /// Compiled code knows only that some lane failed, and it takes lanes in an order of its own. So the
     /// interpreter does the same firings again, and the fault is the reference's by construction.
-    fn first_fault(&self, firings: Range<u64>, reads: &[&[u8]], state: &mut [u8]) -> Fault {
+    fn find_fault(
+        &self,
+        firings: Range<u64>,
+        reads: &[&[u8]],
+        state: &mut [u8],
+        abandoned: &dyn Fn() -> bool,
+    ) -> Result<(), Fault> {
         let last = self.fused.members.len() - 1;
-        let fault = firings
-            .clone()
-            .find_map(|firing| self.replay(last, firing, firing - firings.start, reads, state).err());
-        fault.expect("compiled code faults only where the interpreter does")
+        let mut wanted = firings.clone().take_while(|_| !abandoned());
+        let fault = wanted.find_map(|firing| {
+            self.replay(last, firing, firing - firings.start, reads, state, abandoned).err()
+        });
+        if abandoned() {
+            Ok(())
+        } else {
+            Err(fault.expect("compiled code faults only where the interpreter does"))
+        }
     }
 
     /// Interprets one firing of a member, which is its firing number `turn` among those that `reads` serve.
@@ -249,6 +264,7 @@ impl Compiled {
         turn: u64,
         reads: &[&[u8]],
         state: &mut [u8],
+        abandoned: &dyn Fn() -> bool,
     ) -> Result<Vec<u8>, Fault> {
         let members = &self.fused.members;
         let Member { name, written, shapes, pops, peeks, pushes, .. } = &members[index];
@@ -262,7 +278,11 @@ impl Compiled {
                     turn * times + inner,
                     reads,
                     state,
+                    abandoned,
                 )?);
+                if abandoned() {
+                    return Ok(vec![]);
+                }
             }
         }
         let reads = shapes.reads.iter().enumerate().map(|(port, shape)| {
@@ -282,6 +302,7 @@ impl Compiled {
             writes: &mut writes.collect::<Vec<_>>(),
             state: shapes.state.as_ref().map(|shape| TokensMut { shape, bytes: state }),
             tables: &tables.collect::<Vec<_>>(),
+            abandoned,
         });
         fired.map(|()| made.swap_remove(0)).map_err(|fault| Fault { stage: name.clone(), ..fault })
     }

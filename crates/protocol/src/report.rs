@@ -37,10 +37,21 @@ pub struct NodeReport {
     /// Peers that have not answered for seconds.
     pub silent: Vec<NodeId>,
     pub waiting: Option<Waiting>,
+    /// Of the tasks that are on a core now.
+    pub longest_task: Option<RunningTask>,
     pub fault: Option<Fault>,
     /// Why its last write failed, if that was lately; or that its writes hang.
     pub disk_trouble: Option<String>,
     pub usage: Usage,
+}
+
+/// A task that has started and not yet ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RunningTask {
+    pub epoch: u64,
+    pub piece: usize,
+    pub position: Position,
+    pub elapsed: Duration,
 }
 
 /// The oldest value that someone has asked for and not got.

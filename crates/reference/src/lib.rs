@@ -142,11 +142,17 @@ impl<'a> Interpreter<'a> {
 
     /// Fires stages until none can fire.
     pub fn run(&mut self) -> Result<(), Fault> {
+        self.run_unless(&|| false)
+    }
+
+    /// The same, but it returns soon after `abandoned` has become true for good. An unfinished firing leaves no trace.
+    pub fn run_unless(&mut self, abandoned: &dyn Fn() -> bool) -> Result<(), Fault> {
         // The last stage that can fire goes first, so that few tokens wait between stages.
         while let Some(stage) =
             (0..self.graph.stages.len()).rev().map(StageId).find(|&stage| self.can_fire(stage))
+            && !abandoned()
         {
-            self.fire(stage).map_err(|fault| self.graph.locate(fault, &self.graph[stage]))?;
+            self.fire(stage, abandoned).map_err(|fault| self.graph.locate(fault, &self.graph[stage]))?;
             self.graph[stage].reads.iter().for_each(|read| self.forget(read.stream));
             self.graph[stage].writes.iter().for_each(|write| self.forget(write.stream));
         }
@@ -160,7 +166,7 @@ impl<'a> Interpreter<'a> {
         })
     }
 
-    fn fire(&mut self, id: StageId) -> Result<(), Fault> {
+    fn fire(&mut self, id: StageId, abandoned: &dyn Fn() -> bool) -> Result<(), Fault> {
         let (graph, stage, index) = (self.graph, &self.graph[id], self.firings[id.0]);
         let reads = stage.reads.iter().map(|read| {
             let items = index * read.pop..index * read.pop + read.peek;
@@ -196,7 +202,11 @@ impl<'a> Interpreter<'a> {
             writes: &mut write_tokens.collect::<Vec<_>>(),
             state: stage.state.zip(state.as_mut()).map(|(stream, it)| it.tokens(shape(stream))),
             tables: &tables.collect::<Vec<_>>(),
+            abandoned,
         })?;
+        if abandoned() {
+            return Ok(());
+        }
         stage.writes.iter().zip(&writes).for_each(|(write, it)| self.queues[write.stream.0].push(it.bytes()));
         if let Some((stream, state)) = stage.state.zip(state) {
             self.queues[stream.0].push(state.bytes());

@@ -56,7 +56,17 @@ fn measure(token: &str, stage: &str) -> (f64, f64) {
                 (&[Tokens { shape: from, bytes: window }], &mut [TokensMut { shape: to, bytes }]);
             let state =
                 stage.state.map(|stream| TokensMut { shape: &graph[stream].shape, bytes: &mut state });
-            stage.op.fire(Firing { index: index as u64, reads, writes, state, tables: &tables }).unwrap();
+            stage
+                .op
+                .fire(Firing {
+                    index: index as u64,
+                    reads,
+                    writes,
+                    state,
+                    tables: &tables,
+                    abandoned: &|| false,
+                })
+                .unwrap();
         }
     });
     let batched = time(numbers, || {

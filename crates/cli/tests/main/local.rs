@@ -177,6 +177,10 @@ impl Drop for Local {
 }
 
 impl Pending {
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn finish(self) -> String {
         let line = self.line.clone();
         self.outcome().unwrap_or_else(|error| panic!("`retune {line}` failed:\n{error}"))

@@ -7,6 +7,7 @@ mod compiled;
 mod local;
 mod mistakes;
 mod operating;
+mod processes;
 mod refusals;
 mod security;
 mod trickle;

@@ -123,7 +123,14 @@ impl Fused {
                 TokensMut { shape, bytes: &mut all[done * size..][..size] }
             });
             let (reads, writes) = (&reads.collect::<Vec<_>>(), &mut writes.collect::<Vec<_>>());
-            stage.op.fire(Firing { index, reads, writes, state: None, tables: &tables })?;
+            stage.op.fire(Firing {
+                index,
+                reads,
+                writes,
+                state: None,
+                tables: &tables,
+                abandoned: &|| false,
+            })?;
         }
         Ok(written)
     }

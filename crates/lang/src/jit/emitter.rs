@@ -9,6 +9,7 @@ use cranelift_frontend::{FunctionBuilder, Variable};
 
 use super::WIDTH;
 use super::flow::Exit;
+use super::poll::Countdown;
 use super::variance::Variance;
 use crate::addressing::Addressing;
 use crate::ir::{Body, Reg, Scalar, Var};
@@ -35,6 +36,7 @@ pub struct Emitter<'a, 'f> {
     pub active: Option<Variable>,
     pub firing: Value,
     pub fault: Block,
+    pub countdown: Countdown,
 }
 
 pub fn scalar_type(scalar: Scalar) -> Type {
@@ -64,10 +66,22 @@ impl<'a, 'f> Emitter<'a, 'f> {
         places: Vec<Place>,
         firing: Value,
         fault: Block,
+        countdown: Countdown,
     ) -> Self {
         let (regs, exits) = (vec![vec![]; body.regs.len()], vec![None; body.labels]);
-        let mut emitter =
-            Emitter { f, body, variance, places, regs, vars: vec![], exits, active: None, firing, fault };
+        let mut emitter = Emitter {
+            f,
+            body,
+            variance,
+            places,
+            regs,
+            vars: vec![],
+            exits,
+            active: None,
+            firing,
+            fault,
+            countdown,
+        };
         // An idle lane keeps its old value, so it must have one that is not carried round the outer loops.
         for (var, &scalar) in body.vars.iter().enumerate() {
             let zero = emitter.constant(scalar, 0);

@@ -7,6 +7,7 @@ use cranelift_frontend::Variable;
 
 use super::WIDTH;
 use super::emitter::Emitter;
+use super::poll::LoopBound;
 use crate::ir::{Label, Operator, Reg, Scalar, Step, Var};
 
 /// A branch with less work than this runs even if no lane takes it, which is cheaper than asking.
@@ -155,11 +156,13 @@ impl Emitter<'_, '_> {
         let (top, after) = (self.f.create_block(), self.f.create_block());
         let (zero, turn) = (self.f.ins().iconst(I64, 0), self.f.append_block_param(top, I64));
         self.regs[counter.0] = vec![turn];
+        let bound = LoopBound::of_repeat(self.body, count, body);
         if !self.varies(count) {
             let count = self.shared(count);
             let any = self.f.ins().icmp(IntCC::SignedLessThan, zero, count);
             self.f.ins().brif(any, top, &[zero.into()], after, &[]);
             self.f.switch_to_block(top);
+            self.countdown.count_turn(self.f, bound);
             self.unless_any_running(after);
             self.steps(body);
             let next = self.f.ins().iadd_imm_s(turn, 1);
@@ -172,6 +175,7 @@ impl Emitter<'_, '_> {
         self.masked(running, |this| {
             this.f.ins().jump(top, &[zero.into()]);
             this.f.switch_to_block(top);
+            this.countdown.count_turn(this.f, bound);
             let (turns, counts) = (this.vectors(counter), this.vectors(count));
             let more = this.compare_vectors(Operator::Less, Scalar::I64, &turns, &counts);
             this.set_aside(finished, more);

@@ -10,22 +10,24 @@ mod emitter;
 mod flow;
 mod memory;
 mod nest;
+mod poll;
 mod variance;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use cranelift_codegen::ir::AbiParam;
 use cranelift_codegen::ir::types::{I8, I64};
+use cranelift_codegen::ir::{AbiParam, Signature};
 use cranelift_codegen::settings::{self, Configurable};
 use cranelift_frontend::{FunctionBuilder, FunctionBuilderContext};
 use cranelift_jit::{JITBuilder, JITModule};
-use cranelift_module::{Module, default_libcall_names};
+use cranelift_module::{FuncId, Module, default_libcall_names};
 
 use crate::addressing::{Shapes, local_bytes};
 use crate::ir::{Body, Home};
 use nest::Nest;
+use poll::{Poller, emit_trampoline, trampoline_signature};
 
 /// Cranelift's vectors have 128 bits. Wider values take two.
 pub const WIDTH: usize = 4;
@@ -53,11 +55,19 @@ pub struct Memory<'a, 'w> {
     pub locals: &'a mut [u8],
 }
 
-/// Takes the start of each array, the first firing and the number of firings. False means a fault.
-type Entry = unsafe extern "C" fn(*const *const u8, u64, u64) -> bool;
+/// Takes the start of each array, the first firing and the number of firings. False means that it stopped early.
+type Entry = unsafe extern "C" fn(*const *const u8, u64, u64, &mut Poller<'_>) -> bool;
+
+/// Why compiled code stopped early. Either way the writes and the state hold rubbish.
+pub enum Interruption {
+    Fault,
+    Abandoned,
+}
 
 pub struct Code {
     entry: Entry,
+    /// The address of the function through which it polls.
+    trampoline: usize,
     body: Arc<Body>,
     shapes: Shapes,
     rates: Rates,
@@ -66,28 +76,45 @@ pub struct Code {
 }
 
 impl Code {
-    pub fn compile(body: Arc<Body>, shapes: &Shapes, independent: &[String], rates: &Rates) -> Code {
+    /// No call will be for more than `max_firings`.
+    pub fn compile(
+        body: Arc<Body>,
+        shapes: &Shapes,
+        independent: &[String],
+        rates: &Rates,
+        max_firings: u64,
+    ) -> Code {
         let mut module = host_module();
-        let mut context = module.make_context();
-        context.func.signature.params = vec![AbiParam::new(I64); 3];
-        context.func.signature.returns = vec![AbiParam::new(I8).uext()];
-        let id = module.declare_anonymous_function(&context.func.signature).expect("a fresh module");
-
-        let mut scratch = FunctionBuilderContext::new();
-        let mut function = FunctionBuilder::new(&mut context.func, &mut scratch);
-        Nest::new(&body, shapes, independent, rates).emit(&mut function);
-        function.seal_all_blocks();
-        function.finalize(module.target_config());
-        module.define_function(id, &mut context).expect("Cranelift compiles every checked body");
+        let call_conv = module.target_config().default_call_conv;
+        let signature = Signature {
+            params: vec![AbiParam::new(I64); 4],
+            returns: vec![AbiParam::new(I8).uext()],
+            call_conv,
+        };
+        let nest = Nest::new(&body, shapes, independent, rates, max_firings);
+        let entry = define(&mut module, signature, |f| nest.emit(f));
+        let trampoline = define(&mut module, trampoline_signature(), |f| emit_trampoline(f, call_conv));
         module.finalize_definitions().expect("memory for machine code");
 
         // SAFETY: the function was declared with this signature, in the host's calling convention.
-        let entry = unsafe { std::mem::transmute::<*const u8, Entry>(module.get_finalized_function(id)) };
-        Code { entry, body, shapes: shapes.clone(), rates: rates.clone(), module: Mutex::new(Some(module)) }
+        let entry = unsafe { std::mem::transmute::<*const u8, Entry>(module.get_finalized_function(entry)) };
+        let trampoline = module.get_finalized_function(trampoline) as usize;
+        Code {
+            entry,
+            trampoline,
+            body,
+            shapes: shapes.clone(),
+            rates: rates.clone(),
+            module: Mutex::new(Some(module)),
+        }
     }
 
-    /// Returns whether all went well. After a fault the writes and the state hold rubbish.
-    pub fn run(&self, firings: Range<u64>, mut memory: Memory<'_, '_>) -> bool {
+    pub fn run(
+        &self,
+        firings: Range<u64>,
+        mut memory: Memory<'_, '_>,
+        abandoned: &dyn Fn() -> bool,
+    ) -> Result<(), Interruption> {
         let (shapes, count) = (&self.shapes, firings.end - firings.start);
         let state = memory.state[..shapes.state.as_ref().map_or(0, |shape| shape.bytes())].as_mut_ptr();
         // Taking each start from a slice of the length that the code will use proves that length.
@@ -109,10 +136,15 @@ impl Code {
             Home::Constant(contents) => contents.as_ptr(),
         });
         let starts: Vec<*const u8> = starts.collect();
+        let mut poller = Poller::new(self.trampoline, abandoned);
         // SAFETY: the code reaches only the elements of these arrays that their shapes and rates allow,
         // because each index in a body is proved or checked to be in range. It stores only to writes, state
         // and locals, which are borrowed mutably. It assumes no alignment, and `self.module` keeps it alive.
-        unsafe { (self.entry)(starts.as_ptr(), firings.start, count) }
+        match unsafe { (self.entry)(starts.as_ptr(), firings.start, count, &mut poller) } {
+            true => Ok(()),
+            false if poller.has_given_up() => Err(Interruption::Abandoned),
+            false => Err(Interruption::Fault),
+        }
     }
 }
 
@@ -123,6 +155,22 @@ impl Drop for Code {
             unsafe { module.free_memory() }
         }
     }
+}
+
+fn define(
+    module: &mut JITModule,
+    signature: Signature,
+    emit: impl FnOnce(&mut FunctionBuilder<'_>),
+) -> FuncId {
+    let id = module.declare_anonymous_function(&signature).expect("a function without a name");
+    let (mut context, mut scratch) = (module.make_context(), FunctionBuilderContext::new());
+    context.func.signature = signature;
+    let mut function = FunctionBuilder::new(&mut context.func, &mut scratch);
+    emit(&mut function);
+    function.seal_all_blocks();
+    function.finalize(module.target_config());
+    module.define_function(id, &mut context).expect("Cranelift compiles every checked body");
+    id
 }
 
 fn host_module() -> JITModule {

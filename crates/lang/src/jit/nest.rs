@@ -6,6 +6,7 @@ use cranelift_codegen::ir::{Block, InstBuilder, Value};
 use cranelift_frontend::FunctionBuilder;
 
 use super::emitter::{Emitter, Place, UNALIGNED};
+use super::poll::{Countdown, LoopBound, uncounted_work};
 use super::variance::Variance;
 use super::{Rates, WIDTH};
 use crate::addressing::{Addressing, Shapes};
@@ -25,6 +26,7 @@ pub struct Nest<'a> {
     /// Outermost first.
     levels: Vec<Level>,
     has_vectors: bool,
+    max_firings: u64,
 }
 
 /// Where the loops so far have got to.
@@ -34,10 +36,17 @@ struct Cursor {
     firing: Value,
     firings: Value,
     fault: Block,
+    countdown: Countdown,
 }
 
 impl<'a> Nest<'a> {
-    pub fn new(body: &'a Body, shapes: &Shapes, independent: &[String], rates: &Rates) -> Nest<'a> {
+    pub fn new(
+        body: &'a Body,
+        shapes: &Shapes,
+        independent: &[String],
+        rates: &Rates,
+        max_firings: u64,
+    ) -> Nest<'a> {
         let addressings =
             |width| body.arrays.iter().map(move |array| shapes.addressing(array, independent, width));
         let per_firing = body.arrays.iter().zip(addressings(1)).map(|(array, addressing)| match array.home {
@@ -60,19 +69,20 @@ impl<'a> Nest<'a> {
             levels[along..].rotate_left(1);
         }
         let addressings = addressings(if along.is_some() { WIDTH } else { 1 }).collect();
-        Nest { body, addressings, levels, has_vectors: along.is_some() }
+        Nest { body, addressings, levels, has_vectors: along.is_some(), max_firings }
     }
 
     pub fn emit(&self, f: &mut FunctionBuilder<'_>) {
         let (entry, fault) = (f.create_block(), f.create_block());
         f.append_block_params_for_function_params(entry);
         f.switch_to_block(entry);
-        let &[starts, firing, firings] = f.block_params(entry) else { unreachable!() };
+        let &[starts, firing, firings, poller] = f.block_params(entry) else { unreachable!() };
+        let countdown = Countdown::start(f, poller, fault);
         let pointers = self.addressings.iter().enumerate().map(|(array, addressing)| {
             let start = f.ins().load(I64, UNALIGNED, starts, array as i32 * 8);
             f.ins().iadd_imm_s(start, addressing.offset as i64)
         });
-        let cursor = Cursor { pointers: pointers.collect(), firing, firings, fault };
+        let cursor = Cursor { pointers: pointers.collect(), firing, firings, fault, countdown };
         self.level(f, 0, &cursor);
 
         let well = f.ins().iconst(I8, 1);
@@ -86,10 +96,11 @@ impl<'a> Nest<'a> {
     fn level(&self, f: &mut FunctionBuilder<'_>, depth: usize, cursor: &Cursor) {
         let Some(level) = self.levels.get(depth) else { return self.lanes(f, cursor, None) };
         let end = level.len.map_or(cursor.firings, |len| f.ins().iconst(I64, len as i64));
-        let mut start = f.ins().iconst(I64, 0);
+        let (mut start, bound) = (f.ins().iconst(I64, 0), self.bound(depth));
         if self.has_vectors && depth + 1 == self.levels.len() {
             let whole = f.ins().band_imm_s(end, -(WIDTH as i64));
             count(f, start, whole, WIDTH, |f, at| {
+                cursor.countdown.count_turn(f, bound);
                 let cursor = level.advance(f, cursor, at);
                 self.lanes(f, &cursor, Some(level));
             });
@@ -99,9 +110,18 @@ impl<'a> Nest<'a> {
             start = whole;
         }
         count(f, start, end, 1, |f, at| {
+            cursor.countdown.count_turn(f, bound);
             let cursor = level.advance(f, cursor, at);
             self.level(f, depth + 1, &cursor);
         });
+    }
+
+    fn bound(&self, depth: usize) -> LoopBound {
+        let within = match depth + 1 < self.levels.len() {
+            true => self.bound(depth + 1).uncounted_work(),
+            false => uncounted_work(self.body, &self.body.steps),
+        };
+        LoopBound::new(self.levels[depth].len.map_or(self.max_firings as f64, |len| len as f64), within)
     }
 
     /// The body, for a vector of lanes along a level, or else for one lane.
@@ -111,7 +131,8 @@ impl<'a> Nest<'a> {
         let places = cursor.pointers.iter().zip(self.addressings.clone()).zip(strides);
         let places =
             places.map(|((&pointer, addressing), lane)| Place { pointer, addressing, lane }).collect();
-        Emitter::new(f, self.body, variance, places, cursor.firing, cursor.fault).steps(&self.body.steps);
+        Emitter::new(f, self.body, variance, places, cursor.firing, cursor.fault, cursor.countdown)
+            .steps(&self.body.steps);
     }
 }
 

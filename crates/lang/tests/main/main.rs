@@ -1,3 +1,4 @@
+mod abandoning;
 mod errors;
 mod fuzz;
 mod generator;

@@ -40,11 +40,15 @@ impl Rig {
     }
 
     pub fn interpreted(&self) -> Outcome {
+        self.interpreted_unless(&|| false)
+    }
+
+    pub fn interpreted_unless(&self, abandoned: &dyn Fn() -> bool) -> Outcome {
         let versions = self.tables.iter().map(|bytes| vec![TableVersion::new(Position(0), bytes.clone())]);
         let versions: Vec<_> = versions.collect();
         let mut interpreter = retune_reference::Interpreter::new(&self.graph, &versions);
         interpreter.feed(0, &self.input);
-        interpreter.run()?;
+        interpreter.run_unless(abandoned)?;
         let state = self.graph[self.last()].state.map(|_| interpreter.state(self.last()).to_vec());
         Ok([interpreter.take(0), state.unwrap_or_default()])
     }
@@ -70,6 +74,15 @@ impl Rig {
 
     /// Runs `batch` firings at a time, on input that comes in two parts.
     pub fn compiled(&self, slice: &Slice, batch: u64) -> Outcome {
+        self.compiled_unless(slice, batch, &|| false)
+    }
+
+    pub fn compiled_unless(
+        &self,
+        slice: &Slice,
+        batch: u64,
+        abandoned: &(dyn Fn() -> bool + Sync),
+    ) -> Outcome {
         let (graph, last) = (&self.graph, &self.graph[self.last()]);
         let stages: Vec<StageId> = (0..graph.stages.len()).map(StageId).collect();
         let recipe = graph.stages[0].op.recipe(&Chain { graph, stages: &stages, slice }).expect("a recipe");
@@ -103,7 +116,7 @@ impl Rig {
                     writes: &mut [&mut made],
                     state: &mut state,
                     scratch: &mut vec![0x5a; recipe.scratch_bytes(end - start)],
-                    abandoned: &|| false,
+                    abandoned,
                 })
                 .map_err(|fault| graph.locate(fault, last))?;
             output.extend(made);

@@ -15,6 +15,8 @@ use crate::view::{Standing, Subscription};
 
 /// Output is late once its input has been there for this long.
 const LATE: Duration = ms(1500);
+/// A task is named once it has run for this long.
+const LONG_TASK: Duration = ms(3000);
 const MOST_MENTIONED: usize = 4;
 
 impl Controller {
@@ -47,6 +49,7 @@ impl Controller {
         if lines.is_empty() && !run.has_ended() && lull > LATE {
             lines.push(format!("input: the sources have had nothing acknowledged for {} s", lull.as_secs()));
         }
+        lines.extend(self.waiting_for_tasks(run));
         lines.extend(self.waiting_for_values());
         let late = self.view().subscriptions.iter().filter_map(|it| self.waiting_for_consumer(run, it));
         lines.extend(late.take(MOST_MENTIONED));
@@ -157,6 +160,25 @@ impl Controller {
             None => "a first subscription".into(),
         };
         Some(format!("{whom}: the disks are full, so ingress is held"))
+    }
+
+    /// Tasks that have been on a core for long, as one is when a written stage spins.
+    fn waiting_for_tasks(&self, run: &Running) -> Vec<String> {
+        let roster = &self.view().roster;
+        let lines = roster.alive().filter_map(|node| {
+            let report = self.report(node).filter(|report| report.run == Some(run.id))?;
+            let task = report.longest_task.filter(|task| task.elapsed > LONG_TASK)?;
+            let piece = run.plans.get(&task.epoch)?.plan.pieces.get(task.piece)?;
+            let stages: Vec<_> = piece.stages.iter().map(|&stage| &*run.graph[stage].name).collect();
+            Some(format!(
+                "{} to compute `{}` at position {}: the task has run for {} s",
+                roster.name(node),
+                stages.join(" + "),
+                task.position.0,
+                task.elapsed.as_secs()
+            ))
+        });
+        lines.take(MOST_MENTIONED).collect()
     }
 
     /// The oldest things that nodes and consumers have asked for.

@@ -75,6 +75,7 @@ impl Node {
             memory_bytes: (in_use + self.kernels.resident_bytes) as u64,
             silent: self.up.peers.accused(self.up.now),
             waiting: self.work.puller.waiting(&self.up),
+            longest_task: self.work.longest_task(self.up.now),
             fault: tally.fault.clone(),
             disk_trouble: self.disk.trouble(self.up.now),
             usage: Usage {

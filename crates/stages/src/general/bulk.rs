@@ -57,7 +57,7 @@ impl Op for BulkOp {
         let numbers: usize = given.chain(made).map(|(shape, bytes)| bytes / shape.elem.real().bytes()).sum();
         let mut scratch: SmallVec<[u128; 16]> =
             smallvec::smallvec![0; (numbers * self.bulk.scratch_per_number()).div_ceil(16)];
-        let (Firing { index, reads, writes, state, tables }, scratch) =
+        let (Firing { index, reads, writes, state, tables, .. }, scratch) =
             (firing, bytemuck::cast_slice_mut(&mut scratch));
         self.bulk.run(Work { first: index, count: 1, reads, writes, state, tables, scratch });
         Ok(())

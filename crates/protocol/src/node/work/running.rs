@@ -10,12 +10,12 @@ use retune_graph::{Fault, Part, Position};
 use super::choice::Choice;
 use super::pace::Kind;
 use super::{Phase, Work};
-use crate::Job;
 use crate::node::serve::Asker;
 use crate::node::tables::Tables;
 use crate::node::{self, Effect, Outcome};
-use crate::report::{PieceUsage, WorkerTime};
+use crate::report::{PieceUsage, RunningTask, WorkerTime};
 use crate::uplink::Uplink;
+use crate::{Job, Time};
 
 /// Frames that each finished task lets us fetch, and the most that can be saved up. Overload must not breed traffic.
 const FETCH_RATE: f64 = 0.08;
@@ -86,6 +86,15 @@ impl Work {
         // Reckoned alike before and after the start, or of two claims that cross each could seem the later.
         let unstarted = || self.wait() + self.pace.left(self.entries[&job].kind, self.pace.served);
         started.map_or_else(unstarted, |started| self.pace.left(started.kind, started.served))
+    }
+
+    /// The wanted task that has been running for longest.
+    pub fn longest_task(&self, now: Time) -> Option<RunningTask> {
+        self.running.iter().find_map(|(&ticket, &Started { job, .. })| {
+            let entry = self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket })?;
+            let (position, elapsed) = (entry.task.positions.start, now.saturating_sub(entry.since));
+            Some(RunningTask { epoch: job.epoch, piece: job.task.piece, position, elapsed })
+        })
     }
 
     pub fn meter(&mut self, workers: WorkerTime) {

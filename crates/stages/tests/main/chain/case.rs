@@ -160,6 +160,7 @@ impl Case {
                     writes: &mut [TokensMut { shape: &written, bytes: output }],
                     state: stage.state.map(|_| TokensMut { shape: &written, bytes: &mut state }),
                     tables: &Vec::from_iter(table.iter().map(|(shape, bytes)| Tokens { shape, bytes })),
+                    abandoned: &|| false,
                 };
                 stage.op.fire(firing).unwrap();
             }
