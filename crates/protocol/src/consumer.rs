@@ -307,7 +307,6 @@ impl Consumer {
             delivered: reading.delivered,
             answered: run.graph.position_of(reading.stream, reading.answered),
             waiting: self.puller.waiting(&self.up),
-            silent: self.up.peers.accused(self.up.now),
         })
     }
 

@@ -81,7 +81,6 @@ pub struct SourceReport {
     pub next_frame: u64,
     /// Since its last report.
     pub puts: Vec<PutUsage>,
-    pub silent: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,5 +94,4 @@ pub struct ConsumerReport {
     /// The end of the newest answer, in or out of order.
     pub answered: Position,
     pub waiting: Option<Waiting>,
-    pub silent: Vec<NodeId>,
 }

@@ -1,4 +1,5 @@
 //! Keeps links open, so that no block and no new plan waits for a handshake, or for a network to find its way.
+//! Between nodes, the same pings find the broken links that the failure detector needs to know of.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use crate::machine::ms;
 use crate::uplink::Uplink;
 
 /// Tunnels and firewalls forget a link that has been idle for half a minute.
-const ROUND_EVERY: Duration = ms(10_000);
+pub(crate) const ROUND_EVERY: Duration = ms(10_000);
 /// A thousand handshakes at once would hold up the blocks.
 const NODES_PER_TICK: usize = 4;
 /// How far along the circuit a node's teammates and their holders sit, either way: a team and a district.
@@ -22,6 +23,10 @@ pub(crate) struct Rounds {
 }
 
 impl Rounds {
+    pub fn is_first(&self) -> bool {
+        self.next == Time::ZERO
+    }
+
     pub fn tick(&mut self, up: &mut Uplink, whom: fn(&Uplink) -> Vec<NodeId>) {
         if self.left.is_empty() && up.now >= self.next {
             self.next = up.now + ROUND_EVERY;
@@ -36,10 +41,15 @@ impl Rounds {
     }
 }
 
-/// Those that any plan may have this node ask. None in a small cluster, where a switch can open what it needs.
+/// The links to open as soon as a run starts. None in a small cluster, where a switch can open what it needs.
+pub(crate) fn first_neighbours(up: &Uplink) -> Vec<NodeId> {
+    Circuit::of(up.view().roster.serving().count()).map_or(Vec::new(), |_| neighbours(up))
+}
+
+/// Those that any plan may have this node ask.
 pub(crate) fn neighbours(up: &Uplink) -> Vec<NodeId> {
     let mut nodes: Vec<NodeId> = up.view().roster.serving().collect();
-    let Some(me) = up.me.filter(|_| Circuit::of(nodes.len()).is_some()) else { return Vec::new() };
+    let Some(me) = up.me else { return Vec::new() };
     nodes.retain(|&node| node != me);
     nodes.sort_unstable_by_key(|&node| seat(node).wrapping_sub(seat(me)));
     if nodes.len() > 2 * REACH {

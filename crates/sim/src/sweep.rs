@@ -1,5 +1,6 @@
 //! Many seeds at once, and what they add up to.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -25,6 +26,14 @@ pub struct Tally {
     /// The times that a source went on without nodes that were written off, and that one was refused instead.
     pub expulsions: u64,
     pub sources_refused: u64,
+    /// Packets that a firewall held up.
+    pub firewalled: u64,
+    /// The names of the nodes that were ever marked down.
+    pub marked_down: BTreeSet<String>,
+    /// The most nodes that a committed plan has left out, although they were in service.
+    pub most_left_out: usize,
+    /// The times that a leader was elected while a switch was being prepared.
+    pub elections_in_a_switch: u64,
     pub switches: u64,
     /// How far into a simulation the latest came.
     pub last_switch: Duration,
@@ -97,6 +106,10 @@ impl Tally {
         self.forgets_refused += other.forgets_refused;
         self.expulsions += other.expulsions;
         self.sources_refused += other.sources_refused;
+        self.firewalled += other.firewalled;
+        self.marked_down.extend(other.marked_down);
+        self.most_left_out = self.most_left_out.max(other.most_left_out);
+        self.elections_in_a_switch += other.elections_in_a_switch;
         self.switches += other.switches;
         self.sharings += other.sharings;
         self.last_switch = self.last_switch.max(other.last_switch);

@@ -70,7 +70,7 @@ impl Controller {
             return Err(format!("cannot feed {range:?} of `{name}`, whose first axis is 0..{width}"));
         }
         // A first incarnation surveys nobody. Only a node's joining shows that our store has not forgotten others.
-        if self.nodes.values().all(|presence| presence.report.is_none()) {
+        if self.reports.is_empty() {
             return Ok(None);
         }
         let sources = &self.view().sources;
@@ -125,7 +125,7 @@ impl Controller {
     /// The most tokens that a source can have stored, going by what the nodes last said they hold.
     fn credible(&self, source: SourceId) -> u64 {
         let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return 0 };
-        let held = self.nodes.values().filter_map(|presence| Some(presence.report.as_ref()?.newest_frame));
+        let held = self.reports.values().map(|report| report.newest_frame);
         let newest = held.fold(view.marks.first_frame, u64::max).min(view.marks.limit.0 / run.graph.frame);
         frame_tokens(&run.graph, view.sources[source].input, newest + UNREPORTED_FRAMES).end
     }

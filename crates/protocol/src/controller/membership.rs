@@ -1,67 +1,24 @@
-//! Who is up, and whose absence has been made good.
+//! Keeps the roster: applies the failure detector's verdicts, and tracks whose absence has been made good.
 //!
 //! Nothing here is urgent: sources and consumers route round a silent node by themselves within a fraction
 //! of a second. Marking it down makes the others restore its copies, and gets it out of the plan.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
 
 use super::Controller;
 use super::log::edit;
-use crate::machine::ms;
-use crate::node::beat_interval;
-use crate::report::{ClientReport, NodeReport};
+use crate::Link;
+use crate::report::NodeReport;
 use crate::view::{Doubt, Member, Profile, Standing, State};
-use crate::{Link, Time};
-
-/// Longer than nearly any pause, which hedging rides out more cheaply.
-const DOWN_AFTER: Duration = ms(3000);
-/// Stand-ins do a silent node's shards for this long before a switch takes them away, and another gives them back.
-/// It outlasts two long pauses in a row, which a day of noise brings now and then.
-const LONGEST_PAUSE: Duration = ms(6500);
-/// A process that has only lost its connection is back within this time.
-const RECONNECT: Duration = ms(500);
-/// A new leader gives the nodes this long to notice that the old one is gone.
-const FIRST_GRACE: Duration = ms(5000);
-const FIRST_BAN: Duration = ms(8000);
-const LONGEST_BAN: Duration = ms(120_000);
-
-pub(super) struct Presence {
-    pub link: Option<Link>,
-    pub heard: Time,
-    /// It is marked down then, unless it is heard from.
-    deadline: Time,
-    pub report: Option<NodeReport>,
-    /// Its peers cannot reach it, although we can. Until when it stays out, and for how long that was.
-    ban: (Time, Duration),
-    /// For a while after this, what its peers hold against it may date from when it was down.
-    came_up: Time,
-}
-
-impl Presence {
-    pub fn new(now: Time) -> Presence {
-        Presence {
-            link: None,
-            heard: now,
-            deadline: now + FIRST_GRACE,
-            report: None,
-            ban: (now, Duration::ZERO),
-            came_up: now,
-        }
-    }
-}
 
 impl Controller {
     pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64) -> Option<NodeId> {
         let roster = &self.view().roster;
         let node = roster.find(&profile.name).unwrap_or(NodeId(roster.0.len() as u32));
         let old = roster.get(node).cloned();
-        let is_taken = self
-            .nodes
-            .get(&node)
-            .is_some_and(|other| other.link.is_some_and(|l| l != link) && !self.is_quiet(node));
+        let is_taken = self.detector.link(node).is_some_and(|other| other != link) && !self.is_quiet(node);
         if is_taken
             && old
                 .as_ref()
@@ -88,9 +45,10 @@ impl Controller {
                 Some(place) => *place = member,
                 None => members.push(member),
             }
-            self.nodes.insert(node, Presence::new(self.now));
+            self.detector.restarted(self.now, node);
+            self.reports.remove(&node);
         }
-        self.nodes.entry(node).or_insert_with(|| Presence::new(self.now)).link = Some(link);
+        self.detector.connected(self.now, node, link);
         Some(node)
     }
 
@@ -103,13 +61,9 @@ impl Controller {
             return;
         }
         self.measure_node(node, &report);
-        let (now, is_down) = (self.now, !self.view().roster.is_alive(node));
-        // Where beats are rare, much of the usual time would have passed before the next was even due.
-        let patience = DOWN_AFTER.max(beat_interval(self.view().roster.0.len()) * 5);
-        let presence = self.nodes.get_mut(&node).expect("it has joined");
-        (presence.heard, presence.deadline, presence.report) = (now, now + patience, Some(report));
-        if is_down && now >= presence.ban.0 {
-            presence.came_up = now;
+        self.detector.beat(self.now, node, report.silent.clone());
+        self.reports.insert(node, report);
+        if !self.view().roster.is_alive(node) && self.detector.readmit(self.now, node) {
             let since = self.log.next();
             let member = &mut edit!(self, roster)[node];
             tracing::info!(node = member.profile.name, "marked up");
@@ -117,55 +71,37 @@ impl Controller {
         }
     }
 
-    pub(super) fn hung_up(&mut self, node: NodeId, link: Link) {
-        if let Some(presence) = self.nodes.get_mut(&node).filter(|presence| presence.link == Some(link)) {
-            (presence.link, presence.deadline) = (None, presence.deadline.min(self.now + RECONNECT));
-        }
-    }
-
     /// Whether it has missed a few beats.
     pub(super) fn is_quiet(&self, node: NodeId) -> bool {
-        let patience = beat_interval(self.view().roster.0.len()) * 4;
-        self.nodes
-            .get(&node)
-            .is_none_or(|presence| presence.link.is_none() || self.now > presence.heard + patience)
+        self.detector.is_quiet(self.now, node)
     }
 
-    /// Whether it is down only for its silence, and not for so long that a pause can be ruled out.
-    pub(super) fn may_be_paused(&self, node: NodeId) -> bool {
-        let is_recent = |it: &Presence| (it.deadline..it.heard + LONGEST_PAUSE).contains(&self.now);
-        self.nodes.get(&node).is_some_and(|presence| presence.link.is_some() && is_recent(presence))
+    /// Whether a decision that concerns every node should wait for word from this one.
+    pub(super) fn is_expected(&self, node: NodeId) -> bool {
+        self.view().roster.serves(node)
+            && (!self.is_quiet(node) || self.detector.is_undecided(self.now, node))
     }
 
     pub fn hears_a_node(&self) -> bool {
-        self.nodes.keys().any(|&node| !self.is_quiet(node))
+        self.detector.hears_a_node(self.now)
     }
 
     /// Whether every node has been silent for so long that another controller might do better.
     pub fn is_cut_off(&self) -> bool {
-        let is_overdue = |presence: &Presence| self.now > presence.deadline.max(presence.heard + DOWN_AFTER);
-        !self.nodes.is_empty() && self.nodes.values().all(is_overdue)
+        self.detector.is_cut_off(self.now)
     }
 
     /// The last report of a node that is alive, if it speaks of the present run.
     pub(super) fn report(&self, node: NodeId) -> Option<&NodeReport> {
-        let report = self.nodes.get(&node)?.report.as_ref()?;
+        let report = self.reports.get(&node)?;
         (self.view().roster.is_alive(node) && report.run == self.view().run_id()).then_some(report)
     }
 
     /// `lull` is how long this process itself has just been held up.
     pub(super) fn check_members(&mut self, lull: Duration) {
-        self.nodes.values_mut().for_each(|presence| presence.deadline += lull);
+        self.detector.excuse(lull);
         let alive: Vec<NodeId> = self.view().roster.alive().collect();
-        let overdue = alive.iter().copied().filter(|node| self.now > self.nodes[node].deadline);
-        let accused = self.most_accused(&alive);
-        // If all look dead, it is more likely that we are cut off, and then our opinion must not stop them.
-        let most = if self.hears_a_node() { alive.len().saturating_sub(2) } else { 0 };
-        for node in overdue.chain(accused).take(most).collect::<Vec<_>>() {
-            if let Some(presence) = self.nodes.get_mut(&node).filter(|_| accused == Some(node)) {
-                let ban = (presence.ban.1 * 2).clamp(FIRST_BAN, LONGEST_BAN);
-                presence.ban = (self.now + ban, ban);
-            }
+        for node in self.detector.check(self.now, &alive) {
             self.mark_down(node);
         }
         self.clear_doubts();
@@ -177,31 +113,6 @@ impl Controller {
         tracing::warn!(node = member.profile.name, "marked down");
         member.doubt = if member.state == State::Drained { member.doubt } else { doubt };
         member.state = State::Down;
-        self.accusations_from = self.now + DOWN_AFTER;
-    }
-
-    /// One at a time: in a split, accusations lapse as each accuser is itself marked down.
-    fn most_accused(&self, alive: &[NodeId]) -> Option<NodeId> {
-        let by_nodes = alive
-            .iter()
-            .filter(|&&node| !self.is_quiet(node))
-            .filter_map(|&node| Some(&self.report(node)?.silent));
-        let by_clients = self.clients().filter_map(|report| match report {
-            ClientReport::Source(source) => Some(&source.silent),
-            ClientReport::Consumer(consumer) => Some(&consumer.silent),
-            ClientReport::Nothing => None,
-        });
-        let mut counts: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for &node in by_nodes.chain(by_clients).flatten().filter(|&&node| self.view().roster.serves(node)) {
-            *counts.entry(node).or_default() += 1;
-        }
-        let enough = (alive.len() / 3).clamp(2, 8);
-        let can_answer = |node| !self.is_quiet(node) && self.now >= self.nodes[&node].came_up + DOWN_AFTER;
-        let worst = counts.into_iter().filter(|&(node, count)| count >= enough && can_answer(node));
-        worst
-            .max_by_key(|&(_, count)| count)
-            .map(|(node, _)| node)
-            .filter(|_| self.now >= self.accusations_from)
     }
 
     /// Whether every live node has made all its older blocks safe under this roster or a later one.

@@ -5,6 +5,7 @@
 
 mod clients;
 mod decisions;
+mod detector;
 mod easing;
 mod flow;
 mod log;
@@ -28,14 +29,14 @@ use retune_compiler::NodeId;
 use retune_tuner::Tuner;
 
 use self::decisions::Decisions;
+use self::detector::FailureDetector;
 use self::flow::Flow;
 use self::log::{Log, edit};
-use self::membership::Presence;
 use self::requests::Outcome;
 use self::switch::Switching;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
-use crate::report::ClientReport;
+use crate::report::{ClientReport, NodeReport};
 use crate::request::{Origin, Reply, Request, Target};
 use crate::view::{Head, Progress, View};
 use crate::{Link, Message, Net, StateMachine, Time};
@@ -67,7 +68,9 @@ pub struct Controller {
     /// The version of this term's first commit. Until that is done, another leader may be ahead of us.
     term_began: u64,
     callers: BTreeMap<Link, Caller>,
-    nodes: BTreeMap<NodeId, Presence>,
+    detector: FailureDetector,
+    /// The last from each node's present process.
+    reports: BTreeMap<NodeId, NodeReport>,
     clients: BTreeMap<Link, Client>,
     pending: Vec<Pending>,
     /// Replies that wait for a version to be committed.
@@ -79,7 +82,6 @@ pub struct Controller {
     /// What the consumers that are still before that cut had been delivered when we last looked.
     trailed: Option<u64>,
     next_replan: Time,
-    accusations_from: Time,
     tuner: Option<Tuner>,
     decisions: Decisions,
     next_tick: Time,
@@ -121,7 +123,8 @@ impl Controller {
             address,
             pid,
             term_began: view.version() + 1,
-            nodes: view.roster.iter().map(|(node, _)| (node, Presence::new(now))).collect(),
+            detector: FailureDetector::new(now, view.roster.iter().map(|(node, _)| node)),
+            reports: BTreeMap::new(),
             log: Log::new(view, build),
             callers: BTreeMap::new(),
             clients: BTreeMap::new(),
@@ -133,7 +136,6 @@ impl Controller {
             cut_passed: None,
             trailed: None,
             next_replan: now,
-            accusations_from: now,
             tuner: None,
             decisions: Decisions::default(),
             next_tick: now,
@@ -170,7 +172,7 @@ impl Controller {
         let version = new.version();
         let is_roster_only = new.routing() == new.roster.changed && new.plans.changed < version;
         let tells_nodes =
-            new.routing() > old.routing() && (self.nodes.len() <= MOST_TOLD_AT_ONCE || !is_roster_only);
+            new.routing() > old.routing() && (new.roster.0.len() <= MOST_TOLD_AT_ONCE || !is_roster_only);
         let tells_clients = new.routing() > old.routing();
         // Nodes first, so that they know a plan by the time that clients ask for its work.
         let mut links: Vec<(bool, Link)> =
@@ -271,7 +273,7 @@ impl StateMachine for Controller {
             Message::Beat { have, report } => {
                 let node = self.greet(link, have).node;
                 match node {
-                    Some(node) if self.nodes[&node].link == Some(link) => self.beat(node, *report),
+                    Some(node) if self.detector.link(node) == Some(link) => self.beat(node, *report),
                     Some(_) => return self.hang_up(link),
                     None => {}
                 }
@@ -301,7 +303,7 @@ impl StateMachine for Controller {
     fn lost(&mut self, now: Time, link: Link) {
         self.now = self.now.max(now);
         if let Some(node) = self.callers.remove(&link).and_then(|caller| caller.node) {
-            self.hung_up(node, link);
+            self.detector.disconnected(self.now, node, link);
         }
         self.clients.remove(&link);
         self.pending.retain(|pending| pending.link != link);

@@ -195,7 +195,8 @@ impl Controller {
             _ => self.place_again(present.epoch, &nodes),
         };
         let mut absent = basis.iter().filter(|node| nodes.binary_search(node).is_err());
-        let may_return = come.is_empty() && absent.all(|&node| self.may_be_paused(node));
+        // Stand-ins do the work of a paused node, which costs less than one switch to drop it and one to take it back.
+        let may_return = come.is_empty() && absent.all(|&node| self.detector.may_be_paused(self.now, node));
         let proposal = match view.plans.tune && gone.is_empty() {
             true => proposal.map(|new| self.unless_needless(new, &present.plan, &nodes)),
             false => proposal,

@@ -60,7 +60,7 @@ impl Controller {
         let state = match member.state {
             State::Down => "down",
             _ if self.is_quiet(node) => "silent",
-            _ if self.nodes[&node].report.is_none() => "joining",
+            _ if !self.reports.contains_key(&node) => "joining",
             State::Up => "up",
             State::Draining => "draining",
             State::Drained => "drained",

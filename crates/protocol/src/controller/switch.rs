@@ -91,8 +91,11 @@ impl Controller {
             }
             return;
         }
-        let expected =
-            unready.iter().filter(|&&node| self.view().roster.serves(node) && !self.is_quiet(node)).count();
+        // A node that has yet to find a new leader is not slow, and must not be left out as if it were.
+        if unready.iter().any(|&node| self.is_expected(node) && self.is_quiet(node)) {
+            return;
+        }
+        let expected = unready.iter().filter(|&&node| self.is_expected(node)).count();
         let half_ready = switching.half_ready.or((ready.len() >= expected).then_some(self.now));
         let patience = if is_first { FIRST_PATIENCE } else { PREPARE_PATIENCE };
         let is_over = expected == 0 || half_ready.is_some_and(|since| self.now > since + patience);
@@ -131,7 +134,7 @@ impl Controller {
     }
 
     fn lead(&self, least: Duration) -> Duration {
-        least.max(LEAD_PER_NODE * self.nodes.len() as u32)
+        least.max(LEAD_PER_NODE * self.view().roster.0.len() as u32)
     }
 
     /// Just past the work in flight, however deep the backlog, and on the grid of both plans.

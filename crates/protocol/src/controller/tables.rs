@@ -85,7 +85,7 @@ impl Controller {
         }
         // A node that has yet to hear of this version may have the same contents from an expired one, and drop them.
         let report = |node| self.report(node).filter(|report| report.version >= view.tables.changed);
-        let reports = || view.roster.serving().filter(|&node| !self.is_quiet(node)).map(report);
+        let reports = || view.roster.serving().filter(|&node| self.is_expected(node)).map(report);
         if reports().flatten().filter(|report| report.tables.contains(&hash)).count() < 2 {
             return Ok(None);
         }

@@ -46,7 +46,7 @@ use self::work::{Tag, Work};
 use crate::block::{Key, Label, SourceId, checksum};
 use crate::outlook::{Build, Outlook};
 use crate::report::Meters;
-use crate::rounds::{Rounds, neighbours};
+use crate::rounds::{Rounds, first_neighbours, neighbours};
 use crate::uplink::Uplink;
 use crate::view::Profile;
 use crate::{Link, Message, StateMachine, Time};
@@ -278,7 +278,8 @@ impl StateMachine for Node {
         self.retry_reads();
         self.tables.fetch(&mut self.up, &self.holdings);
         if self.up.outlook.run.is_some() {
-            self.rounds.tick(&mut self.up, neighbours);
+            let whom = if self.rounds.is_first() { first_neighbours } else { neighbours };
+            self.rounds.tick(&mut self.up, whom);
         }
         if let Some(receipt) = self.receipt() {
             self.repair.tick(&mut self.up, &mut self.holdings, receipt);

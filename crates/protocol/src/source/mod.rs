@@ -258,7 +258,6 @@ impl Client for Source {
             acknowledged: writer.settled,
             next_frame: writer.copies.next_frame,
             puts: writer.copies.take_usage(),
-            silent: self.up.peers.accused(self.up.now),
         })
     }
 

@@ -67,7 +67,21 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
         faults
             .push((when, Fault::RestartSource { feed: apart.within(0..2), contradicts: true, zombie: None }));
     }
+    let apart = &mut Chance::new(scenario.seed, 20);
+    if apart.odds(0.15) {
+        faults.push((apart.pick(&faults).0, misleading(scenario.nodes, apart)));
+    }
     faults
+}
+
+/// The controller is given a false picture of the cluster.
+fn misleading(nodes: usize, chance: &mut Chance) -> Fault {
+    let (node, any, duration) = (chance.within(0..nodes), target(nodes, chance), chance.millis(1000..12_000));
+    chance.pick(&[
+        Fault::Firewall(any, duration),
+        Fault::Unreachable(Target::Node(node), duration),
+        Fault::LateBeats(node, duration),
+    ])
 }
 
 /// Time itself goes wrong for one process.

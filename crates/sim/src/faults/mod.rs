@@ -70,6 +70,12 @@ pub enum Fault {
     },
     /// Between two processes only.
     CutLink(Target, Target, Duration),
+    /// The target's own calls to nodes go unanswered, as behind a firewall. It reaches the controllers, and can be called.
+    Firewall(Target, Duration),
+    /// No call to the target gets through, although its own do.
+    Unreachable(Target, Duration),
+    /// All nodes from this number on are cut off from the controllers, and from nobody else.
+    LateBeats(usize, Duration),
     /// Or lossy ones, as TCP turns loss into delay.
     SlowLinks(Target, Duration),
     BreakConnections(Target),
@@ -204,6 +210,12 @@ impl World {
         self.agenda.at(until, Event::MendNetwork);
     }
 
+    fn block_calls(&mut self, from: Side, to: Side, duration: Duration) {
+        let until = self.lasts(duration);
+        self.network.firewalls.push((from, to, until));
+        self.agenda.at(until, Event::MendNetwork);
+    }
+
     fn cut_both_ways(&mut self, a: Side, b: Side, delay: Option<Duration>, duration: Duration) {
         self.cut(a, b, delay, duration);
         self.cut(b, a, delay, duration);
@@ -284,6 +296,15 @@ impl World {
             }
             Fault::OneWay { target, duration, .. } => self.cut(Side::All, self.side(target)?, None, duration),
             Fault::CutLink(from, to, duration) => self.cut(self.side(from)?, self.side(to)?, None, duration),
+            Fault::Firewall(target, duration) => {
+                self.block_calls(self.side(target)?, Side::NodesFrom(0), duration)
+            }
+            Fault::Unreachable(target, duration) => self.block_calls(Side::All, self.side(target)?, duration),
+            Fault::LateBeats(first, duration) => {
+                for controller in (0..self.scenario.controllers).map(Host::Controller) {
+                    self.cut_both_ways(Side::NodesFrom(first), Side::Only(controller), None, duration);
+                }
+            }
             Fault::SlowLinks(target, duration) => {
                 self.cut_both_ways(self.side(target)?, Side::All, Some(ms(1500)), duration)
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_protocol::Time;
-use retune_protocol::view::View;
+use retune_protocol::view::{State, View};
 
 use super::trace::BriefView;
 use super::{Event, Host, World};
@@ -67,6 +67,7 @@ impl World {
                 let pid = self.chance.pick(&fit);
                 let entries: Vec<_> = self.control.records.entries.clone().into_iter().collect();
                 let view = View::from_entries(&entries).expect("the store has what was committed");
+                self.tally.elections_in_a_switch += u64::from(view.plans.proposed.is_some());
                 self.control.elections += 1;
                 (self.control.leader, self.control.renewed) = (Some(pid), now);
                 self.post(pid, Input::Elected(self.control.elections, Box::new(view)));
@@ -114,6 +115,10 @@ impl World {
         }
         take!(roster run plans tables sources marks);
 
+        let down = view.roster.0.iter().filter(|member| member.state == State::Down);
+        self.tally.marked_down.extend(down.map(|member| member.profile.name.clone()));
+        let left_out = view.roster.serving().count().saturating_sub(view.plans.basis.len());
+
         let plans = view.plans.clone();
         self.trace(commit.pid, format_args!("committed {}", BriefView(&self.control.records.view)));
         let epochs = |plans: &retune_protocol::view::Plans| {
@@ -129,6 +134,7 @@ impl World {
                 (Step::Retired, plans.log.len() < old.log.len()),
             ];
             if last > was_last {
+                self.tally.most_left_out = self.tally.most_left_out.max(left_out);
                 (self.tally.switches, self.tally.last_switch) = (self.tally.switches + 1, self.agenda.now);
             }
             steps.into_iter().filter(|&(_, reached)| reached).for_each(|(step, _)| self.reach(step));

@@ -27,6 +27,8 @@ pub enum Host {
 pub enum Side {
     All,
     Only(Host),
+    /// The nodes with this number or a higher one.
+    NodesFrom(usize),
     /// The hosts whose bit in the mask has this value.
     Half(u64, bool),
 }
@@ -46,6 +48,8 @@ pub struct Network {
     pub dark: BTreeSet<Host>,
     /// With when each heals.
     pub cuts: Vec<(Cut, Time)>,
+    /// Connections that the first side dials to the second carry nothing, until the time given.
+    pub firewalls: Vec<(Side, Side, Time)>,
     /// Connection n has the ends 2n, which dialled, and 2n + 1.
     ends: Vec<End>,
     stalled: BTreeSet<usize>,
@@ -77,6 +81,7 @@ impl Side {
         match self {
             Side::All => true,
             Side::Only(only) => host == only,
+            Side::NodesFrom(first) => matches!(host, Host::Node(index) if index >= first),
             Side::Half(mask, value) => (mask >> bit & 1 == 1) == value,
         }
     }
@@ -85,6 +90,11 @@ impl Side {
 impl Network {
     fn between(&self, from: Host, to: Host) -> impl Iterator<Item = &Cut> {
         self.cuts.iter().map(|(cut, _)| cut).filter(move |cut| cut.from.has(from) && cut.to.has(to))
+    }
+
+    fn is_firewalled(&self, end: usize) -> bool {
+        let (caller, called) = (self.ends[end & !1].host, self.ends[end | 1].host);
+        self.firewalls.iter().any(|(from, to, _)| from.has(caller) && to.has(called))
     }
 
     pub fn passes(&self, from: Host, to: Host) -> bool {
@@ -185,7 +195,9 @@ impl World {
 
     pub(super) fn arrive(&mut self, to: usize) {
         let host = self.network.ends[to].host;
-        if !self.network.passes(self.network.ends[to ^ 1].host, host) {
+        let is_firewalled = self.network.is_firewalled(to);
+        self.tally.firewalled += u64::from(is_firewalled);
+        if is_firewalled || !self.network.passes(self.network.ends[to ^ 1].host, host) {
             self.network.stalled.insert(to);
             return;
         }
@@ -243,6 +255,7 @@ impl World {
     pub fn mend_network(&mut self) {
         let now = self.agenda.now;
         self.network.cuts.retain(|&(_, until)| until > now);
+        self.network.firewalls.retain(|&(.., until)| until > now);
         for end in std::mem::take(&mut self.network.stalled) {
             let retry = self.chance.spread(ms(400));
             self.agenda.after(retry, Event::Arrive(end));

@@ -1,5 +1,6 @@
 //! The promises, under drawn faults and under scripted ones.
 
+mod control;
 mod drawn;
 mod forgotten;
 mod peers;
