@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::frame::{self, Kind};
 use crate::meter::Meter;
 use crate::outbox::Outbox;
-use crate::reader::{Intake, Reader, Received};
+use crate::pools::Pools;
+use crate::reader::{Reader, Received};
 use crate::transport::Transport;
 use crate::{Limits, LinkError, Right, Security, handshake};
 
@@ -21,9 +24,11 @@ pub struct Exchange<L, M> {
     pub security: Security,
     pub version: u32,
     pub limits: Limits,
-    pub intake: Intake,
+    /// In the order of [`Right::ALL`].
+    pub pools: [Pools; Right::ALL.len()],
     pub total: Arc<Meter>,
-    pub reports: mpsc::Sender<(Arc<Connection<L>>, Report<M>)>,
+    /// Its length is bounded by the pools, which every message and every caller has a place in.
+    pub reports: mpsc::UnboundedSender<(Arc<Connection<L>>, Report<M>)>,
 }
 
 pub enum Report<M> {
@@ -43,7 +48,15 @@ pub struct Connection<L> {
 
 impl<L, M: DeserializeOwned> Exchange<L, M> {
     pub fn connection(&self, link: L, right: Right) -> Arc<Connection<L>> {
-        Arc::new(Connection { link, right, outbox: Outbox::default(), meter: Meter::within(&self.total) })
+        let outbox = match right {
+            Right::Member => Outbox::default(),
+            client => Outbox::for_client(self.pools(client).replies.clone()),
+        };
+        Arc::new(Connection { link, right, outbox, meter: Meter::within(&self.total) })
+    }
+
+    pub fn pools(&self, right: Right) -> &Pools {
+        &self.pools[right as usize]
     }
 
     pub async fn dial(self: Arc<Self>, connection: Arc<Connection<L>>, address: String) {
@@ -52,7 +65,7 @@ impl<L, M: DeserializeOwned> Exchange<L, M> {
             let dial = Box::pin(handshake::dial(&address, &self.security, self.version));
             let transport =
                 timeout(self.limits.handshake, dial).await.map_err(|_| LinkError::Slow("answer"))??;
-            let reader = Reader::new(&transport, &self.intake, &self.limits, &connection.meter);
+            let reader = Reader::new(&transport, self.pools(connection.right), &connection.meter);
             self.converse(&connection, &transport, reader).await
         })
         .await;
@@ -60,14 +73,19 @@ impl<L, M: DeserializeOwned> Exchange<L, M> {
 
     /// The shell never hears of a caller that says nothing, so it is for us to hang up on it.
     pub async fn serve(&self, connection: Arc<Connection<L>>, transport: Transport) -> Result<(), LinkError> {
-        let mut reader = Reader::new(&transport, &self.intake, &self.limits, &connection.meter);
+        let mut reader = Reader::new(&transport, self.pools(connection.right), &connection.meter);
         let first = tokio::select! {
-            first = reader.next() => first?,
+            first = reader.next() => first,
             _ = sleep(self.limits.patience * 4) => return Err(LinkError::Slow("say anything")),
             _ = self.reports.closed() => return Ok(()),
         };
-        self.report(&connection, Report::Answered).await;
-        self.report(&connection, Report::Received(first)).await;
+        if self.explain(&connection, &first) {
+            let _ = timeout(LINGER, connection.outbox.write_to(&transport, &connection.meter, &self.limits))
+                .await;
+        }
+        let first = first?;
+        self.report(&connection, Report::Answered);
+        self.report(&connection, Report::Received(first));
         self.supervise(&connection, self.converse(&connection, &transport, reader)).await;
         Ok(())
     }
@@ -83,7 +101,7 @@ impl<L, M: DeserializeOwned> Exchange<L, M> {
         };
         tokio::select! {
             biased;
-            result = life => self.report(connection, Report::Ended(result.err().unwrap_or(LinkError::Closed))).await,
+            result = life => self.report(connection, Report::Ended(result.err().unwrap_or(LinkError::Closed))),
             _ = lingered => {}
         }
     }
@@ -97,7 +115,12 @@ impl<L, M: DeserializeOwned> Exchange<L, M> {
     ) -> Result<(), LinkError> {
         let read = async {
             while !self.reports.is_closed() {
-                self.report(connection, Report::Received(reader.next().await?)).await;
+                connection.outbox.until_caught_up().await;
+                let received = reader.next().await;
+                if self.explain(connection, &received) {
+                    sleep(LINGER).await;
+                }
+                self.report(connection, Report::Received(received?));
             }
             // The switchboard is gone, but the writer may not have finished.
             sleep(LINGER).await;
@@ -117,7 +140,18 @@ impl<L, M: DeserializeOwned> Exchange<L, M> {
         }
     }
 
-    async fn report(&self, connection: &Arc<Connection<L>>, report: Report<M>) {
-        let _ = self.reports.send((connection.clone(), report)).await;
+    /// Tells a client that its message was too large, or it would send it again for ever. Returns whether it did.
+    fn explain(&self, connection: &Connection<L>, received: &Result<Received<M>, LinkError>) -> bool {
+        let (Err(error @ LinkError::Oversized { .. }), right) = (received, connection.right) else {
+            return false;
+        };
+        let (mut frame, reason) = (Vec::new(), format!("{error} for the right `{right}`"));
+        right != Right::Member
+            && frame::encode(&mut frame, Kind::Refusal, &reason, 0, &self.limits).is_ok()
+            && connection.outbox.push(&frame, Bytes::new(), &self.limits).is_ok()
+    }
+
+    fn report(&self, connection: &Arc<Connection<L>>, report: Report<M>) {
+        let _ = self.reports.send((connection.clone(), report));
     }
 }

@@ -16,12 +16,12 @@ pub enum LinkError {
     Malformed(&'static str),
     #[error("a message of {bytes} bytes is over the limit of {limit}")]
     Oversized { bytes: usize, limit: usize },
-    #[error("over {0} bytes were waiting for the peer to read them")]
+    #[error("{0} bytes were waiting for the peer to read them")]
     Overflow(usize),
     /// The two ends do not fit together, or do not trust each other.
     #[error("{0}")]
     Refused(String),
-    /// The caller lacks the right to send what it sent.
+    /// The caller lacks the right to send what it sent, or to send so much.
     #[error("{0}")]
     Forbidden(String),
 }

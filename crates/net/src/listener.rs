@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
@@ -53,7 +52,6 @@ impl Listener {
         L: Send + Sync + 'static,
         M: DeserializeOwned + Send + 'static,
     {
-        let seats = Arc::new(Semaphore::new(exchange.limits.callers));
         let mut handshakes = JoinSet::new();
         let mut oldest_first = VecDeque::<AbortHandle>::new();
         let mut numbers = 0..;
@@ -80,8 +78,12 @@ impl Listener {
                         oldest_first.pop_front().inspect(AbortHandle::abort);
                     }
                 }
-                (peer, answer) = next_finished(&mut handshakes) => match (answer, seats.clone().try_acquire_owned()) {
-                    (Ok((transport, right)), Ok(seat)) => {
+                (peer, answer) = next_finished(&mut handshakes) => match answer {
+                    Ok((transport, right)) => {
+                        let Some(seat) = exchange.pools(right).seat() else {
+                            tracing::warn!(%peer, %right, "dropped a caller: there are too many with its right");
+                            continue;
+                        };
                         let connection = exchange.connection(caller(numbers.next().unwrap()), right);
                         let exchange = exchange.clone();
                         tokio::spawn(async move {
@@ -91,9 +93,8 @@ impl Listener {
                             drop(seat);
                         });
                     }
-                    (Ok(_), Err(_)) => tracing::warn!(%peer, "dropped a caller: there are too many"),
-                    (Err(LinkError::Refused(reason)), _) => tracing::info!(%peer, reason, "refused a caller"),
-                    (Err(error), _) => tracing::debug!(%peer, %error, "dropped a caller"),
+                    Err(LinkError::Refused(reason)) => tracing::info!(%peer, reason, "refused a caller"),
+                    Err(error) => tracing::debug!(%peer, %error, "dropped a caller"),
                 },
             }
         }

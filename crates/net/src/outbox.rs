@@ -5,10 +5,12 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::IoSlice;
 use std::pin::pin;
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use bytes::{Buf, Bytes};
+use retune_rights::limits::MAX_UNREAD_REPLY_BYTES;
 use tokio::sync::Notify;
 
 use crate::meter::Meter;
@@ -24,13 +26,63 @@ pub struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     closed: Notify,
+    /// Only on a client's link.
+    replies: Option<Arc<Replies>>,
+}
+
+/// Counts the packed bytes that a client has yet to read. Large bodies are counted by whoever sends them.
+struct Replies {
+    bytes: AtomicUsize,
+    /// The same, for all clients with its right.
+    total: Arc<AtomicUsize>,
+    drained: Notify,
+}
+
+/// Packed messages, which count as unread until they are dropped.
+#[derive(Default)]
+struct Packed {
+    bytes: Vec<u8>,
+    replies: Option<Arc<Replies>>,
+}
+
+impl Replies {
+    fn is_behind(&self) -> bool {
+        self.bytes.load(Relaxed) > MAX_UNREAD_REPLY_BYTES
+    }
+}
+
+impl Packed {
+    fn extend(&mut self, bytes: &[u8], replies: Option<&Arc<Replies>>) {
+        self.bytes.extend_from_slice(bytes);
+        if let Some(replies) = replies {
+            replies.bytes.fetch_add(bytes.len(), Relaxed);
+            replies.total.fetch_add(bytes.len(), Relaxed);
+            self.replies.get_or_insert_with(|| replies.clone());
+        }
+    }
+}
+
+impl AsRef<[u8]> for Packed {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for Packed {
+    fn drop(&mut self) {
+        if let Some(replies) = &self.replies {
+            replies.bytes.fetch_sub(self.bytes.len(), Relaxed);
+            replies.total.fetch_sub(self.bytes.len(), Relaxed);
+            replies.drained.notify_one();
+        }
+    }
 }
 
 #[derive(Default)]
 struct Queue {
     chunks: VecDeque<Bytes>,
     /// Follows `chunks`.
-    packed: Vec<u8>,
+    packed: Packed,
     /// Includes what the writer has taken and not yet written.
     bytes: usize,
     closed: bool,
@@ -38,23 +90,31 @@ struct Queue {
 
 impl Queue {
     fn seal(&mut self) {
-        if !self.packed.is_empty() {
-            self.chunks.push_back(std::mem::take(&mut self.packed).into());
+        if !self.packed.bytes.is_empty() {
+            self.chunks.push_back(Bytes::from_owner(std::mem::take(&mut self.packed)));
         }
     }
 }
 
 impl Outbox {
+    /// `total` is shared by the outboxes of all clients with one right.
+    pub fn for_client(total: Arc<AtomicUsize>) -> Outbox {
+        let replies = Replies { bytes: AtomicUsize::new(0), total, drained: Notify::new() };
+        Outbox { replies: Some(Arc::new(replies)), ..Outbox::default() }
+    }
+
     pub fn push(&self, frame: &[u8], body: Bytes, limits: &Limits) -> Result<(), LinkError> {
         let mut queue = self.queue.lock().unwrap();
-        if queue.bytes > limits.outbox_bytes {
-            *queue = Queue::default();
-            return Err(LinkError::Overflow(limits.outbox_bytes));
+        let replies = self.replies.as_ref();
+        let is_hoarding =
+            replies.is_some_and(|it| it.is_behind() && it.total.load(Relaxed) > limits.reply_bytes);
+        if is_hoarding || queue.bytes > limits.outbox_bytes {
+            return Err(LinkError::Overflow(std::mem::take(&mut *queue).bytes));
         }
         queue.bytes += frame.len() + body.len();
-        queue.packed.extend_from_slice(frame);
+        queue.packed.extend(frame, replies);
         if body.len() <= COPIED_BYTES {
-            queue.packed.extend_from_slice(&body);
+            queue.packed.extend(&body, replies);
         } else {
             queue.seal();
             queue.chunks.push_back(body);
@@ -66,6 +126,13 @@ impl Outbox {
 
     pub fn bytes(&self) -> usize {
         self.queue.lock().unwrap().bytes
+    }
+
+    /// Waits until a client has read most of its replies.
+    pub async fn until_caught_up(&self) {
+        while let Some(replies) = self.replies.as_ref().filter(|replies| replies.is_behind()) {
+            replies.drained.notified().await;
+        }
     }
 
     pub fn close(&self) {

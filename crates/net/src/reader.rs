@@ -1,81 +1,52 @@
 //! Frames from one connection, with bodies read straight into aligned buffers.
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use crc_fast::Digest;
 use retune_buffer::Buffer;
+use retune_rights::limits::MAX_OBSTRUCTION;
 use serde::de::DeserializeOwned;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
+use crate::LinkError;
 use crate::frame::{CHECKSUM, HEADER_BYTES, Header};
 use crate::meter::Meter;
+use crate::pools::{Pools, Room};
 use crate::transport::Transport;
-use crate::{Limits, LinkError};
 
 /// How far each connection reads ahead. Messages no larger need no room in the intake, so that bulk
 /// data on other links never holds them up.
 const SMALL_BYTES: usize = 4 << 10;
 /// A body is read in stretches that are still in the core's cache when they are summed.
 const STRETCH_BYTES: usize = 256 << 10;
-/// A message that gains less than `TRICKLE_BYTES` in a `TICK` is stalled.
+/// A message that gains less than `TRICKLE_BYTES` in a `TICK` is stalled. One that at its present rate would not
+/// arrive within the limits' `patience` trickles.
 const TICK: Duration = Duration::from_millis(500);
 const TRICKLE_BYTES: usize = 1 << 10;
-
-/// Room for large messages, shared by all the connections of a switchboard, and given out in turn.
-pub struct Intake {
-    room: Arc<Semaphore>,
-    bytes: usize,
-    waiting: AtomicUsize,
-}
-
-impl Intake {
-    pub fn new(bytes: usize) -> Intake {
-        let bytes = bytes.min(u32::MAX as usize);
-        Intake { room: Arc::new(Semaphore::new(bytes)), bytes, waiting: AtomicUsize::new(0) }
-    }
-
-    async fn reserve(&self, bytes: usize) -> OwnedSemaphorePermit {
-        struct Waiting<'a>(&'a AtomicUsize);
-        impl Drop for Waiting<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, Relaxed);
-            }
-        }
-        let bytes = bytes.min(self.bytes) as u32;
-        if let Ok(room) = self.room.clone().try_acquire_many_owned(bytes) {
-            return room;
-        }
-        self.waiting.fetch_add(1, Relaxed);
-        let _waiting = Waiting(&self.waiting);
-        self.room.clone().acquire_many_owned(bytes).await.expect("the intake is never closed")
-    }
-}
 
 pub struct Received<M> {
     pub message: M,
     pub body: Bytes,
     pub checksum: u32,
-    /// Held until the shell has taken the message.
-    _room: Option<OwnedSemaphorePermit>,
+    /// Both are held until the shell has taken the message.
+    _room: Option<Room>,
+    _place: OwnedSemaphorePermit,
 }
 
 pub struct Reader<'a> {
     transport: &'a Transport,
-    intake: &'a Intake,
-    limits: &'a Limits,
+    pools: &'a Pools,
     meter: &'a Meter,
     ahead: Vec<u8>,
     unread: Range<usize>,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(transport: &'a Transport, intake: &'a Intake, limits: &'a Limits, meter: &'a Meter) -> Self {
-        Reader { transport, intake, limits, meter, ahead: vec![0; SMALL_BYTES], unread: 0..0 }
+    pub fn new(transport: &'a Transport, pools: &'a Pools, meter: &'a Meter) -> Self {
+        Reader { transport, pools, meter, ahead: vec![0; SMALL_BYTES], unread: 0..0 }
     }
 
     pub async fn next<M: DeserializeOwned>(&mut self) -> Result<Received<M>, LinkError> {
@@ -85,29 +56,29 @@ impl<'a> Reader<'a> {
             self.meter.received(self.unread.end);
         }
         let mut header = [0; HEADER_BYTES];
-        self.fill(&mut header, false, |_| {}).await?;
-        let header = Header::parse(&header, self.limits)?;
+        self.fill(&mut header, None, |_| {}).await?;
+        let header = Header::parse(&header, &self.pools.limits)?;
 
         let bytes = header.head_bytes + header.body_bytes;
-        let large = bytes > SMALL_BYTES;
-        let room = if large { Some(self.intake.reserve(bytes).await) } else { None };
+        let mut room = if bytes > SMALL_BYTES { Some(self.pools.intake.reserve(bytes).await) } else { None };
         let mut head = vec![0; header.head_bytes];
-        self.fill(&mut head, large, |_| {}).await?;
+        self.fill(&mut head, room.as_mut(), |_| {}).await?;
         let message = header.decode(&head)?;
         let (mut body, mut checksum) = (Bytes::new(), 0);
         if header.body_bytes > 0 {
             let (mut buffer, mut digest) = (Buffer::new(header.body_bytes), Digest::new(CHECKSUM));
-            self.fill(&mut buffer, large, |bytes| digest.update(bytes)).await?;
+            self.fill(&mut buffer, room.as_mut(), |bytes| digest.update(bytes)).await?;
             (body, checksum) = (buffer.freeze(), digest.finalize() as u32);
         }
-        Ok(Received { message, body, checksum, _room: room })
+        let place = self.pools.place_in_queue().await;
+        Ok(Received { message, body, checksum, _room: room, _place: place })
     }
 
     /// Shows each stretch to `see` as it arrives.
     async fn fill(
         &mut self,
         into: &mut [u8],
-        holds_room: bool,
+        mut room: Option<&mut Room>,
         mut see: impl FnMut(&[u8]),
     ) -> Result<(), LinkError> {
         let mut filled = self.take_unread(into);
@@ -116,12 +87,12 @@ impl<'a> Reader<'a> {
             return Ok(());
         }
         let (mut tick, mut filled_at_tick) = (Instant::now() + TICK, filled);
-        let (mut slow, mut stalled) = (false, Duration::ZERO);
+        let (mut elapsed, mut stalled, mut trickled) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
         while filled < into.len() {
             let rest = &mut into[filled..];
             let direct = rest.len() >= SMALL_BYTES;
             // A slow message wakes us for every packet, or we could not tell it from a stalled one.
-            let promised = if direct && !slow { rest.len() } else { 1 };
+            let promised = if direct && elapsed.is_zero() { rest.len() } else { 1 };
             let stretch = rest.len().min(STRETCH_BYTES);
             let read =
                 self.transport.read(if direct { &mut rest[..stretch] } else { &mut self.ahead }, promised);
@@ -135,12 +106,22 @@ impl<'a> Reader<'a> {
                 continue;
             }
             // Ticks are counted, not timed, so that a pause of our own is not held against the peer.
-            stalled = if filled - filled_at_tick < TRICKLE_BYTES { stalled + TICK } else { Duration::ZERO };
-            let in_the_way = holds_room && stalled > TICK && self.intake.waiting.load(Relaxed) > 0;
-            if in_the_way || stalled > self.limits.patience {
+            let (gained, Pools { intake, limits, .. }) = (filled - filled_at_tick, self.pools);
+            let would_finish = gained as f64 * limits.patience.div_duration_f64(TICK) >= into.len() as f64;
+            elapsed += TICK;
+            stalled = if gained < TRICKLE_BYTES { stalled + TICK } else { Duration::ZERO };
+            trickled = if would_finish { Duration::ZERO } else { trickled + TICK };
+            let is_in_the_way = match room.as_deref_mut() {
+                Some(room) if room.is_in_slow_lane() => stalled >= MAX_OBSTRUCTION,
+                Some(room) if intake.is_awaited() && elapsed >= MAX_OBSTRUCTION => {
+                    !intake.demote(room) && trickled.max(stalled) >= MAX_OBSTRUCTION
+                }
+                _ => false,
+            };
+            if is_in_the_way || stalled > limits.patience {
                 return Err(LinkError::Slow("finish a message"));
             }
-            (tick, filled_at_tick, slow) = (Instant::now() + TICK, filled, true);
+            (tick, filled_at_tick) = (Instant::now() + TICK, filled);
         }
         Ok(())
     }

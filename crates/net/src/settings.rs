@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use retune_rights::limits::Quota;
+
 use crate::credentials::Tls;
 use crate::{ClusterFile, Right, SetupError};
 
@@ -34,17 +36,20 @@ impl Security {
     }
 }
 
-/// These bound a switchboard's memory: `intake_bytes`, a few kB for each connection, and what its owner
-/// has sent and peers have not yet read.
+/// What one process can afford. Each applies to every right separately, and a right's [`Quota`] may be tighter.
 #[derive(Clone, Debug)]
 pub struct Limits {
     pub head_bytes: usize,
     pub body_bytes: usize,
-    /// Large messages, of all links together, that are arriving or have not been taken yet. When it is
+    /// The body of a message from a client, as opposed to a member.
+    pub client_body_bytes: usize,
+    /// Large messages that are arriving or have not been taken yet. When it is
     /// used up, further ones wait in their sockets. A message that is larger still arrives alone.
     pub intake_bytes: usize,
     /// A link is lost when more than this is waiting to be sent on it.
     pub outbox_bytes: usize,
+    /// Messages, not counting large bodies, that clients have yet to read. Beyond it, those that are behind are lost.
+    pub reply_bytes: usize,
     /// Beyond this many accepted connections, new ones are dropped.
     pub callers: usize,
     /// For connecting and shaking hands.
@@ -53,14 +58,36 @@ pub struct Limits {
     pub patience: Duration,
 }
 
+impl Limits {
+    /// The limits on what arrives from peers with this right.
+    pub fn for_right(&self, right: Right) -> Limits {
+        if right == Right::Member {
+            return self.clone();
+        }
+        let quota = Quota::of(right);
+        let head_bytes = self.head_bytes.min(quota.head_bytes);
+        let body_bytes = self.body_bytes.min(self.client_body_bytes).min(quota.body_bytes);
+        Limits {
+            head_bytes,
+            body_bytes,
+            intake_bytes: self.intake_bytes.min(8 * (head_bytes + body_bytes)),
+            callers: self.callers.min(quota.links),
+            ..self.clone()
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Limits {
+        let member = Quota::of(Right::Member);
         Limits {
-            head_bytes: 16 << 20,
-            body_bytes: 1 << 30,
+            head_bytes: member.head_bytes,
+            body_bytes: member.body_bytes,
+            client_body_bytes: member.body_bytes,
             intake_bytes: 256 << 20,
             outbox_bytes: 2 << 30,
-            callers: 16_384,
+            reply_bytes: 64 << 20,
+            callers: member.links,
             handshake: Duration::from_secs(10),
             patience: Duration::from_secs(30),
         }

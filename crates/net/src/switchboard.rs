@@ -16,15 +16,17 @@ use tokio::task::JoinSet;
 
 use crate::connection::{Connection, Exchange, Report};
 use crate::frame::{self, Kind};
-use crate::reader::Intake;
+use crate::pools::Pools;
 use crate::reader::Received;
 use crate::{Limits, LinkError, Listener, Right, Security, Traffic};
 
-/// When this many messages wait for the shell, reading stops.
-const REPORTS: usize = 1024;
-
 #[derive(Debug)]
 pub enum Event<L, M> {
+    /// A caller has shown this right. It comes before the link's first message.
+    Accepted {
+        link: L,
+        right: Right,
+    },
     /// With the CRC-32C of the body as it arrived, for its owner to compare.
     Message {
         link: L,
@@ -41,7 +43,7 @@ pub enum Event<L, M> {
 /// `L` names links, and `M` is the type of message. It must be used within a tokio runtime.
 pub struct Switchboard<L, M> {
     exchange: Arc<Exchange<L, M>>,
-    reports: mpsc::Receiver<(Arc<Connection<L>>, Report<M>)>,
+    reports: mpsc::UnboundedReceiver<(Arc<Connection<L>>, Report<M>)>,
     open: HashMap<L, Open<L>>,
     routes: HashMap<L, VecDeque<String>>,
     needs: fn(&M) -> Right,
@@ -74,9 +76,9 @@ where
         if let Ok((_, most)) = getrlimit(Resource::RLIMIT_NOFILE) {
             let _ = setrlimit(Resource::RLIMIT_NOFILE, most, most);
         }
-        let (sender, reports) = mpsc::channel(REPORTS);
-        let intake = Intake::new(limits.intake_bytes);
-        let exchange = Exchange { security, version, limits, intake, total: Arc::default(), reports: sender };
+        let (sender, reports) = mpsc::unbounded_channel();
+        let pools = Right::ALL.map(|right| Pools::new(right, &limits));
+        let exchange = Exchange { security, version, limits, pools, total: Arc::default(), reports: sender };
         Switchboard {
             exchange: Arc::new(exchange),
             reports,
@@ -186,7 +188,7 @@ where
         let why = match report {
             Report::Answered => {
                 self.open.insert(link, Open { connection, failed: false });
-                return None;
+                return Some(Event::Accepted { link, right });
             }
             _ if !current => return None,
             Report::Ended(why) => why,

@@ -11,6 +11,8 @@ use retune_protocol::view::Profile;
 use crate::Error;
 
 const MIB: u64 = 1 << 20;
+/// More than a connection needs for its buffers.
+const LINK_BYTES: usize = 64 << 10;
 /// For each core, between a frame's arrival and the floor's passing it, with some to spare for a pause.
 const FRAMES_IN_FLIGHT: u64 = 18;
 
@@ -58,7 +60,14 @@ impl Settings {
     }
 
     pub(crate) fn limits(&self) -> Limits {
-        Limits { intake_bytes: (self.memory_bytes / 16).min(256 * MIB) as usize, ..Limits::default() }
+        let (memory, usual) = (self.memory_bytes as usize, Limits::default());
+        Limits {
+            client_body_bytes: memory / 2,
+            intake_bytes: usual.intake_bytes.min(memory / 16),
+            reply_bytes: usual.reply_bytes.min(memory / 16),
+            callers: usual.callers.min(memory / LINK_BYTES),
+            ..usual
+        }
     }
 
     /// What the state machine may count on: the allowances, less what the shell needs beside it.

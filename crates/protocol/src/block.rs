@@ -13,7 +13,7 @@ use retune_graph::Position;
 pub type Hash = [u8; 32];
 
 /// Tables travel and rest in blocks of this size.
-pub const TABLE_CHUNK: usize = 4 << 20;
+pub const TABLE_CHUNK: usize = crate::limits::TABLE_CHUNK_BYTES;
 
 /// An index into the view's sources.
 pub type SourceId = usize;

@@ -12,6 +12,7 @@ use crate::block::checksum;
 use crate::client::Client;
 use crate::failure::{Failure, check_run, find_endpoint, granted};
 use crate::frames::input_width;
+use crate::limits::max_standing_requests;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook, Running};
 use crate::playout::Playout;
@@ -23,9 +24,18 @@ use crate::uplink::{News, Uplink};
 use crate::view::{RunId, SourceEntry, View};
 use crate::{Message, Time};
 
-const MOST_ASKS: usize = 32768;
+const MAX_ASKS: usize = 32768;
 /// After a stage has failed, outputs from before the failure get this long to stop coming.
 const LAST_OUTPUTS: Duration = ms(2000);
+
+/// How many requests a consumer keeps standing, so that all consumers together stay well within what a node allows.
+fn max_asks(view: &View) -> usize {
+    let memory = view.roster.serving().map(|node| view.roster[node].profile.memory_bytes);
+    // Each request goes to a few nodes, so in a large cluster no node gets more than a part of them.
+    let spread = (memory.clone().count() / 8).max(1);
+    let allowed = max_standing_requests(memory.min().unwrap_or(0)) * spread;
+    (allowed / 2 / view.subscriptions.len().max(2)).clamp(1, MAX_ASKS)
+}
 
 /// Consecutive tokens of the consumer's slice.
 #[derive(Clone, Debug)]
@@ -49,6 +59,7 @@ pub struct Consumer {
     subscribing: Option<u64>,
     reading: Option<Reading>,
     puller: Puller<()>,
+    max_asks: usize,
     failure: Option<Failure>,
 }
 
@@ -110,6 +121,7 @@ impl Consumer {
             subscribing: None,
             reading: None,
             puller: Puller::new(),
+            max_asks: MAX_ASKS,
             failure: None,
         }
     }
@@ -227,7 +239,7 @@ impl Consumer {
         // Whole units are asked for, as each request costs a node the same however little it names.
         let (graph, plan) = (graph.clone(), plan.clone());
         let span = plan.plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
-        while reading.asked < until && self.puller.len() < MOST_ASKS {
+        while reading.asked < until && self.puller.len() < self.max_asks {
             let unit_end = Position((graph.position_of(stream, reading.asked).0 / span + 1) * span);
             let end = graph.written(&graph.front(unit_end, &graph.open_ends()), stream);
             if end > sure {
@@ -379,6 +391,9 @@ impl Client for Consumer {
             self.fail(failure);
         }
         while let Some(news) = self.up.news.pop_front() {
+            if matches!(news, News::View(_)) {
+                self.max_asks = max_asks(self.up.view());
+            }
             // What has not been taken yet may come from an expelled node's input, so it is asked for again.
             if let (News::View(old), Some(reading)) = (&news, &mut self.reading)
                 && old.marks.last_expulsion != self.up.view().marks.last_expulsion

@@ -5,6 +5,7 @@
 
 mod awaited;
 pub mod block;
+mod bounds;
 mod client;
 mod consumer;
 pub mod controller;
@@ -17,7 +18,6 @@ pub mod node;
 mod operator;
 mod outlook;
 mod parcel;
-mod plausible;
 mod playout;
 mod pull;
 pub mod report;
@@ -30,6 +30,7 @@ pub mod status;
 mod uplink;
 pub mod view;
 
+pub use bounds::OutOfBounds;
 pub use consumer::{Consumer, Delivery};
 pub use failure::Failure;
 pub use machine::{Link, Net, StateMachine, Time};
@@ -39,5 +40,5 @@ pub use outlook::{Build, Outlook, Running};
 pub use parcel::Parcel;
 pub use retriever::Retriever;
 pub use retune_packing::Packing;
-pub use retune_rights::Right;
+pub use retune_rights::{Right, limits};
 pub use source::{Draft, Found, Source};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
-use crate::Message;
+use crate::{Message, Right};
 
 /// Time since any fixed moment, from a clock that never steps. No two processes compare theirs.
 pub type Time = Duration;
@@ -41,6 +41,9 @@ pub enum Net {
 /// After any batch of these, `poll` until it returns nothing.
 pub trait StateMachine {
     type Effect;
+
+    /// A caller has shown this right. It is called before anything is received on the link.
+    fn accepted(&mut self, _link: Link, _right: Right) {}
 
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes);
 

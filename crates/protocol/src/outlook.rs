@@ -8,7 +8,7 @@ use retune_graph::{Front, Graph, Name, Position, Program, StreamId};
 
 use crate::Nodes;
 use crate::frames::snapshot_names;
-use crate::plausible::LAST_TOKEN;
+use crate::limits::MAX_TOKEN;
 use crate::view::{RunId, View};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
@@ -79,7 +79,7 @@ impl Outlook {
             snapshot: if floor.0 > 0 { snapshot_names(&graph, floor, &ends) } else { Vec::new() },
             end: ends.iter().any(|&end| end != u64::MAX).then(|| {
                 // An open input is not a limit, but a finite stand-in keeps the arithmetic round loops honest.
-                graph.front(Position(LAST_TOKEN), &ends)
+                graph.front(Position(MAX_TOKEN), &ends)
             }),
             bounds: Bounds { floor, ends },
             graph,

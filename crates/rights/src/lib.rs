@@ -1,8 +1,11 @@
-//! Who may do what. The protocol says which right a message needs, and the network which one a caller has.
+//! Who may do what, and how much. The protocol says which right a message needs,
+//! and the network which one a caller has.
+
+pub mod limits;
 
 use std::fmt;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Right {
     /// To see the cluster's status and its data, and to change nothing.
     Watch,

@@ -98,6 +98,7 @@ impl Links {
         for event in event.into_iter().chain(std::iter::from_fn(|| self.board.try_next()).take(BATCH)) {
             watch(&event);
             match event {
+                Event::Accepted { link, right } => machine.accepted(link, right),
                 Event::Message { link, message, body, checksum } => {
                     machine.receive_summed(clock.now(), link, message, body, checksum)
                 }

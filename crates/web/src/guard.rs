@@ -1,8 +1,8 @@
 //! Who may ask for what. Every request passes here first, whatever its path.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use axum::Extension;
 use axum::extract::{Request, State};
@@ -12,7 +12,9 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::*;
+use retune_net::limits::MAX_HTTP_WATCHERS;
 use retune_net::{Credentials, Right};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::problem::Problem;
 
@@ -27,20 +29,26 @@ pub struct Caller {
     pub peer: SocketAddr,
     /// Whether a request on it has been let in.
     pub is_known: AtomicBool,
+    /// Its place among the watchers, once it has shown their token.
+    pub seat: OnceLock<OwnedSemaphorePermit>,
 }
 
 pub struct Guard {
     /// None in a cluster without credentials. Digests, because they are compared in constant time.
     tokens: Option<[(Right, blake3::Hash); 2]>,
+    watchers: Arc<Semaphore>,
 }
 
 impl Guard {
     pub fn new(member: Option<&Credentials>) -> Guard {
         let digest = |member: &Credentials, right| (right, blake3::hash(member.token(right).as_bytes()));
-        Guard { tokens: member.map(|it| [Right::Watch, Right::Control].map(|right| digest(it, right))) }
+        Guard {
+            tokens: member.map(|it| [Right::Watch, Right::Control].map(|right| digest(it, right))),
+            watchers: Semaphore::new(MAX_HTTP_WATCHERS).into(),
+        }
     }
 
-    fn admit(&self, request: &Request) -> Result<Right, Problem> {
+    fn admit(&self, caller: &Caller, request: &Request) -> Result<Right, Problem> {
         let forbidden = |why: &str| Problem::new(StatusCode::FORBIDDEN, why);
         let (headers, only_looks) = (request.headers(), request.method().is_safe());
         let host = text(headers, HOST).unwrap_or_default();
@@ -67,6 +75,10 @@ impl Guard {
                 "that needs the right `control`, and this token is for `{right}`"
             )));
         }
+        if right == Right::Watch && caller.seat.get().is_none() {
+            let busy = Problem::new(StatusCode::TOO_MANY_REQUESTS, "this controller has too many watchers");
+            _ = caller.seat.set(self.watchers.clone().try_acquire_owned().or(Err(busy))?);
+        }
         Ok(right)
     }
 }
@@ -78,7 +90,7 @@ pub async fn check(
     next: Next,
 ) -> Response {
     let (peer, method, uri) = (caller.peer, request.method().clone(), request.uri().clone());
-    let mut response = match guard.admit(&request) {
+    let mut response = match guard.admit(&caller, &request) {
         Ok(right) => {
             caller.is_known.store(true, Ordering::Relaxed);
             request.extensions_mut().insert(right);

@@ -12,6 +12,7 @@ mod problem;
 mod program;
 mod routes;
 mod server;
+mod upload;
 mod waterfall;
 
 pub use server::{Certificate, Error, serve, url};

@@ -14,6 +14,7 @@ use retune_client::{Client, SubmitOptions, Switch, Target};
 use retune_compiler::{Layout, Plan};
 use retune_formats::npy;
 use retune_graph::{Graph, Position, Program, TableId, suggest};
+use retune_net::limits::MAX_UPLOAD_BYTES;
 use retune_stages::Loaded;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -23,9 +24,7 @@ use tokio::task::block_in_place;
 use crate::arguments::{NoArguments, NoQuery};
 use crate::problem::{Answer, Problem};
 use crate::routes::Site;
-
-/// They pass through a controller's memory, and it has other duties.
-pub const MOST_TABLE_BYTES: usize = 1 << 30;
+use crate::upload::Upload;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -74,7 +73,7 @@ pub struct Change {
     origin: Option<String>,
 }
 
-pub async fn submit(site: Site, _: NoQuery, body: Bytes) -> Answer {
+pub async fn submit(site: Site, _: NoQuery, Upload(body, _place): Upload) -> Answer {
     let (loaded, options) = block_in_place(|| parse::<Submission>(&body)?.load())?;
     drop(body);
     let run = site.client()?.submit(&loaded, options).await?;
@@ -117,7 +116,7 @@ pub async fn set(
     site: Site,
     Path(name): Path<String>,
     change: Result<Query<Change>, QueryRejection>,
-    file: Bytes,
+    Upload(file, _place): Upload,
 ) -> Answer {
     let (Query(change), client) = (change.map_err(Problem::invalid)?, site.client()?);
     let graph = client.graph().await?;
@@ -191,7 +190,7 @@ impl Submission {
             includes: self.includes,
         })?;
         let sizes = loaded.graph.tables.iter().map(|table| table.shape.bytes());
-        if sizes.fold(0, usize::saturating_add) > MOST_TABLE_BYTES {
+        if sizes.fold(0, usize::saturating_add) > MAX_UPLOAD_BYTES {
             return Err(Problem::invalid("the tables take over 1 GiB, so use `retune submit`"));
         }
         for (name, file) in self.tables {

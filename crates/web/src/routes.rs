@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -10,6 +10,7 @@ use axum::routing::{delete, get, post, put};
 use axum::{Extension, Json, Router, middleware};
 use retune_client::{Client, ClusterFile};
 use retune_net::Right;
+use retune_net::limits::MAX_UPLOADS;
 use serde_json::json;
 use tokio::sync::Semaphore;
 
@@ -41,6 +42,7 @@ pub struct Shared {
     cluster: ClusterFile,
     pub monitor: Arc<Monitor>,
     pub viewers: Arc<Semaphore>,
+    pub uploads: Arc<Semaphore>,
 }
 
 pub type Site = State<Arc<Shared>>;
@@ -59,7 +61,6 @@ pub fn all(cluster: ClusterFile) -> Router {
     let pages = PAGES.iter().fold(Router::new(), |router, &(path, kind, text)| {
         router.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
     });
-    let large = DefaultBodyLimit::max(orders::MOST_TABLE_BYTES);
     pages
         .route("/metrics", get(metrics::scrape))
         .route("/api/session", get(session))
@@ -69,20 +70,25 @@ pub fn all(cluster: ClusterFile) -> Router {
         .route("/api/program", get(program::describe))
         .route("/api/tables", get(tables))
         .route("/api/outputs/{name}/waterfall", get(waterfall::stream))
-        .route("/api/submit", post(orders::submit).layer(large))
+        .route("/api/submit", post(orders::submit))
         .route("/api/stop", post(orders::stop))
         .route("/api/switch", post(orders::switch))
         .route("/api/tune/pause", post(orders::pause))
         .route("/api/tune/release", post(orders::release))
         .route("/api/tune/pin", post(orders::pin))
-        .route("/api/tables/{name}", put(orders::set).layer(large))
+        .route("/api/tables/{name}", put(orders::set))
         .route("/api/nodes/{name}/drain", post(orders::drain))
         .route("/api/nodes/{name}/undrain", post(orders::undrain))
         .route("/api/nodes/{name}/forget", post(orders::forget))
         .route("/api/subscriptions/{name}", delete(orders::unsubscribe))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path"))
         .layer(middleware::from_fn_with_state(guard, guard::check))
-        .with_state(Arc::new(Shared { cluster, monitor, viewers }))
+        .with_state(Arc::new(Shared {
+            cluster,
+            monitor,
+            viewers,
+            uploads: Semaphore::new(MAX_UPLOADS).into(),
+        }))
 }
 
 async fn session(site: Site, Extension(right): Extension<Right>) -> Answer {

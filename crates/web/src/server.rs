@@ -10,6 +10,7 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use retune_net::limits::MAX_HTTP_CONNECTIONS;
 use retune_net::{ClusterFile, SetupError};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -21,8 +22,6 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::guard::Caller;
 
-/// They come out of the same allowance of open files as the controller's links.
-const MOST_CONNECTIONS: usize = 256;
 /// For a handshake, and for each request's head.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -99,12 +98,12 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router)
             continue;
         };
         open.retain(|(_, task)| !task.is_finished());
-        if open.len() >= MOST_CONNECTIONS {
+        if open.len() >= MAX_HTTP_CONNECTIONS {
             let stranger = open.iter().position(|(caller, _)| !caller.is_known.load(Ordering::Relaxed));
             let Some((_, oldest)) = stranger.and_then(|index| open.remove(index)) else { continue };
             oldest.abort();
         }
-        let caller = Arc::new(Caller { peer, is_known: false.into() });
+        let caller = Arc::new(Caller { peer, is_known: false.into(), seat: Default::default() });
         let routes = routes.clone().layer(Extension(caller.clone()));
         open.push_back((caller, tokio::spawn(answer(tcp, tls.clone(), routes))));
     }

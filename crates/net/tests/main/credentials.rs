@@ -4,7 +4,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 
-fn holding(credentials: Credentials, encrypt_bulk: bool) -> Security {
+pub fn holding(credentials: Credentials, encrypt_bulk: bool) -> Security {
     let mut file = ClusterFile::new(vec![]).with_credentials(credentials);
     file.encrypt_bulk = encrypt_bulk;
     Security::new(&file).unwrap()

@@ -115,6 +115,29 @@ async fn a_stalled_message_gives_up_its_room_to_others() {
 }
 
 #[tokio::test]
+async fn trickled_messages_make_way_for_others() {
+    let (room, patience) = (64 << 20, Duration::from_secs(3600));
+    let address =
+        echo(Security::default(), Limits { intake_bytes: room, patience, ..Limits::default() }).await;
+    let (whole, mut tricklers) = (Bytes::from(recording(&[room]).await), tokio::task::JoinSet::new());
+    // One moves to the slow lane, and the other finds that full. Each would take over an hour, but never stalls.
+    for _ in 0..2 {
+        let (mut tcp, rest) = (play(&address, &whole[..50_000]).await, whole.slice(50_000..));
+        tricklers.spawn(async move {
+            for drop in rest.chunks(1024) {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                tcp.write_all(drop).await?;
+            }
+            std::io::Result::Ok(())
+        });
+    }
+    let mut honest = client(Security::default(), &address);
+    round_trip(&mut honest, 10, 0).await.unwrap();
+    round_trip(&mut honest, 11, 1 << 20).await.unwrap();
+    assert!(tricklers.join_next().await.unwrap().unwrap().is_err(), "no trickler was ever in the way");
+}
+
+#[tokio::test]
 async fn a_peer_that_does_not_read_shows_as_blocked_and_is_then_lost() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let limits = Limits { outbox_bytes: 100 << 20, patience: Duration::from_secs(2), ..Limits::default() };

@@ -3,6 +3,7 @@
 mod credentials;
 mod hostile;
 mod links;
+mod quotas;
 
 use std::time::Duration;
 
@@ -50,9 +51,12 @@ async fn echo(security: Security, limits: Limits) -> String {
 }
 
 async fn next(board: &mut Board) -> Result<(Link, u64, Bytes), LinkError> {
-    match tokio::time::timeout(Duration::from_secs(60), board.next()).await.expect("nothing happened") {
-        Event::Message { link, message, body, .. } => Ok((link, message, body)),
-        Event::Lost { why, .. } => Err(why),
+    loop {
+        match tokio::time::timeout(Duration::from_secs(60), board.next()).await.expect("nothing happened") {
+            Event::Accepted { .. } => {}
+            Event::Message { link, message, body, .. } => return Ok((link, message, body)),
+            Event::Lost { why, .. } => return Err(why),
+        }
     }
 }
 

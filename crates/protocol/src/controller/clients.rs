@@ -49,7 +49,10 @@ impl Controller {
                 let believed = source.acknowledged.min(self.credible(source.source));
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
                 *acknowledged = believed.max(*acknowledged);
-                self.flow.next_frame = self.flow.next_frame.max(source.next_frame);
+                // No source sends beyond the limit. To believe that one did would put off every new placement.
+                let frame = self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
+                let next_frame = source.next_frame.min(self.view().marks.limit.0.div_ceil(frame));
+                self.flow.next_frame = self.flow.next_frame.max(next_frame);
                 self.measure_source(source);
             }
             ClientReport::Consumer(consumer) if self.view().run_id() == Some(consumer.run) => {

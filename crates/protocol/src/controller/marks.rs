@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use retune_compiler::{NodeId, SNAPSHOT_FRAMES};
-use retune_graph::{Graph, Position, StageId};
+use retune_graph::{Fault, Graph, Position, StageId};
 
 use super::Controller;
 use super::log::edit;
 use crate::block::SourceId;
 use crate::frames::{frame_of, input_position, input_width, position_bytes};
+use crate::limits::MAX_TEXT_BYTES;
 use crate::machine::ms;
 use crate::outlook::Running;
 use crate::view::Marks;
@@ -59,6 +60,14 @@ fn least_limit(run: &Running, floor: Position) -> u64 {
     next_outputs.max().unwrap_or_default().0 + 3 * longest_span.unwrap_or(0).max(graph.frame)
 }
 
+/// A fault's words come from the program, and the view has room for only so many.
+fn shortened(mut fault: Fault) -> Fault {
+    for text in [&mut fault.stage, &mut fault.what] {
+        text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
+    }
+    fault
+}
+
 impl Controller {
     /// Turns down a run that would fill the disks before the floor could first rise, and then wait for ever.
     pub(super) fn check_disks(&self) -> Result<(), String> {
@@ -91,9 +100,9 @@ impl Controller {
         self.move_limit(run, &mut marks);
         self.move_horizon(run, &mut marks);
         marks.window = self.window(run, &marks);
-        marks.fault = marks
-            .fault
-            .or_else(|| self.view().roster.alive().find_map(|node| self.report(node)?.fault.clone()));
+        marks.fault = marks.fault.or_else(|| {
+            self.view().roster.alive().find_map(|node| self.report(node)?.fault.clone()).map(shortened)
+        });
 
         let delivered =
             self.consumers().map(|(consumer, stream)| graph.position_of(stream, consumer.delivered)).max();

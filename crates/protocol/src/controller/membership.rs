@@ -8,6 +8,7 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use super::Controller;
+use super::admission::check_room_for_node;
 use super::log::edit;
 use crate::Link;
 use crate::report::NodeReport;
@@ -15,6 +16,10 @@ use crate::view::{Doubt, Member, Profile, Standing, State};
 
 impl Controller {
     pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64) -> Option<NodeId> {
+        if let Err(error) = check_room_for_node(self.view(), &profile) {
+            tracing::warn!(name = profile.name, "a node cannot join: {error}");
+            return None;
+        }
         let roster = &self.view().roster;
         let node = roster.find(&profile.name).unwrap_or(NodeId(roster.0.len() as u32));
         let old = roster.get(node).cloned();

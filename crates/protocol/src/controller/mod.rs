@@ -3,6 +3,7 @@
 //! One is made for each term of leadership, from what the control store holds. All else that it knows, it
 //! learns again from reports within a second.
 
+mod admission;
 mod clients;
 mod decisions;
 mod detector;
@@ -261,7 +262,7 @@ impl StateMachine for Controller {
     fn receive(&mut self, now: Time, link: Link, message: Message, _: Bytes) {
         self.now = self.now.max(now);
         match message {
-            _ if !message.is_plausible() => self.hang_up(link),
+            _ if message.check_bounds().is_err() => self.hang_up(link),
             Message::Join { profile, boot, have, remembered } => {
                 // A node that knows of a history that we lack is told ours, so that it can say why it stays out.
                 let dissents = !self.view().lineage.extends(self.log.committed.version(), remembered);
@@ -285,7 +286,14 @@ impl StateMachine for Controller {
                 self.clients.insert(link, Client { heard: self.now, version: have.version, report });
                 self.tell(link);
             }
+            // A refusal would have to be recorded. This way the client simply asks again.
+            Message::Request { ref request, .. } if !self.has_room_to_wait(link, request) => {
+                self.hang_up(link)
+            }
             Message::Request { id, origin, request } => {
+                if let Err(error) = request.check_bounds() {
+                    return self.send(link, Message::Reply { id, reply: Box::new(Err(error.to_string())) });
+                }
                 self.attempt(Pending {
                     link,
                     id,

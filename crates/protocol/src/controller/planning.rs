@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_compiler::{
-    Choices, Compiled, Layout, Machine, Machines, NodeId, Plan, Proposal, best, best_where, budget,
-    bytes_text,
+    Choices, Compiled, Layout, Machine, Machines, NodeId, Plan, PlanError, Proposal, best, best_where,
+    budget, bytes_text,
 };
 
 use super::Controller;
+use crate::bounds::check_plan;
 use crate::machine::ms;
 use crate::node::kernels_on;
 use crate::outlook::Running;
@@ -18,6 +19,13 @@ use crate::request::Target;
 const JOIN_PATIENCE: Duration = ms(1000);
 /// A smaller gain than this is not worth a switch.
 const NEEDLESS: f64 = 1.02;
+
+/// Refuses a plan that is too large for the view.
+fn storable(proposal: Result<Proposal, PlanError>) -> Result<Proposal, String> {
+    let proposal = proposal.map_err(|error| error.to_string())?;
+    check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+    Ok(proposal)
+}
 
 impl Controller {
     fn running(&self) -> &Running {
@@ -87,12 +95,13 @@ impl Controller {
                 }
             }),
         };
-        proposal.map_err(|error| error.to_string())
+        storable(proposal)
     }
 
     /// Why the stream cannot go on through a switch to this plan now, if it cannot.
     pub(super) fn obstacle(&self, new: &Proposal) -> Option<String> {
-        self.lagging_state(&new.compiled).or_else(|| self.crowded_node(new))
+        let too_large = check_plan(new.plan()).err().map(|error| error.to_string());
+        too_large.or_else(|| self.lagging_state(&new.compiled)).or_else(|| self.crowded_node(new))
     }
 
     /// While plans overlap, a node keeps the kernels of all. Only that may use half of its reserve.
@@ -135,10 +144,9 @@ impl Controller {
             .plans
             .get(&epoch)
             .and_then(|plan| Proposal::new(&run.graph, &Choices::of(plan), &machines).ok());
-        same.map_or_else(
-            || best(&run.graph, &machines).map(|(_, proposal)| proposal).map_err(|error| error.to_string()),
-            Ok,
-        )
+        let fits = |proposal: &Proposal| check_plan(proposal.plan()).is_ok();
+        let other = || best_where(&run.graph, &machines, &Layout::ALL, fits).map(|(_, proposal)| proposal);
+        storable(same.filter(fits).map_or_else(other, Ok))
     }
 
     /// The present plan with new shares, if that makes as good use of new nodes as a switch would.

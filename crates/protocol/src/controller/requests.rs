@@ -5,9 +5,11 @@ use std::time::Duration;
 use retune_compiler::{NodeId, Proposal};
 use retune_graph::{Position, Slice};
 
+use super::admission::check_room;
 use super::log::edit;
 use super::switch::MOST_PLANS;
 use super::{Controller, Pending};
+use crate::bounds::{check_axes, check_plan};
 use crate::machine::ms;
 use crate::outlook::Running;
 use crate::request::{Reply, Request, Submission, Switch, Target};
@@ -26,10 +28,8 @@ pub(super) const DONE: Outcome = Ok(Some(Reply::Done));
 
 impl Controller {
     pub(super) fn carry_out(&mut self, pending: &mut Pending) -> Outcome {
-        if !pending.request.is_plausible() {
-            return Err("no stream is that long".into());
-        }
         self.check_run(pending)?;
+        check_room(self.view(), &pending.request).map_err(|error| error.to_string())?;
         let outcome = match pending.request.clone() {
             Request::Submit(submission) => self.submit(submission),
             Request::Stop { discard_unread } => {
@@ -167,6 +167,8 @@ impl Controller {
             None => {}
         }
         let graph = (self.log.draft.build)(&run.program)?;
+        let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
+        check_axes(axes.unwrap_or(0)).map_err(|error| error.to_string())?;
         let sizes = graph.tables.iter().enumerate().map(|(index, table)| (index, table.shape.bytes()));
         if !sizes.eq(tables.iter().map(|entry| (entry.table, entry.bytes)))
             || subscriptions.iter().any(|&(_, output)| output >= graph.outputs.len())
@@ -241,6 +243,7 @@ impl Controller {
             proposal = shorter;
             reason += "; its spans were cut to a frame, or at this rate filling them would stall output";
         }
+        check_plan(proposal.plan()).map_err(|error| error.to_string())?;
         if let Some(why) = self.obstacle(&proposal).filter(|_| !switch.stop_the_world) {
             // State catches up and old plans retire, but the present plan stays as large as it is.
             let may_pass =

@@ -175,11 +175,15 @@ impl Controller {
                 sent + self.flow.ingress.over(self.lead(PLACEMENT_LEAD)).div_ceil(run.graph.frame),
                 marks.first_frame,
             );
-            let placements = edit!(self, placements);
+            let mut placements = (*self.view().placements).clone();
             placements.append(Placement::new(from, shares, circuit));
             placements.relieve(acknowledged);
             let log = &mut placements.0;
             log.drain(..log.partition_point(|old| old.from_frame < first).saturating_sub(1));
+            match placements.check_budget() {
+                Ok(()) => *edit!(self, placements) = placements,
+                Err(error) => tracing::warn!("input stays shared out as it was: {error}"),
+            }
         }
         self.log.draft.refresh();
     }

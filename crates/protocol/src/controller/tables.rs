@@ -8,6 +8,7 @@ use super::Controller;
 use super::log::edit;
 use super::requests::{DONE, Outcome};
 use crate::Time;
+use crate::limits::MAX_TABLES_BYTES;
 use crate::machine::ms;
 use crate::operator::upload_time;
 use crate::request::Reply;
@@ -17,8 +18,6 @@ use crate::view::{RunId, TableEntry};
 const TABLE_PATIENCE: Duration = ms(5000);
 /// The horizon moves on while a refusal is read, so the position that it names allows this long to ask again.
 const TIME_TO_ASK_AGAIN: Duration = ms(2000);
-/// The versions are one value in the control store, whose size is limited. Expired ones are forgotten beyond this.
-const HISTORY_BYTES: usize = 256 << 10;
 
 impl Controller {
     pub(super) fn stage_table(&mut self, run: RunId, entry: TableEntry) -> Outcome {
@@ -53,9 +52,9 @@ impl Controller {
         let profiles = view.roster.serving().filter_map(|node| Some(&view.roster.get(node)?.profile));
         let room = profiles.map(|it| it.memory_bytes.min(it.disk_bytes) / 2).min().unwrap_or(0);
         // With no room for a second version, a table could never change.
-        needed().filter(|it| it.table == entry.table).count() <= 2
-            || (needed().map(|it| it.bytes as u64).sum::<u64>() <= room
-                && recorded_bytes(needed()) <= HISTORY_BYTES)
+        let fits_nodes = needed().filter(|it| it.table == entry.table).count() <= 2
+            || needed().map(|it| it.bytes as u64).sum::<u64>() <= room;
+        fits_nodes && recorded_bytes(needed()) <= MAX_TABLES_BYTES
     }
 
     pub(super) fn set_table(
@@ -138,12 +137,12 @@ impl Controller {
 
 /// At least what they take when encoded.
 fn recorded_bytes<'a>(entries: impl IntoIterator<Item = &'a TableEntry>) -> usize {
-    entries.into_iter().map(|entry| 80 + entry.origin.len()).sum()
+    entries.into_iter().map(TableEntry::max_bytes).sum()
 }
 
 /// By position, so that what is left of each table's history has no holes.
 fn forget_oldest(tables: &mut Vec<TableEntry>) {
-    while recorded_bytes(&*tables) > HISTORY_BYTES {
+    while recorded_bytes(&*tables) > MAX_TABLES_BYTES {
         let expired = (0..tables.len()).filter(|&index| tables[index].expired);
         let Some(oldest) = expired.min_by_key(|&index| tables[index].from) else { return };
         tables.remove(oldest);
@@ -169,6 +168,6 @@ mod tests {
         tables.push(entry(1, 0, false));
         forget_oldest(&mut tables);
         let left: Vec<u64> = tables.iter().map(|entry| entry.update).collect();
-        assert_eq!(left, (745..1000).rev().chain([0]).collect::<Vec<_>>());
+        assert_eq!(left, (873..1000).rev().chain([0]).collect::<Vec<_>>());
     }
 }

@@ -7,8 +7,12 @@ use retune_graph::Position;
 use super::Node;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::frames::{frame_tokens, source_token_bytes};
-use crate::view::{RunId, Standing};
+use crate::view::{RunId, Standing, TableEntry};
 use crate::{Link, Message};
+
+/// How far a source may be ahead of all that a node has heard of, in frames and in restarts.
+const UNSEEN_FRAMES: u64 = 256;
+const UNSEEN_INCARNATIONS: u32 = 16;
 
 impl Node {
     /// `None` until the controller has let this process in, and while it is expelled.
@@ -37,12 +41,34 @@ impl Node {
             }
     }
 
+    /// Whether the run can have such a block yet. Any other would take room on the disk that nothing ever frees.
+    fn is_within_run(&self, label: Label) -> bool {
+        let (view, Some(run)) = (self.up.view(), &self.up.outlook.run) else { return false };
+        match label.key {
+            Key::Input { frame, source } => {
+                // The sender's view may be newer than ours: by a whole window of input, and a few restarts.
+                let limit = view.marks.limit.0.div_ceil(run.graph.frame);
+                let last_frame = limit + limit.saturating_sub(view.marks.first_frame).max(UNSEEN_FRAMES);
+                let incarnation = view.sources.get(source).map_or(0, |entry| entry.incarnation);
+                frame <= last_frame && label.incarnation <= incarnation.saturating_add(UNSEEN_INCARNATIONS)
+            }
+            Key::Table { hash, chunk } => {
+                let has_chunk = |entry: &TableEntry| entry.hash == hash && chunk < entry.chunks();
+                label.incarnation == 0 && view.tables.iter().any(has_chunk)
+            }
+            Key::Snapshot { .. } => true,
+        }
+    }
+
     fn admit(&self, item: Item, body_len: usize, is_intact: bool) -> Result<(), Refusal> {
         let Item { label, settled } = item;
         let is_roomy = self.holdings.writing_bytes == 0
             || self.holdings.writing_bytes.saturating_add(body_len) <= self.room() / 2;
         if !self.is_current(label.run) || !self.is_wanted(label) || !is_roomy || label.len == 0 || !is_intact
         {
+            return Err(Refusal::NotNow);
+        }
+        if !self.is_within_run(label) {
             return Err(Refusal::NotNow);
         }
         let (Key::Input { frame, source }, Some(run)) = (label.key, &self.up.outlook.run) else {
@@ -125,9 +151,10 @@ impl Node {
     }
 
     pub(super) fn survey(&mut self, from: Link, run: RunId, source: SourceId, incarnation: u32) {
-        let Some(receipt) =
-            self.receipt().filter(|_| self.is_current(run) && source < self.up.view().sources.len())
-        else {
+        // An incarnation that the controller never gave out would fence every real one. A real one asks again.
+        let is_known =
+            self.up.view().sources.get(source).is_some_and(|entry| incarnation <= entry.incarnation);
+        let Some(receipt) = self.receipt().filter(|_| self.is_current(run) && is_known) else {
             return;
         };
         let fence = self.fences.entry(source).or_default();

@@ -6,6 +6,7 @@
 //! Blocks come in by `ingress`, rest in `holdings`, and are kept double by `repair`. Requests come in by `serve`,
 //! and become tasks in `work`.
 
+mod clients;
 mod disk_health;
 mod effect;
 mod follow;
@@ -30,6 +31,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
+use self::clients::Clients;
 use self::disk_health::DiskHealth;
 pub use self::effect::*;
 use self::forwards::Forwards;
@@ -49,7 +51,7 @@ use crate::report::Meters;
 use crate::rounds::{Rounds, first_neighbours, neighbours};
 use crate::uplink::Uplink;
 use crate::view::Profile;
-use crate::{Link, Message, StateMachine, Time};
+use crate::{Link, Message, Net, Right, StateMachine, Time};
 
 pub struct Node {
     up: Uplink,
@@ -62,6 +64,9 @@ pub struct Node {
     fences: BTreeMap<SourceId, u32>,
     /// Who is waiting for a whole block.
     fetches: BTreeSet<(Key, Link)>,
+    clients: Clients,
+    /// Clients that we have hung up on. The rest of their messages in this batch are ignored.
+    closing: BTreeSet<Link>,
     demand: Demand,
     work: Work,
     results: Results,
@@ -87,6 +92,7 @@ impl Node {
             boot: up.dice.roll(),
             work: Work::new(profile.cores),
             chores: report::Chores::new(up.head, recovered),
+            clients: Clients::new(profile.memory_bytes),
             up,
             profile,
             holdings: Holdings::default(),
@@ -94,6 +100,7 @@ impl Node {
             forwards: Forwards::default(),
             fences: BTreeMap::new(),
             fetches: BTreeSet::new(),
+            closing: BTreeSet::new(),
             demand: Demand::default(),
             results: Results::default(),
             tables: Tables::default(),
@@ -193,14 +200,23 @@ impl Node {
         }
     }
 
+    fn hang_up(&mut self, client: Link) {
+        self.up.out.push_back(Net::Close(client));
+        self.closing.insert(client);
+        self.cancel_all(client);
+        self.clients.forget(client);
+        self.is_unsettled = true;
+    }
+
     fn settle(&mut self) {
+        self.resume_blocked();
         loop {
             while let Some((link, message, body)) = self.up.loopback.pop_front() {
                 self.dispatch(link, message, body, None);
             }
             let mut has_new_chunks = false;
             while let Some(key) = self.stirred.pop_first() {
-                self.serve_block(key);
+                self.serve_block(key, ..);
                 self.serve_fetches(key);
                 match key {
                     Key::Input { frame, .. } => self.work.frame_changed(frame),
@@ -243,11 +259,16 @@ impl Node {
             && self.forwards.is_idle()
             && self.tables.is_idle()
             && self.holdings.quarantine().is_empty()
+            && self.demand.is_idle()
     }
 }
 
 impl StateMachine for Node {
     type Effect = Effect;
+
+    fn accepted(&mut self, link: Link, right: Right) {
+        self.clients.accept(link, right);
+    }
 
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
         let sum = checksum(&body);
@@ -255,9 +276,19 @@ impl StateMachine for Node {
     }
 
     fn receive_summed(&mut self, now: Time, link: Link, message: Message, body: Bytes, sum: u32) {
+        if self.closing.contains(&link) {
+            return;
+        }
+        if let Err(error) = message.check_bounds() {
+            tracing::debug!(?link, "dropped a message: {error}");
+            if self.clients.contains(link) {
+                self.hang_up(link);
+            }
+            return;
+        }
         let message = self.up.receive(now, link, message);
         self.digest();
-        if let Some(message) = message.filter(Message::is_plausible) {
+        if let Some(message) = message {
             self.dispatch(link, message, body, Some(sum));
         }
     }
@@ -266,6 +297,7 @@ impl StateMachine for Node {
         self.up.lost(now, link);
         if matches!(link, Link::Caller(_)) {
             self.cancel_all(link);
+            self.clients.forget(link);
         }
         self.digest();
     }
@@ -304,6 +336,9 @@ impl StateMachine for Node {
             self.settle();
         }
         let net = self.up.out.pop_front().map(Effect::Net);
+        if let Some(Effect::Net(Net::Close(link))) = &net {
+            self.closing.remove(link);
+        }
         net.or_else(|| self.holdings.out.pop_front())
             .or_else(|| self.out.pop_front())
             .or_else(|| self.work.out.pop_front())

@@ -5,12 +5,14 @@ use retune_compiler::NodeId;
 
 use super::{Node, ReadError};
 use crate::block::{Hash, Key, Label};
+use crate::limits::MAX_FETCHES;
 use crate::view::RunId;
 use crate::{Link, Message};
 
 impl Node {
     pub(super) fn fetch(&mut self, from: Link, run: RunId, key: Key) {
-        if self.is_current(run) && self.holdings.held.contains_key(&key) {
+        let has_room = !self.clients.contains(from) || self.fetches.len() < MAX_FETCHES;
+        if has_room && self.is_current(run) && self.holdings.held.contains_key(&key) {
             self.fetches.insert((key, from));
             self.stirred.insert(key);
         } else {
@@ -29,7 +31,11 @@ impl Node {
         };
         if let Some((message, body)) = reply {
             for (_, link) in self.fetches.extract_if(all, |_| true) {
-                self.up.send_with(link, message.clone(), body.clone());
+                // A client that gets no reply asks again.
+                if self.clients.has_room(link) && !self.closing.contains(&link) {
+                    let body = self.clients.charge(self.up.now, link, body.clone());
+                    self.up.send_with(link, message.clone(), body);
+                }
             }
         }
     }

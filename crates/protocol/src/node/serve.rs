@@ -1,6 +1,8 @@
 //! A node as a server of names: from its blocks, from its results, or by taking on a task.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeBounds;
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
@@ -11,14 +13,12 @@ use super::Node;
 use super::work::Made;
 use crate::block::{Key, checksum};
 use crate::frames::block_name;
+use crate::limits::MAX_MEMBER_REQUESTS;
 use crate::uplink::MYSELF;
 use crate::{Job, Link, Message, Via, Want};
 
 /// A want's link and id.
 pub(super) type Asker = (Link, u64);
-
-/// No honest client has nearly so many standing, and memory must have a bound.
-const MOST_WANTS: usize = 1 << 20;
 
 /// How much further than consumers ask a request may lie, as our marks are a little behind theirs.
 const FAR_FRAMES: u64 = 256;
@@ -28,7 +28,15 @@ pub(super) struct Demand {
     pub wants: BTreeMap<Asker, Want>,
     /// Those that speak of a view that we have yet to see, or of positions that are far off.
     parked: BTreeSet<Asker>,
+    /// Those of clients that must first read what they have been sent.
+    blocked: BTreeSet<Asker>,
     by_block: BTreeMap<Key, BTreeSet<Asker>>,
+}
+
+impl Demand {
+    pub fn is_idle(&self) -> bool {
+        self.blocked.is_empty()
+    }
 }
 
 impl Node {
@@ -37,9 +45,41 @@ impl Node {
         if self.demand.wants.get(&asker).is_some_and(|old| old.via != want.via) {
             self.cancel(asker);
         }
-        if self.demand.wants.len() < MOST_WANTS {
-            self.demand.wants.insert(asker, want);
+        if !self.clients.contains(link)
+            && self.demand.wants.len() - self.clients.requests() >= MAX_MEMBER_REQUESTS
+        {
+            return;
+        }
+        if self.demand.wants.insert(asker, want).is_none()
+            && let Some(greediest) = self.clients.add_request(link)
+        {
+            self.hang_up(greediest);
+        }
+        if self.demand.wants.contains_key(&asker) {
             self.consider(asker);
+        }
+    }
+
+    /// Puts a want off if its client has too much to read already. Returns whether it did.
+    fn block_if_behind(&mut self, asker: Asker) -> bool {
+        let is_behind = !self.clients.has_room(asker.0);
+        self.demand.blocked.extend(is_behind.then_some(asker));
+        is_behind
+    }
+
+    /// Takes up the blocked wants of the clients that have caught up, the oldest first.
+    pub(super) fn resume_blocked(&mut self) {
+        let mut next = self.demand.blocked.first().copied();
+        while let Some(asker @ (link, _)) = next {
+            let mut last = asker;
+            if self.clients.has_room(link) {
+                self.demand.blocked.remove(&asker);
+                self.consider(asker);
+            } else {
+                last = (link, u64::MAX);
+                self.clients.obstacle(self.up.now, link).into_iter().for_each(|deaf| self.hang_up(deaf));
+            }
+            next = self.demand.blocked.range((Excluded(last), Unbounded)).next().copied();
         }
     }
 
@@ -69,8 +109,13 @@ impl Node {
         match via {
             Via::Block(key) => {
                 self.demand.by_block.entry(key).or_default().insert(asker);
-                self.serve_block(key);
+                // Looking at every want of the block with each new one would let a client take quadratic time.
+                match self.clients.contains(asker.0) {
+                    true => self.serve_block(key, asker..=asker),
+                    false => self.serve_block(key, ..),
+                }
             }
+            Via::Job(_) if self.block_if_behind(asker) => {}
             Via::Job(job) => {
                 if let Some(done) = self.serve_result(asker) {
                     self.work.hold_off_others(&mut self.up, done);
@@ -113,16 +158,18 @@ impl Node {
 
     pub(super) fn cancel(&mut self, asker: Asker) {
         self.demand.parked.remove(&asker);
-        match self.demand.wants.remove(&asker).map(|want| want.via) {
-            Some(Via::Block(key)) => {
+        self.demand.blocked.remove(&asker);
+        let Some(want) = self.demand.wants.remove(&asker) else { return };
+        self.clients.remove_request(asker.0);
+        match want.via {
+            Via::Block(key) => {
                 let askers = self.demand.by_block.entry(key).or_default();
                 askers.remove(&asker);
                 if askers.is_empty() {
                     self.demand.by_block.remove(&key);
                 }
             }
-            Some(Via::Job(job)) => self.work.withdraw(&mut self.up, job, asker),
-            None => {}
+            Via::Job(job) => self.work.withdraw(&mut self.up, job, asker),
         }
     }
 
@@ -139,7 +186,7 @@ impl Node {
             self.results.keep(part.clone(), made.job, index >= made.task.makes.len());
         }
         for asker in made.askers {
-            if self.serve_result(asker).is_some() {
+            if self.block_if_behind(asker) || self.serve_result(asker).is_some() {
                 continue;
             }
             // The cache looks only so far. A name that no part covers was asked under other bounds, and will be asked again.
@@ -160,7 +207,7 @@ impl Node {
         Some(job)
     }
 
-    pub(super) fn serve_block(&mut self, key: Key) {
+    pub(super) fn serve_block(&mut self, key: Key, whom: impl RangeBounds<Asker>) {
         let (Some(askers), Some(held)) =
             (self.demand.by_block.get(&key), self.holdings.held.get(&key).copied())
         else {
@@ -185,7 +232,7 @@ impl Node {
             usable.contains(&want.name) && partner.is_none_or(|node| !want.ahead.contains(&node))
         };
         let askers: Vec<Asker> =
-            askers.iter().copied().filter(|asker| is_ours(&self.demand.wants[asker])).collect();
+            askers.range(whom).copied().filter(|asker| is_ours(&self.demand.wants[asker])).collect();
         if askers.is_empty()
             || held.item.label.run != run.id
             || held.item.label.len != run.graph.bytes(&whole)
@@ -198,6 +245,9 @@ impl Node {
         // The shards of a team want the same tokens, which are then unpacked once.
         let mut unpacked: Option<Part> = None;
         for asker in askers {
+            if self.block_if_behind(asker) {
+                continue;
+            }
             let name = &self.demand.wants[&asker].name;
             if *name == whole {
                 self.send_answer(asker, body.clone(), label.body_crc, None);
@@ -219,6 +269,7 @@ impl Node {
 
     fn send_answer(&mut self, asker: Asker, body: Bytes, crc: u32, epoch: Option<u64>) {
         let (link, id) = asker;
+        let body = self.clients.charge(self.up.now, link, body);
         self.up.send_with(link, Message::Answer { id, crc, epoch }, body);
         self.cancel(asker);
     }

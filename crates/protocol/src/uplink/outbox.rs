@@ -38,7 +38,11 @@ impl Outbox {
             run => State::Bound(run),
         };
         self.last_id += 1;
-        self.unanswered.insert(self.last_id, Unanswered { request, state });
+        match request.check_bounds() {
+            Ok(()) => _ = self.unanswered.insert(self.last_id, Unanswered { request, state }),
+            // The controller would say the same, or hang up if the request is too large to read.
+            Err(error) => _ = self.replies.insert(self.last_id, Err(error.to_string())),
+        }
         self.last_id
     }
 

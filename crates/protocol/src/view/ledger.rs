@@ -6,12 +6,10 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::encoded_bytes;
+use crate::limits::MAX_LEDGER_BYTES;
 use crate::request::{Origin, Reply};
 
-/// Room for about 1,500 requests.
-const MAX_BYTES: usize = 48 << 10;
-/// About what an entry takes when encoded, apart from the reason for a refusal.
-const ENTRY_BYTES: usize = 32;
 /// A longer reason for a refusal is cut short.
 const MAX_REASON_BYTES: usize = 512;
 
@@ -61,19 +59,11 @@ impl Ledger {
         }
         self.entries.retain(|entry| (entry.client, entry.id) != (origin.client, id));
         self.entries.push_back(Entry { client: origin.client, id, version, progress });
-        let mut bytes: usize = self.entries.iter().map(Entry::bytes).sum();
-        while let Some(oldest) = self.entries.pop_front_if(|_| bytes > MAX_BYTES) {
-            bytes -= oldest.bytes();
+        // With room for `evicted` to grow.
+        let mut bytes = encoded_bytes(&(&*self, u64::MAX));
+        while let Some(oldest) = self.entries.pop_front_if(|_| bytes > MAX_LEDGER_BYTES) {
+            bytes -= encoded_bytes(&oldest);
             self.evicted = oldest.version;
-        }
-    }
-}
-
-impl Entry {
-    fn bytes(&self) -> usize {
-        match &self.progress {
-            Progress::Answered(Err(reason)) => ENTRY_BYTES + reason.len(),
-            _ => ENTRY_BYTES,
         }
     }
 }
@@ -102,7 +92,7 @@ mod tests {
             let reply = if id % 50 == 0 { Err("é".repeat(5000)) } else { Ok(Reply::Done) };
             ledger.record(&origin(u64::MAX, id), id, Progress::Answered(reply), id + 1);
         }
-        assert!(postcard::to_stdvec(&ledger).unwrap().len() <= MAX_BYTES);
+        assert!(postcard::to_stdvec(&ledger).unwrap().len() <= MAX_LEDGER_BYTES);
         assert!((0..5000).all(|id| ledger.progress(&origin(u64::MAX, id), id).is_some()));
         let oldest = ledger.progress(&origin(u64::MAX, 0), 0);
         assert!(matches!(oldest, Some(Progress::Answered(Ok(Reply::OutcomeUnknown)))));

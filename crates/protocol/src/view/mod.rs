@@ -2,6 +2,7 @@
 //!
 //! An old view can waste time but cannot make an answer wrong.
 
+mod budget;
 mod ledger;
 mod lineage;
 mod placement;

@@ -42,6 +42,7 @@ pub enum Input {
     Message(Link, Message, Bytes),
     Lost(Link),
     // For nodes.
+    Accepted(Link, Right),
     Node(retune_protocol::node::Event),
     Read(Label),
     Prepare,

@@ -195,6 +195,7 @@ impl Shell for NodeShell {
                 }
                 Some(Event::Read(label, result))
             }
+            Input::Accepted(link, right) => return self.node.accepted(link, right),
             Input::Prepare => self.prepare((disk, now)),
             Input::Compute(ticket) => self.compute(turn.now, ticket, (disk, now)),
             Input::Message(link, message, body) => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_protocol::{Link, Message, Net, Time};
+use retune_protocol::{Link, Message, Net, Right, Time};
 
 use super::trace::Brief;
 use super::{Event, World};
@@ -57,6 +57,7 @@ pub struct Network {
 
 struct End {
     host: Host,
+    right: Right,
     /// `None` before it is accepted and after it is closed.
     owner: Option<(Pid, Link)>,
     is_accepted: bool,
@@ -162,11 +163,12 @@ impl World {
         self.network.ends.extend([
             End {
                 host: process.host,
+                right: process.right,
                 owner: Some((pid, link)),
                 is_accepted: true,
                 incoming: VecDeque::new(),
             },
-            End { host, owner: None, is_accepted: false, incoming: VecDeque::new() },
+            End { host, right: Right::Member, owner: None, is_accepted: false, incoming: VecDeque::new() },
         ]);
         self.agenda.after(DIAL_PATIENCE, Event::DialTimeout(end));
         end
@@ -205,15 +207,18 @@ impl World {
         while let Some((_, packet)) =
             self.network.ends[to].incoming.pop_front_if(|(arrival, _)| *arrival <= now)
         {
-            let end = &mut self.network.ends[to];
+            let (right, end) = (self.network.ends[to ^ 1].right, &mut self.network.ends[to]);
             if !std::mem::replace(&mut end.is_accepted, true)
                 && let Some(&pid) = self.network.listeners.get(&host)
             {
                 let link = Link::Caller(to as u64);
                 end.owner = Some((pid, link));
                 self.processes[pid].links.insert(link, to);
+                if let Host::Node(_) = host {
+                    self.post(pid, Input::Accepted(link, right));
+                }
             }
-            match (packet, end.owner) {
+            match (packet, self.network.ends[to].owner) {
                 (Packet::Message(message, body), Some((pid, link))) => {
                     self.post(pid, Input::Message(link, message, body))
                 }

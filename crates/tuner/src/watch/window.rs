@@ -5,6 +5,8 @@ use std::time::Duration;
 use crate::numbers::{median, since};
 use crate::{PutUsage, Usage};
 
+/// Enough for a median. A window stays open while its node is silent, and sources go on reporting.
+const MAX_WAITS: usize = 16_384;
 const LENGTH: Duration = Duration::from_secs(1);
 /// A node that spends this part of its processor outside its workers is too busy to show what its link can do.
 const STARVED: f64 = 0.5;
@@ -60,7 +62,10 @@ impl NextWindow {
     }
 
     pub fn observe_puts(&mut self, puts: &PutUsage) {
-        self.waits.extend((puts.blocks > 0).then(|| puts.elapsed.as_secs_f64() / puts.blocks as f64));
+        self.waits.extend(
+            (puts.blocks > 0 && self.waits.len() < MAX_WAITS)
+                .then(|| puts.elapsed.as_secs_f64() / puts.blocks as f64),
+        );
         self.is_passed_over |= puts.diverted > 0;
     }
 

@@ -24,7 +24,7 @@ pub(super) use self::running::{Made, Tally};
 use super::Effect;
 use super::serve::Asker;
 use crate::block::Key;
-use crate::plausible::LAST_TOKEN;
+use crate::limits::MAX_TOKEN;
 use crate::pull::Puller;
 use crate::route::Origin;
 use crate::uplink::Uplink;
@@ -332,7 +332,7 @@ fn task_of(up: &Uplink, job: Job) -> Option<(Arc<Compiled>, Task)> {
     job.task
         .unit
         .checked_mul(plan.plan.pieces.get(job.task.piece)?.span)
-        .filter(|&start| start < LAST_TOKEN)?;
+        .filter(|&start| start < MAX_TOKEN)?;
     Some((
         plan.clone(),
         plan.task(job.task, &Bounds { floor: up.outlook.base(job.epoch), ends: run.bounds.ends.clone() })?,

@@ -1,0 +1,74 @@
+//! Callers with one right are held to its quota, and cannot use up that of another.
+
+use retune_net::Authority;
+use retune_net::limits::Quota;
+
+use super::credentials::holding;
+use super::*;
+
+fn with_right(authority: &Authority, right: Right) -> Security {
+    holding(authority.issue(right).unwrap(), true)
+}
+
+#[tokio::test]
+async fn a_body_beyond_the_quota_is_refused_with_the_reason() {
+    let authority = Authority::generate().unwrap();
+    let address = echo(with_right(&authority, Right::Member), Limits::default()).await;
+    for right in [Right::Watch, Right::Read, Right::Control] {
+        let (mut caller, most) =
+            (client(with_right(&authority, right), &address), Quota::of(right).body_bytes);
+        round_trip(&mut caller, 10, most).await.unwrap();
+        // In the middle of a connection, and then as the first message of the next.
+        for _ in 0..2 {
+            let lost = round_trip(&mut caller, 10, most + 1).await.unwrap_err();
+            assert!(matches!(&lost, LinkError::Forbidden(why) if why.contains("over the limit")), "{lost}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_with_one_right_leaves_room_for_every_other() {
+    let authority = Authority::generate().unwrap();
+    let address =
+        echo(with_right(&authority, Right::Member), Limits { callers: 2, ..Limits::default() }).await;
+    let mut seated = Vec::new();
+    for right in Right::ALL {
+        for is_let_in in [true, true, false] {
+            let caller = seated.push_mut(client(with_right(&authority, right), &address));
+            assert_eq!(round_trip(caller, 10, 0).await.is_ok(), is_let_in, "{right}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_flood_puts_only_its_quota_ahead_of_a_member() {
+    let authority = Authority::generate().unwrap();
+    let (mut server, address) = server(with_right(&authority, Right::Member), Limits::default()).await;
+    let mut flood = client(with_right(&authority, Right::Watch), &address);
+    (0..10_000).for_each(|_| flood.send(Link::Server, &10, Bytes::new()));
+    next(&mut server).await.unwrap();
+    let mut member = client(with_right(&authority, Right::Member), &address);
+    member.send(Link::Server, &11, Bytes::new());
+    while server.total().received_bytes < 1000 || member.total().sent_bytes == 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    // Connections do not run between these calls, so this is all that was queued.
+    let queued = std::iter::from_fn(|| server.try_next());
+    let ahead = queued.filter(|event| matches!(event, Event::Message { message: 10, .. })).count();
+    assert_eq!(ahead, Quota::of(Right::Watch).queued_messages);
+}
+
+#[tokio::test]
+async fn unread_replies_cost_a_client_its_link_and_not_the_server_its_memory() {
+    let (authority, reply_bytes) = (Authority::generate().unwrap(), 1 << 20);
+    let limits = Limits { reply_bytes, ..Limits::default() };
+    let (mut server, address) = server(with_right(&authority, Right::Member), limits).await;
+    let mut caller = client(with_right(&authority, Right::Watch), &address);
+    caller.send(Link::Server, &10, Bytes::new());
+    let (link, ..) = next(&mut server).await.unwrap();
+    for _ in 0..10_000 {
+        server.send(link, &10, body(2000));
+        assert!(server.queued_bytes() < reply_bytes + 4096);
+    }
+    assert!(matches!(next(&mut server).await, Err(LinkError::Overflow(_))));
+}

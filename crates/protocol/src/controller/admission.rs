@@ -1,0 +1,71 @@
+//! What the controller has room for: in the view, which must always fit the control store, and in its own queues.
+//!
+//! Each section of the view has a budget of its own, so filling one never keeps a caller out of another.
+
+use retune_graph::Slice;
+use retune_rights::limits::*;
+
+use super::Controller;
+use crate::Link;
+use crate::bounds::{Checked, at_most};
+use crate::request::Request;
+use crate::view::{Profile, SourceEntry, Subscription, TableEntry, View};
+
+/// Whether the view would stay within its budgets if the request were carried out.
+pub(super) fn check_room(view: &View, request: &Request) -> Checked {
+    use Request::*;
+    let sources = |added: usize| {
+        let bytes = view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>() + added;
+        at_most("the size in bytes of all sources with their notes", bytes, MAX_SOURCES_BYTES)
+    };
+    match request {
+        Submit(submission) => {
+            // Half, so that every table can still get a second version.
+            let tables = submission.tables.iter().map(TableEntry::max_bytes).sum();
+            at_most("the size in bytes of the list of tables", tables, MAX_TABLES_BYTES / 2)?;
+            let whole = Slice::default();
+            check_subscriptions(submission.subscriptions.iter().map(|(name, _)| (name, &whole)))
+        }
+        Open { input, range, .. } => {
+            let is_known = view.sources.iter().any(|old| old.input == *input && old.range == *range);
+            sources(if is_known { 0 } else { SourceEntry::BASE_BYTES })
+        }
+        Adopt { .. } => sources(SourceEntry::ADOPTION_BYTES),
+        Mark { source, note, .. } => {
+            sources(note.len().saturating_sub(view.sources.get(*source).map_or(0, |old| old.note.len())))
+        }
+        Subscribe { name, output, slice, .. } => {
+            let others = view.subscriptions.iter().filter(|old| old.name != *name || old.output != *output);
+            check_subscriptions(others.map(|old| (&old.name, &old.slice)).chain([(name, slice)]))
+        }
+        // Expired versions make way for a new one, and plans are checked as they are made.
+        StageTable { .. } | Switch(_) => Ok(()),
+        Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } | Status | Why => Ok(()),
+        Confirm { .. } | Unsubscribe { .. } => Ok(()),
+    }
+}
+
+fn check_subscriptions<'a>(all: impl Iterator<Item = (&'a String, &'a Slice)>) -> Checked {
+    let bytes = all.map(|(name, slice)| Subscription::max_bytes(name, slice)).sum();
+    at_most("the size in bytes of all subscriptions", bytes, MAX_SUBSCRIPTIONS_BYTES)
+}
+
+/// The same for a node that joins, in place of any earlier one of its name.
+pub(super) fn check_room_for_node(view: &View, profile: &Profile) -> Checked {
+    let others = view.roster.0.iter().map(|member| &member.profile).filter(|old| old.name != profile.name);
+    at_most("the number of nodes", others.clone().count() + 1, MAX_NODES)?;
+    let bytes = others.chain([profile]).map(Profile::max_bytes).sum();
+    at_most("the size in bytes of the list of nodes", bytes, MAX_ROSTER_BYTES)
+}
+
+impl Controller {
+    /// Whether there is room for one more unanswered request: on its link, and among those that need its right.
+    pub(super) fn has_room_to_wait(&self, link: Link, request: &Request) -> bool {
+        let links =
+            self.pending.iter().map(|pending| pending.link).chain(self.owed.iter().map(|owed| owed.1));
+        let right = request.right();
+        let alike = self.pending.iter().filter(|pending| pending.request.right() == right);
+        links.filter(|&it| it == link).count() < MAX_REQUESTS_PER_LINK
+            && alike.count() < Quota::of(right).pending_requests
+    }
+}

@@ -1,0 +1,204 @@
+//! What a node holds for its clients: their standing requests, and the answers that they have yet to read.
+//!
+//! The clients with one right share one allowance of each. When it runs out, the client that holds most loses its
+//! link, so no client can keep another waiting for long. Members are trusted, and are not counted here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use retune_rights::limits::{MAX_OBSTRUCTION, max_standing_requests, max_unsent_bytes};
+
+use crate::{Link, Right, Time};
+
+/// A client that does not read can fill only this fraction of its right's allowance.
+const SHARES: usize = 4;
+
+pub(super) struct Clients {
+    links: BTreeMap<Link, Client>,
+    rights: BTreeMap<Right, Usage>,
+    max_requests: usize,
+    max_unsent_bytes: usize,
+}
+
+struct Client {
+    right: Right,
+    usage: Usage,
+    /// When it was last seen to have read something, and how much it had unsent then.
+    progress: (Time, usize),
+}
+
+#[derive(Default)]
+struct Usage {
+    requests: usize,
+    unsent_bytes: Arc<AtomicUsize>,
+}
+
+/// The body of an answer, which counts as unsent until the shell drops it.
+struct Unsent {
+    body: Bytes,
+    counters: [Arc<AtomicUsize>; 2],
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        self.counters.iter().for_each(|counter| _ = counter.fetch_sub(self.body.len(), Relaxed));
+    }
+}
+
+impl Usage {
+    fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes.load(Relaxed)
+    }
+}
+
+impl Clients {
+    pub fn new(memory_bytes: u64) -> Clients {
+        Clients {
+            links: BTreeMap::new(),
+            rights: BTreeMap::new(),
+            max_requests: max_standing_requests(memory_bytes),
+            max_unsent_bytes: max_unsent_bytes(memory_bytes),
+        }
+    }
+
+    pub fn accept(&mut self, link: Link, right: Right) {
+        if right != Right::Member {
+            self.rights.entry(right).or_default();
+            self.links.insert(link, Client { right, usage: Usage::default(), progress: (Time::ZERO, 0) });
+        }
+    }
+
+    /// Call once its requests have been removed.
+    pub fn forget(&mut self, link: Link) {
+        self.links.remove(&link);
+    }
+
+    pub fn contains(&self, link: Link) -> bool {
+        self.links.contains_key(&link)
+    }
+
+    /// The standing requests of all clients.
+    pub fn requests(&self) -> usize {
+        self.rights.values().map(|usage| usage.requests).sum()
+    }
+
+    /// Counts a new request. If that is one too many, returns the link to close.
+    #[must_use]
+    pub fn add_request(&mut self, link: Link) -> Option<Link> {
+        let client = self.links.get_mut(&link)?;
+        let (right, shared) = (client.right, self.rights.get_mut(&client.right)?);
+        client.usage.requests += 1;
+        shared.requests += 1;
+        let peers = self.links.iter().filter(|(_, client)| client.right == right);
+        let greediest =
+            (shared.requests > self.max_requests).then(|| peers.max_by_key(|(_, it)| it.usage.requests));
+        greediest?.map(|(&link, _)| link)
+    }
+
+    pub fn remove_request(&mut self, link: Link) {
+        if let Some(client) = self.links.get_mut(&link) {
+            client.usage.requests -= 1;
+            self.rights.entry(client.right).or_default().requests -= 1;
+        }
+    }
+
+    /// Whether the link may be sent another body now. One is always allowed, however large, if no others wait.
+    pub fn has_room(&self, link: Link) -> bool {
+        self.links.get(&link).is_none_or(|client| {
+            client.usage.unsent_bytes() <= self.max_unsent_bytes / SHARES && !self.is_full(client.right)
+        })
+    }
+
+    fn is_full(&self, right: Right) -> bool {
+        self.rights[&right].unsent_bytes() > self.max_unsent_bytes
+    }
+
+    /// The same bytes, counted against the link for as long as they live.
+    pub fn charge(&mut self, now: Time, link: Link, body: Bytes) -> Bytes {
+        let Some(client) = self.links.get_mut(&link) else { return body };
+        client.note_progress(now);
+        client.progress.1 += body.len();
+        let counters = [&client.usage, &self.rights[&client.right]].map(|usage| usage.unsent_bytes.clone());
+        counters.iter().for_each(|counter| _ = counter.fetch_add(body.len(), Relaxed));
+        Bytes::from_owner(Unsent { body, counters })
+    }
+
+    /// The link to close so that `waiting` can be served: one that reads nothing while the allowance is used up.
+    pub fn obstacle(&mut self, now: Time, waiting: Link) -> Option<Link> {
+        let right = self.links.get(&waiting).filter(|client| client.usage.unsent_bytes() == 0)?.right;
+        if !self.is_full(right) {
+            return None;
+        }
+        let peers = self.links.iter_mut().filter(|(_, client)| client.right == right);
+        let stuck = peers.filter_map(|(&link, client)| {
+            client.note_progress(now);
+            (now >= client.progress.0 + MAX_OBSTRUCTION).then_some((client.progress.1, link))
+        });
+        stuck.max().map(|(_, link)| link)
+    }
+}
+
+impl Client {
+    fn note_progress(&mut self, now: Time) {
+        let unsent = self.usage.unsent_bytes();
+        if unsent == 0 || unsent < self.progress.1 {
+            self.progress = (now, unsent);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEMORY: u64 = 16 << 20;
+
+    fn clients(rights: &[Right]) -> Clients {
+        let mut clients = Clients::new(MEMORY);
+        (0..).zip(rights).for_each(|(number, &right)| clients.accept(Link::Caller(number), right));
+        clients
+    }
+
+    #[test]
+    fn the_greediest_client_of_the_same_right_makes_way() {
+        let mut clients = clients(&[Right::Watch, Right::Watch, Right::Read, Right::Member]);
+        let [greedy, modest, reader, member] = [0, 1, 2, 3].map(Link::Caller);
+        for _ in 0..max_standing_requests(MEMORY) {
+            assert_eq!([greedy, reader, member, member].map(|link| clients.add_request(link)), [None; 4]);
+        }
+        assert_eq!(clients.add_request(modest), Some(greedy));
+    }
+
+    #[test]
+    fn a_client_that_does_not_read_holds_up_only_itself() {
+        let mut clients = clients(&[Right::Read, Right::Read]);
+        let (deaf, other, mut unread) = (Link::Caller(0), Link::Caller(1), Vec::new());
+        while clients.has_room(deaf) {
+            unread.push(clients.charge(Time::ZERO, deaf, vec![0; 100_000].into()));
+        }
+        assert_eq!(unread.len(), 3);
+        assert!(clients.has_room(other) && clients.obstacle(MAX_OBSTRUCTION, other).is_none());
+        unread.pop();
+        assert!(clients.has_room(deaf));
+    }
+
+    #[test]
+    fn clients_that_do_not_read_are_closed_once_others_wait_for_them() {
+        let mut clients = clients(&[Right::Read, Right::Read, Right::Read, Right::Watch]);
+        let [deaf, slow, waiting, watcher] = [0, 1, 2, 3].map(Link::Caller);
+        let mut send = |link, bytes| clients.charge(Time::ZERO, link, vec![0; bytes].into());
+        let (_unread, read) = ([send(deaf, 500_000), send(slow, 600_000)], send(slow, 1));
+        drop(read);
+        assert!(!clients.has_room(waiting) && clients.has_room(watcher));
+        assert_eq!(clients.obstacle(MAX_OBSTRUCTION / 2, waiting), None);
+        assert_eq!(clients.obstacle(MAX_OBSTRUCTION, waiting), Some(deaf));
+    }
+}

@@ -1,0 +1,77 @@
+//! How much of the control store each section of the view takes. [`limits`](retune_rights::limits) has the budgets.
+//!
+//! A number takes more bytes as it grows. Records whose numbers change without a check are counted at their largest.
+
+use retune_rights::limits::*;
+
+use super::{Placements, Profile, SourceEntry, Subscription, TableEntry, View};
+use crate::bounds::{Checked, at_most, encoded_bytes};
+
+/// The most that one encoded number takes.
+const NUMBER: usize = 10;
+
+impl Profile {
+    /// Of the whole member: its boot, its state, and the versions and position that date it.
+    pub(crate) fn max_bytes(&self) -> usize {
+        encoded_bytes(self) + 4 * NUMBER + 3
+    }
+}
+
+impl SourceEntry {
+    /// Without a note or adoptions.
+    pub(crate) const BASE_BYTES: usize = 6 * NUMBER;
+    pub(crate) const ADOPTION_BYTES: usize = 12;
+
+    pub(crate) fn max_bytes(&self) -> usize {
+        Self::BASE_BYTES + self.note.len() + Self::ADOPTION_BYTES * self.adoptions.len()
+    }
+}
+
+impl Subscription {
+    pub(crate) fn max_bytes(name: &str, slice: &retune_graph::Slice) -> usize {
+        encoded_bytes(&(name, slice)) + 3 * NUMBER
+    }
+}
+
+impl TableEntry {
+    pub(crate) fn max_bytes(&self) -> usize {
+        8 * NUMBER + self.origin.len()
+    }
+}
+
+impl Placements {
+    pub(crate) fn check_budget(&self) -> Checked {
+        at_most("the size of the placements in bytes", encoded_bytes(self), MAX_PLACEMENTS_BYTES)
+    }
+}
+
+impl View {
+    /// Whether every section is within its budget. The controller sees to that, and the simulator checks it.
+    pub fn check_budgets(&self) -> Checked {
+        let View {
+            lineage,
+            roster,
+            run,
+            plans,
+            placements,
+            sources,
+            tables,
+            subscriptions,
+            marks,
+            control_ledger,
+            feed_ledger,
+            read_ledger,
+        } = self;
+        at_most("the size of the roster", encoded_bytes(&**roster), MAX_ROSTER_BYTES)?;
+        at_most("the size of the program", run.as_ref().map_or(0, encoded_bytes), MAX_PROGRAM_BYTES)?;
+        at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
+        placements.check_budget()?;
+        at_most("the size of the sources", encoded_bytes(&**sources), MAX_SOURCES_BYTES)?;
+        at_most("the size of the table versions", encoded_bytes(&**tables), MAX_TABLES_BYTES)?;
+        at_most("the size of the subscriptions", encoded_bytes(&**subscriptions), MAX_SUBSCRIPTIONS_BYTES)?;
+        for ledger in [control_ledger, feed_ledger, read_ledger] {
+            at_most("the size of a ledger", encoded_bytes(&**ledger), MAX_LEDGER_BYTES)?;
+        }
+        at_most("the size of the rest of the view", encoded_bytes(&(lineage, marks)), MAX_OTHER_BYTES)
+    }
+}

@@ -1,0 +1,144 @@
+//! Every limit on what a caller may send, or make a process keep. docs/security.md lists them for users.
+//!
+//! Each right has its own [`Quota`], so callers with one right can never use up what another right needs.
+
+use std::time::Duration;
+
+use crate::Right;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// What the callers that share one right may take of one process.
+#[derive(Clone, Copy, Debug)]
+pub struct Quota {
+    /// Open connections. Each costs a file descriptor and some tens of kilobytes.
+    pub links: usize,
+    /// The encoded size of one message, without its body. It is checked before the message is read.
+    pub head_bytes: usize,
+    /// The size of one message's body.
+    pub body_bytes: usize,
+    /// Messages that have been read and wait to be handled. This is all that a flood can put ahead of a heartbeat.
+    pub queued_messages: usize,
+    /// Requests that wait at the controller, which tries each of them again with every tick.
+    pub pending_requests: usize,
+}
+
+impl Quota {
+    pub const fn of(right: Right) -> Quota {
+        let (links, head_bytes, body_bytes, queued_messages, pending_requests) = match right {
+            // Its largest message asks for one value, and none of its requests ever waits.
+            Right::Watch => (256, 4 * KIB, 0, 32, 32),
+            // A consumer's report says in words what it waits for, and from whom.
+            Right::Read => (1024, 64 * KIB, 0, 256, 4096),
+            // A source's report may have a line for every node. A node allows less if its memory is small.
+            Right::Feed => (4096, 256 * KIB, 1024 * MIB, 256, 8192),
+            // A submission has to fit the view, and tables travel in chunks.
+            Right::Control => (256, MIB, TABLE_CHUNK_BYTES, 32, 1024),
+            // Members are trusted, so these only catch mistakes.
+            Right::Member => (16_384, 16 * MIB, 1024 * MIB, 1024, 256),
+        };
+        Quota { links, head_bytes, body_bytes, queued_messages, pending_requests }
+    }
+}
+
+// Links.
+
+/// A client's link is not read while more than this of replies waits for it, so it cannot ask faster than it listens.
+pub const MAX_UNREAD_REPLY_BYTES: usize = 64 * KIB;
+/// How long a message may keep others waiting for memory before it has to make way.
+pub const MAX_OBSTRUCTION: Duration = Duration::from_secs(1);
+/// Requests of one link that the controller has not answered yet. A client has one or two.
+pub const MAX_REQUESTS_PER_LINK: usize = 128;
+/// While a node is reading this many whole blocks for others, it tells clients to ask again.
+pub const MAX_FETCHES: usize = 64;
+
+/// How many requests for values a node keeps standing for the clients with one right. Each costs about 512 bytes,
+/// so they fill a sixteenth of its memory.
+pub fn max_standing_requests(node_memory_bytes: u64) -> usize {
+    (node_memory_bytes / 16 / 512).clamp(4096, MAX_MEMBER_REQUESTS as u64) as usize
+}
+
+/// The same for members. No honest cluster comes near it.
+pub const MAX_MEMBER_REQUESTS: usize = 1 << 20;
+
+/// How many bytes of answers a node holds for the clients with one right until they have read them.
+pub fn max_unsent_bytes(node_memory_bytes: u64) -> usize {
+    (node_memory_bytes / 16) as usize
+}
+
+// Fields.
+
+/// Of a subscription, a node, a host, an axis or a layout. It is the longest name that DNS or a file system allows.
+pub const MAX_NAME_BYTES: usize = 255;
+/// Of a source's note, a table's origin, a path, or a sentence for people.
+pub const MAX_TEXT_BYTES: usize = 4 * KIB;
+/// Of a token. Every standing request names a range on each.
+pub const MAX_AXES: usize = 16;
+/// Of a cluster, and so of any list of nodes.
+pub const MAX_NODES: usize = 4096;
+/// Of the nodes that a request says were asked before this one. Every standing request keeps its list.
+pub const MAX_NODES_AHEAD: usize = 8;
+/// Fifty years of the fastest input that we know of. Below it, arithmetic on positions cannot overflow.
+pub const MAX_TOKEN: u64 = 1 << 56;
+/// Likewise for frames.
+pub const MAX_FRAME: u64 = 1 << 44;
+/// Likewise for a node's cores.
+pub const MAX_CORES: u64 = 1 << 16;
+/// Likewise for the bytes of a node's memory or disk, and for counts that are summed over all nodes.
+pub const MAX_COUNT: u64 = 1 << 50;
+/// Likewise for a time that is sent. It is over thirty years.
+pub const MAX_DURATION: Duration = Duration::from_secs(1 << 30);
+/// Tables travel and rest in blocks of this size.
+pub const TABLE_CHUNK_BYTES: usize = 4 * MIB;
+
+// The view. One commit may rewrite all of it, so the budgets of its sections must add up to less than the store takes.
+
+/// What etcd accepts in one request by default, less some room for keys.
+pub const MAX_COMMIT_BYTES: usize = 1536 * KIB - 16 * KIB;
+/// About 1,500 nodes with names and paths of the usual length. A name keeps its place for ever.
+pub const MAX_ROSTER_BYTES: usize = 256 * KIB;
+/// The program with its written stages: some 2,500 lines.
+pub const MAX_PROGRAM_BYTES: usize = 96 * KIB;
+/// One plan. The largest layout of the standard chain on 1,000 nodes fits.
+pub const MAX_PLAN_BYTES: usize = 100 * KIB;
+/// Three plans in the log, one that is proposed, the operator's own, and two lists of nodes.
+pub const MAX_PLANS_BYTES: usize = 5 * MAX_PLAN_BYTES + 20 * KIB;
+/// Twenty placements on 1,000 nodes. While it is full, input stays shared out as it was.
+pub const MAX_PLACEMENTS_BYTES: usize = 80 * KIB;
+/// About 1,200 sources that feed files, or 2,500 that leave no note.
+pub const MAX_SOURCES_BYTES: usize = 224 * KIB;
+/// About 1,200 table versions. Expired ones are forgotten to make room.
+pub const MAX_TABLES_BYTES: usize = 128 * KIB;
+/// About 1,000 subscriptions with short names.
+pub const MAX_SUBSCRIPTIONS_BYTES: usize = 48 * KIB;
+/// Each of the three ledgers of recent requests, which then holds about 2,000. The oldest make room.
+pub const MAX_LEDGER_BYTES: usize = 48 * KIB;
+/// The lineage and the marks, which no caller can make grow: a list of nodes, a fault, and some numbers.
+pub const MAX_OTHER_BYTES: usize = 24 * KIB;
+
+const _: () = assert!(
+    MAX_ROSTER_BYTES
+        + MAX_PROGRAM_BYTES
+        + MAX_PLANS_BYTES
+        + MAX_PLACEMENTS_BYTES
+        + MAX_SOURCES_BYTES
+        + MAX_TABLES_BYTES
+        + MAX_SUBSCRIPTIONS_BYTES
+        + 3 * MAX_LEDGER_BYTES
+        + MAX_OTHER_BYTES
+        <= MAX_COMMIT_BYTES
+);
+
+// HTTP.
+
+/// They come out of the same allowance of open files as the controller's links.
+pub const MAX_HTTP_CONNECTIONS: usize = 256;
+/// Those of them that have shown only the token for watching, which leaves the rest to operators.
+pub const MAX_HTTP_WATCHERS: usize = 192;
+/// The body of a submission or a table. It passes through a controller's memory.
+pub const MAX_UPLOAD_BYTES: usize = 1024 * MIB;
+/// Uploads under way at once. There are two so that a slow one does not shut out all others.
+pub const MAX_UPLOADS: usize = 2;
+/// For the whole body of an upload. The largest needs 30 Mbit/s.
+pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
