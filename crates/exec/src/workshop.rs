@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
@@ -50,6 +51,7 @@ pub struct Workshop {
     tools: Mutex<HashMap<Key, Slot>>,
     /// So that new gains, or a chain that an update breaks, need no second copy of the weights.
     arrangements: Mutex<HashMap<TableSlice, Weak<dyn Any + Send + Sync>>>,
+    is_closed: AtomicBool,
 }
 
 impl Workshop {
@@ -75,6 +77,11 @@ impl Workshop {
         let used: HashSet<Key> = used.flat_map(|(_, keys)| keys).collect();
         let dropped: Vec<_> = lock(&self.tools).extract_if(|key, _| !used.contains(key)).collect();
         drop(dropped); // After the lock, because freeing large tables takes a while.
+    }
+
+    /// For when the run is over: whatever still needs a kernel to be built ends with [`Stopped::Abandoned`].
+    pub fn close(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
     }
 
     /// How many kernels are kept.
@@ -111,6 +118,9 @@ impl Workshop {
 
         let mut steps = Vec::with_capacity(chosen.len());
         for segment in chosen {
+            if abandoned() {
+                return Err(Stopped::Abandoned);
+            }
             let firings = firings(&segment);
             let mut tools = Vec::new();
             for stretch in versions.stretches(&segment, &firings) {
@@ -135,6 +145,7 @@ impl Workshop {
         let mut slot = lock(slot);
         match &*slot {
             Some(tool) => Ok(tool.clone()),
+            None if self.is_closed.load(Ordering::Relaxed) => Err(Stopped::Abandoned),
             None => Ok(slot.insert(Arc::new(self.build(graph, segment, key, tables)?)).clone()),
         }
     }

@@ -115,6 +115,7 @@ impl Workers {
     /// Kernels are known by their stages' numbers, which mean something else in another run.
     fn workshop(&mut self, run: Option<RunId>) -> Arc<Workshop> {
         if run != self.run {
+            self.workshop.close();
             (self.run, self.workshop) = (run, Arc::default());
         }
         self.workshop.clone()

@@ -104,3 +104,14 @@ fn weights_that_are_read_in_several_runs_give_the_reference_bits() {
     assert!(made[0].bytes == retune_reference::run(&chain.graph, &chain.tables, &chain.inputs).unwrap()[0]);
     assert_eq!(counted.1.into_inner(), 3, "the gains, and two runs of weights");
 }
+
+#[test]
+fn no_kernel_is_built_for_a_task_or_a_run_that_is_over() {
+    let chain = Telescope::new("kestrel", 10);
+    let (plan, workshop) = (chain.plan(Layout::Dealt, &Machines::alike(2)), Workshop::default());
+    let counted = Counted(&chain.tables, AtomicUsize::new(0));
+    assert!(matches!(run(&workshop, &chain, &plan, 1, &counted, true), Err(Stopped::Abandoned)));
+    workshop.close();
+    assert!(matches!(workshop.prepare(&plan, 0, &Slice::default(), &counted), Err(Stopped::Abandoned)));
+    assert_eq!(counted.1.into_inner(), 0, "a table was read");
+}

@@ -113,6 +113,7 @@ impl Checker<'_> {
         turn: impl FnOnce(&mut Self, Reg) -> Checked<Flow>,
     ) -> Checked<bool> {
         let (counter, labels) = (self.b.counter(count), (self.b.label(), self.b.label()));
+        self.loops += 1;
         self.frame.enter_loop(statement);
         self.frame.loops.push(labels);
         let (bindings, turns_before) = (self.frame.bindings.clone(), std::mem::take(&mut self.turns));

@@ -29,6 +29,8 @@ use names::{Frame, Value};
 const MOST_SOURCE_BYTES: usize = 256 << 10;
 const MOST_EXPRESSIONS: usize = 20_000;
 const MOST_REGISTERS: usize = 100_000;
+/// Compiling takes about 10 kB and 40 µs for each variable and each loop, and cannot be interrupted.
+const MAX_VARIABLES_TIMES_LOOPS: usize = 1 << 15;
 const MOST_NESTING: usize = 100;
 const STACK_BYTES: usize = 128 << 20;
 
@@ -61,6 +63,7 @@ struct Checker<'a> {
     /// The part of the source that is being checked.
     here: TextRange,
     expressions: usize,
+    loops: usize,
     /// The turns that one lane's loops may take in one firing.
     budget: u64,
     /// The turns so far, in the innermost open loop, of loops whose length is known.
@@ -83,6 +86,7 @@ impl<'a> Checker<'a> {
             callers: vec![],
             here: TextRange::default(),
             expressions: 0,
+            loops: 0,
             budget: loops::USUAL_BUDGET,
             turns: 0,
             fuel,
@@ -97,7 +101,10 @@ impl<'a> Checker<'a> {
     fn at<T>(&mut self, node: &impl Ranged, check: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<T> {
         let outer = std::mem::replace(&mut self.here, node.range());
         self.expressions += 1;
-        if self.expressions > MOST_EXPRESSIONS || self.b.body.regs.len() > MOST_REGISTERS {
+        if self.expressions > MOST_EXPRESSIONS
+            || self.b.body.regs.len() > MOST_REGISTERS
+            || self.b.body.vars.len() * self.loops > MAX_VARIABLES_TIMES_LOOPS
+        {
             let help = "every call is compiled afresh, so use loops and tables, or several stages";
             return Err(self.error("this stage is too large", help));
         }

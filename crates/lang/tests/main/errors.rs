@@ -67,6 +67,19 @@ fn calls_that_multiply_are_cut_short() {
 }
 
 #[test]
+fn a_stage_that_would_take_minutes_to_compile_is_refused() {
+    let source = |count: usize| {
+        let lines = |line: fn(usize) -> String| (0..count).map(line).collect::<String>();
+        let variables = lines(|n| format!("    a{n} = x[0] + {n}\n"));
+        let loops = lines(|n| format!("    while a{n} > 1: a{n} /= 2\n"));
+        let sum = lines(|n| format!("    y[0] += a{n}\n"));
+        format!("@stage\ndef f(x: Read(f32), y: Write(f32)):\n{variables}{loops}{sum}")
+    };
+    assert!(chain("f32", &source(100), &["f"], "").is_ok());
+    assert!(chain("f32", &source(1000), &["f"], "").unwrap_err().to_string().contains("too large"));
+}
+
+#[test]
 fn a_false_claim_of_independence() {
     let head = "@stage(independent='channel')\ndef f(\n    x: Read(f32['channel']),\n";
     refuses(&format!("{head}    y: Write(f32), #!\n): pass"), "its lanes would mix");
