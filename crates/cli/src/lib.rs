@@ -3,6 +3,7 @@
 mod cluster;
 mod commands;
 mod display;
+mod etcd;
 mod files;
 mod observation;
 mod overwrite;

@@ -64,6 +64,7 @@ async fn lead(
     store: &mut Store,
     has_stood_aside: &mut bool,
 ) -> Result<(), StoreError> {
+    let mut members = store.members();
     loop {
         // Only once, or with every node really down the office would go round for ever.
         if controller.hears_a_node() {
@@ -86,6 +87,7 @@ async fn lead(
                 StoreEvent::Deposed => return Ok(()),
                 StoreEvent::Elected(_) => unreachable!("elected while leading"),
             },
+            Ok(()) = members.changed() => controller.set_store_members(members.borrow_and_update().clone()),
             event = links.next(controller.next_tick()) => links.deliver(event, &mut controller),
         }
     }

@@ -49,7 +49,12 @@ pub enum Error {
     #[error("process {0} was killed and does not end; it may be waiting for a disk")]
     Undying(u32),
     #[error("cannot bring a member back into etcd: {0}")]
-    Etcd(String),
+    Etcd(#[from] retune_controller::store::RejoinError),
+    #[error(
+        "two members of etcd have lost their data, and would outvote the third; put one's folder back, or start \
+         again in another folder"
+    )]
+    EtcdLost,
     #[error(transparent)]
     Client(#[from] retune_client::Error),
     #[error(transparent)]

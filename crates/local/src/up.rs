@@ -10,6 +10,7 @@ use retune_client::Client;
 use retune_net::ClusterFile;
 use tokio::time::{sleep, timeout};
 
+use crate::etcd::Rejoin;
 use crate::lineup::take_turn;
 use crate::{Error, Lineup, Process, Result, Role, Running, at, etcd, running};
 
@@ -56,14 +57,17 @@ impl Lineup {
     async fn bring_up(&self) -> Result<usize> {
         let processes = self.processes();
         let mut found: HashMap<_, _> = running::find(&processes).into_iter().collect();
-        let emptied = etcd::emptied(&processes).filter(|member| !found.contains_key(member));
+        let rejoining = etcd::must_rejoin(&processes, |member| found.contains_key(&member))?;
+        if let Some(member) = rejoining.filter(|member| found.remove(member).is_some()) {
+            processes[member].kill()?;
+        }
         let charge = |(index, process)| {
             let life = found.remove(&index).map_or(Life::Due(Instant::now()), Life::Found);
             Charge { process, life, starts: 0, ready: false }
         };
         let mut charges: Vec<_> = processes.into_iter().enumerate().map(charge).collect();
 
-        let result = self.tend_all(&mut charges, emptied).await;
+        let result = self.tend_all(&mut charges, rejoining).await;
         let is_of_use = charges.iter().any(|charge| charge.ready && charge.process.role == Role::Node);
         let started: Vec<_> = charges.into_iter().filter(|it| it.starts > 0).map(|it| it.process).collect();
         if result.is_err() && !is_of_use {
@@ -72,17 +76,14 @@ impl Lineup {
         result.map(|()| started.len())
     }
 
-    async fn tend_all(&self, charges: &mut Vec<Charge>, emptied: Option<usize>) -> Result<()> {
+    async fn tend_all(&self, charges: &mut [Charge], rejoining: Option<usize>) -> Result<()> {
         let client = Client::new(&ClusterFile::read(&self.cluster_file())?)?;
-        if let Some(member) = emptied {
-            let charge = charges.remove(member);
-            self.tend(charges, &client).await?;
-            etcd::readmit(self, member)?;
-            charges
-                .push(Charge { process: charge.process.flag("initial-cluster-state", "existing"), ..charge });
-        }
-        self.tend(charges, &client).await?;
-        etcd::promote_learners(self)
+        let Some(member) = rejoining else { return self.tend(charges, &client).await };
+        charges.swap(0, member);
+        let (charge, others) = charges.split_first_mut().expect("the member is one");
+        let (rejoined, tended) =
+            tokio::join!(charge.rejoin(Rejoin::new(self, member)?), self.tend(others, &client));
+        tended.and(rejoined)
     }
 
     async fn tend(&self, charges: &mut [Charge], client: &Client) -> Result<()> {
@@ -123,6 +124,20 @@ async fn joined(client: &Client) -> HashMap<String, u32> {
 }
 
 impl Charge {
+    /// Starts a member of etcd as a learner, and returns once it votes.
+    async fn rejoin(&mut self, mut rejoin: Rejoin) -> Result<()> {
+        rejoin.readmit().await?;
+        self.process = self.process.clone().flag("initial-cluster-state", "existing");
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            self.keep_running()?;
+            match rejoin.promote().await {
+                Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(100)).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
     fn keep_running(&mut self) -> Result<()> {
         let ended = match &mut self.life {
             Life::Found(running) => !running.is_alive(),

@@ -22,6 +22,25 @@ pub struct Status {
     /// Where the leading controller can be reached, and its process.
     pub controller: String,
     pub controller_pid: u32,
+    /// The members of etcd, if the control store is one.
+    pub store_members: Vec<StoreMember>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreMember {
+    /// Its peer URL, if it has yet to start for the first time.
+    pub name: String,
+    pub state: StoreMemberState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StoreMemberState {
+    Up,
+    /// It does not answer the leading controller.
+    Down,
+    /// It is catching up, and has no vote.
+    Learner,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -3,13 +3,14 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use miette::{IntoDiagnostic, Result, WrapErr, bail};
-use retune_controller::store::{EtcdAccess, EtcdTls, Store};
+use miette::{IntoDiagnostic, Result, bail};
+use retune_controller::store::Store;
 use retune_net::{Listener, Security};
 use retune_node::host_name;
 use retune_web::Certificate;
 
 use crate::cluster::{ClusterArgs, runtime, start_logging};
+use crate::etcd::{EtcdArgs, read};
 
 #[derive(clap::Args)]
 pub struct Controller {
@@ -22,12 +23,8 @@ pub struct Controller {
     /// Where the only controller of a cluster keeps its records, if not in etcd
     #[arg(long, required_unless_present = "etcd")]
     dir: Option<PathBuf>,
-    /// The members of the etcd in which the controllers keep their records
-    #[arg(long, value_name = "URL", value_delimiter = ',')]
-    etcd: Vec<String>,
-    /// For etcd over TLS: its authority, and our certificate and key
-    #[arg(long, num_args = 3, value_names = ["CA.pem", "CERT.pem", "KEY.pem"], requires = "etcd")]
-    etcd_tls: Vec<PathBuf>,
+    #[command(flatten)]
+    etcd: EtcdArgs,
     /// Serve the dashboard, the API and the metrics here. Beyond loopback this needs credentials
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
@@ -45,17 +42,10 @@ impl Controller {
             (None, [only]) => only.clone(),
             (None, all) => bail!(help = "add --listen HOST:PORT", "which of {} is this?", all.join(", ")),
         };
-        if self.etcd.is_empty() && file.controllers.len() > 1 {
+        let etcd = self.etcd.access()?;
+        if etcd.members.is_empty() && file.controllers.len() > 1 {
             bail!(help = "add --etcd URL,URL,URL", "several controllers need a store that they share");
         }
-        let tls = match self.etcd_tls.as_slice() {
-            [authority, certificate, key] => Some(EtcdTls {
-                authority: read(authority)?,
-                certificate: read(certificate)?,
-                key: read(key)?,
-            }),
-            _ => None,
-        };
         let security = Security::new(&file).into_diagnostic()?;
         let certificate = match self.http_tls.as_slice() {
             [chain, key] => Some(Certificate { chain: read(chain)?, key: read(key)? }),
@@ -67,12 +57,12 @@ impl Controller {
                 let http = retune_web::serve(http, file.clone(), certificate).into_diagnostic()?;
                 tracing::info!(url = retune_web::url(&file, known_as(http)), "serving the dashboard");
             }
-            let store = match self.dir.filter(|_| self.etcd.is_empty()) {
+            let store = match self.dir.filter(|_| etcd.members.is_empty()) {
                 Some(dir) => Store::embedded(dir),
                 None => {
                     let name = self.name.unwrap_or_else(|| format!("{}/{address}", host_name()));
                     let cluster = file.name.as_deref().unwrap_or("default");
-                    Store::etcd(EtcdAccess { members: self.etcd, tls }, cluster, &name)
+                    Store::etcd(etcd, cluster, &name)
                 }
             };
             let address = known_as(listener.address());
@@ -80,10 +70,6 @@ impl Controller {
             Err(error).into_diagnostic()
         })
     }
-}
-
-fn read(path: &PathBuf) -> Result<Vec<u8>> {
-    std::fs::read(path).into_diagnostic().wrap_err_with(|| format!("cannot read {}", path.display()))
 }
 
 /// An address at which we listen, as others would know it.

@@ -15,6 +15,7 @@ mod node;
 mod plan;
 mod read;
 mod reference;
+mod rejoin;
 mod run;
 mod set;
 mod sim;
@@ -90,6 +91,8 @@ enum Command {
     Drain(drain::Drain),
     /// Drop a node that is gone for good from the status
     Forget(forget::Forget),
+    /// Bring back a member of etcd whose disk is old or empty, as a learner first
+    Rejoin(rejoin::Rejoin),
     /// Stop holding output for a subscription
     Unsubscribe(unsubscribe::Unsubscribe),
     /// End the program, and discard all its data
@@ -128,6 +131,7 @@ impl Cli {
             Command::Tables(command) => command.run(&self.cluster),
             Command::Drain(command) => command.run(&self.cluster),
             Command::Forget(command) => command.run(&self.cluster),
+            Command::Rejoin(command) => command.run(),
             Command::Unsubscribe(command) => command.run(&self.cluster),
             Command::Stop(command) => command.run(&self.cluster),
             Command::Bench(command) => command.run(&self.cluster),

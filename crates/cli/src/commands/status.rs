@@ -1,7 +1,7 @@
 //! `retune status`
 
 use miette::{IntoDiagnostic, Result};
-use retune_client::status::{self, NodeStatus, RunStatus};
+use retune_client::status::{self, NodeStatus, RunStatus, StoreMember, StoreMemberState};
 
 use crate::cluster::ClusterArgs;
 use crate::text::{bytes, columns, print};
@@ -41,11 +41,22 @@ fn describe(status: &status::Status) -> String {
     if status.single_copies > 0 {
         lines.push(format!("blocks with only one copy: {}", status.single_copies));
     }
+    lines.extend(status.store_members.iter().filter_map(store_trouble));
     lines.extend(status.waiting_for.iter().map(|what| format!("waiting for {what}")));
     let mut parts = vec![lines.join("\n") + "\n"];
     parts.extend(status.run.iter().flat_map(clients));
     parts.push(nodes(&status.nodes));
     parts.join("\n")
+}
+
+fn store_trouble(StoreMember { name, state }: &StoreMember) -> Option<String> {
+    match state {
+        StoreMemberState::Up => None,
+        StoreMemberState::Learner => Some(format!("etcd member {name} is a learner, and has no vote yet")),
+        StoreMemberState::Down => Some(format!(
+            "etcd member {name} is down; if its disk is old or empty, use `retune rejoin {name}` (or `retune up`, if that started it)"
+        )),
+    }
 }
 
 fn summary(run: &RunStatus) -> Vec<String> {

@@ -4,6 +4,7 @@ mod bench;
 mod clients;
 mod cluster;
 mod compiled;
+mod etcd;
 mod local;
 mod mistakes;
 mod operating;

@@ -10,7 +10,9 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity
 use tonic::{Request, Status};
 
 use super::StoreError;
-use super::etcd_messages::{Compaction, Found, Keys, Outcome, Transaction};
+use super::etcd_messages::{
+    Answer, Compaction, Found, Keys, Member, MemberId, MemberList, NewMember, Outcome, Transaction,
+};
 
 const TIME_LIMIT: Duration = Duration::from_secs(1);
 
@@ -61,7 +63,49 @@ impl EtcdClient {
         self.call("/etcdserverpb.KV/Compact", Compaction { revision }).await
     }
 
+    pub async fn members(&mut self) -> Result<Vec<Member>, Status> {
+        self.call("/etcdserverpb.Cluster/MemberList", ()).await.map(|list: MemberList| list.members)
+    }
+
+    pub async fn remove_member(&mut self, id: u64) -> Result<(), Status> {
+        self.call("/etcdserverpb.Cluster/MemberRemove", MemberId { id }).await
+    }
+
+    pub async fn add_learner(&mut self, peer_urls: Vec<String>) -> Result<(), Status> {
+        self.call("/etcdserverpb.Cluster/MemberAdd", NewMember { peer_urls, is_learner: true }).await
+    }
+
+    pub async fn promote_member(&mut self, id: u64) -> Result<(), Status> {
+        self.call("/etcdserverpb.Cluster/MemberPromote", MemberId { id }).await
+    }
+
+    /// Of the member that answers. This is a probe, so a failure is not logged.
+    pub async fn member_id(&mut self) -> Result<u64, Status> {
+        self.attempt("/etcdserverpb.Maintenance/Status", ()).await.map(|it: Answer| it.header.member_id)
+    }
+
     async fn call<A, B>(&mut self, method: &'static str, request: A) -> Result<B, Status>
+    where
+        A: Message + 'static,
+        B: Message + Default + 'static,
+    {
+        let answer = self.attempt(method, request).await;
+        match &answer {
+            Ok(_) => self.failures_in_a_row = 0,
+            Err(status) => {
+                if self.failures_in_a_row < self.members.len() {
+                    tracing::warn!(member = %self.members[0].uri(), reason = status.message(), "etcd failed");
+                }
+                self.failures_in_a_row += 1;
+                self.channel = None;
+                self.members.rotate_left(1);
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        answer
+    }
+
+    async fn attempt<A, B>(&mut self, method: &'static str, request: A) -> Result<B, Status>
     where
         A: Message + 'static,
         B: Message + Default + 'static,
@@ -76,20 +120,7 @@ impl EtcdClient {
         // If every member has failed several times they may all be merely slow.
         let rounds = (self.failures_in_a_row / (4 * self.members.len())).min(3);
         let answer = tokio::time::timeout(TIME_LIMIT * (1 + rounds as u32), call).await;
-        let answer = answer.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer in time")));
-        match &answer {
-            Ok(_) => self.failures_in_a_row = 0,
-            Err(status) => {
-                if self.failures_in_a_row < self.members.len() {
-                    tracing::warn!(member = %self.members[0].uri(), reason = status.message(), "etcd failed");
-                }
-                self.failures_in_a_row += 1;
-                self.channel = None;
-                self.members.rotate_left(1);
-                tokio::time::sleep(Duration::from_millis(50)).await;
-            }
-        }
-        answer.map(tonic::Response::into_inner)
+        answer.map_err(|_| Status::deadline_exceeded("no answer in time"))?.map(tonic::Response::into_inner)
     }
 }
 

@@ -1,10 +1,12 @@
-//! The few fields of etcd's v3 key-value API that we use. Declared here, the build needs no `protoc`.
+//! The few fields of etcd's v3 API that we use. Declared here, the build needs no `protoc`.
 
 use bytes::Bytes;
 use prost::Message;
 
 #[derive(Clone, Message)]
 pub struct Header {
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -79,6 +81,59 @@ pub struct Outcome {
 pub struct Compaction {
     #[prost(int64, tag = "1")]
     pub revision: i64,
+}
+
+/// Any answer, of which only the header is read.
+#[derive(Clone, Message)]
+pub struct Answer {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+}
+
+#[derive(Clone, Message)]
+pub struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    /// Empty until it has first started.
+    #[prost(string, tag = "2")]
+    pub name: String,
+    #[prost(string, repeated, tag = "3")]
+    pub peer_urls: Vec<String>,
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberList {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberId {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct NewMember {
+    #[prost(string, repeated, tag = "1")]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = "2")]
+    pub is_learner: bool,
+}
+
+impl Member {
+    /// Its name, or else a peer URL.
+    pub fn label(&self) -> &str {
+        self.peer_urls.first().filter(|_| self.name.is_empty()).unwrap_or(&self.name)
+    }
+
+    pub fn has_peer_url(&self, url: &str) -> bool {
+        self.peer_urls.iter().any(|own| own == url)
+    }
 }
 
 impl Keys {

@@ -8,16 +8,21 @@
 mod embedded;
 mod etcd;
 mod etcd_client;
+mod etcd_members;
 mod etcd_messages;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 pub use etcd_client::{EtcdAccess, EtcdTls};
-use tokio::sync::mpsc;
+pub use etcd_members::{EtcdMembers, RejoinError, set_aside_in};
+use retune_protocol::status::StoreMember;
+use tokio::sync::{mpsc, watch};
 
 /// Longer than a rival waits before it takes over.
 const STAND_ASIDE: Duration = Duration::from_secs(3);
+
+const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Keys and their values.
 pub type Records = Vec<(String, Vec<u8>)>;
@@ -73,19 +78,27 @@ pub struct Store {
     /// Each with the term in which it was made. As short as the controller keeps it.
     orders: mpsc::UnboundedSender<(u64, Order)>,
     events: mpsc::UnboundedReceiver<Result<StoreEvent, StoreError>>,
+    members: watch::Receiver<Vec<StoreMember>>,
     term: u64,
 }
 
 impl Store {
     /// A file in `dir`, for a cluster with a single controller.
     pub fn embedded(dir: PathBuf) -> Store {
-        Store::spawn(move || embedded::Embedded::open(&dir))
+        Store::spawn(None, move || embedded::Embedded::open(&dir))
     }
 
     /// Controllers that give the same `cluster` share records. `controller` must be unique among them.
     pub fn etcd(access: EtcdAccess, cluster: &str, controller: &str) -> Store {
         let (cluster, controller) = (cluster.to_owned(), controller.to_owned());
-        Store::spawn(move || etcd::Etcd::new(&access, &cluster, controller))
+        Store::spawn(Some(access.clone()), move || etcd::Etcd::new(&access, &cluster, controller))
+    }
+
+    /// The members of etcd, as they were last seen. An embedded store has none.
+    pub fn members(&self) -> watch::Receiver<Vec<StoreMember>> {
+        let mut members = self.members.clone();
+        members.mark_changed();
+        members
     }
 
     pub fn commit(&self, changes: Records) {
@@ -104,12 +117,19 @@ impl Store {
         Ok(event)
     }
 
-    fn spawn<B: Backend>(open: impl FnOnce() -> Result<B, StoreError> + Send + 'static) -> Store {
+    fn spawn<B: Backend>(
+        etcd: Option<EtcdAccess>,
+        open: impl FnOnce() -> Result<B, StoreError> + Send + 'static,
+    ) -> Store {
         let (orders, mut pending) = mpsc::unbounded_channel();
         let (report, events) = mpsc::unbounded_channel();
+        let (surveys, members) = watch::channel(Vec::new());
         std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.expect("cannot start a runtime").block_on(async {
+                if let Some(Ok(etcd)) = etcd.map(EtcdMembers::new) {
+                    tokio::spawn(keep_surveying(etcd, surveys));
+                }
                 let terms = async { serve(open()?, &mut pending, |event| _ = report.send(Ok(event))).await };
                 tokio::select! {
                     Err(error) = terms => drop(report.send(Err(error))),
@@ -117,7 +137,16 @@ impl Store {
                 }
             })
         });
-        Store { orders, events, term: 0 }
+        Store { orders, events, members, term: 0 }
+    }
+}
+
+async fn keep_surveying(mut etcd: EtcdMembers, surveys: watch::Sender<Vec<StoreMember>>) {
+    loop {
+        if let Some(members) = etcd.survey().await {
+            surveys.send_replace(members);
+        }
+        tokio::time::sleep(SURVEY_INTERVAL).await;
     }
 }
 

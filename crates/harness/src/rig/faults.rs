@@ -1,10 +1,11 @@
 //! Imposes each fault at its time, and undoes it.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use retune_local::etcd;
+use retune_local::etcd::Rejoin;
 use tokio::task::spawn_blocking;
 
 use super::Rig;
@@ -18,6 +19,7 @@ use crate::who::{Role, Who};
 
 /// Seconds until the operator notices that a member of etcd has come back with an old disk.
 const UNNOTICED: f64 = 2.0;
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One of the scenario's faults.
 pub struct Saboteur<'a> {
@@ -174,19 +176,23 @@ impl Saboteur<'_> {
         Ok(())
     }
 
-    /// etcd cannot defend itself against an old disk, so this does what docs/local-cluster.md asks of the
-    /// operator, after the member has had a moment to do its worst.
+    /// etcd cannot defend itself against an old disk, so this does what `retune rejoin` does for an operator,
+    /// after the member has had a moment to do its worst.
     async fn readmit(&self, who: Who) -> Result<()> {
         self.rig.member(who).excused = true;
         sleep(UNNOTICED).await;
         self.kill(who).await?;
-        let (data, lineup) = (self.rig.member(who).data.clone(), self.rig.lineup.clone());
-        folder::empty(&data)?;
-        let before = lineup.clone();
-        spawn_blocking(move || etcd::readmit(&before, who.number)).await??;
+        let mut rejoin = Rejoin::new(&self.rig.lineup, who.number)?;
+        rejoin.readmit().await?;
         self.rig.member(who).start(&["--initial-cluster-state", "existing"])?;
         self.rig.member(who).excused = false;
-        Ok(spawn_blocking(move || etcd::promote_learners(&lineup)).await??)
+        let deadline = Instant::now() + PROMOTION_TIMEOUT;
+        loop {
+            match rejoin.promote().await {
+                Err(_) if Instant::now() < deadline => sleep(0.2).await,
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 
     /// Turns a lasting condition of a disk or a clock on or off.

@@ -39,6 +39,7 @@ use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::report::{ClientReport, NodeReport};
 use crate::request::{Origin, Reply, Request, Target};
+use crate::status::StoreMember;
 use crate::view::{Head, Progress, View};
 use crate::{Link, Message, Net, StateMachine, Time};
 
@@ -65,6 +66,7 @@ pub struct Controller {
     now: Time,
     address: String,
     pid: u32,
+    store_members: Vec<StoreMember>,
     log: Log,
     /// The version of this term's first commit. Until that is done, another leader may be ahead of us.
     term_began: u64,
@@ -123,6 +125,7 @@ impl Controller {
             now,
             address,
             pid,
+            store_members: Vec::new(),
             term_began: view.version() + 1,
             detector: FailureDetector::new(now, view.roster.iter().map(|(node, _)| node)),
             reports: BTreeMap::new(),

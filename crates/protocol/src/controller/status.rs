@@ -8,10 +8,17 @@ use super::Controller;
 use crate::frames::position_bytes;
 use crate::outlook::Running;
 use crate::report::ClientReport;
-use crate::status::{NodeStatus, PlanStatus, RunStatus, SourceStatus, Status, SubscriptionStatus};
+use crate::status::{
+    NodeStatus, PlanStatus, RunStatus, SourceStatus, Status, StoreMember, SubscriptionStatus,
+};
 use crate::view::{Member, Standing, State};
 
 impl Controller {
+    /// What the shell has seen of the control store's members. It is only passed on in the status.
+    pub fn set_store_members(&mut self, members: Vec<StoreMember>) {
+        self.store_members = members;
+    }
+
     /// People act on it, so it speaks of what is committed. The draft may never be, and to wait and see would leave
     /// them without an answer just when the control store hangs.
     pub(super) fn status(&mut self) -> Status {
@@ -51,6 +58,7 @@ impl Controller {
             run: figures,
             controller: self.address.clone(),
             controller_pid: self.pid,
+            store_members: self.store_members.clone(),
             nodes,
         }
     }

@@ -1,0 +1,45 @@
+//! `retune rejoin`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use miette::{IntoDiagnostic, Result};
+use retune_controller::store::{EtcdMembers, set_aside_in};
+
+use crate::cluster::runtime;
+use crate::etcd::EtcdArgs;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[command(mut_arg("etcd", |etcd| etcd.required(true)))]
+pub struct Rejoin {
+    /// As `retune status` names it
+    member: String,
+    /// The member's data folder, on this machine. Its contents are moved aside
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    #[command(flatten)]
+    etcd: EtcdArgs,
+}
+
+impl Rejoin {
+    pub fn run(self) -> Result<()> {
+        let Rejoin { member, data_dir, etcd } = self;
+        let mut members = EtcdMembers::new(etcd.access()?).into_diagnostic()?;
+        runtime(async {
+            let peer_urls = members.find_stopped(&member).await.into_diagnostic()?;
+            println!("replacing {member}; if this is cut short, run it again for {peer_urls}");
+            members.readmit(&peer_urls, &data_dir).await.into_diagnostic()?;
+            println!("waiting for it to start, with --initial-cluster-state existing, and to catch up");
+            while members.promote(&peer_urls).await.is_err() {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            println!("{member} votes again");
+            if set_aside_in(&data_dir).exists() {
+                println!("its old data can be deleted: {}", set_aside_in(&data_dir).display());
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,165 @@
+//! The members of etcd: which of them answer, and how one with an old or empty disk rejoins.
+//!
+//! Under its old identity such a member would vote as if it had never promised anything, or panic when the leader
+//! refers to entries that it has lost. So it is removed, added again as a learner, and promoted once it has caught up.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use retune_protocol::status::{StoreMember, StoreMemberState};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+
+use super::StoreError;
+use super::etcd_client::{EtcdAccess, EtcdClient};
+use super::etcd_messages::Member;
+
+/// etcd allows a change of members only after the voters have been in touch for some seconds.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug, thiserror::Error)]
+pub enum RejoinError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("etcd has no member `{name}`; it has {known}")]
+    Unknown { name: String, known: String },
+    #[error("etcd member `{0}` is running; stop it first")]
+    Running(String),
+    #[error("an etcd is running on {}; stop it first", .0.display())]
+    InUse(PathBuf),
+    #[error("cannot set aside {}: {reason}", path.display())]
+    Data { path: PathBuf, reason: io::Error },
+    #[error("etcd refuses or does not answer ({0}); most of its members must be up")]
+    Refused(String),
+}
+
+pub struct EtcdMembers {
+    access: EtcdAccess,
+    client: EtcdClient,
+}
+
+impl EtcdMembers {
+    pub fn new(access: EtcdAccess) -> Result<EtcdMembers, StoreError> {
+        Ok(EtcdMembers { client: EtcdClient::new(&access)?, access })
+    }
+
+    /// The state of every member, or `None` if the one that was asked for the list did not answer.
+    pub async fn survey(&mut self) -> Option<Vec<StoreMember>> {
+        let members = self.client.members().await.ok()?;
+        let answering = self.answering(&members).await;
+        let describe = |member: &Member| StoreMember {
+            name: member.label().into(),
+            state: match (answering.contains(&member.id), member.is_learner) {
+                (false, _) => StoreMemberState::Down,
+                (true, true) => StoreMemberState::Learner,
+                (true, false) => StoreMemberState::Up,
+            },
+        };
+        Some(members.iter().map(describe).collect())
+    }
+
+    /// The peer URL of a member that is down, given its name or that URL. A URL need not be listed, because an
+    /// earlier attempt may have been cut short just after it removed the member.
+    pub async fn find_stopped(&mut self, name: &str) -> Result<String, RejoinError> {
+        let members = self.retry(async |client| client.members().await).await?;
+        match members.iter().find(|member| member.name == name || member.has_peer_url(name)) {
+            Some(member) if self.answering(&members).await.contains(&member.id) => {
+                Err(RejoinError::Running(name.into()))
+            }
+            Some(member) => Ok(member.peer_urls.join(",")),
+            None if name.contains("://") => Ok(name.into()),
+            None => {
+                let known: Vec<_> = members.iter().map(Member::label).collect();
+                Err(RejoinError::Unknown { name: name.into(), known: known.join(", ") })
+            }
+        }
+    }
+
+    /// Replaces a stopped member with a learner, which is then to be started with `--initial-cluster-state existing`.
+    ///
+    /// Its data is touched only once a majority has agreed to go on without it, and even then is only moved, to
+    /// [`set_aside_in`]. `peer_urls` are separated by commas, as on etcd's command line.
+    pub async fn readmit(&mut self, peer_urls: &str, data_dir: &Path) -> Result<(), RejoinError> {
+        // A running etcd holds a lock on its database.
+        let lock = File::open(data_dir.join("member/snap/db")).map(|database| database.try_lock_shared());
+        if matches!(lock, Ok(Err(TryLockError::WouldBlock))) {
+            return Err(RejoinError::InUse(data_dir.into()));
+        }
+        self.retry(async |client| match find(client, peer_urls).await? {
+            Some(old) => client.remove_member(old.id).await,
+            None => Ok(()),
+        })
+        .await?;
+        set_aside(data_dir).map_err(|reason| RejoinError::Data { path: data_dir.join("member"), reason })?;
+        self.retry(async |client| match find(client, peer_urls).await? {
+            // An earlier try got through, although its answer did not.
+            Some(new) if new.is_learner && new.name.is_empty() => Ok(()),
+            _ => client.add_learner(peer_urls.split(',').map(String::from).collect()).await,
+        })
+        .await
+    }
+
+    /// Gives a learner its vote. etcd refuses, with the reason that is returned, until it has caught up.
+    pub async fn promote(&mut self, peer_urls: &str) -> Result<(), RejoinError> {
+        let attempt = async {
+            match find(&mut self.client, peer_urls).await? {
+                Some(member) if member.is_learner => self.client.promote_member(member.id).await,
+                Some(_) => Ok(()),
+                None => Err(Status::not_found("the member is not listed")),
+            }
+        };
+        attempt.await.map_err(|status| RejoinError::Refused(status.message().into()))
+    }
+
+    /// Asks at the addresses that we were given and at those that members advertise. Either may be incomplete.
+    async fn answering(&self, members: &[Member]) -> BTreeSet<u64> {
+        let urls = members.iter().flat_map(|member| &member.client_urls).chain(&self.access.members);
+        let probes = urls.collect::<BTreeSet<_>>().into_iter().map(|url| {
+            let access = EtcdAccess { members: vec![url.clone()], tls: self.access.tls.clone() };
+            async move { EtcdClient::new(&access).ok()?.member_id().await.ok() }
+        });
+        probes.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
+    }
+
+    async fn retry<T>(
+        &mut self,
+        attempt: impl AsyncFn(&mut EtcdClient) -> Result<T, Status>,
+    ) -> Result<T, RejoinError> {
+        let deadline = Instant::now() + CHANGE_TIMEOUT;
+        loop {
+            match attempt(&mut self.client).await {
+                Ok(answer) => return Ok(answer),
+                Err(status) if Instant::now() > deadline => {
+                    return Err(RejoinError::Refused(status.message().into()));
+                }
+                Err(_) => sleep(RETRY_INTERVAL).await,
+            }
+        }
+    }
+}
+
+/// Where [`EtcdMembers::readmit`] leaves a member's old data.
+pub fn set_aside_in(data_dir: &Path) -> PathBuf {
+    data_dir.join("member.old")
+}
+
+fn set_aside(data_dir: &Path) -> io::Result<()> {
+    let (data, aside) = (data_dir.join("member"), set_aside_in(data_dir));
+    if !data.try_exists()? {
+        return Ok(());
+    }
+    match fs::remove_dir_all(&aside) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => fs::rename(data, aside),
+    }
+}
+
+async fn find(client: &mut EtcdClient, peer_urls: &str) -> Result<Option<Member>, Status> {
+    let members = client.members().await?;
+    Ok(members.into_iter().find(|member| peer_urls.split(',').any(|url| member.has_peer_url(url))))
+}
