@@ -47,6 +47,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [The control store](control-store.md): election, fencing and the version are one compare-and-swap, with no leases.
 - [An old disk under etcd](etcd-rejoin.md): a member that is behind always rejoins as a learner, since nothing tells it from one that went back.
 - [Stopping a stage that spins](cancellation.md): only long loops poll, through a call that saves every register.
+- [Requests](requests.md): each names its run, and its answer is committed with its effect, so it acts at most once.
 - [The node and the local cluster](node-and-local-cluster.md): which threads a node has, and how a cluster runs on one machine.
 - [Watching](watching.md): the web server is an ordinary client.
 

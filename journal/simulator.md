@@ -29,11 +29,12 @@ cargo xtask plant                  # shows that the checks can fail
 | reads that fail or return wrong bytes, on one node or all | for up to 8 s, with no byte harmed |
 | the leader dies or is deposed; the control store is down, uncertain or rolled back | the store is one box, so a member of etcd is tried only on real processes |
 | a source restarts, lives on as a zombie, or sends other bytes; a consumer dies, lags or stops | |
+| a request arrives again, or an abandoned `stop` arrives at last | up to 20 s late, at whichever controller leads then |
 | drain, rolling restart, a new node | |
 
 The observer knows only what clients sent and got and what is on the disks. It checks two synced copies at every
 acknowledgement and every free, one content for each position, every output against the reference, each node's memory,
-and in scenarios without faults the stall at a switch. Then everything heals, and the stream must end.
+one answer for each request, that no run ends unasked, and in scenarios without faults the stall at a switch. Then everything heals, and the stream must end.
 
 It does not model bandwidth or torn records. `crates/store` is fuzzed for the second on a disk of its own.
 

@@ -10,8 +10,8 @@ would cost it a status of all nodes. So the server is an ordinary client on two 
 Callers share one status request, made after the last of them arrived and at most five times a second. It needs no
 message that the command line lacks, and cannot break a promise that a client could not.
 
-Each order gets a client of its own. A shared one resends until a leader answers, so a `stop` that we had reported as
-failed could have been carried out an hour later.
+Each order gets a client of its own, which learns from the leader which run there is now. [Requests](requests.md) says how
+an order is kept from acting late or twice.
 
 ## The waterfall has no subscription
 

@@ -114,12 +114,14 @@ class Cluster:
         """Stops holding output for a subscription."""
         self._client.unsubscribe(subscription)
 
-    def stop(self, *, discard_unread: bool = False) -> None:
+    def stop(self, *, discard_unread: bool = False, run: str | None = None) -> None:
         """Ends the program and discards its data. The cluster stays up.
 
-        If there is finished output that has not been read, this raises `ClusterError` unless `discard_unread`.
+        Args:
+            discard_unread: Without this, finished output that has not been read raises `ClusterError`.
+            run: Stops only the run with this id, which `status` gives, and raises if another is running.
         """
-        self._client.stop(discard_unread)
+        self._client.stop(discard_unread, run)
 
 
 class LocalCluster(Cluster):

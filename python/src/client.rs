@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::time::Duration;
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use retune_client::view::RunId;
 use retune_client::{ConsumerOptions, SourceOptions, SubmitOptions, Switch, Target};
 use retune_graph::{Position, Slice};
 
@@ -92,7 +95,10 @@ impl Client {
         wait(py, self.0.unsubscribe(subscription))
     }
 
-    fn stop(&self, py: Python<'_>, discard_unread: bool) -> PyResult<()> {
-        if discard_unread { wait(py, self.0.stop_discarding_unread()) } else { wait(py, self.0.stop()) }
+    fn stop(&self, py: Python<'_>, discard_unread: bool, run: Option<&str>) -> PyResult<()> {
+        let run =
+            run.map(RunId::from_str).transpose().map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let client = run.map_or_else(|| self.0.clone(), |run| self.0.for_run(run));
+        if discard_unread { wait(py, client.stop_discarding_unread()) } else { wait(py, client.stop()) }
     }
 }

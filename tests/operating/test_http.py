@@ -72,11 +72,16 @@ def test_a_whole_run_can_be_operated_over_http(site):
 
     site.api("DELETE", "subscriptions/spare")
     assert [it["name"] for it in site.api("GET", "status")["run"]["subscriptions"]] == ["default"]
+    refused = site.http("POST", "api/stop")
+    assert refused.status_code == 409 and "discard_unread" in refused.json()["error"]
+    another_run = {"Retune-Run": f"{int(run, 16) ^ 1:016x}"}
+    for path, body in [("stop", {"discard_unread": True}), ("switch", {}), ("tune/pause", {})]:
+        assert site.http("POST", f"api/{path}", json=body, headers=another_run).status_code == 409
     site.run("read", "beams", "--to", "beams.npy")
     assert np.array_equal(
         np.load(site.folder / "beams.npy"), site.reference("kestrel.toml", "-Dgains=gains.npy")
     )
-    site.api("POST", "stop")
+    site.api("POST", "stop", headers={"Retune-Run": run})
     assert site.api("GET", "status")["state"] == "idle"
 
     for name in ["controller0", "node0"]:

@@ -124,6 +124,20 @@ const BUGS: &[Bug] = &[
         sound: "if write_offs.is_some() {",
         broken: "if write_offs == Some(0) {",
     },
+    Bug {
+        name: "carry out every copy of a request",
+        breaks: "AtMostOnce",
+        file: "controller/mod.rs",
+        sound: "if pending.request.is_idempotent() {",
+        broken: "if pending.request.is_idempotent() || pending.id > 0 {",
+    },
+    Bug {
+        name: "stop whichever run is there",
+        breaks: "AtMostOnce",
+        file: "controller/requests.rs",
+        sound: "Request::Drain { .. } => pending.has_begun,",
+        broken: "Request::Drain { .. } => pending.has_begun, Request::Stop { .. } => true,",
+    },
 ];
 
 impl Bug {

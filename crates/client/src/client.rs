@@ -82,7 +82,10 @@ impl Client {
         let run = self
             .operator
             .look(|operator| operator.outlook().run.as_ref().map(|run| (run.id, run.graph.clone())));
-        run.ok_or(Failure::NoRun.into())
+        match run {
+            Some((id, _)) if self.run.is_some_and(|meant| meant != id) => Err(Failure::Stopped.into()),
+            run => run.ok_or(Failure::NoRun.into()),
+        }
     }
 
     pub async fn status(&self) -> Result<Status> {

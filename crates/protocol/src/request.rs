@@ -176,7 +176,7 @@ impl Request {
     }
 
     /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a ledger.
-    pub(crate) fn is_idempotent(&self) -> bool {
+    pub fn is_idempotent(&self) -> bool {
         self.is_query()
             || matches!(self, Request::Adopt { .. } | Request::Mark { .. } | Request::Confirm { .. })
     }

@@ -40,6 +40,9 @@ pub struct Tally {
     /// The times that input was shared out anew under the same plan and nodes, which only the tuner does.
     pub sharings: u64,
     pub table_updates: u64,
+    /// Requests that reached a leader late or again, and those of them that found a later run there.
+    pub replays: u64,
+    pub replays_in_a_later_run: u64,
     /// Tasks with state that ran on another node than the plan's first choice.
     pub stood_in: u64,
     /// Tokens that consumers took, each of which was checked.
@@ -114,6 +117,8 @@ impl Tally {
         self.sharings += other.sharings;
         self.last_switch = self.last_switch.max(other.last_switch);
         self.table_updates += other.table_updates;
+        self.replays += other.replays;
+        self.replays_in_a_later_run += other.replays_in_a_later_run;
         self.stood_in += other.stood_in;
         self.outputs += other.outputs;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
@@ -143,6 +148,11 @@ impl fmt::Display for Sweep {
         writeln!(f, "most peers       {} dialled by one node", tally.most_peers)?;
         writeln!(f, "new shares       {} by the tuner", tally.sharings)?;
         writeln!(f, "table updates    {}", tally.table_updates)?;
+        writeln!(
+            f,
+            "late requests    {}, of which {} met a later run",
+            tally.replays, tally.replays_in_a_later_run
+        )?;
         writeln!(f, "outputs checked  {}", tally.outputs)?;
         write!(
             f,

@@ -12,11 +12,13 @@ export async function ask(path, options) {
   return answer;
 }
 
+// The order names the run that is on the page, so it cannot act on one that began while the question was open.
 export async function order(button, path, question) {
+  const { run } = document.body.dataset;
   if (question && !confirm(question)) return;
   button.disabled = $("#refusal").hidden = true;
   try {
-    await ask(path, { method: "POST" });
+    await ask(path, { method: "POST", headers: run ? { "Retune-Run": run } : {} });
   } catch (error) {
     Object.assign($("#refusal"), { hidden: false, textContent: error.message });
   }

@@ -55,6 +55,7 @@ async function refresh() {
   const [session, status, why, history] = await Promise.all(["session", "status", "why", "history"].map(look));
   const plan = status.epoch ? `${status.run.id} ${status.epoch}` : undefined;
   if (plan !== planned) [program, planned] = [plan && (await look("program")), plan];
+  document.body.dataset.run = status.run?.id ?? "";
   showHeader(status, session.right === "control");
   showFigures(status, history);
   showGraph(program, status.run);

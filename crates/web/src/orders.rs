@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Path, Query};
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
 use base64::prelude::*;
 use bytes::Bytes;
-use retune_client::view::Forwarding;
+use retune_client::view::{Forwarding, RunId};
 use retune_client::{Client, SubmitOptions, Switch, Target};
 use retune_compiler::{Layout, Plan};
 use retune_formats::npy;
@@ -23,7 +25,7 @@ use tokio::task::block_in_place;
 
 use crate::arguments::{NoArguments, NoQuery};
 use crate::problem::{Answer, Problem};
-use crate::routes::Site;
+use crate::routes::Shared;
 use crate::upload::Upload;
 
 #[derive(Deserialize)]
@@ -73,53 +75,68 @@ pub struct Change {
     origin: Option<String>,
 }
 
-pub async fn submit(site: Site, _: NoQuery, Upload(body, _place): Upload) -> Answer {
+/// A client for one order. If the `Retune-Run` header names a run, the order acts on no other.
+pub struct Order(Client);
+
+impl FromRequestParts<Arc<Shared>> for Order {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, site: &Arc<Shared>) -> Answer<Order> {
+        let client = site.client()?;
+        let Some(header) = parts.headers.get("retune-run") else { return Ok(Order(client)) };
+        let run: RunId = header.to_str().unwrap_or_default().parse().map_err(Problem::invalid)?;
+        Ok(Order(client.for_run(run)))
+    }
+}
+
+pub async fn submit(Order(client): Order, _: NoQuery, Upload(body, _place): Upload) -> Answer {
     let (loaded, options) = block_in_place(|| parse::<Submission>(&body)?.load())?;
     drop(body);
-    let run = site.client()?.submit(&loaded, options).await?;
+    let run = client.submit(&loaded, options).await?;
     Ok(Json(json!({ "run": run.to_string() })))
 }
 
-pub async fn stop(site: Site, _: NoQuery, body: Bytes) -> Answer {
-    let (stop, client) = (parse::<Stop>(&body)?, site.client()?);
+pub async fn stop(Order(client): Order, _: NoQuery, body: Bytes) -> Answer {
+    let stop = parse::<Stop>(&body)?;
     done(if stop.discard_unread { client.stop_discarding_unread().await } else { client.stop().await })
 }
 
-pub async fn switch(site: Site, _: NoQuery, body: Bytes) -> Answer {
-    Ok(switch_plan(&site, &body).await?.1)
+pub async fn switch(Order(client): Order, _: NoQuery, body: Bytes) -> Answer {
+    Ok(switch_plan(&client, &body).await?.1)
 }
 
 /// Also returns a client for the run that was switched.
-async fn switch_plan(site: &Site, body: &[u8]) -> Answer<(Client, Json<Value>)> {
-    let (choice, client) = (parse::<Choice>(body)?, site.client()?);
+async fn switch_plan(client: &Client, body: &[u8]) -> Answer<(Client, Json<Value>)> {
+    let choice = parse::<Choice>(body)?;
     let (run, graph) = client.run().await?;
     let client = client.for_run(run);
     let (epoch, cut) = client.switch(choice.switch(&graph)?).await?;
     Ok((client, Json(json!({ "epoch": epoch, "cut": cut }))))
 }
 
-pub async fn pause(site: Site, _: NoArguments) -> Answer {
-    done(site.client()?.tune(false).await)
+pub async fn pause(Order(client): Order, _: NoArguments) -> Answer {
+    done(client.tune(false).await)
 }
 
-pub async fn release(site: Site, _: NoArguments) -> Answer {
-    done(site.client()?.tune(true).await)
+pub async fn release(Order(client): Order, _: NoArguments) -> Answer {
+    done(client.tune(true).await)
 }
 
-pub async fn pin(site: Site, _: NoQuery, body: Bytes) -> Answer {
-    let (client, switched) = switch_plan(&site, &body).await?;
+pub async fn pin(Order(client): Order, _: NoQuery, body: Bytes) -> Answer {
+    let (client, switched) = switch_plan(&client, &body).await?;
     client.tune(false).await?;
     Ok(switched)
 }
 
 pub async fn set(
-    site: Site,
+    Order(client): Order,
     Path(name): Path<String>,
     change: Result<Query<Change>, QueryRejection>,
     Upload(file, _place): Upload,
 ) -> Answer {
-    let (Query(change), client) = (change.map_err(Problem::invalid)?, site.client()?);
-    let graph = client.graph().await?;
+    let Query(change) = change.map_err(Problem::invalid)?;
+    let (run, graph) = client.run().await?;
+    let client = client.for_run(run);
     let bytes = match block_in_place(|| table(&graph, &name, &file)) {
         Ok((_, bytes)) => bytes,
         Err(problem) => return Err(client.refuse(problem).await.into()),
@@ -128,12 +145,12 @@ pub async fn set(
     Ok(Json(json!({ "from": client.set_table(&name, bytes, origin, change.at.map(Position)).await? })))
 }
 
-pub async fn drain(site: Site, Path(node): Path<String>, _: NoArguments) -> Answer {
-    done(site.client()?.drain(&node).await)
+pub async fn drain(Order(client): Order, Path(node): Path<String>, _: NoArguments) -> Answer {
+    done(client.drain(&node).await)
 }
 
-pub async fn undrain(site: Site, Path(node): Path<String>, _: NoArguments) -> Answer {
-    done(site.client()?.undrain(&node).await)
+pub async fn undrain(Order(client): Order, Path(node): Path<String>, _: NoArguments) -> Answer {
+    done(client.undrain(&node).await)
 }
 
 #[derive(Deserialize)]
@@ -144,16 +161,16 @@ pub struct Forgetting {
 }
 
 pub async fn forget(
-    site: Site,
+    Order(client): Order,
     Path(node): Path<String>,
     options: Result<Query<Forgetting>, QueryRejection>,
 ) -> Answer {
     let Query(options) = options.map_err(Problem::invalid)?;
-    done(site.client()?.forget(&node, options.accept_loss).await)
+    done(client.forget(&node, options.accept_loss).await)
 }
 
-pub async fn unsubscribe(site: Site, Path(name): Path<String>, _: NoArguments) -> Answer {
-    done(site.client()?.unsubscribe(&name).await)
+pub async fn unsubscribe(Order(client): Order, Path(name): Path<String>, _: NoArguments) -> Answer {
+    done(client.unsubscribe(&name).await)
 }
 
 fn done(result: retune_client::Result<()>) -> Answer {

@@ -48,7 +48,7 @@ pub struct Shared {
 pub type Site = State<Arc<Shared>>;
 
 impl Shared {
-    /// One for each order. A client that lived on would carry an order out long after we had said that it failed.
+    /// A new client, which learns from the leader which run there is now.
     pub fn client(&self) -> Answer<Client> {
         Ok(Client::new(&self.cluster)?)
     }

@@ -1,6 +1,7 @@
 //! `retune stop`
 
 use miette::{IntoDiagnostic, Result};
+use retune_client::view::RunId;
 
 use crate::cluster::ClusterArgs;
 
@@ -9,13 +10,19 @@ pub struct Stop {
     /// Stop even if there is finished output that has not been read, which is then lost
     #[arg(long)]
     discard_unread: bool,
+    /// Stop only this run, and refuse if another is running
+    #[arg(long, value_name = "ID")]
+    run: Option<RunId>,
 }
 
 impl Stop {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        cluster.with_client(async |client| match self.discard_unread {
-            true => client.stop_discarding_unread().await.into_diagnostic(),
-            false => client.stop().await.into_diagnostic(),
+        cluster.with_client(async |client| {
+            let client = self.run.map(|run| client.for_run(run)).unwrap_or(client);
+            match self.discard_unread {
+                true => client.stop_discarding_unread().await.into_diagnostic(),
+                false => client.stop().await.into_diagnostic(),
+            }
         })
     }
 }

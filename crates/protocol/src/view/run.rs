@@ -21,6 +21,18 @@ impl std::fmt::Display for RunId {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("a run's id is 16 hexadecimal digits, as `retune status --json` shows it")]
+pub struct ParseRunIdError;
+
+impl std::str::FromStr for RunId {
+    type Err = ParseRunIdError;
+
+    fn from_str(text: &str) -> Result<RunId, ParseRunIdError> {
+        u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16).map(RunId).ok_or(ParseRunIdError)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     pub id: RunId,

@@ -4,6 +4,7 @@ mod destroy;
 mod draw;
 mod forget;
 mod garble;
+mod replay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use retune_protocol::node::ReadError;
 
 pub use self::draw::draw;
 pub use self::forget::Absence;
+pub use self::replay::replayed_sender;
 use crate::chance::ms;
 use crate::observer::Promise;
 use crate::process::{Errand, Habit, Input, Pid, Seat};

@@ -2,6 +2,7 @@
 
 mod input;
 mod output;
+mod requests;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,6 +20,7 @@ use retune_stages::random::Case;
 use self::input::Fed;
 pub use self::input::Loss;
 use self::output::Read;
+use self::requests::Answers;
 use crate::Scenario;
 use crate::process::Errand;
 use crate::scenario::Workload;
@@ -33,6 +35,8 @@ pub enum Promise {
     ExactOutput,
     /// A switch without failures stalls output for at most 500 ms.
     NoStall,
+    /// A request acts at most once, and only on the run that it was meant for.
+    AtMostOnce,
     Memory,
     /// Once all is healed, the stream reaches its end and every request is answered.
     Progress,
@@ -58,6 +62,7 @@ pub struct Observer {
     synced: BTreeMap<(RunId, Key), Vec<(usize, Bytes)>>,
     /// The newest incarnation of which a fault has destroyed a copy.
     destroyed: BTreeMap<(RunId, Key), u32>,
+    answers: Answers,
     is_calm: bool,
     /// When a switch was last under way. The end of time while one is.
     switching_until: Option<Time>,
@@ -91,6 +96,7 @@ impl Observer {
             status: Status::default(),
             destroyed: BTreeMap::new(),
             synced: BTreeMap::new(),
+            answers: Answers::default(),
             is_calm: scenario.is_calm,
             switching_until: None,
             longest_stall: Default::default(),

@@ -1,5 +1,6 @@
 //! A controller's shell: it stands by, or leads with a machine that lives for one term of office.
 
+use bytes::Bytes;
 use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::{StateMachine, Time};
 
@@ -38,7 +39,10 @@ impl Shell for ControllerShell {
                 controller.committed(turn.now)
             }
             (Input::Deposed(term), Some((ours, _))) if term == *ours => self.step_down(turn),
-            (Input::Committed(_) | Input::Deposed(_), _) | (Input::Lost(_), None) => {}
+            (Input::Replay(link, message), Some((_, controller))) => {
+                controller.receive(turn.now, link, message, Bytes::new())
+            }
+            (Input::Committed(_) | Input::Deposed(_), _) | (Input::Lost(_) | Input::Replay(..), None) => {}
             (Input::Message(link, ..), None) => turn.world.close(turn.pid, link),
             // It may have been closed by an earlier input of this batch, and then nothing more is heard of it.
             (Input::Message(link, ..), _) if !turn.world.processes[turn.pid].links.contains_key(&link) => {}

@@ -51,6 +51,8 @@ pub enum Input {
     Elected(u64, Box<View>),
     Committed(u64),
     Deposed(u64),
+    /// A late copy of a request, for a controller in any term. No connection carries its reply.
+    Replay(Link, Message),
     // For the operator.
     Errand(Errand),
     // For consumers.

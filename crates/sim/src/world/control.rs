@@ -108,6 +108,10 @@ impl World {
         records.version = commit.version;
         records.entries.extend(commit.entries);
         self.tally.sharings += u64::from(new.placements.changed > 0 && new.plans.changed == 0);
+        let is_checked = !self.scenario.is_garbled && self.mischief.rolled_back.is_none();
+        if is_checked && new.run.changed > 0 && new.run_id() != records.view.run_id() {
+            self.observer.run_changed(records.view.run_id(), new.run_id());
+        }
         let view = &mut records.view;
         self.tally.expulsions += u64::from(new.marks.last_expulsion == commit.version);
         macro_rules! take {

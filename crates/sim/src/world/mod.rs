@@ -9,7 +9,7 @@ mod trace;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use retune_protocol::Time;
+use retune_protocol::{Message, Time};
 
 use self::agenda::Agenda;
 pub use self::control::{Commit, ControlStore};
@@ -58,10 +58,15 @@ pub enum Event {
     DialTimeout(usize),
     KeepAlive(usize),
     MendNetwork,
-    Synced { node: usize, life: u64 },
+    Synced {
+        node: usize,
+        life: u64,
+    },
     Election,
     Commit(Commit),
     Fault(Fault),
+    /// A request of this process reaches whichever controller leads.
+    Replay(Pid, Message),
 }
 
 impl Scenario {
@@ -154,6 +159,7 @@ impl World {
             Event::Election => self.hold_election(),
             Event::Commit(commit) => self.apply_commit(commit),
             Event::Fault(fault) => self.inflict(fault),
+            Event::Replay(sender, message) => self.replay(sender, message),
         }
     }
 

@@ -9,6 +9,7 @@ use retune_protocol::{Link, Message, Net, Right, Time};
 use super::trace::Brief;
 use super::{Event, World};
 use crate::chance::ms;
+use crate::faults::replayed_sender;
 use crate::observer::Promise;
 use crate::process::{Input, Pid};
 
@@ -115,6 +116,8 @@ impl World {
             Net::Close(link) => return self.close(pid, link),
             Net::Send { link, message, body } => (link, message, body),
         };
+        self.watch_request(pid, link, &message);
+        self.replay_later(pid, &message);
         let process = &mut self.processes[pid];
         let end = match (process.links.get(&link), link) {
             (Some(&end), _) => end,
@@ -151,6 +154,23 @@ impl World {
             self.transmit(end ^ 1, Packet::Message(garbled, body.clone()));
         }
         self.transmit(end ^ 1, Packet::Message(message, body));
+    }
+
+    /// Shows the observer each request and each reply, even one that will be lost.
+    fn watch_request(&mut self, pid: Pid, link: Link, message: &Message) {
+        match message {
+            Message::Request { id, request, .. } => self.observer.requested(pid, *id, request),
+            // A store that was rolled back has forgotten its answers.
+            Message::Reply { id, reply } if self.mischief.rolled_back.is_none() => {
+                let sender =
+                    match self.processes[pid].links.get(&link).map(|end| self.network.ends[end ^ 1].host) {
+                        Some(Host::Client(sender)) => Some(sender),
+                        _ => replayed_sender(link),
+                    };
+                sender.into_iter().for_each(|sender| self.observer.answered(sender, *id, reply));
+            }
+            _ => {}
+        }
     }
 
     fn dial(&mut self, pid: Pid, link: Link, host: Host) -> usize {

@@ -37,6 +37,14 @@ fn a_circuit_keeps_every_promise_under_faults() {
 }
 
 #[test]
+fn a_request_that_arrives_late_or_twice_acts_once_and_spares_the_next_run() {
+    let has_two_runs = |scenario: &Scenario| scenario.programs.len() > 1 && !scenario.is_calm;
+    let scenarios: Vec<Scenario> = (0..).map(draw).filter(has_two_runs).take(16).collect();
+    let tally = holds(0..16, |index| scenarios[index as usize].clone());
+    assert!(tally.replays > tally.seeds && tally.replays_in_a_later_run > 0, "no request was late enough");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(holds(24..48, draw), holds(24..48, draw));
 }

@@ -1,0 +1,52 @@
+//! Requests that reach a controller twice, or long after their sender has given up.
+
+use std::time::Duration;
+
+use retune_protocol::request::Request;
+use retune_protocol::{Link, Message};
+
+use crate::chance::ms;
+use crate::process::{Input, Pid};
+use crate::world::{Event, World};
+
+/// Long enough for the leader to change, or for the next run to begin.
+const MAX_DELAY: Duration = ms(20_000);
+/// Copies arrive on a link numbered from here by their sender, which no connection's number reaches.
+const FIRST_LINK: u64 = 1 << 40;
+/// Set in the number of a request that was abandoned, so that it is not taken for a copy of the real one.
+const ABANDONED: u64 = 1 << 62;
+
+/// Whose copies arrive on `link`, if it is such a link.
+pub fn replayed_sender(link: Link) -> Option<Pid> {
+    let Link::Caller(number) = link else { return None };
+    number.checked_sub(FIRST_LINK).map(|pid| pid as Pid)
+}
+
+impl World {
+    /// Now and then, has a request that `pid` is sending arrive again later.
+    pub fn replay_later(&mut self, pid: Pid, message: &Message) {
+        let Message::Request { id, origin, request } = message else { return };
+        if self.scenario.is_calm || request.is_query() {
+            return;
+        }
+        if self.chance.odds(0.3) {
+            let delay = self.chance.spread(MAX_DELAY);
+            self.agenda.after(delay, Event::Replay(pid, message.clone()));
+        }
+        // An earlier attempt to stop this run, which the operator gave up on and which no controller has seen.
+        if matches!(**request, Request::Stop { .. }) {
+            let abandoned =
+                Message::Request { id: id | ABANDONED, origin: *origin, request: request.clone() };
+            let delay = self.chance.millis(0..3000);
+            self.agenda.after(delay, Event::Replay(pid, abandoned));
+        }
+    }
+
+    pub fn replay(&mut self, sender: Pid, message: Message) {
+        let (Some(leader), Message::Request { origin, .. }) = (self.control.leader, &message) else { return };
+        let running = self.control.records.view.run_id();
+        self.tally.replays += 1;
+        self.tally.replays_in_a_later_run += u64::from(origin.run.is_some() && running > origin.run);
+        self.post(leader, Input::Replay(Link::Caller(FIRST_LINK + sender as u64), message));
+    }
+}

@@ -1,0 +1,42 @@
+//! Checks that a request acts at most once, and only on its own run.
+
+use std::collections::BTreeMap;
+
+use retune_protocol::request::{Reply, Request};
+use retune_protocol::view::RunId;
+
+use super::{Observer, Promise};
+use crate::process::Pid;
+
+/// The first answer to each request that must not act twice, by its sender and number.
+#[derive(Default)]
+pub struct Answers(BTreeMap<(Pid, u64), Option<String>>);
+
+impl Observer {
+    pub fn requested(&mut self, sender: Pid, id: u64, request: &Request) {
+        if !request.is_idempotent() {
+            self.answers.0.entry((sender, id)).or_default();
+        }
+    }
+
+    /// A request that acted twice has two answers: another epoch or incarnation, or success after a refusal.
+    pub fn answered(&mut self, sender: Pid, id: u64, reply: &Result<Reply, String>) {
+        let Some(first) = self.answers.0.get_mut(&(sender, id)) else { return };
+        let answer = reply.as_ref().map_or("a refusal".into(), |reply| format!("{reply:?}"));
+        let first = first.get_or_insert_with(|| answer.clone());
+        if *first != answer {
+            let what = format!("request {id} of process {sender} got {first}, and then {answer}");
+            self.violate(Promise::AtMostOnce, what);
+        }
+    }
+
+    /// The control store has gone from one run, or none, to another.
+    pub fn run_changed(&mut self, old: Option<RunId>, new: Option<RunId>) {
+        if let Some(old) = old.filter(|&old| !self.run(old).is_stopped) {
+            self.violate(Promise::AtMostOnce, format!("run {old} ended, and nobody had asked for that"));
+        }
+        if let Some(new) = new.filter(|&new| self.run(new).is_stopped) {
+            self.violate(Promise::AtMostOnce, format!("run {new} began again after it was stopped"));
+        }
+    }
+}
