@@ -52,6 +52,9 @@ Output is computed only when it is asked for, so "finished" needs a definition. 
 that the stored input yields. For one with a consumer it is what has been delivered. Counting stored input there too would
 demand the flag to stop a stage that hangs, although that run has no output to lose.
 
+Our first check missed input that had only just been acknowledged, because sources report with their next beat, and Python's
+`feed` had gone by then. Now `stop` waits for one more report from each source and consumer, and a `with` block ends with a mark.
+
 ## The simulator
 
 Three in ten requests arrive again up to 20 s later, and each `stop` has an abandoned twin. The observer demands one answer

@@ -16,7 +16,7 @@ from retune.tokens import Array, as_bytes, as_stream, conform, token_of
 class Source:
     """Feeds an input, from where earlier sources left off. It waits out any outage.
 
-    A `with` block flushes at its end. Only `close` ends the stream.
+    A `with` block flushes at its end, and tells the controller how far it got. Only `close` ends the stream.
     """
 
     def __init__(self, name: str, native: _native.Source) -> None:
@@ -61,7 +61,7 @@ class Source:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         if kind is None:
-            self.flush()
+            self._native.checkpoint()
 
 
 class Consumer:

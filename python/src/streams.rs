@@ -84,6 +84,13 @@ impl Source {
         })
     }
 
+    fn checkpoint(&mut self, py: Python<'_>) -> PyResult<()> {
+        wait(py, async {
+            self.hand_over().await?;
+            self.source.checkpoint().await
+        })
+    }
+
     fn close(&mut self, py: Python<'_>) -> PyResult<()> {
         wait(py, async {
             self.hand_over().await?;

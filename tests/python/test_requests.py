@@ -127,7 +127,9 @@ def test_a_switch_whose_reply_is_lost_makes_one_epoch_even_under_a_new_leader(cl
         cluster.restart()
         assert switch.result() == epoch
     assert cluster.status()["controller_pid"] != before["controller_pid"]
-    assert sum("the operator asked" in decision["reason"] for decision in cluster.why()) == 0
+    assert not any("the operator asked" in it["reason"] for it in cluster.why()), (
+        "the new leader switched too"
+    )
 
 
 def test_stop_refuses_to_discard_unread_output_or_to_end_another_run(cluster):
@@ -153,3 +155,10 @@ def test_stop_refuses_to_discard_unread_output_or_to_end_another_run(cluster):
         cluster.stop()
     assert command("--discard-unread").returncode == 0
     assert cluster.status()["state"] == "idle"
+
+    cluster.submit(copying())
+    source = cluster.source("x")
+    source.send(SAMPLES)
+    source.flush()
+    with pytest.raises(retune.ClusterError, match="2048 tokens"):
+        cluster.stop()

@@ -174,6 +174,11 @@ impl Source {
         self.commit(note, false).await
     }
 
+    /// Flushes, and tells the controller how far the stream has got. Call it before dropping a source that stays open.
+    pub async fn checkpoint(&mut self) -> Result<()> {
+        self.commit(&self.note.clone(), false).await
+    }
+
     /// Flushes, and ends the stream here. With several sources, it ends where the shortest does.
     pub async fn close(&mut self) -> Result<()> {
         self.commit(&self.note.clone(), true).await

@@ -27,6 +27,13 @@ impl Controller {
             .map(|client| &client.report)
     }
 
+    /// Whether every source and consumer that is still there has reported after `time`.
+    pub(super) fn clients_have_reported_since(&self, time: crate::Time) -> bool {
+        let mut clients =
+            self.clients.values().filter(|client| !matches!(client.report, ClientReport::Nothing));
+        clients.all(|client| client.heard > time || self.now >= client.heard + CLIENT_SILENT)
+    }
+
     pub(super) fn consumers(&self) -> impl Iterator<Item = (&ConsumerReport, StreamId)> {
         self.clients().filter_map(|report| {
             let (ClientReport::Consumer(consumer), Some(run)) = (report, &self.log.draft.run) else {

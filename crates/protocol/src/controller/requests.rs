@@ -33,7 +33,11 @@ impl Controller {
         let outcome = match pending.request.clone() {
             Request::Submit(submission) => self.submit(submission),
             Request::Stop { discard_unread } => {
-                if !discard_unread {
+                if !discard_unread && self.view().run.is_some() {
+                    // A source may have been acknowledged, or a consumer may have confirmed, since its last report.
+                    if !self.clients_have_reported_since(*pending.since.get_or_insert(self.now)) {
+                        return Ok(None);
+                    }
                     self.check_all_is_read()?;
                 }
                 self.stop()
