@@ -31,11 +31,11 @@ These were weighed by reasoning. Only the last was built.
 **The ledger is part of the view,** so an entry and its effect are one commit. It holds refusals too, and the epoch of a
 switch that is under way. Followers are not sent it.
 
-**It is bounded** at 48 KiB, or about 1,500 requests, for each of the rights to control, feed and read. A request carries the
+**It is bounded** at 48 KiB, or some 2,000 requests, for each of the rights to control, feed and read. A request carries the
 version of the view that its sender had, and its entry can only be newer than that. If no entry that new has been evicted,
 a request without an entry is certainly new. Otherwise the answer is "outcome unknown", and nothing is done.
 
-**Frequent requests stay out of it.** Confirmations only rise, an adoption can be repeated, and a source's record keeps the
+**Frequent requests stay out of it.** Confirmations only rise, and a source's record keeps the
 number of its last mark.
 
 **A request is sent only once a leader has spoken on the connection.** So a request made during a partition fails for certain,
@@ -53,7 +53,7 @@ that the stored input yields. For one with a consumer it is what has been delive
 demand the flag to stop a stage that hangs, although that run has no output to lose.
 
 Our first check missed input that had only just been acknowledged, because sources report with their next beat, and Python's
-`feed` had gone by then. Now `stop` waits for one more report from each source and consumer, and a `with` block ends with a mark.
+`feed` had gone by then. Now `stop` waits for one more report from each client, and a `with` block ends with a mark.
 
 ## The simulator
 

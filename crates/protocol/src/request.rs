@@ -177,8 +177,7 @@ impl Request {
 
     /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a ledger.
     pub fn is_idempotent(&self) -> bool {
-        self.is_query()
-            || matches!(self, Request::Adopt { .. } | Request::Mark { .. } | Request::Confirm { .. })
+        self.is_query() || matches!(self, Request::Mark { .. } | Request::Confirm { .. })
     }
 
     pub fn right(&self) -> Right {

@@ -27,11 +27,10 @@ impl Controller {
             .map(|client| &client.report)
     }
 
-    /// Whether every source and consumer that is still there has reported after `time`.
+    /// Whether every client that is still there has reported after `time`. One that had nothing to say may since
+    /// have become a source.
     pub(super) fn clients_have_reported_since(&self, time: crate::Time) -> bool {
-        let mut clients =
-            self.clients.values().filter(|client| !matches!(client.report, ClientReport::Nothing));
-        clients.all(|client| client.heard > time || self.now >= client.heard + CLIENT_SILENT)
+        self.clients.values().all(|client| client.heard > time || self.now >= client.heard + CLIENT_SILENT)
     }
 
     pub(super) fn consumers(&self) -> impl Iterator<Item = (&ConsumerReport, StreamId)> {
@@ -158,7 +157,7 @@ impl Controller {
         if extent < acknowledged {
             return Err(format!(
                 "{acknowledged} tokens were acknowledged, but no node in service has token {extent}, and a position \
-                 keeps its content for ever; bring back a node that has it, or `retune stop` and submit again"
+                 keeps its content for ever; bring back a node that has it, or `retune stop --discard-unread` and submit again"
             ));
         }
         if write_offs.is_some() {
