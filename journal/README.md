@@ -48,6 +48,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [An old disk under etcd](etcd-rejoin.md): a member that is behind always rejoins as a learner, since nothing tells it from one that went back.
 - [Stopping a stage that spins](cancellation.md): only long loops poll, through a call that saves every register.
 - [Requests](requests.md): each names its run, and its answer is committed with its effect, so it acts at most once.
+- [The failure detector](failure-detector.md): only nodes judge nodes, and a client's position counts only where input can exist.
 - [The node and the local cluster](node-and-local-cluster.md): which threads a node has, and how a cluster runs on one machine.
 - [Watching](watching.md): the web server is an ordinary client.
 

@@ -20,6 +20,8 @@ pub struct Scenario {
     /// How many nodes share a host.
     pub neighbours: usize,
     pub memory_bytes: u64,
+    /// What the controller is told in place of `memory_bytes`, to test its planning apart from the nodes' budgets.
+    pub declared_memory_bytes: Option<u64>,
     pub disk_bytes: u64,
     /// Nothing but switches disturbs it, so output must not stall.
     pub is_calm: bool,
@@ -151,6 +153,7 @@ impl Scenario {
                 AMPLE
             },
             is_calm,
+            declared_memory_bytes: None,
             is_even: false,
             programs: cases.iter().map(|case| Workload::draw(case, nodes, is_calm, chance)).collect(),
             faults: Vec::new(),

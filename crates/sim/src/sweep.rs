@@ -34,6 +34,14 @@ pub struct Tally {
     pub most_left_out: usize,
     /// The times that a leader was elected while a switch was being prepared.
     pub elections_in_a_switch: u64,
+    /// Reports in which a client claimed to be far ahead.
+    pub lies: u64,
+    /// The most frames by which a cut or a placement lay ahead of the input.
+    pub longest_lead: u64,
+    /// The most memory that a proposed plan needed on one node, beside the plans in force.
+    pub most_planned_bytes: u64,
+    /// Switches whose new plan waited for the old one to finish.
+    pub held_switches: u64,
     pub switches: u64,
     /// How far into a simulation the latest came.
     pub last_switch: Duration,
@@ -113,6 +121,10 @@ impl Tally {
         self.marked_down.extend(other.marked_down);
         self.most_left_out = self.most_left_out.max(other.most_left_out);
         self.elections_in_a_switch += other.elections_in_a_switch;
+        self.lies += other.lies;
+        self.longest_lead = self.longest_lead.max(other.longest_lead);
+        self.most_planned_bytes = self.most_planned_bytes.max(other.most_planned_bytes);
+        self.held_switches += other.held_switches;
         self.switches += other.switches;
         self.sharings += other.sharings;
         self.last_switch = self.last_switch.max(other.last_switch);

@@ -10,6 +10,7 @@ use super::requests::{DONE, Outcome};
 use crate::block::SourceId;
 use crate::frames::{frame_tokens, input_width};
 use crate::machine::ms;
+use crate::outlook::Running;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Adoption, Reply};
 use crate::view::{RunId, SourceEntry, Subscription};
@@ -33,7 +34,13 @@ impl Controller {
         self.clients.values().all(|client| client.heard > time || self.now >= client.heard + CLIENT_SILENT)
     }
 
+    /// The consumers that the stream has reached. Only these bear on cuts, rates and the retiring of plans.
     pub(super) fn consumers(&self) -> impl Iterator<Item = (&ConsumerReport, StreamId)> {
+        self.connected_consumers().filter(|(consumer, _)| self.flow.frontier.admits(consumer))
+    }
+
+    /// Also those that wait for output far in the future.
+    pub(super) fn connected_consumers(&self) -> impl Iterator<Item = (&ConsumerReport, StreamId)> {
         self.clients().filter_map(|report| {
             let (ClientReport::Consumer(consumer), Some(run)) = (report, &self.log.draft.run) else {
                 return None;
@@ -55,9 +62,8 @@ impl Controller {
                 let believed = source.acknowledged.min(self.credible(source.source));
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
                 *acknowledged = believed.max(*acknowledged);
-                // No source sends beyond the limit. To believe that one did would put off every new placement.
                 let frame = self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
-                let next_frame = source.next_frame.min(self.view().marks.limit.0.div_ceil(frame));
+                let next_frame = source.next_frame.min(self.flow.frontier.position().0 / frame);
                 self.flow.next_frame = self.flow.next_frame.max(next_frame);
                 self.measure_source(source);
             }
@@ -134,9 +140,14 @@ impl Controller {
     /// The most tokens that a source can have stored, going by what the nodes last said they hold.
     fn credible(&self, source: SourceId) -> u64 {
         let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return 0 };
-        let held = self.reports.values().map(|report| report.newest_frame);
-        let newest = held.fold(view.marks.first_frame, u64::max).min(view.marks.limit.0 / run.graph.frame);
-        frame_tokens(&run.graph, view.sources[source].input, newest + UNREPORTED_FRAMES).end
+        frame_tokens(&run.graph, view.sources[source].input, self.newest_frame(run) + UNREPORTED_FRAMES).end
+    }
+
+    /// The last frame of which any node says that it holds input.
+    pub(super) fn newest_frame(&self, run: &Running) -> u64 {
+        let (marks, reports) = (&self.view().marks, self.reports.values());
+        let held = reports.filter(|report| report.run == Some(run.id)).map(|report| report.newest_frame);
+        held.fold(marks.first_frame, u64::max).min(marks.limit.0 / run.graph.frame)
     }
 
     pub(super) fn adopt(

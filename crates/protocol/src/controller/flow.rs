@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use retune_graph::Position;
 
+use super::frontier::Frontier;
 use super::trail::Trail;
 use crate::Time;
 use crate::block::SourceId;
@@ -18,10 +19,17 @@ pub(super) struct Flow {
     pub acknowledged: BTreeMap<SourceId, u64>,
     /// The first frame that no source has begun to send.
     pub next_frame: u64,
+    pub frontier: Frontier,
     pub ingress: Gauge,
     pub delivery: Gauge,
     pub trail: Trail,
     pub arrivals: Arrivals,
+}
+
+impl Flow {
+    pub fn is_moving(&self) -> bool {
+        self.ingress.rate() > 0.0 || self.delivery.rate() > 0.0
+    }
 }
 
 /// When input was acknowledged, from the floor on.

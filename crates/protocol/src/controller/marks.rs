@@ -6,6 +6,7 @@ use retune_compiler::{NodeId, SNAPSHOT_FRAMES};
 use retune_graph::{Fault, Graph, Position, StageId};
 
 use super::Controller;
+use super::frontier::Frontier;
 use super::log::edit;
 use crate::block::SourceId;
 use crate::frames::{frame_of, input_position, input_width, position_bytes};
@@ -104,6 +105,8 @@ impl Controller {
             self.view().roster.alive().find_map(|node| self.report(node)?.fault.clone()).map(shortened)
         });
 
+        let stored = Position((self.newest_frame(run) + 1) * graph.frame).max(marks.ingested);
+        self.flow.frontier = Frontier::new(&graph, stored, &self.flow.ingress);
         let delivered =
             self.consumers().map(|(consumer, stream)| graph.position_of(stream, consumer.delivered)).max();
         self.flow.ingress.record(self.now, marks.ingested);

@@ -216,7 +216,9 @@ impl Controller {
             }
             State::Up => State::Draining,
             State::Draining => {
+                // An older plan gives it work for as long as some consumer reads from before the cut.
                 let has_work = view.plans.basis.contains(&node)
+                    || (view.plans.log.len() > 1 && self.flow.is_moving())
                     || self.report(node).is_some_and(|report| report.usage.queue > 0);
                 let is_needed = has_work || self.scarce(view.roster.serving()) > 0;
                 if is_needed || !self.is_repaired(view.roster.changed) {

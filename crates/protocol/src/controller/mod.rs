@@ -9,6 +9,7 @@ mod decisions;
 mod detector;
 mod easing;
 mod flow;
+mod frontier;
 mod log;
 mod marks;
 mod membership;

@@ -9,6 +9,7 @@ use retune_compiler::{
 };
 
 use super::Controller;
+use super::switch::Overlap;
 use crate::bounds::check_plan;
 use crate::machine::ms;
 use crate::node::kernels_on;
@@ -105,7 +106,7 @@ impl Controller {
     }
 
     /// While plans overlap, a node keeps the kernels of all. Only that may use half of its reserve.
-    fn crowded_node(&self, new: &Proposal) -> Option<String> {
+    pub(super) fn crowded_node(&self, new: &Proposal) -> Option<String> {
         let view = self.view();
         let old = || view.plans.log.iter().filter_map(|entry| self.running().plans.get(&entry.epoch));
         // Sizing a kernel takes a while, and thousands of shards have a handful of sizes.
@@ -159,6 +160,17 @@ impl Controller {
         kept.ok().filter(is_enough).unwrap_or(new)
     }
 
+    /// A leaner plan if `new` does not fit beside the present one, and the structure is ours to choose.
+    fn unless_crowded(&self, new: Proposal, nodes: &[NodeId]) -> Proposal {
+        if !self.view().plans.tune || self.crowded_node(&new).is_none() {
+            return new;
+        }
+        self.plan_for(&Target::Best, nodes)
+            .ok()
+            .filter(|lean| self.crowded_node(lean).is_none())
+            .unwrap_or(new)
+    }
+
     /// Acts on nodes that have gone or come.
     pub(super) fn replan(&mut self) {
         let view = self.view();
@@ -168,8 +180,11 @@ impl Controller {
         let Some(present) = view.plans.log.last().cloned() else {
             // The leader that was preparing the first plan is gone.
             let nodes = self.eligible();
-            if let Ok(proposal) = self.plan_for(&view.plans.target, &nodes) {
-                self.propose(proposal, nodes, false, "the first plan".into());
+            let proposal = self.plan_for(&view.plans.target, &nodes);
+            if let Err(why) =
+                proposal.and_then(|it| self.propose(it, nodes, Overlap::Required, "the first plan".into()))
+            {
+                self.decide(None, format!("there is no first plan yet: {why}"));
             }
             self.next_replan = self.now + JOIN_PATIENCE;
             return;
@@ -216,7 +231,12 @@ impl Controller {
                 self.decide(None, format!("{reason}: the plan stays, and new input is shared out again"));
             }
             Ok(_) if may_return => {}
-            Ok(proposal) => drop(self.propose(proposal, nodes, false, reason)),
+            Ok(proposal) => {
+                let proposal = self.unless_crowded(proposal, &nodes);
+                if let Err(why) = self.propose(proposal, nodes, self.needed_overlap(), reason.clone()) {
+                    self.decide(None, format!("{reason}, but the plan stays: {why}"));
+                }
+            }
             Err(error) => self.decide(None, format!("{reason}, but no plan fits what is left: {error}")),
         }
     }

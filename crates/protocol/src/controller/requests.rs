@@ -7,7 +7,7 @@ use retune_graph::{Position, Slice};
 
 use super::admission::check_room;
 use super::log::edit;
-use super::switch::MOST_PLANS;
+use super::switch::{MOST_PLANS, Overlap};
 use super::{Controller, Pending};
 use crate::bounds::{check_axes, check_plan};
 use crate::machine::ms;
@@ -248,18 +248,20 @@ impl Controller {
             reason += "; its spans were cut to a frame, or at this rate filling them would stall output";
         }
         check_plan(proposal.plan()).map_err(|error| error.to_string())?;
-        if let Some(why) = self.obstacle(&proposal).filter(|_| !switch.stop_the_world) {
-            // State catches up and old plans retire, but the present plan stays as large as it is.
-            let may_pass =
-                self.view().plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
-            return if can_wait && may_pass { Ok(None) } else { Err(why) };
-        }
+        // State catches up and old plans retire, but the present plan stays as large as it is.
+        let may_pass = self.view().plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
+        let overlap = if switch.stop_the_world { Overlap::Never } else { Overlap::Required };
+        let shares = proposal.shares.clone();
+        let epoch = match self.propose(proposal, nodes, overlap, reason) {
+            Err(_) if can_wait && may_pass => return Ok(None),
+            outcome => outcome?,
+        };
         let plans = edit!(self, plans);
         (plans.without, plans.target) = (without, switch.to);
         if self.view().placements.0.is_empty() {
-            self.place(proposal.shares.clone(), Vec::new());
+            self.place(shares, Vec::new());
         }
-        Ok(Some(self.propose(proposal, nodes, switch.stop_the_world, reason)))
+        Ok(Some(epoch))
     }
 
     fn switch(&mut self, switch: Switch, pending: &mut Pending) -> Outcome {

@@ -9,6 +9,7 @@ use retune_graph::{Position, Slice, StageId};
 use super::Controller;
 use crate::awaited::{Awaited, makers};
 use crate::machine::ms;
+use crate::view::Subscription;
 
 /// What a new plan may add to the wait for an output. The rest of the promise's 500 ms is for the work itself.
 const BEARABLE: Duration = ms(350);
@@ -30,7 +31,13 @@ impl Controller {
         if (bearable == 0 && !is_fed) || !graph.is_sequential() {
             return None;
         }
-        let readers = self.view().subscriptions.iter().map(|subscription| {
+        // A reader that starts in the future neither waits for state nor draws on it.
+        let frontier = &self.flow.frontier;
+        let has_begun = |subscription: &&Subscription| {
+            frontier.covers(subscription.output, subscription.confirmed)
+                && self.consumer_of(subscription).is_none_or(|consumer| frontier.admits(consumer))
+        };
+        let readers = self.view().subscriptions.iter().filter(has_begun).map(|subscription| {
             let stream = graph.outputs[subscription.output].stream;
             let answered = self.consumer_of(subscription).map(|consumer| consumer.answered);
             let at = graph.position_of(stream, subscription.confirmed).max(answered.unwrap_or_default());

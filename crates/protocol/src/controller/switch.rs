@@ -11,7 +11,9 @@ use retune_graph::Position;
 use super::Controller;
 use super::log::edit;
 use crate::Time;
+use crate::bounds::check_plan;
 use crate::machine::ms;
+use crate::report::ConsumerReport;
 use crate::view::{Placement, PlanEntry, Ramp};
 
 /// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
@@ -26,23 +28,55 @@ const LEAD_PER_NODE: Duration = ms(2);
 /// A consumer that trails the foremost by more than this is served by the new plan instead. With state that
 /// would stall it, so then this is only how long it may stand still.
 const RETIRE_PATIENCE: Duration = ms(2000);
+/// A plan without state goes after this long even if no consumer has passed the cut: the one that set the cut may
+/// have left, or lied.
+const OVERLAP_TIMEOUT: Duration = ms(7000);
+/// If a plan does not fit on the nodes that are ready, the rest get this long before the switch is dropped.
+const STRAGGLER_TIMEOUT: Duration = ms(20_000);
+const PLACING_INTERVAL: Duration = ms(500);
 pub(super) const MOST_PLANS: usize = 3;
+
+/// Whether a new plan runs beside the old one, which is what keeps output flowing through a switch.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Overlap {
+    /// The switch is refused if both plans do not fit in memory, or if output would stall.
+    Required,
+    /// The old plan has lost a node and must go. If both do not fit, the new one waits for it to finish.
+    IfItFits,
+    /// The new plan waits for the old one to finish.
+    Never,
+}
 
 pub(super) struct Switching {
     nodes: Vec<NodeId>,
     shares: Shares,
     reason: String,
     half_ready: Option<Time>,
+    proposed_at: Time,
+    /// When the plan may next be placed again on fewer nodes.
+    next_placing: Time,
 }
 
 impl Controller {
+    /// The only way by which a plan is proposed, so that none escapes the checks. Returns the plan's epoch, or why
+    /// it cannot be switched to now. A `Proposal` is already known to fit in memory by itself.
     pub(super) fn propose(
         &mut self,
         proposal: Proposal,
         nodes: Vec<NodeId>,
-        held: bool,
-        reason: String,
-    ) -> u64 {
+        overlap: Overlap,
+        mut reason: String,
+    ) -> Result<u64, String> {
+        check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+        let held = match overlap {
+            Overlap::Required => self.obstacle(&proposal).map_or(Ok(false), Err)?,
+            Overlap::IfItFits => self.crowded_node(&proposal).is_some(),
+            Overlap::Never => true,
+        };
+        if held && overlap == Overlap::IfItFits {
+            reason +=
+                "; both plans do not fit in memory, so the new one starts when the old one has finished";
+        }
         let plans = edit!(self, plans);
         plans.last_epoch += 1;
         let epoch = plans.last_epoch;
@@ -53,12 +87,24 @@ impl Controller {
             held,
             ramp: None,
         });
-        self.switching = Some(Switching { nodes, shares: proposal.shares, reason, half_ready: None });
+        self.switching = Some(Switching {
+            nodes,
+            shares: proposal.shares,
+            reason,
+            half_ready: None,
+            proposed_at: self.now,
+            next_placing: self.now,
+        });
         self.log.draft.refresh();
         if held {
             self.commit_plan();
         }
-        epoch
+        Ok(epoch)
+    }
+
+    /// For a switch that nobody asked for. Only a lost node is worth a stall.
+    pub(super) fn needed_overlap(&self) -> Overlap {
+        if self.has_lost_none() { Overlap::Required } else { Overlap::IfItFits }
     }
 
     pub(super) fn advance_switch(&mut self) {
@@ -81,9 +127,7 @@ impl Controller {
             .filter(|_| unready.is_empty() && self.has_lost_none())
             .and_then(|plan| self.lagging_state(plan))
         {
-            (self.switching, edit!(self, plans).proposed) = (None, None);
-            self.log.draft.refresh();
-            return self.decide(None, format!("a switch was dropped, because {why}"));
+            return self.drop_switch(&why);
         }
         if unready.is_empty() {
             if is_safe {
@@ -101,14 +145,37 @@ impl Controller {
         let is_over = expected == 0 || half_ready.is_some_and(|since| self.now > since + patience);
         // With nobody ready and nobody else to ask, the same plan would be proposed again with every tick.
         let is_over = is_over && !(ready.is_empty() && self.eligible() == switching.nodes);
-        let (epoch, reason) = (proposed.epoch, switching.reason.clone());
+        let (epoch, is_due) = (proposed.epoch, self.now >= switching.next_placing);
         self.switching.as_mut().expect("it was just seen").half_ready = half_ready;
-        if is_over {
-            let nodes = if ready.is_empty() { self.eligible() } else { ready };
-            if let Ok(proposal) = self.place_again(epoch, &nodes) {
-                self.propose(proposal, nodes, false, reason);
-            }
+        if is_over && is_due {
+            self.leave_out_stragglers(epoch, if ready.is_empty() { self.eligible() } else { ready });
         }
+    }
+
+    /// Proposes the plan of `epoch` again, on `nodes` alone. Each of them then needs more memory. If that is too
+    /// much, the proposal stands as it is, since the stragglers may yet get ready.
+    fn leave_out_stragglers(&mut self, epoch: u64, nodes: Vec<NodeId>) {
+        let switching = self.switching.as_mut().expect("a switch is under way");
+        switching.next_placing = self.now + PLACING_INTERVAL;
+        let may_wait = self.now < switching.proposed_at + STRAGGLER_TIMEOUT
+            && switching.nodes.iter().all(|&node| self.log.draft.view.roster.serves(node));
+        let (reason, overlap) = (switching.reason.clone(), self.needed_overlap());
+        match self
+            .place_again(epoch, &nodes)
+            .and_then(|proposal| self.propose(proposal, nodes, overlap, reason))
+        {
+            Ok(_) => {}
+            Err(why) if may_wait => {
+                self.decide(None, format!("a switch waits for slow nodes; without them, {why}"))
+            }
+            Err(why) => self.drop_switch(&format!("some nodes never got ready, and without them {why}")),
+        }
+    }
+
+    fn drop_switch(&mut self, why: &str) {
+        (self.switching, edit!(self, plans).proposed) = (None, None);
+        self.log.draft.refresh();
+        self.decide(None, format!("a switch was dropped, because {why}"));
     }
 
     pub(super) fn has_lost_none(&self) -> bool {
@@ -156,6 +223,8 @@ impl Controller {
             .reduce(num_integer::lcm);
         let grid = sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1);
         let earliest = answered.0 + self.flow.delivery.over(self.lead(CUT_LEAD));
+        // A consumer that joins at the end of a backlog makes the rate of delivery look far higher than it is.
+        let earliest = earliest.min(answered.max(self.flow.frontier.position()).0);
         Position(earliest.max(ramp_top.0).next_multiple_of(grid))
     }
 
@@ -198,21 +267,20 @@ impl Controller {
         passed.collect()
     }
 
-    /// The tokens delivered, in all, to the consumers that still lack output from before `cut`, if any do.
-    fn trailing(&self, cut: Position) -> Option<u64> {
+    /// The consumers that still lack output from before `cut`.
+    fn behind(&self, cut: Position) -> impl Iterator<Item = &ConsumerReport> {
         let run = self.log.draft.run.as_ref().expect("plans belong to a run");
         let front = run.graph.front(cut, &run.bounds.ends);
-        let behind = self
-            .consumers()
-            .filter(|&(consumer, stream)| consumer.delivered < run.graph.written(&front, stream));
-        behind.map(|(consumer, _)| consumer.delivered).reduce(u64::wrapping_add)
+        self.consumers()
+            .filter(move |&(consumer, stream)| consumer.delivered < run.graph.written(&front, stream))
+            .map(|(consumer, _)| consumer)
     }
 
     fn retire(&mut self) {
         let Some(next) = self.view().plans.log.get(1).cloned() else { return };
         let passed = self.passed(next.cut);
         let (any, all) = (passed.contains(&true), !passed.contains(&false));
-        let trailing = self.trailing(next.cut);
+        let trailing = self.behind(next.cut).map(|consumer| consumer.delivered).reduce(u64::wrapping_add);
         // The old plan has the state before the cut, which the next snapshot may still want.
         let is_unneeded = self
             .log
@@ -240,7 +308,10 @@ impl Controller {
         let is_due = (all && is_unneeded)
             || (is_holding && trailing.is_none())
             || self.cut_passed.is_some_and(|since| self.now > since + RETIRE_PATIENCE);
-        self.cut_passed = self.cut_passed.or(any.then_some(self.now));
+        // No consumer can pass the cut of a held plan, so there it is enough that one is waiting at the cut.
+        let is_awaited = is_holding && self.consumers().count() > self.behind(next.cut).count();
+        let is_overdue = is_unneeded && self.flow.is_moving() && self.now > self.switched + OVERLAP_TIMEOUT;
+        self.cut_passed = self.cut_passed.or((any || is_awaited || is_overdue).then_some(self.now));
         if is_due {
             edit!(self, plans).log.remove(0);
             self.cut_passed = None;

@@ -1,10 +1,13 @@
 //! Tells the tuner what nodes and clients report, and carries out what it decides.
 
+use std::collections::BTreeSet;
+
 use retune_compiler::{NodeId, Resource};
 use retune_tuner::{Action, Decision, Estimate, Situation, Tuner};
 
 use super::Controller;
 use super::log::edit;
+use super::switch::Overlap;
 use crate::report::{NodeReport, SourceReport};
 use crate::request::Target;
 use crate::status::DecisionKind;
@@ -23,7 +26,13 @@ impl Controller {
 
     pub(super) fn measure_source(&mut self, report: &SourceReport) {
         if let Some(tuner) = &mut self.tuner {
-            report.puts.iter().for_each(|puts| tuner.observe_puts(puts));
+            // The tuner takes the median of the sources' times, which one source must not win by repeating itself.
+            let mut seen = BTreeSet::new();
+            report
+                .puts
+                .iter()
+                .filter(|puts| seen.insert(puts.node))
+                .for_each(|puts| tuner.observe_puts(puts));
         }
     }
 
@@ -66,13 +75,12 @@ impl Controller {
                     self.place(shares, basis.clone());
                     self.note(DecisionKind::Shares, None, reason);
                 }
-                Action::Switch(proposal) => match self.obstacle(&proposal) {
-                    Some(why) => self.note(DecisionKind::Stay, None, format!("{reason}; but {why}")),
-                    None => {
-                        edit!(self, plans).target = Target::Best;
-                        self.propose(*proposal, basis.clone(), false, reason);
+                Action::Switch(proposal) => {
+                    match self.propose(*proposal, basis.clone(), Overlap::Required, reason.clone()) {
+                        Ok(_) => edit!(self, plans).target = Target::Best,
+                        Err(why) => self.note(DecisionKind::Stay, None, format!("{reason}; but {why}")),
                     }
-                },
+                }
             }
         }
     }

@@ -21,7 +21,7 @@ const MOST_MENTIONED: usize = 4;
 
 impl Controller {
     pub(super) fn consumer_of(&self, subscription: &Subscription) -> Option<&ConsumerReport> {
-        let mut consumers = self.consumers().map(|(consumer, _)| consumer);
+        let mut consumers = self.connected_consumers().map(|(consumer, _)| consumer);
         consumers.find(|it| it.subscription == subscription.name && it.output == subscription.output)
     }
 

@@ -68,7 +68,7 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
             .push((when, Fault::RestartSource { feed: apart.within(0..2), contradicts: true, zombie: None }));
     }
     let apart = &mut Chance::new(scenario.seed, 20);
-    if apart.odds(0.15) {
+    if apart.odds(0.2) {
         faults.push((apart.pick(&faults).0, misleading(scenario.nodes, apart)));
     }
     faults
@@ -77,7 +77,10 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
 /// The controller is given a false picture of the cluster.
 fn misleading(nodes: usize, chance: &mut Chance) -> Fault {
     let (node, any, duration) = (chance.within(0..nodes), target(nodes, chance), chance.millis(1000..12_000));
+    let client = chance.pick(&[Target::Source(node), Target::Consumer(node)]);
     chance.pick(&[
+        Fault::LieAboutPosition(client, duration),
+        Fault::SlowPreparation(node, duration),
         Fault::Firewall(any, duration),
         Fault::Unreachable(Target::Node(node), duration),
         Fault::LateBeats(node, duration),

@@ -4,6 +4,7 @@ mod destroy;
 mod draw;
 mod forget;
 mod garble;
+mod lie;
 mod replay;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,6 +57,10 @@ pub enum Fault {
     Pause(Target, Duration),
     /// Its tasks take this many times as long.
     SlowNode(usize, u32, Duration),
+    /// It finishes no kernels for a new plan until the end of this time.
+    SlowPreparation(usize, Duration),
+    /// A source or consumer reports positions far beyond the stream.
+    LieAboutPosition(Target, Duration),
     /// The machines read a clock that should never step, but a virtual machine's can.
     StepClock {
         target: Target,
@@ -139,6 +144,9 @@ pub struct Mischief {
     forgetting: BTreeMap<usize, (bool, Time)>,
     /// By how much each node is slowed, and until when.
     slow: BTreeMap<usize, (u32, Time)>,
+    /// Until when each node is slow to prepare, and each client lies.
+    unprepared: BTreeMap<usize, Time>,
+    lying: BTreeMap<Pid, Time>,
     trusting: Option<usize>,
     flipped: Vec<Label>,
     /// For each node whose disk has lost something, the first process number that can know of it.
@@ -172,6 +180,10 @@ impl World {
             .get(&node)
             .filter(|&&(_, until)| self.now() < until)
             .map_or(1, |&(factor, _)| factor)
+    }
+
+    pub fn preparation_delay(&self, node: usize) -> Duration {
+        self.mischief.unprepared.get(&node).map_or(Duration::ZERO, |until| until.saturating_sub(self.now()))
     }
 
     /// The newest live process that fits.
@@ -280,6 +292,14 @@ impl World {
             Fault::SlowNode(node, factor, duration) => {
                 let until = self.lasts(duration);
                 self.mischief.slow.insert(node % self.disks.len(), (factor, until));
+            }
+            Fault::SlowPreparation(node, duration) => {
+                let until = self.lasts(duration);
+                self.mischief.unprepared.insert(node % self.disks.len(), until);
+            }
+            Fault::LieAboutPosition(target, duration) => {
+                let (pid, until) = (self.find(target)?, self.lasts(duration));
+                self.mischief.lying.insert(pid, until);
             }
             Fault::StepClock { target, is_forward, by } => {
                 let (pid, now) = (self.find(target)?, self.now());

@@ -2,6 +2,7 @@
 
 mod input;
 mod output;
+mod plans;
 mod requests;
 
 use std::collections::BTreeMap;

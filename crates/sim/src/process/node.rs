@@ -220,7 +220,7 @@ impl Shell for NodeShell {
                     turn.later(delay, Input::Read(label));
                 }
                 Effect::Prepare { run, shards, tables } => {
-                    let delay = world.chance.spread(ms(300));
+                    let delay = world.chance.spread(ms(300)) + world.preparation_delay(self.index);
                     self.preparing = Some((self.workshop(run), shards, tables));
                     turn.later(delay, Input::Prepare);
                 }

@@ -117,7 +117,7 @@ impl World {
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
         }
-        take!(roster run plans tables sources marks);
+        take!(roster run plans placements tables sources marks);
 
         let down = view.roster.0.iter().filter(|member| member.state == State::Down);
         self.tally.marked_down.extend(down.map(|member| member.profile.name.clone()));
@@ -130,6 +130,10 @@ impl World {
         };
         let ((was_proposed, was_last), (proposed, last)) = (epochs(&old), epochs(&plans));
         self.check_tables();
+        self.check_leads();
+        if proposed > was_proposed {
+            self.check_proposal();
+        }
         self.observer.switching(self.agenda.now, &self.control.records.view);
         if was_last.is_some() && last.is_some() {
             let steps = [
@@ -138,6 +142,7 @@ impl World {
                 (Step::Retired, plans.log.len() < old.log.len()),
             ];
             if last > was_last {
+                self.tally.held_switches += u64::from(plans.log.last().is_some_and(|entry| entry.held));
                 self.tally.most_left_out = self.tally.most_left_out.max(left_out);
                 (self.tally.switches, self.tally.last_switch) = (self.tally.switches + 1, self.agenda.now);
             }

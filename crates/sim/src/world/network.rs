@@ -118,6 +118,7 @@ impl World {
         };
         self.watch_request(pid, link, &message);
         self.replay_later(pid, &message);
+        let message = self.falsify(pid, message);
         let process = &mut self.processes[pid];
         let end = match (process.links.get(&link), link) {
             (Some(&end), _) => end,

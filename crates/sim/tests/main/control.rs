@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use retune_compiler::Layout;
+use rayon::prelude::*;
+use retune_compiler::{Layout, budget};
 use retune_sim::scenario::{Step, When};
 use retune_sim::{Fault, Return, Scenario, Tally, Target};
 
@@ -80,4 +81,55 @@ fn a_new_leader_waits_for_the_nodes_to_find_it_before_it_leaves_any_out_of_a_swi
         assert!(tally.elections_in_a_switch >= 4 && tally.switches >= 4, "no leader took over a switch");
         assert_eq!(tally.most_left_out, 0);
     }
+}
+
+#[test]
+fn a_client_far_ahead_of_the_stream_delays_no_switch_and_no_drain() {
+    for liar in [Target::Consumer(1), Target::Source(0)] {
+        let faults = [(1, Fault::LieAboutPosition(liar, seconds(28))), (10, Fault::Drain(0, seconds(15)))];
+        let faults = faults.map(|(at, fault)| (When::After(seconds(at)), fault));
+        let tally = holds(0..8, |seed| {
+            let mut scenario = steady_stream(seed, 5, &faults);
+            let workload = &mut scenario.programs[0];
+            (workload.switches, workload.layouts) = (vec![seconds(5)], vec![Layout::Unfused]);
+            scenario
+        });
+        assert!(tally.lies > 0 && tally.switches >= 8, "nobody lied during a switch");
+        assert!(tally.longest_lead <= 50, "a switch lay {} frames ahead", tally.longest_lead);
+    }
+}
+
+/// Eight nodes switch between two layouts that split stages, so that each node needs more memory if others are left out.
+fn two_split_plans(seed: u64, faults: &[(When, Fault)]) -> Scenario {
+    let mut scenario = steady_stream(seed, 8, faults);
+    let workload = &mut scenario.programs[0];
+    workload.lengthen(150, Duration::from_millis(100));
+    (workload.switches, workload.layouts) = (vec![seconds(2)], vec![Layout::CornerTurn, Layout::Unfused]);
+    scenario
+}
+
+/// Runs with `faults` those programs that fit in some amount of memory without the faults, but not with them.
+fn with_memory_that_is_enough_only_without(faults: &[(When, Fault)]) -> Tally {
+    let needs = |scenario: Scenario| scenario.run(false).expect("the promises hold").most_planned_bytes;
+    let tight = (0..16).into_par_iter().filter_map(|seed| {
+        let (usual, raised) = (needs(two_split_plans(seed, &[])), needs(two_split_plans(seed, faults)));
+        let declared_memory_bytes = Some(raised - 1);
+        (usual < budget(raised - 1))
+            .then(|| Scenario { declared_memory_bytes, ..two_split_plans(seed, faults) })
+    });
+    let tight: Vec<Scenario> = tight.collect();
+    assert!(!tight.is_empty(), "the faults never raised the need for memory");
+    holds(0..tight.len() as u64, |index| tight[index as usize].clone())
+}
+
+#[test]
+fn a_plan_is_not_placed_on_the_ready_nodes_alone_if_it_would_not_fit_there() {
+    let slow = (0..4).map(|node| (When::After(seconds(1)), Fault::SlowPreparation(node, seconds(8))));
+    assert!(with_memory_that_is_enough_only_without(&Vec::from_iter(slow)).switches > 0);
+}
+
+#[test]
+fn after_the_loss_of_nodes_a_plan_that_does_not_fit_beside_the_old_one_waits_for_it() {
+    let drains = (0..4).map(|node| (When::After(seconds(6)), Fault::Drain(node, seconds(8))));
+    assert!(with_memory_that_is_enough_only_without(&Vec::from_iter(drains)).held_switches > 0);
 }

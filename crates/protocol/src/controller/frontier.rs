@@ -1,0 +1,52 @@
+//! How far the stream can have got. What a client says of its position counts only up to there.
+//!
+//! A consumer may ask to start in the far future, and any client may lie. If the controller chose a cut or a
+//! placement by such a position, the stream would not reach it, and the switch or drain would never take effect.
+
+use std::time::Duration;
+
+use retune_graph::{Graph, Position};
+
+use super::flow::Gauge;
+use crate::machine::ms;
+use crate::report::ConsumerReport;
+
+/// A client's report may be newer than those that tell of the input. The frontier allows for this long at the
+/// present rate, and for some frames more, since the rate is unknown when a burst begins.
+const REPORT_LAG: Duration = ms(1000);
+const SLACK_FRAMES: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Frontier {
+    position: Position,
+    /// For each output, the tokens before `position`, and the position of the token after those.
+    outputs: Vec<(u64, Position)>,
+}
+
+impl Frontier {
+    /// `stored` is the end of the newest input that is known to be on a node.
+    pub fn new(graph: &Graph, stored: Position, ingress: &Gauge) -> Frontier {
+        let position = Position(stored.0 + ingress.over(REPORT_LAG) + SLACK_FRAMES * graph.frame);
+        let front = graph.front(position, &graph.open_ends());
+        let outputs = graph.outputs.iter().map(|output| {
+            let tokens = graph.written(&front, output.stream);
+            (tokens, graph.position_of(output.stream, tokens))
+        });
+        Frontier { position, outputs: outputs.collect() }
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Whether the first `tokens` tokens of an output can have been computed by now.
+    pub fn covers(&self, output: usize, tokens: u64) -> bool {
+        self.outputs.get(output).is_some_and(|&(most, _)| tokens <= most)
+    }
+
+    /// Whether the consumer can be where it says it is.
+    pub fn admits(&self, consumer: &ConsumerReport) -> bool {
+        self.covers(consumer.output, consumer.delivered)
+            && consumer.answered <= self.outputs[consumer.output].1
+    }
+}

@@ -1,0 +1,35 @@
+//! Untrue reports to the controller: a client that says it is far ahead, or a node that understates its memory.
+
+use retune_protocol::Message;
+use retune_protocol::report::ClientReport;
+
+use crate::process::Pid;
+use crate::world::World;
+
+/// In tokens, positions or frames.
+const FAR: u64 = 1_000_000_000;
+
+impl World {
+    /// The message as its sender would have it believed.
+    pub fn falsify(&mut self, sender: Pid, mut message: Message) -> Message {
+        if let (Message::Join { profile, .. }, Some(bytes)) =
+            (&mut message, self.scenario.declared_memory_bytes)
+        {
+            profile.memory_bytes = bytes;
+        }
+        if let Message::Watch { report, .. } = &mut message
+            && self.mischief.lying.get(&sender).is_some_and(|&until| self.now() < until)
+        {
+            match report {
+                ClientReport::Source(source) => source.next_frame += FAR,
+                ClientReport::Consumer(consumer) => {
+                    consumer.answered.0 += FAR;
+                    consumer.delivered += self.chance.pick(&[0, FAR]);
+                }
+                ClientReport::Nothing => return message,
+            }
+            self.tally.lies += 1;
+        }
+        message
+    }
+}

@@ -1,0 +1,80 @@
+//! Judges the plans and placements that the controller commits.
+
+use std::sync::Arc;
+
+use retune_compiler::{Compiled, Machine, Machines, predict};
+use retune_graph::Graph;
+use retune_protocol::view::{PlanEntry, View};
+
+use super::Promise;
+use crate::world::World;
+
+/// No honest stream is so many frames ahead of what the controller knows.
+const MAX_LEAD_FRAMES: u64 = 10_000;
+/// In a larger cluster, adding up every node's kernels would take longer than the simulation.
+const MAX_NODES_TO_SIZE: usize = 30;
+
+impl World {
+    /// The stream must be able to reach the newest cut and the newest placement.
+    pub fn check_leads(&mut self) {
+        let view = &self.control.records.view;
+        let Some(run) = view.run_id() else { return };
+        let frame = self.observer.run(run).graph.frame;
+        let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0 / frame);
+        let placed = view.placements.0.last().map_or(0, |placement| placement.from_frame);
+        let lead = cut.max(placed).saturating_sub(view.marks.ingested.0 / frame);
+        self.tally.longest_lead = self.tally.longest_lead.max(lead);
+        if lead > MAX_LEAD_FRAMES {
+            self.observer.violate(
+                Promise::Progress,
+                format!("a cut or placement lies {lead} frames ahead of the input"),
+            );
+        }
+    }
+
+    /// A plan that was just proposed must fit in every node's memory, beside the plans in force.
+    pub fn check_proposal(&mut self) {
+        let view = &self.control.records.view;
+        let (Some(run), Some(proposed)) = (view.run_id(), &view.plans.proposed) else { return };
+        if view.roster.0.len() > MAX_NODES_TO_SIZE {
+            return;
+        }
+        let (needed, allowance) = (
+            peak_bytes(&self.observer.run(run).graph, view, proposed),
+            self.scenario.declared_memory_bytes.unwrap_or(self.scenario.memory_bytes),
+        );
+        self.tally.most_planned_bytes = self.tally.most_planned_bytes.max(needed);
+        if needed > allowance {
+            let what = format!(
+                "epoch {} needs {needed} bytes on a node that is allowed {allowance}",
+                proposed.epoch
+            );
+            self.observer.violate(Promise::Memory, what);
+        }
+    }
+}
+
+/// The most that any node needs to run `proposed` while it keeps the kernels of the plans in force.
+fn peak_bytes(graph: &Arc<Graph>, view: &View, proposed: &PlanEntry) -> u64 {
+    let compile = |entry: &PlanEntry| {
+        Compiled::new(graph.clone(), (*entry.plan).clone()).expect("it was compiled before")
+    };
+    let (new, old) = (compile(proposed), Vec::from_iter(view.plans.log.iter().map(compile)));
+    let machines =
+        view.roster.iter().map(|(id, member)| Machine { cores: member.profile.cores, ..Machine::usual(id) });
+    let loads = predict(&new, &[], &Machines::new(machines.collect())).nodes;
+    let needs = loads.iter().map(|load| {
+        let (mut kernels, mut bytes) = (Vec::new(), load.memory_bytes);
+        for (plan, is_old) in [(&new, false)].into_iter().chain(old.iter().map(|plan| (plan, true))) {
+            for (piece, slice) in plan.shards_on(load.id) {
+                let kernel = (&plan.plan.pieces[piece].stages, slice);
+                if is_old && !kernels.contains(&kernel) {
+                    bytes += plan.resident_bytes(piece, &kernel.1) as u64;
+                }
+                kernels.push(kernel);
+            }
+        }
+        bytes
+    });
+    needs.max().unwrap_or(0)
+}
