@@ -58,9 +58,7 @@ impl Message {
             Survey { .. } => Ok(()),
             // Inventories come from members, and are not kept. The size of a message bounds their length.
             Compare { items, .. } | Compared { have: items, .. } => check_items(items),
-            Surveyed { items, writing, damaged, .. } => {
-                [items, writing, damaged].into_iter().try_for_each(|items| check_items(items))
-            }
+            Surveyed { page, .. } => page.items.iter().try_for_each(|(item, _)| check_key(item.label.key)),
             Join { profile, .. } => check_profile(profile),
             Beat { report, .. } => check_node_report(report),
             Watch { report, .. } => match report {

@@ -12,6 +12,7 @@ pub mod controller;
 mod dice;
 mod failure;
 pub mod frames;
+pub mod inventory;
 mod machine;
 mod message;
 pub mod node;

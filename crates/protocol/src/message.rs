@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use crate::Right;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
+use crate::inventory::Page;
 use crate::report::{ClientReport, NodeReport};
 use crate::request::{Origin, Reply, Request};
 use crate::view::{Head, Profile, RunId, Update};
@@ -136,19 +137,16 @@ pub enum Message {
     Missing {
         key: Key,
     },
-    /// Fences all earlier incarnations of a source, and lists what they left.
+    /// Fences all earlier incarnations of a source, and asks for one page of what they left.
     Survey {
         run: RunId,
         source: SourceId,
         incarnation: u32,
+        from_frame: u64,
     },
     Surveyed {
         incarnation: u32,
-        items: Vec<Item>,
-        /// These may or may not come to be there.
-        writing: Vec<Item>,
-        /// These were there once.
-        damaged: Vec<Item>,
+        page: Page,
         first_frame: u64,
         receipt: Receipt,
     },
@@ -182,7 +180,7 @@ pub enum Message {
 
 impl Message {
     /// Raise it with any change to how a message is encoded. Peers that differ refuse each other.
-    pub const VERSION: u32 = 4;
+    pub const VERSION: u32 = 5;
 
     /// The right that a caller needs in order to send this.
     pub fn right(&self) -> Right {

@@ -59,6 +59,10 @@ pub struct Tally {
     pub longest_stall: Duration,
     /// The most nodes that one node had links to at once, counting those that it dialled.
     pub most_peers: usize,
+    /// In bytes, of the messages that list blocks or nodes.
+    pub largest_message: usize,
+    /// The pages of surveys that were sent, apart from each node's first.
+    pub later_pages: u64,
     pub simulated: Duration,
     pub events: u64,
     /// Of the time and place of every message, so that two runs can be told to be the same.
@@ -135,6 +139,8 @@ impl Tally {
         self.outputs += other.outputs;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.most_peers = self.most_peers.max(other.most_peers);
+        self.largest_message = self.largest_message.max(other.largest_message);
+        self.later_pages += other.later_pages;
         self.simulated += other.simulated;
         self.events += other.events;
         self.digest = self.digest.wrapping_add(other.digest);
@@ -158,6 +164,7 @@ impl fmt::Display for Sweep {
         )?;
         writeln!(f, "longest stall    {:.0?} in a switch without faults", tally.longest_stall)?;
         writeln!(f, "most peers       {} dialled by one node", tally.most_peers)?;
+        writeln!(f, "largest message  {} bytes", tally.largest_message)?;
         writeln!(f, "new shares       {} by the tuner", tally.sharings)?;
         writeln!(f, "table updates    {}", tally.table_updates)?;
         writeln!(

@@ -153,20 +153,15 @@ pub async fn undrain(Order(client): Order, Path(node): Path<String>, _: NoArgume
     done(client.undrain(&node).await)
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Forgetting {
-    #[serde(default)]
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Forget {
     accept_loss: bool,
 }
 
-pub async fn forget(
-    Order(client): Order,
-    Path(node): Path<String>,
-    options: Result<Query<Forgetting>, QueryRejection>,
-) -> Answer {
-    let Query(options) = options.map_err(Problem::invalid)?;
-    done(client.forget(&node, options.accept_loss).await)
+pub async fn forget(Order(client): Order, Path(node): Path<String>, _: NoQuery, body: Bytes) -> Answer {
+    let Forget { accept_loss } = parse(&body)?;
+    done(client.forget(&node, accept_loss).await)
 }
 
 pub async fn unsubscribe(Order(client): Order, Path(name): Path<String>, _: NoArguments) -> Answer {

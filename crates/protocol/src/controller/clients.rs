@@ -114,6 +114,9 @@ impl Controller {
             let entry = &mut edit!(self, sources)[source];
             (entry.incarnation, entry.last_mark) = (entry.incarnation + 1, 0);
         }
+        // Now, so that the adoption which follows finds room in the view as soon as input has been freed.
+        let first_frame = self.view().marks.first_frame;
+        edit!(self, sources).iter_mut().for_each(|entry| entry.trim_adoptions(first_frame));
         Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
     }
 
@@ -178,9 +181,6 @@ impl Controller {
         // An earlier adoption from a later frame rules out nothing that this one does not.
         adoptions.retain(|&(_, earlier)| earlier < from);
         adoptions.push((incarnation, from));
-        let first_frame = self.view().marks.first_frame;
-        let adoptions = &mut edit!(self, sources)[source].adoptions;
-        adoptions.drain(..adoptions.partition_point(|&(_, from)| from <= first_frame).saturating_sub(1));
         DONE
     }
 

@@ -7,6 +7,7 @@ use retune_graph::Position;
 use super::Node;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::frames::{frame_tokens, source_token_bytes};
+use crate::inventory::{Condition, Page};
 use crate::view::{RunId, Standing, TableEntry};
 use crate::{Link, Message};
 
@@ -150,7 +151,14 @@ impl Node {
         }
     }
 
-    pub(super) fn survey(&mut self, from: Link, run: RunId, source: SourceId, incarnation: u32) {
+    pub(super) fn survey(
+        &mut self,
+        from: Link,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        from_frame: u64,
+    ) {
         // An incarnation that the controller never gave out would fence every real one. A real one asks again.
         let is_known =
             self.up.view().sources.get(source).is_some_and(|entry| incarnation <= entry.incarnation);
@@ -162,13 +170,15 @@ impl Node {
         let is_theirs = |item: &Item| {
             item.label.run == run && matches!(item.label.key, Key::Input { source: s, .. } if s == source)
         };
-        let items = self.holdings.held.values().map(|held| held.item).filter(is_theirs).collect();
-        // A block that may yet be read is reported like one that is being written: it exists, but is no copy.
+        let held = self.holdings.held.range(Key::Input { frame: from_frame, source: 0 }..);
+        let synced = held.map(|(_, held)| held.item).filter(is_theirs);
         let quarantine = self.holdings.quarantine();
-        let writing = self.holdings.writing().chain(quarantine.undecided()).filter(is_theirs).collect();
-        let damaged = quarantine.damaged().filter(is_theirs).collect();
+        let pending =
+            self.holdings.writing().chain(quarantine.undecided()).map(|it| (it, Condition::Pending));
+        let others = pending.chain(quarantine.damaged().map(|it| (it, Condition::Damaged)));
+        let page = Page::new(from_frame, synced, others.filter(|(item, _)| is_theirs(item)));
         let first_frame = self.up.view().marks.first_frame;
-        self.up.send(from, Message::Surveyed { incarnation, items, writing, damaged, first_frame, receipt });
+        self.up.send(from, Message::Surveyed { incarnation, page, first_frame, receipt });
     }
 
     /// Frees what the view has no more use for. Only when `all` is every block looked at.

@@ -193,7 +193,9 @@ impl Node {
             (Message::Compared { have, lack, receipt }, Link::Node(_)) => {
                 self.compared(link, have, lack, receipt)
             }
-            (Message::Survey { run, source, incarnation }, _) => self.survey(link, run, source, incarnation),
+            (Message::Survey { run, source, incarnation, from_frame }, _) => {
+                self.survey(link, run, source, incarnation, from_frame)
+            }
             (Message::Fetch { run, key }, _) => self.fetch(link, run, key),
             (Message::Missing { key }, _) => self.tables.not_there_yet(key),
             _ => {}

@@ -207,11 +207,10 @@ impl Client for Source {
 
     fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
         match (message, &mut self.phase) {
-            (
-                Message::Surveyed { incarnation, items, writing, damaged, receipt, first_frame },
-                Phase::Surveying(id, survey),
-            ) if incarnation == id.incarnation => {
-                survey.answer(node, receipt, [items, writing, damaged], first_frame);
+            (Message::Surveyed { incarnation, page, receipt, first_frame }, Phase::Surveying(id, survey))
+                if incarnation == id.incarnation =>
+            {
+                survey.answer(node, receipt, page, first_frame);
             }
             (Message::Stored { label, receipt }, Phase::Writing(writer)) => {
                 match label.incarnation > writer.id.incarnation {

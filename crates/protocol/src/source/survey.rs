@@ -12,6 +12,7 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use crate::block::{Item, Key, Label, Receipt, SourceId};
+use crate::inventory::{Condition, Page};
 use crate::machine::ms;
 use crate::uplink::Uplink;
 use crate::view::{RunId, Standing, State};
@@ -21,7 +22,7 @@ const ASK_AGAIN: Duration = ms(500);
 
 #[derive(Default)]
 pub(super) struct Survey {
-    answers: BTreeMap<NodeId, (Receipt, Vec<(Item, Condition)>)>,
+    answers: BTreeMap<NodeId, Answer>,
     asked: BTreeMap<NodeId, Time>,
     /// The version of the roster under which they were asked.
     roster: u64,
@@ -29,11 +30,12 @@ pub(super) struct Survey {
     pub first_frame: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Condition {
-    Synced,
-    Writing,
-    Damaged,
+/// The pages that one node has sent so far, all under the same receipt.
+struct Answer {
+    receipt: Receipt,
+    items: Vec<(Item, Condition)>,
+    /// `None` once the last page has come.
+    next_frame: Option<u64>,
 }
 
 /// The block that stands at one frame.
@@ -54,12 +56,26 @@ pub(super) struct Conclusion {
 }
 
 impl Survey {
-    /// `items` are those that are synced, being written and damaged.
-    pub fn answer(&mut self, node: NodeId, receipt: Receipt, items: [Vec<Item>; 3], first_frame: u64) {
+    /// A page that is out of turn answers a repeated or outdated request, and is ignored.
+    pub fn answer(&mut self, node: NodeId, receipt: Receipt, page: Page, first_frame: u64) {
         self.first_frame = self.first_frame.max(first_frame);
-        let lists = items.into_iter().zip([Condition::Synced, Condition::Writing, Condition::Damaged]);
-        let items = lists.flat_map(|(items, condition)| items.into_iter().map(move |item| (item, condition)));
-        self.answers.insert(node, (receipt, items.collect()));
+        if self.answers.get(&node).is_some_and(|answer| answer.receipt != receipt) {
+            self.answers.remove(&node);
+        }
+        if self.next_frame(node) == Some(page.from_frame) {
+            let answer =
+                self.answers.entry(node).or_insert(Answer { receipt, items: Vec::new(), next_frame: None });
+            answer.items.extend(page.items);
+            answer.next_frame = page.next_frame;
+            if page.next_frame.is_some() {
+                self.asked.remove(&node);
+            }
+        }
+    }
+
+    /// Where the next page of `node` begins. `None` if it has sent them all.
+    fn next_frame(&self, node: NodeId) -> Option<u64> {
+        self.answers.get(&node).map_or(Some(0), |answer| answer.next_frame)
     }
 
     /// Asks whoever has not answered, and concludes once enough have.
@@ -76,7 +92,7 @@ impl Survey {
         if std::mem::replace(&mut self.roster, roster.changed) != roster.changed {
             self.asked.clear();
         }
-        self.answers.retain(|_, (receipt, _)| {
+        self.answers.retain(|_, Answer { receipt, .. }| {
             receipt.roster > roster.changed
                 || (receipt.roster == roster.changed && roster.vouches_for(receipt.holder))
         });
@@ -84,16 +100,15 @@ impl Survey {
         for (node, member) in
             roster.iter().filter(|(_, member)| member.state != State::Down || member.is_awaited())
         {
-            match self.answers.get(&node) {
-                Some((receipt, _)) if receipt.roster <= roster.changed => continue,
-                Some((receipt, _)) => up.need_view(Link::Node(node), receipt.roster),
-                None if member.state == State::Down => {}
-                None if self.asked.get(&node).is_some_and(|&asked| up.now < asked + ASK_AGAIN) => {
-                    up.watch(node)
-                }
-                None => {
+            let is_due = self.asked.get(&node).is_none_or(|&asked| up.now >= asked + ASK_AGAIN);
+            match self.next_frame(node) {
+                None if self.answers[&node].receipt.roster <= roster.changed => continue,
+                None => up.need_view(Link::Node(node), self.answers[&node].receipt.roster),
+                Some(_) if member.state == State::Down => {}
+                Some(_) if !is_due => up.watch(node),
+                Some(from_frame) => {
                     self.asked.insert(node, up.now);
-                    up.send(Link::Node(node), Message::Survey { run, source, incarnation });
+                    up.send(Link::Node(node), Message::Survey { run, source, incarnation, from_frame });
                 }
             }
             missing.insert(node);
@@ -113,21 +128,28 @@ impl Survey {
 
     /// The damaged blocks of which nothing shows that they were ever on two nodes.
     fn lone_damaged(&self) -> BTreeSet<Label> {
-        let items = || self.answers.values().flat_map(|(_, items)| items);
-        let damaged = items().filter(|(_, condition)| *condition == Condition::Damaged);
-        let is_lone = |item: &Item| {
-            let alike = || items().map(|(other, _)| other.label).filter(|other| other.key == item.label.key);
+        let items = || self.answers.values().flat_map(|answer| &answer.items);
+        let damaged =
+            || items().filter(|(_, condition)| *condition == Condition::Damaged).map(|(item, _)| item);
+        // One pass over the backlog, however many blocks are damaged.
+        let mut by_key: BTreeMap<Key, Vec<Label>> =
+            damaged().map(|item| (item.label.key, Vec::new())).collect();
+        for (item, _) in items() {
+            by_key.entry(item.label.key).and_modify(|labels| labels.push(item.label));
+        }
+        let is_lone = |item: &&Item| {
+            let alike = || by_key[&item.label.key].iter();
             // It may have grown out of a shorter block that was settled, and then that one must stand in for it.
             let is_covered = item.settled == 0
-                || alike().any(|other| item.label.supersedes(&other) && other.len >= item.settled);
+                || alike().any(|other| item.label.supersedes(other) && other.len >= item.settled);
             is_covered && alike().filter(|other| !item.label.supersedes(other)).count() == 1
         };
-        damaged.map(|(item, _)| item).filter(|item| is_lone(item)).map(|item| item.label).collect()
+        damaged().filter(is_lone).map(|item| item.label).collect()
     }
 
     fn findings(&self, lone: &BTreeSet<Label>) -> BTreeMap<u64, Finding> {
         let mut findings: BTreeMap<u64, Finding> = BTreeMap::new();
-        for (&node, (_, items)) in &self.answers {
+        for (&node, Answer { items, .. }) in &self.answers {
             let items = items.iter().filter(|(item, _)| !lone.contains(&item.label));
             for &(Item { label, settled }, condition) in items {
                 let Key::Input { frame, .. } = label.key else { continue };

@@ -138,6 +138,12 @@ impl SourceEntry {
         decided && !self.is_taken_over(incarnation, frame)
     }
 
+    /// Drops the adoptions that concern only frames before `first_frame`.
+    pub(crate) fn trim_adoptions(&mut self, first_frame: u64) {
+        let passed = self.adoptions.partition_point(|&(_, from)| from <= first_frame);
+        self.adoptions.drain(..passed.saturating_sub(1));
+    }
+
     /// Whether a later incarnation set out to write `frame` again, though it may have died before it did.
     pub(crate) fn is_taken_over(&self, incarnation: u32, frame: u64) -> bool {
         self.adoptions.iter().any(|&(later, from)| later > incarnation && frame >= from)

@@ -13,6 +13,8 @@ use crate::faults::replayed_sender;
 use crate::observer::Promise;
 use crate::process::{Input, Pid};
 
+/// Far below what a link carries, since scenarios are small.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const DIAL_PATIENCE: Duration = ms(3000);
 
 /// A place on the network. Each client process has one of its own.
@@ -140,6 +142,7 @@ impl World {
         self.trace(pid, format_args!("-> {:?} {}", self.network.ends[end ^ 1].host, Brief(&message)));
         self.tally.digest = (self.tally.digest ^ self.agenda.now.as_nanos() as u64 ^ (end as u64) << 40)
             .wrapping_mul(0x100_0000_01b3);
+        self.measure(&message);
         // Encoding is too slow to do always. Copying the body is what lets the sender's memory be counted.
         let message = match self.scenario.nodes < 30 && self.chance.odds(0.02) {
             true => {
@@ -171,6 +174,22 @@ impl World {
                 sender.into_iter().for_each(|sender| self.observer.answered(sender, *id, reply));
             }
             _ => {}
+        }
+    }
+
+    /// Only lists of blocks or nodes can grow. Views have budgets, which are checked as they are committed.
+    fn measure(&mut self, message: &Message) {
+        use Message::{Compare, Compared, Reply, Surveyed};
+        if matches!(message, Surveyed { .. } | Compare { .. } | Compared { .. } | Reply { .. }) {
+            self.check_size(postcard::to_stdvec(message).expect("it encodes").len());
+        }
+        self.tally.later_pages += u64::from(matches!(message, Surveyed { page, .. } if page.from_frame > 0));
+    }
+
+    fn check_size(&mut self, bytes: usize) {
+        self.tally.largest_message = self.tally.largest_message.max(bytes);
+        if bytes > MAX_MESSAGE_BYTES {
+            self.observer.violate(Promise::Conduct, format!("a message has grown to {bytes} bytes"));
         }
     }
 

@@ -5,6 +5,7 @@ mod drawn;
 mod forgotten;
 mod peers;
 mod scripted;
+mod sizes;
 
 use std::ops::Range;
 
