@@ -22,6 +22,18 @@ fault after compiled code has met one, so that search can be given up too.
 | Loading a flag in each turn | As cheap, but the poll also books the worker's time, by which a slow node is noticed |
 | **A countdown, and a call through a `PreserveAll` trampoline** | Chosen, and the only one built |
 
+The library had the same gap: a filter with millions of taps did a whole batch without a poll. Its kernels now work in chunks of about 50 ms.
+
+## What it costs
+
+`retune run --threads 1` on loops that must poll, five times each with new data, old and new in turn, on a crowded machine. The outputs were equal.
+
+| loop | seconds of processor time before | after |
+|---|--:|--:|
+| one exclusive or, 10⁸ turns | 0.44 to 0.47 | 0.44 to 0.49, and once 0.66 |
+| a multiplication and an addition, 3·10⁷ turns | 0.39 to 0.41 | 0.40 to 0.41 |
+| short `while` loops | 1.03 to 1.07 | 1.01 to 1.08 |
+
 ## Compile time
 
 Checking and planning took 0.1 s or less on every hostile file that we tried. Compiling did not: it grows with variables times loops.

@@ -8,6 +8,7 @@ use retune_compiler::{Bounds, Circuit, Compiled, Layout, Machines, NodeId, TaskI
 use retune_graph::Graph;
 use retune_protocol::view::{Member, Placement, Placements, Profile, Roster, Standing, State};
 use retune_sim::Scenario;
+use retune_stages::chain::KernelCosts;
 
 use crate::holds;
 
@@ -17,7 +18,9 @@ fn kestrel() -> Arc<Graph> {
     let defines = [("antennas", "64"), ("channels", "256"), ("beams", "32")];
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
     let loaded = retune_stages::load(path, defines.map(|(name, value)| (name.into(), value.into())));
-    Arc::new(loaded.unwrap_or_else(|error| panic!("{}", error.render())).graph)
+    let graph = loaded.unwrap_or_else(|error| panic!("{}", error.render())).graph;
+    // The plans must not depend on the processor that runs the test.
+    Arc::new(KernelCosts::all()[0].1.pin(graph))
 }
 
 /// Ten nodes to a host.

@@ -1,6 +1,7 @@
 //! Stages whose plain definition does any number of firings in a row, and so is its own kernel.
 
 use std::fmt::Debug;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,6 +12,9 @@ use smallvec::SmallVec;
 
 /// A batch that moves this much has made the cost of starting it negligible, and still fits in a cache.
 const BATCH_BYTES: usize = 16 << 10;
+
+/// A batch that would take longer, as one of a very long filter does, is cut up so that it can be abandoned.
+const MAX_CHUNK_SECONDS: f64 = 0.05;
 
 /// Firings in a row. Each port holds the tokens of them all, with any alignment.
 pub(crate) struct Work<'a, 'b> {
@@ -101,6 +105,12 @@ impl Port {
     fn bytes(&self, firings: u64) -> usize {
         (firings.saturating_sub(1) as usize * self.step + self.span) * self.shape.bytes()
     }
+
+    /// Where the tokens of `count` firings lie, after the first `done` of a batch.
+    fn byte_range(&self, done: u64, count: u64) -> Range<usize> {
+        let start = done as usize * self.step * self.shape.bytes();
+        start..start + self.bytes(count)
+    }
 }
 
 #[derive(Clone)]
@@ -159,25 +169,37 @@ impl Kernel for BulkKernel {
         let in_place = |window: &Window<'_>| window.parts.iter().find_map(|part| part.stretch(&window.name));
         let stretches: SmallVec<[_; 4]> = batch.reads.iter().map(in_place).collect();
         let reads = self.reads.iter().zip(batch.reads).zip(&stretches).map(|((port, window), stretch)| {
-            let bytes = stretch.as_deref().unwrap_or_else(|| {
+            stretch.as_deref().unwrap_or_else(|| {
                 let gathered = spare.split_off_mut(..port.bytes(count)).expect("the scratch has room");
                 gather(window.parts, &window.name, gathered);
                 gathered
-            });
-            Tokens { shape: &port.shape, bytes }
+            })
         });
-        let writes =
-            self.writes.iter().zip(batch.writes).map(|(port, bytes)| TokensMut { shape: &port.shape, bytes });
+        let reads: SmallVec<[&[u8]; 4]> = reads.collect();
         let tables = self.tables.iter().zip(&self.contents).map(|(shape, bytes)| Tokens { shape, bytes });
-        self.bulk.run(Work {
-            first: batch.firings.start,
-            count: count as usize,
-            reads: &reads.collect::<SmallVec<[_; 4]>>(),
-            writes: &mut writes.collect::<SmallVec<[_; 4]>>(),
-            state: self.state.as_ref().map(|port| TokensMut { shape: &port.shape, bytes: batch.state }),
-            tables: &tables.collect::<SmallVec<[_; 2]>>(),
-            scratch,
-        });
+        let tables: SmallVec<[_; 2]> = tables.collect();
+
+        let chunk = ((MAX_CHUNK_SECONDS / self.seconds) as u64).min(count).max(1);
+        for done in (0..count).step_by(chunk as usize).take_while(|&done| done == 0 || !(batch.abandoned)()) {
+            let count = chunk.min(count - done);
+            let reads = self.reads.iter().zip(&reads).map(|(port, bytes)| Tokens {
+                shape: &port.shape,
+                bytes: &bytes[port.byte_range(done, count)],
+            });
+            let writes = self.writes.iter().zip(batch.writes.iter_mut()).map(|(port, bytes)| TokensMut {
+                shape: &port.shape,
+                bytes: &mut bytes[port.byte_range(done, count)],
+            });
+            self.bulk.run(Work {
+                first: batch.firings.start + done,
+                count: count as usize,
+                reads: &reads.collect::<SmallVec<[_; 4]>>(),
+                writes: &mut writes.collect::<SmallVec<[_; 4]>>(),
+                state: self.state.as_ref().map(|port| TokensMut { shape: &port.shape, bytes: batch.state }),
+                tables: &tables,
+                scratch,
+            });
+        }
         Ok(())
     }
 }

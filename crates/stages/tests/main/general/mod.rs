@@ -176,3 +176,31 @@ fn some_of(len: usize, rng: &mut impl Rng) -> Range<usize> {
     let start = rng.random_range(0..len);
     start..rng.random_range(start + 1..=len)
 }
+
+#[test]
+fn a_long_filter_polls_within_a_batch_and_gives_the_same_bits() {
+    let (taps, firings) = (100_000, 4000);
+    let stage = format!(r#"kind = "fir", from = "s", taps = {taps}, decimate = 2"#);
+    let graph = retune_stages::build(&program(&stage, Elem::F32)).unwrap();
+    let chain = Chain { graph: &graph, stages: &[StageId(0)], slice: &Slice::default() };
+    let recipe = graph.stages[0].op.recipe(&chain).unwrap();
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut noise = |count| (0..count).flat_map(|_| rng.random::<f32>().to_le_bytes()).collect::<Bytes>();
+    let (kernel, stream) = (recipe.build(&[noise(taps)]), graph.inputs[0].stream);
+    let name = |tokens| Name { stream, tokens, region: graph[stream].shape.whole() };
+    let parts = &[Part { name: name(0..taps + 2 * firings), bytes: noise(taps + 2 * firings) }];
+    let run = |firings: Range<u64>, abandoned: bool| {
+        let count = firings.end - firings.start;
+        let (mut made, mut scratch) =
+            (Buffer::zeroed(4 * count as usize), Buffer::new(recipe.scratch_bytes(count)));
+        let reads = &[Window { name: name(graph.stages[0].reads[0].items(&firings)), parts }];
+        let (writes, abandoned) = (&mut [&mut made[..]], &|| abandoned);
+        kernel
+            .run(Batch { firings, reads, writes, state: &mut [], scratch: &mut scratch, abandoned })
+            .unwrap();
+        made[made.len() - 4..].to_vec()
+    };
+    let last = run(firings - 1..firings, false);
+    assert_eq!(run(0..firings, false), last);
+    assert_eq!(run(0..firings, true), [0; 4], "it went on to the end");
+}
