@@ -26,6 +26,7 @@ cargo xtask plant                  # shows that the checks can fail
 | pause, slow node, clock step either way | of any one process |
 | isolation, partition, one-way, slow or lossy link, broken connections | as TCP shows them: delay, or the loss of a connection's tail |
 | full or hung disk, failed sync, flipped bit | a flipped bit is found only when the block is read |
+| a small disk that counts pages and journal entries | as the real store does, in some of the scenarios whose memory is ample |
 | reads that fail or return wrong bytes, on one node or all | for up to 8 s, with no byte harmed |
 | the leader dies or is deposed; the control store is down, uncertain or rolled back | the store is one box, so a member of etcd is tried only on real processes |
 | a source restarts, lives on as a zombie, or sends other bytes; a consumer dies, lags or stops | |

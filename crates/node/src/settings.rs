@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use retune_graph::Graph;
 use retune_net::{ClusterFile, Limits};
+use retune_protocol::Footprint;
 use retune_protocol::frames::position_bytes;
 use retune_protocol::view::Profile;
 
@@ -15,6 +16,8 @@ const MIB: u64 = 1 << 20;
 const LINK_BYTES: usize = 64 << 10;
 /// For each core, between a frame's arrival and the floor's passing it, with some to spare for a pause.
 const FRAMES_IN_FLIGHT: u64 = 18;
+/// An estimate for a block's entries in the store's index, in the node's holdings, and in repair after a restart.
+const INDEX_BYTES_PER_BLOCK: u32 = 1024;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -74,7 +77,8 @@ impl Settings {
     pub(crate) fn profile(&self, bound: SocketAddr) -> Profile {
         // It leaves a quarter of its memory unspoken for, which covers the intake and idle buffers.
         let program_and_stacks = 20 * MIB;
-        let journal_and_padding = self.disk_bytes / 32 + MIB / 4;
+        // The journal also grows with the pages in use, whatever the number of blocks.
+        let journal = self.disk_bytes / 32 + MIB / 4;
         let dialled = if bound.ip().is_unspecified() {
             format!("{}:{}", host_name(), bound.port())
         } else {
@@ -88,7 +92,12 @@ impl Settings {
             dir: std::path::absolute(&self.dir).unwrap_or(self.dir.clone()).display().to_string(),
             cores: self.cores,
             memory_bytes: self.memory_bytes - program_and_stacks,
-            disk_bytes: self.disk_bytes - journal_and_padding,
+            disk_bytes: self.disk_bytes - journal,
+            footprint: Footprint {
+                page_bytes: retune_buffer::PAGE as u32,
+                journal_bytes: retune_store::JOURNAL_BYTES_PER_RECORD,
+                index_bytes: INDEX_BYTES_PER_BLOCK,
+            },
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::block::{Item, Key};
 use crate::report::{ClientReport, ConsumerReport, NodeReport, SourceReport, Waiting};
 use crate::request::{Request, Submission, Switch, Target};
 use crate::view::{Profile, TableEntry};
-use crate::{Message, Via, Want};
+use crate::{Footprint, Message, Via, Want};
 
 /// Something is larger than its limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -155,7 +155,10 @@ fn check_want(want: &Want) -> Checked {
 }
 
 fn check_profile(profile: &Profile) -> Checked {
-    let Profile { name, address, host, pid: _, dir, cores, memory_bytes, disk_bytes } = profile;
+    let Profile { name, address, host, pid: _, dir, cores, memory_bytes, disk_bytes, footprint } = profile;
+    let Footprint { page_bytes, journal_bytes, index_bytes } = *footprint;
+    let overhead = page_bytes.max(journal_bytes).max(index_bytes);
+    at_most("the overhead of a block", overhead, MAX_BLOCK_OVERHEAD_BYTES)?;
     check_node_name(name)?;
     at_most("the length of a host's name", host.len(), MAX_NAME_BYTES)?;
     at_most("the length of a node's address or folder", address.len().max(dir.len()), MAX_TEXT_BYTES)?;

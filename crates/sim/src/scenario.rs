@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use retune_compiler::Layout;
 use retune_graph::{Graph, Position, Slice};
+use retune_protocol::Footprint;
 use retune_protocol::view::Forwarding;
 use retune_stages::random::Case;
 
@@ -23,6 +24,8 @@ pub struct Scenario {
     /// What the controller is told in place of `memory_bytes`, to test its planning apart from the nodes' budgets.
     pub declared_memory_bytes: Option<u64>,
     pub disk_bytes: u64,
+    /// What a block takes of a disk. See [`Scenario::count_pages`].
+    pub footprint: Footprint,
     /// Nothing but switches disturbs it, so output must not stall.
     pub is_calm: bool,
     /// All nodes have one core of the same speed, but each task takes up to a fifth more or less than usual.
@@ -107,8 +110,25 @@ impl Scenario {
         };
         if !scenario.is_calm {
             scenario.faults.extend(faults::draw(&scenario, &mut Chance::new(seed, 1)));
+            let is_roomy = scenario.disk_bytes == AMPLE && scenario.memory_bytes == AMPLE;
+            if is_roomy && Chance::new(seed, 15).odds(0.3) {
+                scenario.count_pages(200);
+            }
         }
         scenario
+    }
+
+    /// Gives the nodes disks that count pages and journal entries as a real store does, with room for about `frames`.
+    pub fn count_pages(&mut self, frames: u64) {
+        self.footprint = Footprint { page_bytes: 4096, journal_bytes: 2048, index_bytes: 1024 };
+        let overhead = u64::from(self.footprint.page_bytes + self.footprint.journal_bytes);
+        let needed = |workload: &Workload| {
+            let graph = workload.build().1;
+            let frame = frame_bytes(&graph) + workload.feeds.len() as u64 * overhead;
+            let tables_and_snapshots = 8 * (graph.tables.len() + graph.streams.len()) as u64 * overhead;
+            frames * frame + 8 * working_bytes(&graph) + tables_and_snapshots
+        };
+        self.disk_bytes = self.programs.iter().map(needed).max().unwrap_or(0);
     }
 
     /// Long and busy enough for the tuner to act, with nodes that slow down and no operator to overrule it.
@@ -152,6 +172,7 @@ impl Scenario {
             } else {
                 AMPLE
             },
+            footprint: Footprint::default(),
             is_calm,
             declared_memory_bytes: None,
             is_even: false,

@@ -42,6 +42,8 @@ pub struct Tally {
     pub most_planned_bytes: u64,
     /// Switches whose new plan waited for the old one to finish.
     pub held_switches: u64,
+    /// The times that `status` showed a source that had sent all that the limit allows.
+    pub sources_at_limit: u64,
     pub switches: u64,
     /// How far into a simulation the latest came.
     pub last_switch: Duration,
@@ -129,6 +131,7 @@ impl Tally {
         self.longest_lead = self.longest_lead.max(other.longest_lead);
         self.most_planned_bytes = self.most_planned_bytes.max(other.most_planned_bytes);
         self.held_switches += other.held_switches;
+        self.sources_at_limit += other.sources_at_limit;
         self.switches += other.switches;
         self.sharings += other.sharings;
         self.last_switch = self.last_switch.max(other.last_switch);

@@ -46,6 +46,10 @@ pub use store::{Reader, Store};
 
 pub const MAX_LABEL: usize = 128;
 
+/// The most disk that a small record with a label of up to 64 bytes takes in the journal, beside its own pages.
+/// Its entry lies in four copies, and the journal grows to as much as six times what it needs.
+pub const JOURNAL_BYTES_PER_RECORD: u32 = 2048;
+
 /// Up to [`MAX_LABEL`] bytes.
 pub type Label = Vec<u8>;
 

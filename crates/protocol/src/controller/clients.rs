@@ -99,6 +99,7 @@ impl Controller {
         }
         let source = old.unwrap_or(sources.len());
         if old.is_none() {
+            self.check_new_source(input, range.len())?;
             let (adoptions, note) = Default::default();
             edit!(self, sources).push(SourceEntry {
                 input,

@@ -8,19 +8,18 @@ use retune_graph::{Fault, Graph, Position, StageId};
 use super::Controller;
 use super::frontier::Frontier;
 use super::log::edit;
+use super::storage::{StorageNeeds, Unopened};
 use crate::block::SourceId;
 use crate::frames::{frame_of, input_position, input_width, position_bytes};
 use crate::limits::MAX_TEXT_BYTES;
 use crate::machine::ms;
 use crate::outlook::Running;
-use crate::view::Marks;
+use crate::view::{Marks, Standing};
 
 /// Consumers ask this far ahead, which is also how long a straggler can trail without idling the rest.
 const WINDOW: Duration = ms(2500);
 /// So many units may be asked for whether or not their input is near.
 const IDLE_UNITS: u64 = 256;
-/// The part of each disk that input may fill. The rest is for tables, snapshots and repair.
-const INPUT_SHARE: f64 = 0.75;
 /// A node holds two frames' worth for its share, and some more when a partner is slow or gone.
 const COPIES: f64 = 2.4;
 /// Snapshots are so far apart that they add at most this much to the traffic.
@@ -73,17 +72,32 @@ impl Controller {
     /// Turns down a run that would fill the disks before the floor could first rise, and then wait for ever.
     pub(super) fn check_disks(&self) -> Result<(), String> {
         let (view, run) = (self.view(), self.current(None)?);
-        let disks =
-            || view.roster.serving().map(|node| view.roster.0[node.0 as usize].profile.disk_bytes as f64);
-        let tables = view.tables.iter().map(|entry| entry.bytes as f64).sum::<f64>();
-        let input = 2.0 * least_limit(run, Position(0)) as f64 * position_bytes(&run.graph);
-        if disks().map(|disk| (disk - tables).max(0.0)).sum::<f64>() >= input {
-            return Ok(());
+        let nodes: Vec<_> = view.roster.serving().map(|node| &view.roster[node].profile).collect();
+        StorageNeeds::new(&run.graph, view, self.source_widths(), Unopened::OneSource)
+            .check(least_limit(run, Position(0)), nodes.into_iter())
+    }
+
+    /// Turns down a new source whose blocks would do the same. Nodes that are down count, as they may return.
+    pub(super) fn check_new_source(&self, input: usize, width: usize) -> Result<(), String> {
+        let (view, run) = (self.view(), self.current(None)?);
+        let nodes = view
+            .roster
+            .0
+            .iter()
+            .filter(|member| member.standing == Standing::Member)
+            .map(|member| &member.profile);
+        let check = |new: Option<(usize, usize)>| {
+            StorageNeeds::new(&run.graph, view, self.source_widths().chain(new), Unopened::OneSource)
+                .check(least_limit(run, Position(0)), nodes.clone())
+        };
+        match (check(None), check(Some((input, width)))) {
+            (Ok(()), Err(why)) => Err(format!("with so many sources {why}, or use fewer and wider sources")),
+            _ => Ok(()),
         }
-        let megabytes = (input / disks().count() as f64 + tables) / INPUT_SHARE / 1e6;
-        Err(format!(
-            "the nodes' disks are too small for this program; give each --disk {megabytes:.0}MB or more"
-        ))
+    }
+
+    fn source_widths(&self) -> impl Iterator<Item = (usize, usize)> + Clone {
+        self.view().sources.iter().map(|source| (source.input, source.range.len()))
     }
 
     pub(super) fn move_marks(&mut self) {
@@ -219,12 +233,13 @@ impl Controller {
     /// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
     fn move_limit(&self, run: &Running, marks: &mut Marks) {
         let (graph, view) = (&run.graph, self.view());
-        let tables: usize = view.tables.iter().filter(|entry| !entry.expired).map(|entry| entry.bytes).sum();
+        // The limit never falls, so it must leave room for whichever sources may still come.
+        let needs = StorageNeeds::new(graph, view, self.source_widths(), Unopened::SourcePerIndex);
         let shares = view.placements.0.last().map_or(&[][..], |placement| &placement.shares);
         let total: f64 = shares.iter().map(|&(_, share)| f64::from(share)).sum();
         let fits = shares.iter().filter(|&&(_, share)| share > 0).filter_map(|&(node, share)| {
-            let room = view.roster.get(node)?.profile.disk_bytes as f64 * INPUT_SHARE - tables as f64;
-            Some((room / (position_bytes(graph) * (COPIES * f64::from(share) / total).min(1.0))) as u64)
+            let room = needs.positions_on(&view.roster.get(node)?.profile);
+            Some((room / (COPIES * f64::from(share) / total).min(1.0)) as u64)
         });
         let fits = fits.min().unwrap_or(0).min(1 << 50);
 

@@ -17,6 +17,7 @@ mod planning;
 mod requests;
 mod stalls;
 mod status;
+mod storage;
 mod switch;
 mod tables;
 mod trail;

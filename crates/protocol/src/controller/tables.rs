@@ -7,6 +7,7 @@ use retune_graph::Position;
 use super::Controller;
 use super::log::edit;
 use super::requests::{DONE, Outcome};
+use super::storage::table_bytes;
 use crate::Time;
 use crate::limits::MAX_TABLES_BYTES;
 use crate::machine::ms;
@@ -49,11 +50,13 @@ impl Controller {
         let view = self.view();
         let stays = |old: &&TableEntry| !old.expired && (old.from.is_some() || old.table != entry.table);
         let needed = || view.tables.iter().filter(stays).chain([entry]);
-        let profiles = view.roster.serving().filter_map(|node| Some(&view.roster.get(node)?.profile));
-        let room = profiles.map(|it| it.memory_bytes.min(it.disk_bytes) / 2).min().unwrap_or(0);
+        let mut profiles = view.roster.serving().filter_map(|node| Some(&view.roster.get(node)?.profile));
+        let fits = profiles.all(|profile| {
+            let bytes = needed().map(|it| table_bytes(profile.footprint, it)).fold(0, u64::saturating_add);
+            bytes <= profile.memory_bytes.min(profile.disk_bytes) / 2
+        });
         // With no room for a second version, a table could never change.
-        let fits_nodes = needed().filter(|it| it.table == entry.table).count() <= 2
-            || needed().map(|it| it.bytes as u64).sum::<u64>() <= room;
+        let fits_nodes = fits || needed().filter(|it| it.table == entry.table).count() <= 2;
         fits_nodes && recorded_bytes(needed()) <= MAX_TABLES_BYTES
     }
 

@@ -1,5 +1,6 @@
 //! What a node does when its view changes, or it loses a peer.
 
+use super::results::Results;
 use super::{Effect, Node};
 use crate::uplink::News;
 use crate::view::{Standing, View};
@@ -33,7 +34,7 @@ impl Node {
         let is_work_void = is_new_run || view.marks.last_expulsion != old.marks.last_expulsion;
         if is_work_void {
             self.work.clear(&mut self.up);
-            (self.results, self.snapshots) = Default::default();
+            (self.results, self.snapshots) = (Results::new(self.profile.footprint), Default::default());
         }
         if is_new_run {
             (self.fences, self.repair) = Default::default();

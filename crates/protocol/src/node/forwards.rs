@@ -10,16 +10,21 @@ use retune_compiler::NodeId;
 
 use crate::block::{Item, Key, Label, Receipt};
 use crate::uplink::Uplink;
-use crate::{Link, Message};
+use crate::{Footprint, Link, Message};
 
 #[derive(Default)]
 pub(super) struct Forwards {
+    footprint: Footprint,
     /// With the source's link, and the length of the body.
     unanswered: BTreeMap<(NodeId, Key), (Label, Link, usize)>,
     bytes: usize,
 }
 
 impl Forwards {
+    pub fn new(footprint: Footprint) -> Forwards {
+        Forwards { footprint, ..Forwards::default() }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unanswered.is_empty()
     }
@@ -38,8 +43,9 @@ impl Forwards {
         if !can_reach || self.bytes >= most_bytes || self.unanswered.contains_key(&(to, label.key)) {
             return up.send(from, Message::Forwarded { label, to, receipt: None });
         }
-        self.bytes += bytes.len();
-        self.unanswered.insert((to, label.key), (label, from, bytes.len()));
+        let size = self.footprint.in_memory(bytes.len());
+        self.bytes += size;
+        self.unanswered.insert((to, label.key), (label, from, size));
         up.send_with(Link::Node(to), Message::Put(Item { label, settled: 0 }), bytes);
     }
 

@@ -10,16 +10,18 @@ use super::quarantine::Quarantine;
 use super::{Effect, ReadError};
 use crate::block::{Holder, Item, Key, Label, Refusal};
 use crate::uplink::Uplink;
-use crate::{Link, Time};
+use crate::{Footprint, Link, Time};
 
 #[derive(Default)]
 pub(super) struct Holdings {
+    footprint: Footprint,
     pub held: BTreeMap<Key, Held>,
     writing: BTreeMap<Key, Vec<Writing>>,
     /// Blocks that could not be read. They are still reported, so that nobody concludes that they never existed.
     quarantine: Quarantine,
     reading: BTreeSet<Label>,
     cache: BTreeMap<Key, Bytes>,
+    /// These three count whole pages.
     pub cached_bytes: usize,
     pub writing_bytes: usize,
     pub held_bytes: u64,
@@ -50,6 +52,10 @@ struct Writing {
 }
 
 impl Holdings {
+    pub fn new(footprint: Footprint) -> Holdings {
+        Holdings { footprint, ..Holdings::default() }
+    }
+
     /// Takes in what was found on disk. None of it is known to be settled until a partner says so.
     pub fn recover(&mut self, mut labels: Vec<Label>) {
         labels.sort_unstable();
@@ -103,7 +109,7 @@ impl Holdings {
         match writes.iter_mut().find(|write| !label.supersedes(&write.held.item.label)) {
             Some(write) => write.owed.extend(from),
             None => {
-                self.writing_bytes += bytes.len();
+                self.writing_bytes += self.footprint.in_memory(bytes.len());
                 self.out.push_back(Effect::Write(label, bytes.clone()));
                 let held =
                     Held { item: Item { label, settled: settled.min(label.len) }, partner: None, arrived: 0 };
@@ -122,7 +128,7 @@ impl Holdings {
             self.writing.remove(&label.key);
         }
         let write = write.expect("only what was being written is reported");
-        self.writing_bytes -= write.bytes.len();
+        self.writing_bytes -= self.footprint.in_memory(write.bytes.len());
         if is_synced && self.keep(Held { arrived: roster, ..write.held }) {
             self.cache(label.key, write.bytes);
         }
@@ -143,7 +149,7 @@ impl Holdings {
             new.item.settled = new.item.settled.max(old.settled.min(label.len));
             self.free(old.label);
         }
-        self.held_bytes += label.len as u64;
+        self.held_bytes += self.footprint.on_disk(label.len);
         self.held.insert(label.key, new);
         // The store has replaced an unreadable copy of this very block, so that one must not be freed.
         self.quarantine.remove(label);
@@ -164,7 +170,7 @@ impl Holdings {
     fn take(&mut self, label: Label) -> Option<Held> {
         self.held.get(&label.key).filter(|held| held.item.label == label)?;
         self.uncache(label.key);
-        self.held_bytes -= label.len as u64;
+        self.held_bytes -= self.footprint.on_disk(label.len);
         self.held.remove(&label.key)
     }
 
@@ -218,12 +224,12 @@ impl Holdings {
 
     fn cache(&mut self, key: Key, bytes: Bytes) {
         self.uncache(key);
-        self.cached_bytes += bytes.len();
+        self.cached_bytes += self.footprint.in_memory(bytes.len());
         self.cache.insert(key, bytes);
     }
 
     pub fn uncache(&mut self, key: Key) {
-        self.cached_bytes -= self.cache.remove(&key).map_or(0, |bytes| bytes.len());
+        self.cached_bytes -= self.cache.remove(&key).map_or(0, |bytes| self.footprint.in_memory(bytes.len()));
     }
 
     /// Drops from memory the frames before `cold`, and then the youngest, which will be wanted last.
@@ -243,7 +249,7 @@ impl Holdings {
 
     pub fn uncache_frames(&mut self, frames: Range<u64>) {
         let dropped = self.cache.extract_if(keys(frames), |_, _| true);
-        self.cached_bytes -= dropped.map(|(_, bytes)| bytes.len()).sum::<usize>();
+        self.cached_bytes -= dropped.map(|(_, bytes)| self.footprint.in_memory(bytes.len())).sum::<usize>();
     }
 
     pub fn frame(&self, frame: u64) -> impl Iterator<Item = &Held> {
@@ -295,6 +301,18 @@ mod tests {
         holdings.recover(vec![label(&bytes)]);
         assert!(holdings.read_failed(label(&bytes), ReadError::Checksum));
         holdings
+    }
+
+    #[test]
+    fn a_tiny_block_is_counted_in_pages() {
+        let mut holdings = Holdings::new(Footprint { page_bytes: 4096, journal_bytes: 100, index_bytes: 0 });
+        let counts = |it: &Holdings| (it.writing_bytes, it.cached_bytes, it.held_bytes);
+        holdings.put(Item { label: label(&LONG), settled: 0 }, LONG, None).unwrap();
+        assert_eq!(counts(&holdings), (4096, 0, 0));
+        holdings.written(label(&LONG), true, 0);
+        assert_eq!(counts(&holdings), (0, 4096, 4196));
+        holdings.free(label(&LONG));
+        assert_eq!(counts(&holdings), (0, 0, 0));
     }
 
     #[test]

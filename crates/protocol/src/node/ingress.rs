@@ -64,7 +64,8 @@ impl Node {
     fn admit(&self, item: Item, body_len: usize, is_intact: bool) -> Result<(), Refusal> {
         let Item { label, settled } = item;
         let is_roomy = self.holdings.writing_bytes == 0
-            || self.holdings.writing_bytes.saturating_add(body_len) <= self.room() / 2;
+            || self.holdings.writing_bytes.saturating_add(self.profile.footprint.in_memory(body_len))
+                <= self.room() / 2;
         if !self.is_current(label.run) || !self.is_wanted(label) || !is_roomy || label.len == 0 || !is_intact
         {
             return Err(Refusal::NotNow);

@@ -94,15 +94,14 @@ impl Node {
             chores: report::Chores::new(up.head, recovered),
             clients: Clients::new(profile.memory_bytes),
             up,
-            profile,
-            holdings: Holdings::default(),
+            holdings: Holdings::new(profile.footprint),
             repair: Repair::default(),
-            forwards: Forwards::default(),
+            forwards: Forwards::new(profile.footprint),
             fences: BTreeMap::new(),
             fetches: BTreeSet::new(),
             closing: BTreeSet::new(),
             demand: Demand::default(),
-            results: Results::default(),
+            results: Results::new(profile.footprint),
             tables: Tables::default(),
             kernels: Kernels::default(),
             snapshots: Snapshots::default(),
@@ -112,6 +111,7 @@ impl Node {
             meters: Meters::default(),
             disk: DiskHealth::default(),
             out: VecDeque::new(),
+            profile,
         }
     }
 

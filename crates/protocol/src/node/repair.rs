@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use retune_buffer::PAGE;
 use retune_compiler::NodeId;
 
 use super::holdings::{Held, Holdings};
@@ -252,7 +253,7 @@ impl Repair {
 
     pub fn copy(&mut self, up: &mut Uplink, holdings: &mut Holdings) {
         while let Some((&(is_calm, key), &to)) = self.to_copy.first_key_value()
-            && self.copying.keys().map(|label| label.len).sum::<usize>() < COPY_BYTES
+            && self.copying.keys().map(|label| label.len.max(PAGE)).sum::<usize>() < COPY_BYTES
             && !(is_calm && up.now < self.next_copy)
         {
             if let Some(item) =

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use retune_graph::{Name, Part, StreamId};
 
-use crate::Job;
+use crate::{Footprint, Job};
 
 /// Results of one stream that end together, or nearly, are few: one for each local shard and plan.
 const NEIGHBOURS: usize = 64;
@@ -18,6 +18,7 @@ type Place = (StreamId, u64, u64);
 
 #[derive(Default)]
 pub(super) struct Results {
+    footprint: Footprint,
     by_name: BTreeMap<Place, Kept>,
     /// For each worth, in the order in which they go.
     by_use: [BTreeMap<(u32, u64), Place>; 4],
@@ -53,6 +54,10 @@ impl Kept {
 }
 
 impl Results {
+    pub fn new(footprint: Footprint) -> Results {
+        Results { footprint, ..Results::default() }
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes_by_worth.iter().sum()
     }
@@ -88,14 +93,14 @@ impl Results {
         self.clock += 1;
         let kept = Kept { used: self.clock, ..kept };
         self.by_use[kept.worth as usize].insert(kept.rank(), place);
-        self.bytes_by_worth[kept.worth as usize] += kept.part.bytes.len();
+        self.bytes_by_worth[kept.worth as usize] += self.footprint.in_memory(kept.part.bytes.len());
         self.by_name.entry(place).or_insert(kept)
     }
 
     fn remove(&mut self, place: Place) -> Kept {
         let kept = self.by_name.remove(&place).expect("only results that exist are removed");
         self.by_use[kept.worth as usize].remove(&kept.rank());
-        self.bytes_by_worth[kept.worth as usize] -= kept.part.bytes.len();
+        self.bytes_by_worth[kept.worth as usize] -= self.footprint.in_memory(kept.part.bytes.len());
         kept
     }
 

@@ -58,6 +58,10 @@ struct Block {
 
 impl Copies {
     /// Replaces any shorter block of the frame.
+    pub fn block_count(&self) -> usize {
+        self.blocks.len()
+    }
+
     pub fn add(&mut self, frame: u64, label: Label, bytes: Bytes) {
         self.remove(frame);
         self.bytes += label.len;

@@ -128,7 +128,7 @@ impl Source {
     }
 
     pub fn has_room(&self) -> bool {
-        self.writer().is_some_and(|writer| writer.has_adopted && writer.unsettled_bytes() < self.most_bytes)
+        self.writer().is_some_and(|writer| writer.has_adopted && writer.has_room(self.most_bytes))
     }
 
     /// The tokens to the end of the current frame. Pushing exactly a frame saves a copy.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_buffer::Buffer;
+use retune_buffer::{Buffer, PAGE};
 use retune_graph::Graph;
 
 use super::copies::Copies;
@@ -22,6 +22,8 @@ use crate::{Link, Message, Packing, Time};
 
 const FETCH_AGAIN: Duration = ms(500);
 const FETCHES: usize = 4;
+/// Even a small buffer takes this many tiny blocks, so that they can share syncs.
+const MIN_BUFFERED_BLOCKS: usize = 256;
 /// A found block that was on only one node may have gone since.
 const ADOPTION_PATIENCE: Duration = ms(3000);
 
@@ -127,8 +129,12 @@ impl Writer {
         self.id.tokens(self.id.frame_of(self.cursor)).end - self.cursor
     }
 
-    pub fn unsettled_bytes(&self) -> usize {
-        self.copies.bytes + self.sealed.iter().map(|(_, draft)| draft.bytes.len()).sum::<usize>()
+    /// Whether the blocks that are not yet acknowledged take less than `max_bytes` of memory.
+    pub fn has_room(&self, max_bytes: usize) -> bool {
+        let bytes = self.copies.bytes + self.sealed.iter().map(|(_, draft)| draft.bytes.len()).sum::<usize>();
+        // However short a block is, its buffer takes a page.
+        let max_blocks = (max_bytes / PAGE).max(MIN_BUFFERED_BLOCKS);
+        bytes < max_bytes && self.copies.block_count() + self.sealed.len() < max_blocks
     }
 
     pub fn push(&mut self, mut bytes: Bytes) {

@@ -6,6 +6,7 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::Footprint;
 use crate::block::Holder;
 
 /// What a node says of itself.
@@ -20,6 +21,7 @@ pub struct Profile {
     pub cores: usize,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    pub footprint: Footprint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

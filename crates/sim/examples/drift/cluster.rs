@@ -90,6 +90,7 @@ impl<'a> Cluster<'a> {
                 cores: 1,
                 memory_bytes: allowed.memory.0,
                 disk_bytes: allowed.disk.0,
+                footprint: Default::default(),
             };
             let node = Node::new(profile, None, Vec::new(), build, seed << 16 | process as u64);
             let pauses = scenario.pauses.clone().into_iter().flat_map(move |pauses| pauses.of(who, seed));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use retune_graph::Position;
 use retune_protocol::block::{Key, Label};
 use retune_protocol::status::Status;
 
@@ -33,7 +34,7 @@ impl World {
         if disk != Return::Intact && self.loss(node, &instead).is_none() {
             self.note(format_args!("FAULT n{node} loses its disk"));
             self.disks[node].image.missing_from(&instead).for_each(|label| self.observer.destroyed(label));
-            self.disks[node].replace(instead);
+            self.disks[node].image = instead;
             self.mischief.destroyed.insert(node, self.processes.len());
             self.tally.disks_destroyed += 1;
             if disk == Return::Never && self.has_a_node_to_spare() {
@@ -81,8 +82,18 @@ impl World {
         }
     }
 
+    fn is_a_source_at_the_limit(&self, status: &Status) -> bool {
+        let (Some(run), Some(id)) = (&status.run, self.control.records.view.run_id()) else { return false };
+        let graph = &self.observer.run(id).graph;
+        let mut sources = self.control.records.view.sources.iter().zip(&run.sources);
+        sources.any(|(entry, source)| {
+            source.acknowledged >= graph.input_before(entry.input, Position(run.limit))
+        })
+    }
+
     pub fn heard_status(&mut self, status: Status) {
         self.check_committed(&status);
+        self.tally.sources_at_limit += u64::from(self.is_a_source_at_the_limit(&status));
         self.tally.unreadable_in_status +=
             u64::from(status.unreadable_copies > 0 && status.single_copies > 0);
         let is_settled = |node: &retune_protocol::status::NodeStatus| !node.catching_up;

@@ -79,6 +79,7 @@ impl NodeShell {
             cores,
             memory_bytes: scenario.memory_bytes,
             disk_bytes: scenario.disk_bytes,
+            footprint: scenario.footprint,
         };
         NodeShell {
             node: Node::new(

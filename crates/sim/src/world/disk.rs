@@ -8,6 +8,7 @@ use retune_protocol::block::Label;
 use retune_protocol::node::{self, Memo, ReadError};
 
 use super::{Event, Host, World};
+use crate::Scenario;
 use crate::chance::ms;
 use crate::process::Input;
 
@@ -36,7 +37,6 @@ pub struct Disk {
     pub stuck_until: Time,
     /// How every read fails, and until when. The bytes are not harmed.
     pub failing_reads: Option<(ReadError, Time)>,
-    used: u64,
     /// The group that is being synced, and those that wait for the next.
     syncing: Vec<Change>,
     waiting: Vec<Change>,
@@ -49,6 +49,14 @@ pub struct Disk {
 impl Image {
     pub fn read(&self, label: &Label) -> Option<&Bytes> {
         self.blocks.get(label).filter(|_| !self.rotten.contains(label))
+    }
+
+    /// A block takes whole pages and a journal entry. A copy that it replaces is let go only after the sync.
+    fn has_room_for(&self, new: Label, scenario: &Scenario) -> bool {
+        let (page, journal) =
+            (u64::from(scenario.footprint.page_bytes.max(1)), u64::from(scenario.footprint.journal_bytes));
+        let size = |label: &Label| (label.len as u64).next_multiple_of(page) + journal;
+        self.blocks.keys().chain([&new]).map(size).sum::<u64>() <= scenario.disk_bytes
     }
 
     pub fn missing_from(&self, other: &Image) -> impl Iterator<Item = Label> {
@@ -65,16 +73,9 @@ impl Disk {
         }
     }
 
-    pub fn replace(&mut self, image: Image) {
-        self.used = image.blocks.keys().map(|label| label.len as u64).sum();
-        self.image = image;
-    }
-
     fn store(&mut self, label: Label, bytes: Bytes) {
         self.image.rotten.remove(&label);
-        if self.image.blocks.insert(label, bytes).is_none() {
-            self.used += label.len as u64;
-        }
+        self.image.blocks.insert(label, bytes);
     }
 }
 
@@ -116,7 +117,7 @@ impl World {
 
     fn write(&mut self, node: usize, label: Label, bytes: Bytes) -> Result<(), &'static str> {
         let (disk, bytes) = (&mut self.disks[node], Bytes::copy_from_slice(&bytes));
-        if self.agenda.now < disk.full_until || disk.used + label.len as u64 > self.scenario.disk_bytes {
+        if self.agenda.now < disk.full_until || !disk.image.has_room_for(label, &self.scenario) {
             return Err("the disk is full");
         }
         if self.agenda.now < disk.failing_until && self.chance.odds(0.7) {
@@ -133,7 +134,6 @@ impl World {
         self.check_free(node, label);
         let disk = &mut self.disks[node];
         let Some(bytes) = disk.image.blocks.remove(&label) else { return };
-        disk.used -= label.len as u64;
         if !disk.image.rotten.remove(&label) {
             disk.ghosts.push((label, bytes.clone()));
         }

@@ -288,6 +288,19 @@ fn records_that_live_for_ever_do_not_block_a_large_one() {
 }
 
 #[test]
+fn a_tiny_record_takes_at_most_a_page_and_its_share_of_the_journal() {
+    let allowance = 32 << 20;
+    let (mut store, disk) = on_frail_disk(allowance);
+    // These labels have 64 bytes.
+    let tiny = |index| record(16 * index + 7, 1, 0);
+    let (each, empty) = (4096 + u64::from(crate::JOURNAL_BYTES_PER_RECORD), 256 << 10);
+    for index in 0..(allowance - empty) / each {
+        store.write(&[tiny(index)]).unwrap();
+        assert!(disk.state().cache.len() as u64 <= empty + (index + 1).max(200) * each);
+    }
+}
+
+#[test]
 fn a_store_full_of_tiny_records_can_be_emptied() {
     let (mut store, disk) = on_frail_disk(8 << 20);
     let tiny = |index| record(16 * index + 15, 1, 0);

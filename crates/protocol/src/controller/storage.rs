@@ -1,0 +1,127 @@
+//! How much of the nodes' disks and memory a run's blocks take.
+//!
+//! Each source writes one block for each frame, and each block takes whole pages, a journal entry and an entry in
+//! memory. So the cost of input depends on how it is split among sources, which is known only once all have opened.
+
+use retune_graph::{Graph, Position};
+
+use crate::Footprint;
+use crate::block::TABLE_CHUNK;
+use crate::frames::{input_width, snapshot_names};
+use crate::view::{Profile, TableEntry, View};
+
+/// The part of each disk that input may fill. The rest is for repair, and for blocks that are being replaced.
+const DISK_SHARE: f64 = 0.75;
+/// The part of a node's memory that keeping track of its blocks may take. Plans leave twice this unused.
+const INDEX_SHARE: f64 = 0.125;
+/// A node may hold the snapshot at the floor and the next one.
+const SNAPSHOTS_HELD: u64 = 2;
+
+/// What to assume of the part of an input for which no source has opened yet.
+#[derive(Clone, Copy)]
+pub(super) enum Unopened {
+    /// One source takes all of it, which costs least.
+    OneSource,
+    /// Every index of the first axis gets its own source, which costs most.
+    SourcePerIndex,
+}
+
+pub(super) struct StorageNeeds {
+    /// For one copy of each position of input.
+    disk_per_position: f64,
+    memory_per_position: f64,
+    /// For tables and snapshots, on each node.
+    fixed_disk: f64,
+}
+
+impl StorageNeeds {
+    /// `sources` gives the input of each source that has opened, and its width along that input's first axis.
+    pub fn new(
+        graph: &Graph,
+        view: &View,
+        sources: impl Iterator<Item = (usize, usize)> + Clone,
+        unopened: Unopened,
+    ) -> StorageNeeds {
+        let footprints = view.roster.0.iter().map(|member| member.profile.footprint);
+        let footprint = footprints.fold(Footprint::default(), Footprint::max);
+        let (mut disk, mut blocks) = (0.0, 0.0);
+        for (input, endpoint) in graph.inputs.iter().enumerate() {
+            let (stream, width) = (&graph[endpoint.stream], input_width(graph, input));
+            let tokens_per_frame = graph.frame as f64 * stream.rate.count as f64 / stream.rate.per as f64;
+            let bytes_per_index = (stream.shape.bytes() / width) * tokens_per_frame.ceil() as usize;
+            // A slow input has no block in the frames where it has no token.
+            let blocks_per_source = tokens_per_frame.min(1.0) / graph.frame as f64;
+
+            let widths = sources.clone().filter(|&(of, _)| of == input).map(|(_, width)| width);
+            let rest = width.saturating_sub(widths.clone().sum());
+            let assumed = match unopened {
+                Unopened::OneSource => (rest.min(1), rest),
+                Unopened::SourcePerIndex => (rest, 1),
+            };
+            for (count, width) in widths.map(|width| (1, width)).chain([assumed]) {
+                let rate = count as f64 * blocks_per_source;
+                disk += rate * footprint.on_disk(width * bytes_per_index) as f64;
+                blocks += rate;
+            }
+        }
+        let tables = view.tables.iter().filter(|entry| !entry.expired);
+        let tables: f64 = tables.map(|entry| table_bytes(footprint, entry) as f64).sum();
+        StorageNeeds {
+            disk_per_position: disk,
+            memory_per_position: blocks * f64::from(footprint.index_bytes),
+            fixed_disk: tables + (SNAPSHOTS_HELD * snapshot_bytes(footprint, graph)) as f64,
+        }
+    }
+
+    /// How many positions of input a node has room for, with slack to spare.
+    pub fn positions_on(&self, profile: &Profile) -> f64 {
+        self.on_disk(profile.disk_bytes as f64 * DISK_SHARE).min(self.in_memory(profile))
+    }
+
+    /// Fails with advice if `nodes` cannot hold two copies of so many positions even with no slack.
+    pub fn check<'a>(
+        &self,
+        positions: u64,
+        nodes: impl Iterator<Item = &'a Profile> + Clone,
+    ) -> Result<(), String> {
+        let needed = 2.0 * positions as f64;
+        let each = needed / nodes.clone().count() as f64;
+        if nodes.clone().map(|profile| self.on_disk(profile.disk_bytes as f64)).sum::<f64>() < needed {
+            let megabytes = ((each * self.disk_per_position + self.fixed_disk) / DISK_SHARE / 1e6).ceil();
+            return Err(format!(
+                "the nodes' disks are too small for this program; give each --disk {megabytes}MB or more"
+            ));
+        }
+        if nodes.map(|profile| self.in_memory(profile)).sum::<f64>() < needed {
+            return Err(
+                "the nodes have too little memory to keep track of so many blocks; raise --memory".into()
+            );
+        }
+        Ok(())
+    }
+
+    fn on_disk(&self, disk_bytes: f64) -> f64 {
+        (disk_bytes - self.fixed_disk).max(0.0) / self.disk_per_position
+    }
+
+    fn in_memory(&self, profile: &Profile) -> f64 {
+        if self.memory_per_position == 0.0 {
+            return f64::INFINITY;
+        }
+        profile.memory_bytes as f64 * INDEX_SHARE / self.memory_per_position
+    }
+}
+
+/// The disk that one version of a table takes.
+pub(super) fn table_bytes(footprint: Footprint, entry: &TableEntry) -> u64 {
+    let (whole, rest) = (entry.bytes / TABLE_CHUNK, entry.bytes % TABLE_CHUNK);
+    let last = if rest > 0 { footprint.on_disk(rest) } else { 0 };
+    (whole as u64).saturating_mul(footprint.on_disk(TABLE_CHUNK)).saturating_add(last)
+}
+
+/// The disk that one snapshot takes, once the stream is well under way.
+fn snapshot_bytes(footprint: Footprint, graph: &Graph) -> u64 {
+    let position = Position(retune_compiler::SNAPSHOT_FRAMES * graph.frame);
+    let chunks = snapshot_names(graph, position, &graph.open_ends());
+    chunks.iter().map(|name| footprint.on_disk(graph.bytes(name))).sum()
+}
