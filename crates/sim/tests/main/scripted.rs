@@ -331,11 +331,13 @@ fn a_source_far_longer_than_its_input_is_refused_and_does_not_wait_for_room_for_
 fn tiny_blocks_leave_room_for_a_late_source_on_disks_that_count_pages() {
     let suits = |scenario: &Scenario| scenario.programs[0].feeds.len() > 1;
     let late = [(100, Fault::Pause(Target::Source(1), ms(8000)))];
-    for mut scenario in (0..).map(|seed| script(seed, 3, &late)).filter(suits).take(6) {
+    let run = |mut scenario: Scenario| {
         scenario.programs[0].lengthen(800, ms(5));
         scenario.count_pages(150);
-        assert!(holds(0..1, |_| scenario.clone()).sources_at_limit > 0, "no source was held back");
-    }
+        holds(0..1, |_| scenario.clone()).sources_at_limit
+    };
+    let held: Vec<u64> = (0..).map(|seed| script(seed, 3, &late)).filter(suits).take(6).map(run).collect();
+    assert!(!held.contains(&0), "no source was held back: {held:?}");
 }
 
 #[test]
