@@ -1,12 +1,14 @@
 """The HTTP API: what it does, and whom it refuses."""
 
 import base64
+import http.client
 import io
 import json
 import os
 import re
 import signal
 import socket
+import ssl
 import subprocess
 import threading
 import tomllib
@@ -224,3 +226,20 @@ def test_beyond_loopback_it_demands_a_token_under_a_certificate_of_the_site(site
     site.has_credentials, trust = True, str(site.folder / "foreign/authority.pem")
     assert site.http("GET", "", right=None, url=url, verify=trust).status_code == 401
     assert site.http("GET", "", right="watch", url=url, verify=trust).ok
+
+
+def test_a_crowd_of_watchers_leaves_room_for_an_operator(site):
+    site.up_with_credentials("--nodes", 2).api("POST", "submit", json=KESTREL)
+    address, token = urlsplit(site.urls[0]), site.token("watch")
+    tls = ssl.create_default_context(cafile=site.folder / "keys/authority.pem")
+
+    def watch():
+        """Makes one request, and keeps the connection open."""
+        connection = http.client.HTTPSConnection(address.hostname, address.port, context=tls)
+        connection.request("GET", "/api/session", headers={"Authorization": f"Bearer {token}"})
+        return connection, connection.getresponse().status
+
+    with ThreadPoolExecutor(8) as pool:
+        crowd = list(pool.map(lambda _: watch(), range(300)))
+    assert {status for _, status in crowd} == {200, 429}
+    site.api("POST", "tune/pause")

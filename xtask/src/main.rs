@@ -1,5 +1,6 @@
 //! `cargo xtask test`: every check of the repository, on any fresh Debian machine.
 
+mod fuzz;
 mod needs;
 mod plant;
 #[cfg(test)]
@@ -28,6 +29,15 @@ enum Task {
     Tools,
     /// Plant known bugs one at a time, in a copy of the code, and see that the simulator catches each
     Plant,
+    /// Look for inputs that break the wire decoder or the request handlers, guided by coverage
+    Fuzz {
+        target: fuzz::Target,
+        #[arg(long, default_value_t = 300)]
+        seconds: u32,
+        /// How many cores to use
+        #[arg(long, default_value_t = 4)]
+        jobs: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -51,6 +61,9 @@ fn main() -> Result<()> {
     let (steps, skip_none) = match task {
         Task::Test { steps, skip_none } => (steps, skip_none),
         Task::Tools => return tools::provide(&sh, &target, privileged),
+        Task::Fuzz { target: which, seconds, jobs } => {
+            return fuzz::run(&sh, &target.join("fuzz"), which, seconds, jobs);
+        }
         Task::Plant => return plant::run(&sh, &target.join("plant")),
     };
     ensure!(privileged || !skip_none, "some tests need root, so run this as root or without --skip-none");

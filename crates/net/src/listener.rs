@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use retune_rights::limits::max_handshakes;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::{AbortHandle, JoinSet};
@@ -14,8 +15,6 @@ use crate::connection::Exchange;
 use crate::handshake::{self, is_loopback};
 use crate::{LinkError, Right, Security, SetupError};
 
-/// With more handshakes than this under way, the oldest is dropped.
-const HANDSHAKES: usize = 2048;
 const BACKLOG: u32 = 4096;
 
 pub struct Listener(TcpListener);
@@ -74,7 +73,7 @@ impl Listener {
                         }
                     }
                     while oldest_first.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
-                    if out_of_sockets || oldest_first.len() > HANDSHAKES {
+                    if out_of_sockets || oldest_first.len() > max_handshakes(exchange.limits.callers) {
                         oldest_first.pop_front().inspect(AbortHandle::abort);
                     }
                 }

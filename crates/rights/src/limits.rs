@@ -53,6 +53,12 @@ pub const MAX_REQUESTS_PER_LINK: usize = 128;
 /// While a node is reading this many whole blocks for others, it tells clients to ask again.
 pub const MAX_FETCHES: usize = 64;
 
+/// With more handshakes than this under way, the oldest is dropped. Anybody can begin one, and each costs as much
+/// memory as a connection, of which the process can afford `links`.
+pub fn max_handshakes(links: usize) -> usize {
+    (links / 4).clamp(128, 2048)
+}
+
 /// How many requests for values a node keeps standing for the clients with one right. Each costs about 512 bytes,
 /// so they fill a sixteenth of its memory.
 pub fn max_standing_requests(node_memory_bytes: u64) -> usize {

@@ -19,5 +19,6 @@ mod world;
 
 pub use faults::{Absence, Fault, Return, Target};
 pub use observer::{Promise, Violation};
+pub use process::{Abuse, build, make_body};
 pub use scenario::Scenario;
 pub use sweep::{Sweep, Tally, sweep};

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use retune_compiler::Layout;
 use retune_graph::{Graph, Position, Slice};
-use retune_protocol::Footprint;
 use retune_protocol::view::Forwarding;
+use retune_protocol::{Footprint, Message};
 use retune_stages::random::Case;
+use serde::{Deserialize, Serialize};
 
 use crate::chance::{Chance, ms};
 use crate::faults::{self, Fault};
@@ -35,6 +36,8 @@ pub struct Scenario {
     pub faults: Vec<(When, Fault)>,
     /// Nodes and controllers also get garbled copies of what is sent to them. All that is asked then is that nothing panics.
     pub is_garbled: bool,
+    /// What a rogue sends under [`Abuse::Script`](crate::Abuse::Script).
+    pub script: Vec<ScriptStep>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +54,26 @@ pub enum Step {
     Proposed,
     Committed,
     Retired,
+}
+
+/// One message of a script, and the pause after it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScriptStep {
+    pub to: Recipient,
+    pub pause_ms: u8,
+    pub message: Message,
+}
+
+/// Numbers wrap round, so any is valid.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Recipient {
+    Controller,
+    Node(u8),
+    /// A node, as if on the link that it dialled to `peer`. Only a member can answer such a call.
+    Dialler {
+        node: u8,
+        peer: u8,
+    },
 }
 
 /// One program, and what its clients do.
@@ -179,6 +202,7 @@ impl Scenario {
             programs: cases.iter().map(|case| Workload::draw(case, nodes, is_calm, chance)).collect(),
             faults: Vec::new(),
             is_garbled: false,
+            script: Vec::new(),
         }
     }
 }

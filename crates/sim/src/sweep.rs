@@ -65,6 +65,13 @@ pub struct Tally {
     pub largest_message: usize,
     /// The pages of surveys that were sent, apart from each node's first.
     pub later_pages: u64,
+    /// What rogues sent, and how often a node hung up on one.
+    pub rogue_messages: u64,
+    pub rogue_links_closed: u64,
+    /// The most that one node held for rogues that did not read it.
+    pub most_unread_bytes: usize,
+    /// In bytes.
+    pub largest_commit: usize,
     pub simulated: Duration,
     pub events: u64,
     /// Of the time and place of every message, so that two runs can be told to be the same.
@@ -144,6 +151,10 @@ impl Tally {
         self.most_peers = self.most_peers.max(other.most_peers);
         self.largest_message = self.largest_message.max(other.largest_message);
         self.later_pages += other.later_pages;
+        self.rogue_messages += other.rogue_messages;
+        self.rogue_links_closed += other.rogue_links_closed;
+        self.most_unread_bytes = self.most_unread_bytes.max(other.most_unread_bytes);
+        self.largest_commit = self.largest_commit.max(other.largest_commit);
         self.simulated += other.simulated;
         self.events += other.events;
         self.digest = self.digest.wrapping_add(other.digest);
@@ -175,6 +186,8 @@ impl fmt::Display for Sweep {
             "late requests    {}, of which {} met a later run",
             tally.replays, tally.replays_in_a_later_run
         )?;
+        writeln!(f, "rogues' messages {}", tally.rogue_messages)?;
+        writeln!(f, "largest commit   {} bytes", tally.largest_commit)?;
         writeln!(f, "outputs checked  {}", tally.outputs)?;
         write!(
             f,

@@ -1,11 +1,12 @@
 //! Draws a scenario's faults. Each scenario keeps to a few kinds, so that rare pairs of them meet often.
 
+use retune_protocol::Right;
 use retune_protocol::node::ReadError;
 
 use super::{Absence, Fault, Return, Target};
-use crate::Scenario;
 use crate::chance::{Chance, ms};
 use crate::scenario::{Step, When};
+use crate::{Abuse, Scenario};
 
 const KINDS: u32 = 27;
 
@@ -70,6 +71,12 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
     let apart = &mut Chance::new(scenario.seed, 20);
     if apart.odds(0.2) {
         faults.push((apart.pick(&faults).0, misleading(scenario.nodes, apart)));
+    }
+    let apart = &mut Chance::new(scenario.seed, 14);
+    if apart.odds(0.1) {
+        let huge = Abuse::HugeField(apart.pick(&[Right::Read, Right::Feed, Right::Control]));
+        let abuse = apart.pick(&[huge, Abuse::ParkedRequests, Abuse::UnreadAnswers, Abuse::FalseClaims]);
+        faults.push((apart.pick(&faults).0, Fault::Rogue(abuse)));
     }
     faults
 }

@@ -19,7 +19,7 @@ pub use self::forget::Absence;
 pub use self::replay::replayed_sender;
 use crate::chance::ms;
 use crate::observer::Promise;
-use crate::process::{Errand, Habit, Input, Pid, Seat};
+use crate::process::{Abuse, Errand, Habit, Input, Pid, Seat};
 use crate::scenario::{Step, When};
 use crate::world::{Cut, Disk, Event, Host, Side, World};
 
@@ -127,6 +127,8 @@ pub enum Fault {
     /// Each node in turn is down for this long.
     RollingRestart(Duration),
     AddNode,
+    /// A client that means harm comes, and leaves after a few seconds.
+    Rogue(Abuse),
 }
 
 #[derive(Default)]
@@ -401,6 +403,7 @@ impl World {
                     self.agenda.after((duration + ms(300)) * node as u32, Event::Fault(crash));
                 }
             }
+            Fault::Rogue(abuse) => self.start(Seat::Rogue(abuse)),
             Fault::AddNode => {
                 self.disks.push(Disk::default());
                 self.start(Seat::Node(self.disks.len() - 1));

@@ -39,6 +39,8 @@ pub enum Promise {
     /// A request acts at most once, and only on the run that it was meant for.
     AtMostOnce,
     Memory,
+    /// No caller makes the view outgrow the control store, or makes a node keep more than its limits allow.
+    Bounds,
     /// Once all is healed, the stream reaches its end and every request is answered.
     Progress,
     /// Nothing panics or breaks a rule of its shell, and nodes refuse a controller that has forgotten.

@@ -5,6 +5,7 @@ mod controller;
 mod memory;
 mod node;
 mod operator;
+mod rogue;
 mod source;
 
 use std::cell::RefCell;
@@ -20,6 +21,7 @@ use retune_protocol::view::View;
 use retune_protocol::{Link, Message, Net, Right, StateMachine, Time};
 
 pub use self::operator::Errand;
+pub use self::rogue::{Abuse, make_body};
 pub use self::source::Habit;
 use crate::chance::ms;
 use crate::world::{Event, Host, World};
@@ -35,6 +37,7 @@ pub enum Seat {
     Operator,
     Source { run: usize, feed: usize, habit: Habit },
     Consumer { run: usize, reading: usize },
+    Rogue(Abuse),
 }
 
 #[allow(clippy::large_enum_variant)]
@@ -159,8 +162,9 @@ impl World {
             Seat::Operator => (Host::Client(pid), Right::Control),
             Seat::Source { .. } => (Host::Client(pid), Right::Feed),
             Seat::Consumer { .. } => (Host::Client(pid), Right::Read),
+            Seat::Rogue(abuse) => (Host::Client(pid), abuse.right()),
         };
-        if right == Right::Member {
+        if !matches!(host, Host::Client(_)) {
             if self.network.listeners.contains_key(&host) {
                 return;
             }
@@ -175,6 +179,7 @@ impl World {
             Seat::Operator => Box::new(operator::OperatorShell::new(self)),
             Seat::Source { run, feed, habit } => Box::new(source::SourceShell::new(self, run, feed, habit)),
             Seat::Consumer { run, reading } => Box::new(consumer::ConsumerShell::new(self, run, reading)),
+            Seat::Rogue(abuse) => Box::new(rogue::RogueShell::new(self, abuse)),
         };
         self.processes.push(Process {
             seat,

@@ -9,12 +9,14 @@ use retune_compiler::Compiled;
 use retune_exec::{Scratch, Stopped, Tables, Workshop};
 use retune_graph::{Part, Position, Slice, TableId};
 use retune_protocol::block::Hash;
+use retune_protocol::limits::max_standing_requests;
 use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome, TableIndex};
 use retune_protocol::report::Meters;
 use retune_protocol::view::{Profile, RunId};
-use retune_protocol::{Parcel, StateMachine, Time};
+use retune_protocol::{Link, Message, Parcel, StateMachine, Time, Want};
 
 use super::memory::Memory;
+use super::rogue::NEVER;
 use super::{Input, Pid, Shell, Turn, build};
 use crate::chance::ms;
 use crate::observer::Promise;
@@ -29,6 +31,8 @@ pub struct NodeShell {
     /// Its tasks take this many hundredths of the usual time.
     slowness: u32,
     memory: Memory,
+    /// For each link, the size of the requests on it that can never be answered.
+    parked_bytes: BTreeMap<Link, BTreeMap<u64, usize>>,
     meters: Meters,
     workshop: (Option<RunId>, Arc<Workshop>),
     scratch: Scratch,
@@ -93,6 +97,7 @@ impl NodeShell {
             cores,
             slowness: world.chance.within(60..140),
             memory: Memory::default(),
+            parked_bytes: BTreeMap::new(),
             meters: Meters::default(),
             workshop: Default::default(),
             scratch: Scratch::default(),
@@ -142,6 +147,33 @@ impl NodeShell {
             work.ticket,
             Running { work, _unpacked, workshop, started: turn.now, slowdown, duration, is_abandoned: false },
         );
+    }
+
+    fn count_parked(&mut self, link: Link, message: &Message) {
+        match message {
+            Message::Want(want) if want.routing == NEVER => {
+                let bytes = size_of_val(want) + size_of_val(&want.name.region.0[..]);
+                self.parked_bytes.entry(link).or_default().insert(want.id, bytes);
+            }
+            Message::Want(Want { id, .. }) | Message::Cancel { id } => {
+                self.parked_bytes.entry(link).and_modify(|wants| _ = wants.remove(id));
+            }
+            _ => {}
+        }
+    }
+
+    /// A node keeps every request until it answers or hangs up, so what it holds can be told from outside.
+    fn check_parked(&mut self, turn: &mut Turn) {
+        let world = &mut *turn.world;
+        self.parked_bytes.retain(|link, _| world.processes[turn.pid].links.contains_key(link));
+        let allowed = max_standing_requests(world.scenario.memory_bytes);
+        for wants in self.parked_bytes.values().filter(|_| !world.scenario.is_garbled) {
+            let (count, bytes) = (wants.len(), wants.values().sum::<usize>());
+            if count > allowed || bytes > allowed * 512 {
+                let what = format!("n{} keeps {count} requests of {bytes} bytes for one client", self.index);
+                world.observer.violate(Promise::Bounds, what);
+            }
+        }
     }
 
     fn compute(&mut self, now: Time, ticket: u64, disk: DiskAt) -> Option<Event> {
@@ -200,6 +232,7 @@ impl Shell for NodeShell {
             Input::Prepare => self.prepare((disk, now)),
             Input::Compute(ticket) => self.compute(turn.now, ticket, (disk, now)),
             Input::Message(link, message, body) => {
+                self.count_parked(link, &message);
                 return self.node.receive(turn.now, link, message, self.memory.lend(&body));
             }
             other => return turn.hear(&mut self.node, other),
@@ -232,6 +265,7 @@ impl Shell for NodeShell {
                 }
             }
         }
+        self.check_parked(turn);
         let (lent, allowance) = (self.memory.lent(), turn.world.scenario.memory_bytes);
         if lent > allowance {
             let what = format!("n{} holds {lent} bytes, and is allowed {allowance}", self.index);

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_protocol::Time;
+use retune_protocol::limits::MAX_COMMIT_BYTES;
 use retune_protocol::view::{State, View};
 
 use super::trace::BriefView;
 use super::{Event, Host, World};
 use crate::chance::ms;
+use crate::observer::Promise;
 use crate::process::{Input, Pid};
 use crate::scenario::Step;
 
@@ -84,6 +86,12 @@ impl World {
     }
 
     pub fn commit(&mut self, commit: Commit) {
+        let bytes = commit.entries.iter().map(|(key, value)| key.len() + value.len()).sum();
+        self.tally.largest_commit = self.tally.largest_commit.max(bytes);
+        if bytes > MAX_COMMIT_BYTES {
+            self.observer
+                .violate(Promise::Bounds, format!("a commit of {bytes} bytes is too large for the store"));
+        }
         let mut delay = self.chance.heavy(ms(3), self.weather.worst);
         if self.agenda.now < self.control.uncertain_until || !self.reaches_store(commit.pid) {
             let gives_up = self.chance.spread(ms(2000));
@@ -105,6 +113,9 @@ impl World {
         self.agenda.after(delay, Event::Post(commit.pid, Input::Committed(commit.term)));
         let (new, old) =
             (View::from_entries(&commit.entries).expect("a commit decodes"), records.view.plans.clone());
+        if let Err(error) = new.check_budgets() {
+            self.observer.violate(Promise::Bounds, error.to_string());
+        }
         records.version = commit.version;
         records.entries.extend(commit.entries);
         self.tally.sharings += u64::from(new.placements.changed > 0 && new.plans.changed == 0);

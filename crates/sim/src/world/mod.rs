@@ -9,7 +9,7 @@ mod trace;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use retune_protocol::{Message, Time};
+use retune_protocol::{Message, Right, Time};
 
 use self::agenda::Agenda;
 pub use self::control::{Commit, ControlStore};
@@ -19,7 +19,8 @@ use crate::chance::{Chance, ms};
 use crate::faults::{Fault, Mischief};
 use crate::observer::{Observer, Promise, Violation};
 use crate::process::{Input, Pid, Process, Seat};
-use crate::{Scenario, Tally};
+use crate::scenario::ScriptStep;
+use crate::{Abuse, Scenario, Tally};
 
 /// Once all is healed, the stream must end within this and a few times its natural length.
 const PATIENCE: Duration = ms(60_000);
@@ -39,6 +40,8 @@ pub struct World {
     pub mischief: Mischief,
     pub observer: Observer,
     pub tally: Tally,
+    /// What has been sent to nodes and controllers, if that is being recorded.
+    traffic: Option<Vec<ScriptStep>>,
     is_traced: bool,
 }
 
@@ -85,6 +88,19 @@ impl Scenario {
             None => Ok(Tally { seeds: 1, simulated: world.agenda.now, ..world.tally }),
         }
     }
+
+    /// Every message that is sent to a node or a controller, as material for scripts.
+    pub fn traffic(&self) -> Vec<ScriptStep> {
+        let mut world = World { traffic: Some(Vec::new()), ..World::new(self.clone(), false) };
+        world.run();
+        world.traffic.unwrap_or_default()
+    }
+
+    /// Whether someone misuses a right that lets them break the promises. Only the bounds must hold then.
+    fn is_sabotaged(&self) -> bool {
+        let sabotages = |fault| matches!(fault, Fault::Rogue(Abuse::Script(right)) if right != Right::Watch);
+        self.is_garbled || self.faults.iter().any(|&(_, fault)| sabotages(fault))
+    }
 }
 
 impl World {
@@ -105,6 +121,7 @@ impl World {
             mischief: Mischief::default(),
             observer: Observer::new(&scenario),
             tally: Tally::default(),
+            traffic: None,
             scenario,
             is_traced,
         }
@@ -119,6 +136,7 @@ impl World {
         }
         self.agenda.after(control::ELECTION_EVERY, Event::Election);
         let natural: Duration = self.scenario.programs.iter().map(|workload| workload.duration()).sum();
+        let is_sabotaged = self.scenario.is_sabotaged();
         while self.observer.violation.is_none() && !self.observer.is_complete() {
             let event = self.agenda.next().expect("there is always another election");
             self.tally.events += 1;
@@ -127,9 +145,9 @@ impl World {
                 self.check_refusals();
                 break;
             }
-            if self.scenario.is_garbled {
-                self.observer.violation = None;
-                if self.agenda.now > natural * 2 || self.tally.events > EVENTS_PER_NODE {
+            if is_sabotaged {
+                self.observer.violation.take_if(|violation| violation.promise != Promise::Bounds);
+                if self.agenda.now > natural * 2 + ms(1000) || self.tally.events > EVENTS_PER_NODE {
                     return;
                 }
             }
@@ -141,7 +159,7 @@ impl World {
                 self.observer.violate(Promise::Progress, unfinished);
             }
         }
-        if !self.scenario.is_garbled {
+        if !is_sabotaged {
             self.observer.check_outputs(&mut self.tally);
         }
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use retune_protocol::limits::{Quota, max_unsent_bytes};
 use retune_protocol::{Link, Message, Net, Right, Time};
 
 use super::trace::Brief;
@@ -11,7 +12,8 @@ use super::{Event, World};
 use crate::chance::ms;
 use crate::faults::replayed_sender;
 use crate::observer::Promise;
-use crate::process::{Input, Pid};
+use crate::process::{Abuse, Input, Pid, Seat};
+use crate::scenario::{Recipient, ScriptStep};
 
 /// Far below what a link carries, since scenarios are small.
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -66,6 +68,8 @@ struct End {
     is_accepted: bool,
     /// On their way to this end, with when each arrives.
     incoming: VecDeque<(Time, Packet)>,
+    /// Sent from this end to a peer that does not read.
+    unread: Vec<Bytes>,
 }
 
 #[allow(clippy::large_enum_variant)]
@@ -146,10 +150,18 @@ impl World {
         // Encoding is too slow to do always. Copying the body is what lets the sender's memory be counted.
         let message = match self.scenario.nodes < 30 && self.chance.odds(0.02) {
             true => {
+                self.check_quota(pid, end, &message, &body);
                 postcard::from_bytes(&postcard::to_stdvec(&message).expect("it encodes")).expect("it decodes")
             }
             false => message,
         };
+        self.record(end, &message);
+        if let Host::Client(client) = self.network.ends[end ^ 1].host
+            && self.processes[client].seat == Seat::Rogue(Abuse::UnreadAnswers)
+            && !body.is_empty()
+        {
+            return self.leave_unread(pid, end, body);
+        }
         let body = Bytes::copy_from_slice(&body);
         if !matches!(self.network.ends[end ^ 1].host, Host::Client(_))
             && let Some(garbled) = self.garble(&message)
@@ -193,6 +205,43 @@ impl World {
         }
     }
 
+    /// The real network would hang up on an honest client that went beyond its quota.
+    fn check_quota(&mut self, pid: Pid, end: usize, message: &Message, body: &Bytes) {
+        let (process, head) = (&self.processes[pid], postcard::to_stdvec(message).expect("it encodes"));
+        let quota = Quota::of(if end.is_multiple_of(2) { process.right } else { Right::Member });
+        let fits = head.len() <= quota.head_bytes && body.len() <= quota.body_bytes;
+        if !fits && !matches!(process.seat, Seat::Rogue(_)) {
+            self.observer.violate(Promise::Conduct, format!("{} is too large to send", Brief(message)));
+        }
+    }
+
+    /// Keeps a message to a node or a controller, if the traffic is being recorded.
+    fn record(&mut self, end: usize, message: &Message) {
+        let Some(traffic) = &mut self.traffic else { return };
+        let to = match (self.network.ends[end].host, self.network.ends[end ^ 1].host) {
+            (Host::Node(peer), Host::Node(node)) if end % 2 == 1 => {
+                Recipient::Dialler { node: node as u8, peer: peer as u8 }
+            }
+            (_, Host::Node(node)) => Recipient::Node(node as u8),
+            (_, Host::Controller(_)) => Recipient::Controller,
+            _ => return,
+        };
+        traffic.push(ScriptStep { to, pause_ms: 5, message: message.clone() });
+    }
+
+    /// The sender's own bytes stay alive until the link ends, as they would in its outbox.
+    fn leave_unread(&mut self, pid: Pid, end: usize, body: Bytes) {
+        let unread = &mut self.network.ends[end].unread;
+        let before: usize = unread.iter().map(Bytes::len).sum();
+        self.tally.most_unread_bytes = self.tally.most_unread_bytes.max(before + body.len());
+        unread.push(body);
+        if before > max_unsent_bytes(self.scenario.memory_bytes) {
+            let what =
+                format!("{:?} sends more to a client with {before} bytes unread", self.processes[pid].seat);
+            self.observer.violate(Promise::Bounds, what);
+        }
+    }
+
     fn dial(&mut self, pid: Pid, link: Link, host: Host) -> usize {
         let (end, process) = (self.network.ends.len(), &mut self.processes[pid]);
         process.links.insert(link, end);
@@ -207,8 +256,16 @@ impl World {
                 owner: Some((pid, link)),
                 is_accepted: true,
                 incoming: VecDeque::new(),
+                unread: Vec::new(),
             },
-            End { host, right: Right::Member, owner: None, is_accepted: false, incoming: VecDeque::new() },
+            End {
+                host,
+                right: Right::Member,
+                owner: None,
+                is_accepted: false,
+                incoming: VecDeque::new(),
+                unread: Vec::new(),
+            },
         ]);
         self.agenda.after(DIAL_PATIENCE, Event::DialTimeout(end));
         end
@@ -270,6 +327,7 @@ impl World {
 
     /// Tells an end's owner that the connection is lost.
     pub(super) fn hang_up(&mut self, end: usize) {
+        self.network.ends[end].unread.clear();
         if let Some((pid, link)) = self.network.ends[end].owner.take() {
             self.processes[pid].links.remove(&link);
             self.post(pid, Input::Lost(link));
@@ -279,6 +337,7 @@ impl World {
     pub fn close(&mut self, pid: Pid, link: Link) {
         if let Some(end) = self.processes[pid].links.remove(&link) {
             self.network.ends[end].owner = None;
+            self.network.ends[end].unread.clear();
             self.transmit(end ^ 1, Packet::HangUp);
         }
     }

@@ -4,6 +4,7 @@ mod control;
 mod drawn;
 mod forgotten;
 mod peers;
+mod rogues;
 mod scripted;
 mod sizes;
 

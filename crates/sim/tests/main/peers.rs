@@ -78,6 +78,9 @@ fn under_every_layout_a_node_asks_only_its_neighbours() {
     for layout in Layout::ALL {
         let (style, proposal) =
             best_where(&graph, &Machines::alike(NODES), &[layout], |_| true).expect("it fits");
+        let bytes = postcard::to_stdvec(proposal.plan()).expect("it encodes").len();
+        println!("{style:?}: {bytes} bytes");
+        assert!(bytes <= retune_protocol::limits::MAX_PLAN_BYTES, "the view has no room for this plan");
         let apart = links(&proposal.compiled, &placements)
             .into_iter()
             .map(|(from, to)| places[&from].abs_diff(places[&to]));

@@ -1,0 +1,261 @@
+//! A client that has credentials and means harm. It follows the view as any client does, and sends what it likes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+use retune_graph::{Graph, Name, Region, Slice};
+use retune_protocol::block::{Item, Key, Label};
+use retune_protocol::frames::{frame_tokens, input_width};
+use retune_protocol::limits::{MAX_NAME_BYTES, MAX_TEXT_BYTES, max_standing_requests};
+use retune_protocol::report::{ClientReport, SourceReport};
+use retune_protocol::request::{Origin, Request};
+use retune_protocol::view::{RunId, TableEntry, View};
+use retune_protocol::{Link, Message, Net, Operator, Right, StateMachine, Time, Via, Want};
+
+use super::{Input, Shell, Turn, build};
+use crate::chance::ms;
+use crate::scenario::{Recipient, ScriptStep};
+use crate::world::{Host, World};
+
+/// An abuse is repeated so many times, with a pause in between.
+const ROUNDS: usize = 4;
+const PAUSE: Duration = ms(400);
+/// More than etcd takes in one commit.
+const HUGE: usize = 2 << 20;
+/// A request that waits for this version of the view waits for ever.
+pub const NEVER: u64 = u64::MAX;
+
+/// What a rogue does. It is exempt from the network's limits, so the state machines must defend themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Abuse {
+    /// Puts megabytes into a field that would be kept in the view.
+    HugeField(Right),
+    /// Makes as many records in the view as it can, each as large as is allowed.
+    Crowding,
+    /// Sends a node more requests than it may keep, or very large ones, that can never be answered.
+    ParkedRequests,
+    /// Asks for stored input over and over, and reads none of it.
+    UnreadAnswers,
+    /// Claims to be a source that is far ahead: in the stream, and in its incarnation.
+    FalseClaims,
+    /// Sends the scenario's script.
+    Script(Right),
+}
+
+impl Abuse {
+    pub fn right(self) -> Right {
+        match self {
+            Abuse::HugeField(right) | Abuse::Script(right) => right,
+            Abuse::Crowding => Right::Read,
+            Abuse::ParkedRequests | Abuse::UnreadAnswers => Right::Watch,
+            Abuse::FalseClaims => Right::Feed,
+        }
+    }
+}
+
+pub struct RogueShell {
+    follower: Operator,
+    abuse: Abuse,
+    script: VecDeque<ScriptStep>,
+    round: usize,
+    next: Time,
+}
+
+/// What one round of an abuse is aimed at.
+struct Aim<'a> {
+    view: &'a View,
+    graph: &'a Graph,
+    run: RunId,
+    node: Link,
+    round: usize,
+    /// Identifies this round's requests.
+    client: u64,
+}
+
+impl RogueShell {
+    pub fn new(world: &mut World, abuse: Abuse) -> RogueShell {
+        let (follower, script) = (Operator::new(build, world.chance.number()), world.scenario.script.clone());
+        RogueShell { follower, abuse, script: script.into(), round: 0, next: Time::ZERO }
+    }
+
+    fn send(&self, turn: &mut Turn, link: Link, mut message: Message) {
+        if self.abuse.right().allows(message.right()) {
+            let body = make_body(&mut message);
+            turn.world.tally.rogue_messages += 1;
+            turn.perform(Net::Send { link, message, body }, &self.follower);
+        }
+    }
+
+    fn play(&mut self, turn: &mut Turn) {
+        let nodes = turn.world.disks.len();
+        while turn.now >= self.next
+            && let Some(ScriptStep { to, pause_ms, mut message }) = self.script.pop_front()
+        {
+            self.next = turn.now + ms(pause_ms.into());
+            let node = |index: u8| NodeId(u32::from(index) % nodes as u32);
+            match to {
+                Recipient::Controller => self.send(turn, Link::Controller, message),
+                Recipient::Node(to) => self.send(turn, Link::Node(node(to)), message),
+                Recipient::Dialler { node: to, peer } if self.abuse.right() == Right::Member => {
+                    let host = Host::Node(usize::from(to) % nodes);
+                    let (pid, body) = (turn.world.network.listeners[&host], make_body(&mut message));
+                    turn.world.post(pid, Input::Message(Link::Node(node(peer)), message, body));
+                }
+                Recipient::Dialler { .. } => {}
+            }
+        }
+    }
+
+    fn strike(&mut self, turn: &mut Turn) {
+        let (outlook, world) = (self.follower.outlook(), &mut *turn.world);
+        let Some(run) = &outlook.run else { return };
+        let node = Link::Node(NodeId(world.chance.within(0..outlook.view.roster.0.len() as u32)));
+        let (round, client) = (self.round, world.chance.number());
+        let aim = Aim { view: &outlook.view, graph: &run.graph, run: run.id, node, round, client };
+        let messages = match self.abuse {
+            Abuse::HugeField(_) => aim.huge_fields(),
+            Abuse::Crowding => aim.crowding(),
+            Abuse::ParkedRequests => aim.parked_requests(world.scenario.memory_bytes),
+            Abuse::UnreadAnswers => aim.requests_for_input(),
+            Abuse::FalseClaims => aim.false_claims(),
+            Abuse::Script(_) => Vec::new(),
+        };
+        messages.into_iter().for_each(|(link, message)| self.send(turn, link, message));
+    }
+}
+
+impl Aim<'_> {
+    fn requests(&self, requests: impl IntoIterator<Item = Request>) -> Vec<(Link, Message)> {
+        let origin = Origin { client: self.client, version: self.view.version(), run: Some(self.run) };
+        let messages = ((self.round as u64 + 1) << 32..).zip(requests).map(|(id, it)| Message::Request {
+            id,
+            origin,
+            request: it.into(),
+        });
+        messages.map(|message| (Link::Controller, message)).collect()
+    }
+
+    fn subscription(&self, name: String, slice: Slice) -> Request {
+        Request::Subscribe { run: self.run, name, output: 0, slice, from: None }
+    }
+
+    /// One for every right. Those that the rogue has no right to are never sent.
+    fn huge_fields(&self) -> Vec<(Link, Message)> {
+        let (run, huge) = (self.run, || "x".repeat(HUGE));
+        let subscriptions = [
+            self.subscription(huge(), Slice::default()),
+            self.subscription("rogue".into(), Slice([(huge(), 0..1)].into())),
+        ];
+        let mark = self.view.sources.first().map(|entry| {
+            let incarnation = entry.incarnation;
+            Request::Mark { run, source: 0, incarnation, acknowledged: 0, note: huge(), end: false }
+        });
+        let table = self.view.tables.first().map(|entry| {
+            let entry = TableEntry { update: self.client, origin: huge(), ..entry.clone() };
+            Request::StageTable { run, entry }
+        });
+        self.requests(subscriptions.into_iter().chain(mark).chain(table))
+    }
+
+    fn crowding(&self) -> Vec<(Link, Message)> {
+        let name = |index: usize| format!("{:MAX_NAME_BYTES$}", format!("{} {index}", self.round));
+        self.requests((0..100).map(|index| self.subscription(name(index), Slice::default())))
+    }
+
+    fn want(&self, id: usize, routing: u64, name: Name, frame: u64) -> (Link, Message) {
+        let (id, via) = ((self.round as u64) << 32 | id as u64, Via::Block(Key::Input { frame, source: 0 }));
+        (self.node, Message::Want(Want { id, run: self.run, routing, name, via, ahead: Default::default() }))
+    }
+
+    fn parked_requests(&self, memory_bytes: u64) -> Vec<(Link, Message)> {
+        let (count, axes) = match self.round {
+            1 => (2 * max_standing_requests(memory_bytes).min(4096), 1),
+            _ => (8, 32 * MAX_TEXT_BYTES),
+        };
+        let name = Name {
+            stream: self.graph.inputs[0].stream,
+            tokens: 0..1,
+            region: Region(vec![0..1; axes].into()),
+        };
+        (0..count).map(|id| self.want(id, NEVER, name.clone(), 0)).collect()
+    }
+
+    /// For the first source's blocks around the newest.
+    fn requests_for_input(&self) -> Vec<(Link, Message)> {
+        let Some(entry) = self.view.sources.first() else { return Vec::new() };
+        let stream = self.graph.inputs[entry.input].stream;
+        let mut region = self.graph[stream].shape.whole();
+        region.0.iter_mut().take(1).for_each(|range| *range = entry.range.clone());
+        let wants = (0..2000).map(|id| {
+            let frame = self.view.marks.ingested.0 / self.graph.frame + id as u64 % 16;
+            let name =
+                Name { stream, tokens: frame_tokens(self.graph, entry.input, frame), region: region.clone() };
+            self.want(id, 0, name, frame)
+        });
+        wants.collect()
+    }
+
+    fn false_claims(&self) -> Vec<(Link, Message)> {
+        let (run, Some(entry)) = (self.run, self.view.sources.first()) else { return Vec::new() };
+        let token_bytes = self.graph[self.graph.inputs[entry.input].stream].shape.bytes();
+        let len = token_bytes / input_width(self.graph, entry.input) * entry.range.len();
+        let put = |frame, incarnation| {
+            let label = Label::new(run, Key::Input { frame, source: 0 }, incarnation, &vec![0; len]);
+            (self.node, Message::Put(Item { label, settled: 0 }))
+        };
+        let (incarnation, next_frame) = (entry.incarnation, 1 << 43);
+        let report =
+            SourceReport { run, source: 0, incarnation, acknowledged: 0, next_frame, puts: Vec::new() };
+        let mut messages = vec![
+            (
+                Link::Controller,
+                Message::Watch { have: self.view.head(), report: ClientReport::Source(report) },
+            ),
+            put(next_frame, incarnation),
+            put(self.view.marks.ingested.0 / self.graph.frame + 8, u32::MAX),
+        ];
+        let survey = Message::Survey { run, source: 0, incarnation: u32::MAX, from_frame: 0 };
+        messages.extend(self.view.roster.alive().map(|node| (Link::Node(node), survey.clone())));
+        messages
+    }
+}
+
+/// Gives a message that needs a body one that is all zeros, and the checksums to match.
+pub fn make_body(message: &mut Message) -> Bytes {
+    let (Message::Put(Item { label, .. })
+    | Message::Fetched(Item { label, .. })
+    | Message::Forward { label, .. }) = message
+    else {
+        return Bytes::new();
+    };
+    let body = vec![0; label.len.min(1 << 16)];
+    *label = Label { len: label.len, ..Label::new(label.run, label.key, label.incarnation, &body) };
+    body.into()
+}
+
+impl Shell for RogueShell {
+    fn take(&mut self, turn: &mut Turn, input: Input) {
+        turn.world.tally.rogue_links_closed += u64::from(matches!(input, Input::Lost(Link::Node(_))));
+        turn.hear(&mut self.follower, input);
+    }
+
+    fn act(&mut self, turn: &mut Turn) -> Option<Time> {
+        turn.tick(&mut self.follower);
+        turn.drain(&mut self.follower);
+        if let Abuse::Script(_) = self.abuse {
+            if self.follower.outlook().run.is_some() {
+                self.play(turn);
+            }
+        } else if turn.now >= self.next && self.follower.outlook().view.version() > 0 {
+            if self.round == ROUNDS {
+                return None;
+            }
+            self.strike(turn);
+            (self.round, self.next) = (self.round + 1, turn.now + PAUSE);
+        }
+        let is_due_later = self.next > turn.now;
+        Some(self.follower.next_tick().min(if is_due_later { self.next } else { Time::MAX }))
+    }
+}
