@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use retune_graph::{Front, Graph, Name, Position, Slice, StreamId, Writer};
+use retune_graph::{Front, Graph, Name, Position, Slice, StageId, StreamId, Writer, overlap};
 use serde::{Deserialize, Serialize};
 
 use crate::Compiled;
@@ -107,6 +107,34 @@ impl Compiled {
         })
     }
 
+    /// What a task does within some of its positions, so that cores can share it. `None` if it is sequential.
+    /// Portions that cover the task's positions make each of its tokens once, and need no more than it does.
+    pub fn portion(&self, task: &Task, positions: Range<Position>) -> Option<Task> {
+        if self.is_sequential(task.id.piece) {
+            return None;
+        }
+        let graph = &*self.graph;
+        let [from, to] = [positions.start, positions.end].map(|at| graph.front(at, &graph.open_ends()));
+        let makes = task.makes.iter().filter_map(|all| {
+            let tokens = graph.written(&from, all.stream)..graph.written(&to, all.stream);
+            Some((all.stream, overlap(&tokens, &all.tokens)?))
+        });
+        let Work { firings, needs, makes } = self.work_for(task.id.piece, makes.collect(), &from, &to);
+        let name = |(stream, tokens): (StreamId, _)| Name {
+            stream,
+            tokens,
+            region: graph[stream].shape.region(&task.slice),
+        };
+        let (needs, makes) = (needs.into_iter().map(name).collect(), makes.into_iter().map(name).collect());
+        Some(Task { positions, firings, needs, makes, ..task.clone() })
+    }
+
+    /// Those of one of the task's stages.
+    pub fn firings(&self, task: &Task, stage: StageId) -> Range<u64> {
+        let index = self.plan.pieces[task.id.piece].stages.binary_search(&stage);
+        task.firings[index.expect("a stage of the task's piece")].clone()
+    }
+
     /// The frame that most of a task's input lies in, whatever the bounds. Of two equals, the earlier.
     pub fn home_frame(&self, id: TaskId) -> u64 {
         let graph = &*self.graph;
@@ -142,19 +170,23 @@ impl Compiled {
         )
     }
 
-    /// Works back from what the unit must make. `kept` is the first token of each stream that is still wanted.
+    /// `kept` is the first token of each stream that is still wanted.
     fn work(&self, piece: usize, from: &Front, to: &Front, kept: Option<&[u64]>) -> Work {
+        let graph = &*self.graph;
+        let makes = self.exports(piece).iter().map(|&stream| {
+            let start = graph.written(from, stream).max(kept.map_or(0, |kept| kept[stream.0]));
+            (stream, start..graph.written(to, stream))
+        });
+        self.work_for(piece, makes.filter(|(_, tokens)| !tokens.is_empty()).collect(), from, to)
+    }
+
+    /// Works back from what the unit must make.
+    fn work_for(&self, piece: usize, makes: Vec<(StreamId, Range<u64>)>, from: &Front, to: &Front) -> Work {
         let graph = &*self.graph;
         let stages = &self.plan.pieces[piece].stages;
         let mut wanted = vec![0..0; graph.streams.len()];
-        let mut makes = Vec::new();
-        for &stream in self.exports(piece) {
-            let start = graph.written(from, stream).max(kept.map_or(0, |kept| kept[stream.0]));
-            let tokens = start..graph.written(to, stream);
-            if !tokens.is_empty() {
-                wanted[stream.0] = tokens.clone();
-                makes.push((stream, tokens));
-            }
+        for (stream, tokens) in &makes {
+            wanted[stream.0] = tokens.clone();
         }
         let mut firings = vec![0..0; stages.len()];
         for (&id, firings) in stages.iter().zip(&mut firings).rev() {

@@ -4,6 +4,7 @@ mod inlet;
 mod local;
 mod plain;
 mod schedule;
+mod sharing;
 mod step;
 mod tape;
 mod versions;
@@ -11,5 +12,6 @@ mod workshop;
 
 pub use local::{Local, LocalError, Stretch};
 pub use schedule::Scratch;
+pub use sharing::width;
 pub use versions::Tables;
 pub use workshop::{Stopped, Workshop};

@@ -1,11 +1,9 @@
 //! The static schedule: each segment in turn does a tile's worth of firings, so that what passes between segments
 //! stays in cache.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use retune_buffer::Buffer;
 use retune_compiler::Task;
-use retune_graph::{Graph, Name, Part, Write, Writer};
+use retune_graph::{Graph, Name, Part, Worker, Write, Writer};
 
 use crate::Stopped;
 use crate::step::{Bench, Step};
@@ -26,17 +24,8 @@ pub(crate) fn run(
     given: &[Part],
     steps: &mut [Step],
     scratch: &mut Scratch,
-    abandoned: &(dyn Fn() -> bool + Sync),
+    worker: &dyn Worker,
 ) -> Result<Vec<Part>, Stopped> {
-    // A kernel that gave up has left rubbish, so the answer must not change back.
-    let gave_up = AtomicBool::new(false);
-    let abandoned = &|| {
-        if abandoned() {
-            gave_up.store(true, Ordering::Relaxed);
-        }
-        gave_up.load(Ordering::Relaxed)
-    };
-
     let mut tapes: Vec<Option<Tape>> = graph.streams.iter().map(|_| None).collect();
     for step in steps.iter() {
         for write in &graph[step.segment.last()].writes {
@@ -66,9 +55,9 @@ pub(crate) fn run(
                         first_read().unwrap_or(u64::MAX)
                     });
                 }
-                let bench = Bench { tapes: &mut tapes, scratch: &mut scratch.kernel, abandoned };
+                let bench = Bench { tapes: &mut tapes, scratch: &mut scratch.kernel, worker };
                 let result = steps[index].run(graph, batch, bench);
-                if abandoned() {
+                if worker.is_abandoned() {
                     return Err(Stopped::Abandoned);
                 }
                 result.map_err(Stopped::Fault)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use retune_buffer::Buffer;
 use retune_compiler::{Segment, Task};
-use retune_graph::{Batch, Fault, Graph, Kernel, Part, Read, StreamId, Window, Write, gather};
+use retune_graph::{Batch, Fault, Graph, Kernel, Part, Read, StreamId, Window, Worker, Write, gather};
 
 use crate::inlet::Inlet;
 use crate::plain::{Plain, Ports};
@@ -28,7 +28,7 @@ pub(crate) struct Bench<'a> {
     /// For each stream.
     pub tapes: &'a mut [Option<Tape>],
     pub scratch: &'a mut Option<Buffer>,
-    pub abandoned: &'a (dyn Fn() -> bool + Sync),
+    pub worker: &'a dyn Worker,
 }
 
 /// Every port's share of the scratch buffer starts on a multiple of this.
@@ -102,7 +102,7 @@ impl Step {
         firings: Range<u64>,
         bench: Bench<'_>,
     ) -> Result<(), Fault> {
-        let Bench { tapes, scratch, abandoned } = bench;
+        let Bench { tapes, scratch, worker } = bench;
         let count = firings.end - firings.start;
         let ports = self.inlets.iter().zip(&graph[self.segment.first()].reads);
         let seen: Ports<_> =
@@ -119,7 +119,7 @@ impl Step {
                 [only] => &mut [&mut **only],
                 many => &mut many.iter_mut().map(|bytes| &mut **bytes).collect::<Vec<_>>(),
             };
-            kernel.run(Batch { firings, reads, writes, state, scratch, abandoned })
+            kernel.run(Batch { firings, reads, writes, state, scratch, worker })
         })
     }
 
@@ -130,7 +130,7 @@ impl Step {
         firings: Range<u64>,
         bench: Bench<'_>,
     ) -> Result<(), Fault> {
-        let Bench { tapes, scratch, abandoned } = bench;
+        let Bench { tapes, scratch, worker } = bench;
         let stage = &graph[self.segment.first()];
         let ports = || self.inlets.iter().zip(&stage.reads);
         let copy_bytes = |(inlet, read): (&Inlet, &Read)| match inlet.in_place(read, tapes) {
@@ -149,7 +149,7 @@ impl Step {
             let reads = ports()
                 .zip(copies)
                 .filter_map(|((inlet, read), copy)| copy.or_else(|| inlet.in_place(read, tapes)));
-            plain.run(graph, firings, &reads.collect::<Ports<_>>(), writes, state, abandoned)
+            plain.run(graph, firings, &reads.collect::<Ports<_>>(), writes, state, &|| worker.is_abandoned())
         })
     }
 }

@@ -2,17 +2,19 @@
 
 use std::any::Any;
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::{Compiled, Segment, Task, segments};
-use retune_graph::{Fault, Graph, Kernel, Name, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId};
+use retune_graph::{
+    Fault, Graph, Kernel, Name, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId, Worker,
+};
 
 use crate::plain::Plain;
 use crate::schedule::{self, Scratch};
+use crate::sharing;
 use crate::step::Step;
 use crate::versions::{Hash, Tables, Versions};
 
@@ -98,14 +100,25 @@ impl Workshop {
         given: &[Part],
         tables: &dyn Tables,
         scratch: &mut Scratch,
-        abandoned: &(dyn Fn() -> bool + Sync),
+        worker: &dyn Worker,
+    ) -> Result<Vec<Part>, Stopped> {
+        sharing::run(plan, task, scratch, worker, |task, scratch, worker| {
+            self.run_whole(plan, task, given, tables, scratch, worker)
+        })
+    }
+
+    fn run_whole(
+        &self,
+        plan: &Compiled,
+        task: &Task,
+        given: &[Part],
+        tables: &dyn Tables,
+        scratch: &mut Scratch,
+        worker: &dyn Worker,
     ) -> Result<Vec<Part>, Stopped> {
         let (graph, piece) = (&*plan.graph, &plan.plan.pieces[task.id.piece]);
         let versions = Versions::new(graph, &piece.stages, tables);
-        let firings = |segment: &Segment| -> Range<u64> {
-            task.firings[piece.stages.binary_search(&segment.last()).expect("a segment lies in its piece")]
-                .clone()
-        };
+        let firings = |segment: &Segment| plan.firings(task, segment.last());
 
         // A kernel has one version of each table, so a chain is broken where a firing would need two.
         let mut breaks = Vec::new();
@@ -118,7 +131,7 @@ impl Workshop {
 
         let mut steps = Vec::with_capacity(chosen.len());
         for segment in chosen {
-            if abandoned() {
+            if worker.is_abandoned() {
                 return Err(Stopped::Abandoned);
             }
             let firings = firings(&segment);
@@ -127,11 +140,15 @@ impl Workshop {
                 let key = Key::new(graph, &segment, &task.slice, versions.hashes(&segment, stretch.start));
                 // The shorter chains serve only this task, and are not worth their memory afterwards.
                 let slot = if usual.contains(&segment.stages) { self.slot(&key) } else { Slot::default() };
-                tools.push((stretch.end, self.tool(&slot, graph, &segment, &key, tables)?));
+                let mut tool = slot.try_lock().ok().and_then(|tool| tool.clone()).map(Ok);
+                if tool.is_none() {
+                    worker.stand_aside(&mut || tool = Some(self.tool(&slot, graph, &segment, &key, tables)));
+                }
+                tools.push((stretch.end, tool.expect("it was ready, or has been built")?));
             }
             steps.push(Step::new(graph, segment, firings, tools, task, given));
         }
-        schedule::run(graph, piece.tile, task, given, &mut steps, scratch, abandoned)
+        schedule::run(graph, piece.tile, task, given, &mut steps, scratch, worker)
     }
 
     fn tool(

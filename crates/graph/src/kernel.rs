@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Fault, Graph, Name, Part, Slice, StageId};
+use crate::{Fault, Graph, Name, Part, Slice, StageId, Worker};
 
 /// Stages in a row within one piece. Each but the last has one write, which only the next stage reads,
 /// with no delay, as its only read. So nothing outside sees the streams between them.
@@ -31,6 +31,11 @@ pub trait Recipe: Send + Sync {
     fn best_batch(&self) -> u64;
 
     fn scratch_bytes(&self, firings: u64) -> usize;
+
+    /// How many times sooner a batch ends because the kernel shares it among cores. See [`Worker::cores_for`].
+    fn speedup(&self, _firings: u64, _cores_for: &dyn Fn(f64) -> usize) -> f64 {
+        1.0
+    }
 
     /// The memory that the kernel keeps, mostly its own arrangement of the tables.
     fn resident_bytes(&self) -> usize;
@@ -81,6 +86,6 @@ pub struct Batch<'a> {
     pub state: &'a mut [u8],
     /// Aligned to 64 bytes, and holding rubbish.
     pub scratch: &'a mut [u8],
-    /// Polled every few milliseconds. Once it is true it stays so: the results are unwanted, and the kernel may return.
-    pub abandoned: &'a (dyn Fn() -> bool + Sync),
+    /// The kernel polls it every few milliseconds, and may share tiles through it.
+    pub worker: &'a dyn Worker,
 }

@@ -15,6 +15,7 @@ mod program;
 mod shape;
 mod site;
 mod timeline;
+mod worker;
 
 pub use builder::*;
 pub use definition::*;
@@ -30,3 +31,4 @@ pub use program::*;
 pub use shape::*;
 pub use site::*;
 pub use timeline::*;
+pub use worker::*;

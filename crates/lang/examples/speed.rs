@@ -101,7 +101,7 @@ fn time_kernel(graph: &Graph, stages: &[StageId], from: &Part, tables: &[Bytes])
     let mut pass = |made: &mut [u8]| {
         let (state, scratch) = (&mut state, &mut scratch);
         let batch =
-            Batch { firings: 0..firings, reads, writes: &mut [made], state, scratch, abandoned: &|| false };
+            Batch { firings: 0..firings, reads, writes: &mut [made], state, scratch, worker: &|| false };
         kernel.run(batch).expect("no fault");
     };
     pass(&mut made);

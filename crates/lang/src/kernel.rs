@@ -177,7 +177,8 @@ struct Compiled {
 impl Kernel for Compiled {
     fn run(&self, batch: Batch<'_>) -> Result<(), Fault> {
         let Fused { shapes, rates, chunk, .. } = &self.fused;
-        let Batch { firings, reads, writes, state, mut scratch, abandoned } = batch;
+        let Batch { firings, reads, writes, state, mut scratch, worker } = batch;
+        let abandoned = &|| worker.is_abandoned();
         let areas = self.fused.areas(firings.end - firings.start).into_iter();
         let mut areas: Vec<_> =
             areas.map(|bytes| scratch.split_off_mut(..bytes).expect("enough scratch")).collect();

@@ -3,15 +3,17 @@
 //! ```text
 //!                        ┌─► writer     groups of blocks, one sync each
 //! sockets ◄─► the shell ─┼─► reader     blocks that are no longer in memory
-//!                 ▲      ├─► workers    one task each, at a lower priority
-//!                 │      └─► preparer   the kernels of coming plans, likewise
+//!                 ▲      ├─► workers    the most urgent task, on all cores, at a lower priority
+//!                 │      └─► preparer   the kernels of coming plans, at a lower one still
 //!                 └── events ──┘
 //! ```
 //!
 //! The shell's thread never waits for anything but its next event. The queues between threads have no bound
 //! of their own, because all that is in them is charged to the state machine's memory budget.
 
+mod cores;
 mod meters;
+mod pool;
 mod reader;
 mod settings;
 mod shell;
@@ -21,6 +23,7 @@ mod workers;
 mod writer;
 
 use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard};
 
 use retune_protocol::node::Event;
 
@@ -44,4 +47,17 @@ pub enum Error {
 
 fn spawn(name: &str, body: impl FnOnce() + Send + 'static) {
     std::thread::Builder::new().name(name.into()).spawn(body).expect("the system allows one more thread");
+}
+
+/// A thread that gives way to those that answer peers.
+fn spawn_yielding(name: &str, niceness: i32, body: impl FnOnce() + Send + 'static) {
+    spawn(name, move || {
+        // On Linux this affects the calling thread alone, and those that it starts.
+        let _ = rustix::process::nice(niceness);
+        body();
+    });
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
 }

@@ -165,6 +165,7 @@ impl Shell {
             return;
         }
         self.metered = Some(now);
+        self.workers.free_idle_scratch();
         let traffic = self.links.total();
         self.node.meter(Meters {
             processor: meters::process_time(),

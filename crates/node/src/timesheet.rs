@@ -3,14 +3,15 @@
 //! interrupted, and the system holds the node up between tasks instead.
 
 use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use retune_protocol::report::WorkerTime;
 
+use crate::lock;
 use crate::meters::{process_time, thread_time};
 
-const BOOK_EVERY: Duration = Duration::from_millis(20);
+const BOOK_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Timesheet {
     cores: u32,
@@ -19,16 +20,47 @@ pub struct Timesheet {
     returning: Mutex<VecDeque<Reading>>,
 }
 
+/// The clock, and the processor time of the whole process.
 #[derive(Clone, Copy)]
 pub struct Reading {
     clock: Instant,
-    thread: Duration,
     process: Duration,
+}
+
+/// One thread's hold on a core, from where it was last booked.
+#[derive(Clone, Copy)]
+pub struct Stint {
+    booked: Reading,
+    thread: Duration,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Task,
+    /// It shows how fast the core is, but does not count as work.
+    Probe,
 }
 
 impl Reading {
     pub fn now() -> Reading {
-        Reading { clock: Instant::now(), thread: thread_time(), process: process_time() }
+        Reading { clock: Instant::now(), process: process_time() }
+    }
+}
+
+impl Stint {
+    /// For the calling thread, which has had the right to a core since `granted`.
+    pub fn new(granted: Reading, purpose: Purpose) -> Stint {
+        Stint { booked: granted, thread: thread_time(), purpose }
+    }
+
+    /// After a time without a core.
+    pub fn resumed(self, granted: Reading) -> Stint {
+        Stint { booked: granted, ..self }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.booked.clock.elapsed() >= BOOK_EVERY
     }
 }
 
@@ -37,47 +69,36 @@ impl Timesheet {
         Timesheet { cores: cores as u32, total: Mutex::default(), returning: Mutex::default() }
     }
 
-    /// Returns how long `task` took by the clock, and in this thread's processor time. The task should call
-    /// its argument now and then, from this thread.
-    pub fn time<T>(
-        &self,
-        ordered: Reading,
-        task: impl FnOnce(&(dyn Fn() + Sync)) -> T,
-    ) -> (T, Duration, Duration) {
-        let start = Reading::now();
-        let booked = Mutex::new(Reading { thread: start.thread, ..ordered });
-        let result = task(&|| {
-            let mut booked = lock(&booked);
-            if booked.clock.elapsed() >= BOOK_EVERY {
-                *booked = self.book(*booked);
-            }
-        });
-        let end = self.book(*lock(&booked));
-        lock(&self.returning).push_back(end);
-        (result, end.clock - start.clock, end.thread - start.thread)
+    /// Books the calling thread's stint up to now, and returns what that added.
+    pub fn book(&self, stint: &mut Stint) -> WorkerTime {
+        let (from, to) = (*stint, Stint::new(Reading::now(), stint.purpose));
+        *stint = to;
+        self.add(from.booked, to.booked, to.thread - from.thread, to.purpose)
+    }
+
+    /// Call once for each task, when its result is sent.
+    pub fn returning(&self) {
+        lock(&self.returning).push_back(Reading::now());
     }
 
     /// Call once for each task, when its result is taken.
     pub fn returned(&self) {
-        let end = lock(&self.returning).pop_front().expect("a result comes from a task");
-        self.book(Reading { thread: Duration::MAX, ..end });
+        let sent = lock(&self.returning).pop_front().expect("a result comes from a task");
+        self.add(sent, Reading::now(), Duration::ZERO, Purpose::Task);
     }
 
     pub fn total(&self) -> WorkerTime {
         *lock(&self.total)
     }
 
-    fn book(&self, from: Reading) -> Reading {
-        let to = Reading::now();
-        let (processor, elapsed) = (to.thread.saturating_sub(from.thread), to.clock - from.clock);
+    fn add(&self, from: Reading, to: Reading, thread: Duration, purpose: Purpose) -> WorkerTime {
+        let elapsed = to.clock - from.clock;
+        let granted = thread.max(to.process.saturating_sub(from.process) / self.cores).min(elapsed);
+        let processor = if purpose == Purpose::Task { thread } else { Duration::ZERO };
         let mut total = lock(&self.total);
         total.elapsed += elapsed;
         total.processor += processor;
-        total.granted += processor.max(to.process.saturating_sub(from.process) / self.cores).min(elapsed);
-        to
+        total.granted += granted;
+        WorkerTime { elapsed, processor, granted }
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
 }

@@ -1,34 +1,39 @@
-//! The threads that compute: one for each core, one for tasks that overtake, and one that builds kernels ahead of need.
+//! Turns assignments into work for the [`Pool`], and builds kernels ahead of need on a thread of its own.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Sender;
 use retune_compiler::Compiled;
 use retune_exec::{Scratch, Stopped, Workshop};
-use retune_graph::Slice;
+use retune_graph::{Part, Position, Slice, Worker, share_tiles};
 use retune_protocol::Parcel;
 use retune_protocol::node::{Assignment, Event, Outcome, TableIndex};
 use retune_protocol::report::WorkerTime;
 use retune_protocol::view::RunId;
 use retune_store::Reader;
 
+use crate::pool::{Pool, Spent};
 use crate::tables::StoredTables;
-use crate::timesheet::{Reading, Timesheet};
-use crate::{Events, spawn};
+use crate::{Events, lock, spawn_yielding};
 
-/// On a shared core this leaves the network and the disk three quarters of the time, if they want it.
-const WORKER_NICENESS: i32 = 5;
-const OVERTAKER_NICENESS: i32 = 1;
-/// Building the next plan's kernels must not slow the present one.
+/// Building the next plan's kernels must not slow the present one. Beside a worker it still gets a sixth of a core.
 const PREPARER_NICENESS: i32 = 12;
-/// An idle worker gives up its scratch memory after this long.
-const IDLE: Duration = Duration::from_secs(2);
+/// Scratch memory that no task has used for this long is given up.
+const SCRATCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Unpacking takes roughly this many seconds a byte.
+const UNPACKING_SECONDS: f64 = 0.25e-9;
 
 type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
-type Order = (Arc<Workshop>, Assignment, Arc<AtomicBool>, Reading);
+
+/// Tasks are served in this order, the least first.
+type Priority = Position;
+
+fn priority(work: &Assignment) -> Priority {
+    work.task.positions.start
+}
 
 enum Preparation {
     Memory(usize),
@@ -36,53 +41,61 @@ enum Preparation {
 }
 
 pub struct Workers {
-    orders: Sender<Order>,
-    overtaking: Sender<Order>,
+    pool: Pool<Priority>,
     preparations: Sender<Preparation>,
+    store: Reader,
+    events: Events,
     run: Option<RunId>,
     workshop: Arc<Workshop>,
     /// By ticket, for each task that has not been answered.
     abandoned: HashMap<u64, Arc<AtomicBool>>,
-    timesheet: Arc<Timesheet>,
+    spare_scratch: Arc<SpareScratch>,
 }
+
+/// The scratch memory of finished tasks, with when each was last used.
+#[derive(Default)]
+struct SpareScratch(Mutex<Vec<(Scratch, Instant)>>);
 
 impl Workers {
     pub fn start(cores: usize, store: &Reader, events: &Events) -> Workers {
-        let (orders, queue) = crossbeam_channel::unbounded();
-        let timesheet = Arc::new(Timesheet::new(cores));
-        let (overtaking, overtakers) = crossbeam_channel::unbounded();
-        let workers = (0..cores).map(|index| (format!("worker{index}"), WORKER_NICENESS, &queue));
-        for (name, niceness, queue) in workers.chain([("overtaker".into(), OVERTAKER_NICENESS, &overtakers)])
-        {
-            let (queue, store, events, timesheet) =
-                (queue.clone(), store.clone(), events.clone(), timesheet.clone());
-            spawn_yielding(&name, niceness, move || work(&queue, &store, &events, &timesheet));
-        }
         let (preparations, queue) = crossbeam_channel::unbounded();
-        let (store, events) = (store.clone(), events.clone());
+        let (reader, answers) = (store.clone(), events.clone());
         spawn_yielding("preparer", PREPARER_NICENESS, move || {
             for preparation in queue {
                 match preparation {
                     Preparation::Memory(bytes) => retune_buffer::reserve(bytes),
                     Preparation::Kernels(workshop, shards, index) => {
-                        let _ = events.send(prepare(&workshop, &shards, &StoredTables::new(&index, &store)));
+                        let _ =
+                            answers.send(prepare(&workshop, &shards, &StoredTables::new(&index, &reader)));
                     }
                 }
             }
         });
         Workers {
-            orders,
-            overtaking,
+            pool: Pool::new(cores),
             preparations,
+            store: store.clone(),
+            events: events.clone(),
             run: None,
             workshop: Arc::default(),
             abandoned: HashMap::new(),
-            timesheet,
+            spare_scratch: Arc::default(),
         }
     }
 
     pub fn time(&self) -> WorkerTime {
-        self.timesheet.total()
+        self.pool.time()
+    }
+
+    /// If no task is running, spins a core for a moment, so that [`Workers::time`] shows the node's present speed.
+    #[allow(dead_code)] // The protocol does not ask for it yet.
+    pub fn probe(&mut self) {
+        self.pool.probe();
+    }
+
+    /// Call it now and then.
+    pub fn free_idle_scratch(&self) {
+        lock(&self.spare_scratch.0).retain(|(_, used)| used.elapsed() < SCRATCH_TIMEOUT);
     }
 
     pub fn reserve(&self, bytes: usize) {
@@ -98,9 +111,22 @@ impl Workers {
 
     pub fn run(&mut self, work: Assignment) {
         let (workshop, abandoned) = (self.workshop(Some(work.run)), Arc::<AtomicBool>::default());
-        self.abandoned.insert(work.ticket, abandoned.clone());
-        let queue = if work.overtakes { &self.overtaking } else { &self.orders };
-        queue.send((workshop, work, abandoned, Reading::now())).expect("the workers outlive the shell");
+        let (store, events, spares) = (self.store.clone(), self.events.clone(), self.spare_scratch.clone());
+        let width = match self.pool.cores_for(f64::INFINITY) {
+            1 => 1,
+            _ => retune_exec::width(&work.plan, &work.task, |seconds| self.pool.cores_for(seconds)),
+        };
+        let ticket = work.ticket;
+        self.abandoned.insert(ticket, abandoned.clone());
+        self.pool.run(
+            priority(&work),
+            width,
+            abandoned,
+            move |worker| spares.lend(|scratch| fulfil(work, &workshop, &store, scratch, worker)),
+            move |outcome, Spent { elapsed, processor }| {
+                let _ = events.send(Event::Finished { ticket, outcome, elapsed, processor });
+            },
+        );
     }
 
     pub fn abandon(&self, ticket: u64) {
@@ -109,7 +135,7 @@ impl Workers {
 
     pub fn finished(&mut self, ticket: u64) {
         self.abandoned.remove(&ticket);
-        self.timesheet.returned();
+        self.pool.answered();
     }
 
     /// Kernels are known by their stages' numbers, which mean something else in another run.
@@ -122,47 +148,49 @@ impl Workers {
     }
 }
 
-/// A thread that gives way to those that answer peers.
-fn spawn_yielding(name: &str, niceness: i32, body: impl FnOnce() + Send + 'static) {
-    spawn(name, move || {
-        // On Linux this affects the calling thread alone.
-        let _ = rustix::process::nice(niceness);
-        body();
-    });
-}
-
-fn work(queue: &Receiver<Order>, store: &Reader, events: &Events, timesheet: &Timesheet) {
-    for first in queue {
-        let mut scratch = Scratch::default();
-        for order in [first].into_iter().chain(std::iter::from_fn(|| queue.recv_timeout(IDLE).ok())) {
-            let _ = events.send(fulfil(order, store, &mut scratch, timesheet));
-        }
+impl SpareScratch {
+    /// Lends the one that was used last, so that any others grow old.
+    fn lend<T>(&self, work: impl FnOnce(&mut Scratch) -> T) -> T {
+        let mut scratch = lock(&self.0).pop().map(|(scratch, _)| scratch).unwrap_or_default();
+        let result = work(&mut scratch);
+        lock(&self.0).push((scratch, Instant::now()));
+        result
     }
 }
 
-/// Takes the order by value, so that its inputs are let go before anyone hears that it is done.
+/// Takes the assignment by value, so that its inputs are let go before anyone hears that it is done.
 fn fulfil(
-    (workshop, work, abandoned, ordered): Order,
+    work: Assignment,
+    workshop: &Workshop,
     store: &Reader,
     scratch: &mut Scratch,
-    timesheet: &Timesheet,
-) -> Event {
-    let tables = StoredTables::new(&work.tables, store);
-    let (result, elapsed, processor) = timesheet.time(ordered, |book| {
-        let abandoned = || {
-            book();
-            abandoned.load(Relaxed)
-        };
-        let given: Vec<_> = work.given.iter().inspect(|_| book()).map(Parcel::open).collect();
-        workshop.run(&work.plan, &work.task, &given, &tables, scratch, &abandoned)
-    });
-    let outcome = match result {
+    worker: &dyn Worker,
+) -> Outcome {
+    let (given, tables) = (open(&work.given, worker), StoredTables::new(&work.tables, store));
+    match workshop.run(&work.plan, &work.task, &given, &tables, scratch, worker) {
         Ok(parts) => Outcome::Made(parts),
         Err(Stopped::Abandoned) => Outcome::Abandoned,
         Err(Stopped::NoTable(hash)) => Outcome::Unreadable(hash),
         Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
-    };
-    Event::Finished { ticket: work.ticket, outcome, elapsed, processor }
+    }
+}
+
+fn open(parcels: &[Parcel], worker: &dyn Worker) -> Vec<Part> {
+    let packed: usize = parcels.iter().filter(|it| it.is_packed()).map(|it| 2 * it.name.elements()).sum();
+    let parts = Mutex::new(Vec::new());
+    share_tiles(
+        worker,
+        worker.cores_for(packed as f64 * UNPACKING_SECONDS),
+        parcels.iter(),
+        |worker, parcels| {
+            for parcel in parcels {
+                worker.is_abandoned();
+                let part = parcel.open();
+                lock(&parts).push(part);
+            }
+        },
+    );
+    parts.into_inner().expect("a panic ends the process")
 }
 
 fn prepare(workshop: &Workshop, shards: &Shards, tables: &StoredTables) -> Event {

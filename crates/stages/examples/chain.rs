@@ -110,7 +110,7 @@ impl Job {
                     writes: &mut [&mut output],
                     state: &mut [],
                     scratch: &mut scratch,
-                    abandoned: &|| false,
+                    worker: &|| false,
                 };
                 let start = processor_seconds();
                 kernel.run(batch).unwrap();

@@ -57,7 +57,7 @@ impl Step {
                 writes: &mut [into],
                 state: &mut [],
                 scratch,
-                abandoned: &|| false,
+                worker: &|| false,
             };
             self.kernel.run(batch).unwrap();
         });

@@ -6,12 +6,13 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
+use crate::sharing::ThreeCores;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use retune_compiler::{Bounds, Compiled, NodeId, TaskId};
 use retune_exec::{Scratch, Workshop};
-use retune_graph::{Graph, Name, Part, Position, StreamId, TableVersion, Writer, gather, overlap};
+use retune_graph::{Graph, Name, Part, Position, StreamId, TableVersion, Worker, Writer, gather, overlap};
 
 pub struct Cluster<'a> {
     graph: &'a Graph,
@@ -147,8 +148,9 @@ impl<'a> Cluster<'a> {
                 task.carry_in.iter().flat_map(|name| self.carry(Some(epoch), name, task.positions.start)),
             );
             let given: Vec<Part> = parts.into_iter().flat_map(|part| self.mangle(part)).collect();
+            let worker: &dyn Worker = if self.rng.random() { &ThreeCores } else { &|| false };
             let mut made =
-                self.workshop.run(plan, &task, &given, self.tables, &mut self.scratch, &|| false).unwrap();
+                self.workshop.run(plan, &task, &given, self.tables, &mut self.scratch, worker).unwrap();
             assert!(made.iter().map(|part| &part.name).eq(task.makes.iter().chain(&task.carry_out)));
             let carry = made.split_off(task.makes.len());
             self.results.insert((epoch, id), (made, carry));

@@ -4,3 +4,4 @@ mod fusing;
 mod kernels;
 mod local;
 mod random;
+mod sharing;

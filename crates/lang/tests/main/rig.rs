@@ -116,7 +116,7 @@ impl Rig {
                     writes: &mut [&mut made],
                     state: &mut state,
                     scratch: &mut vec![0x5a; recipe.scratch_bytes(end - start)],
-                    abandoned,
+                    worker: &abandoned,
                 })
                 .map_err(|fault| graph.locate(fault, last))?;
             output.extend(made);

@@ -180,7 +180,9 @@ impl Kernel for BulkKernel {
         let tables: SmallVec<[_; 2]> = tables.collect();
 
         let chunk = ((MAX_CHUNK_SECONDS / self.seconds) as u64).min(count).max(1);
-        for done in (0..count).step_by(chunk as usize).take_while(|&done| done == 0 || !(batch.abandoned)()) {
+        for done in
+            (0..count).step_by(chunk as usize).take_while(|&done| done == 0 || !batch.worker.is_abandoned())
+        {
             let count = chunk.min(count - done);
             let reads = self.reads.iter().zip(&reads).map(|(port, bytes)| Tokens {
                 shape: &port.shape,

@@ -4,13 +4,19 @@ use super::prefetch::Prefetch;
 use super::product::{Wide, height};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
+use super::tiles::{Abandoned, Poll};
 use super::voltages::Voltages;
 use super::weights::{Appraisal, Geometry, Plane, Weights};
-use super::{Abandoned, Poll};
 use crate::chain::Complex;
 
 /// Three arrays with an entry for each spectrum: the beams' real parts, their imaginary parts, and a spare.
 pub type Sums<'a, S> = [&'a mut [Wide<S>]; 3];
+
+/// Where a sink may keep beams until the end of its tile: `[panel][spectrum][channel]`.
+pub type Held<S> = [Complex<Wide<S>>];
+
+/// Enough that a tile's results fill whole cache lines.
+pub const TILE_CHANNELS: usize = 16;
 
 pub trait Multiplier<'a, S: Simd> {
     type Appraisal: Appraisal<S>;
@@ -29,9 +35,12 @@ pub trait Multiplier<'a, S: Simd> {
     fn multiply(&mut self, weights: &Complex<Plane<S>>, sums: Sums<S>, prefetch: &mut Prefetch);
 }
 
+/// Takes the beams of one tile of channels.
 pub trait BeamSink<S: Simd> {
-    /// Takes each spectrum's beams. Channels come in order, and so do the panels of each.
-    fn take(&mut self, simd: S, channel: usize, panel: usize, beams: Complex<&[Wide<S>]>);
+    fn channels(&self) -> usize;
+
+    /// Takes each spectrum's beams. Channels count from the tile's first and come in order, as do the panels of each.
+    fn take(&mut self, simd: S, channel: usize, panel: usize, beams: Complex<&[Wide<S>]>, held: &mut Held<S>);
 }
 
 pub struct Beamformer<'a, S: Simd, M> {
@@ -39,10 +48,12 @@ pub struct Beamformer<'a, S: Simd, M> {
     panels: usize,
     multiplier: M,
     sums: Sums<'a, S>,
+    held: &'a mut Held<S>,
 }
 
 impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
-    pub fn new(simd: S, geometry: Geometry, spectra: usize, scratch: &mut Scratch<'a>) -> Self {
+    pub fn new(simd: S, geometry: Geometry, spectra: usize, holds: bool, scratch: &mut Scratch<'a>) -> Self {
+        let held = scratch.take(if holds { geometry.panels * spectra * TILE_CHANNELS } else { 0 });
         let spectra = spectra.next_multiple_of(height::<S>());
         let multiplier = M::new(simd, geometry, spectra / TILE, scratch);
         Beamformer {
@@ -50,35 +61,44 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
             panels: geometry.panels,
             multiplier,
             sums: [(); 3].map(|()| scratch.take(spectra)),
+            held,
         }
     }
 
-    /// Hands `sink` the beams of the first `spectra` of `voltages`.
+    /// Hands the sink of each numbered tile its beams, for the first `spectra` of `voltages`.
     pub fn run(
         &mut self,
         weights: &Weights<S, M::Appraisal>,
         voltages: &Voltages<S>,
         spectra: usize,
-        sink: &mut impl BeamSink<S>,
+        sinks: impl Iterator<Item = (usize, impl BeamSink<S>)>,
         poll: Poll,
     ) -> Result<(), Abandoned> {
         // Spectra that only fill up the last block are rubbish, and so are their beams, which nobody sees.
         let (tiles, padded) = (spectra.div_ceil(TILE), spectra.next_multiple_of(height::<S>()));
-        let mut prefetch = Prefetch::default();
-        for channel in 0..weights.channels() {
-            poll.check()?;
-            let steps =
-                self.panels * self.multiplier.load(voltages, channel, tiles, weights.appraisal(channel));
-            prefetch.plan(steps, |prefetch| {
-                if channel + 1 < weights.channels() {
-                    voltages.prefetch(tiles, channel + 1, prefetch);
-                    prefetch.all(weights.channel(channel + 1).planes);
+        let (mut prefetch, mut sinks) = (Prefetch::default(), sinks.peekable());
+        while let Some((tile, mut sink)) = sinks.next() {
+            for (index, channel) in (0..sink.channels()).zip(tile * TILE_CHANNELS..) {
+                poll.check()?;
+                let steps =
+                    self.panels * self.multiplier.load(voltages, channel, tiles, weights.appraisal(channel));
+                // Other cores take tiles too, so we claim our next one in time to prefetch its first channel.
+                let next = match index + 1 < sink.channels() {
+                    true => Some(channel + 1),
+                    false => sinks.peek().map(|(tile, _)| tile * TILE_CHANNELS),
+                };
+                prefetch.plan(steps, |prefetch| {
+                    if let Some(next) = next {
+                        voltages.prefetch(tiles, next, prefetch);
+                        prefetch.all(weights.channel(next).planes);
+                    }
+                });
+                for panel in 0..self.panels {
+                    let sums = self.sums.each_mut().map(|sums| &mut sums[..padded]);
+                    self.multiplier.multiply(&weights.channel(channel).panel(panel), sums, &mut prefetch);
+                    let beams = [&self.sums[0][..spectra], &self.sums[1][..spectra]];
+                    sink.take(self.simd, index, panel, beams, self.held);
                 }
-            });
-            for panel in 0..self.panels {
-                let sums = self.sums.each_mut().map(|sums| &mut sums[..padded]);
-                self.multiplier.multiply(&weights.channel(channel).panel(panel), sums, &mut prefetch);
-                sink.take(self.simd, channel, panel, [&self.sums[0][..spectra], &self.sums[1][..spectra]]);
             }
         }
         Ok(())

@@ -9,13 +9,12 @@ use super::prefetch::{Prefetch, draw_near};
 use super::samples::{Group, Samples, place};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
-use super::{Abandoned, Poll};
+use super::tiles::{Band, row_of};
 use crate::chain::Complex;
 use crate::chain::channelize::{Coefficients, reversed};
 
 /// A tile of spectra of a group of antennas. Channel `c` is in row `c / columns` and column `c % columns`.
 pub struct Spectra<'a, S: Simd> {
-    pub group: usize,
     pub tile: usize,
     pub grid: Grid,
     pub points: &'a [Point<S>],
@@ -72,44 +71,38 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         FilterBank { simd, channels, taps, grid, samples, points }
     }
 
-    /// Hands `sink` the `spectra`, of which the first is in tile 0.
+    /// Hands `sink` one group's `spectra`, of which the first is in tile 0.
     pub fn run(
         &mut self,
         filter: &Filter,
         window: &Window,
-        spectra: Range<u64>,
+        group: usize,
+        spectra: &Range<u64>,
         sink: &mut impl SpectraSink<S>,
-        poll: Poll,
-    ) -> Result<(), Abandoned> {
+    ) {
         let (simd, channels, depth) = (self.simd, self.channels, depth(self.taps));
         let tokens = spectra.start * channels as u64..(spectra.end + self.taps as u64 - 1) * channels as u64;
         let start_of = |tile: usize| tokens.start + (tile * TILE * channels) as u64;
-        let tiles = ((spectra.end - spectra.start) as usize).div_ceil(TILE);
-        let (groups, slot_len) = (window.name.region.0[0].len().div_ceil(S::LANES), place(channels));
+        let (tiles, slot_len) = (((spectra.end - spectra.start) as usize).div_ceil(TILE), place(channels));
         let mut prefetch = Prefetch::default();
 
-        for group in 0..groups {
-            poll.check()?;
-            let samples = Group::new(window, group * S::LANES..(group + 1) * S::LANES, &tokens);
-            for newest in 0..tiles + depth - 1 {
-                let slot = &mut self.samples[newest % depth * slot_len..][..slot_len];
-                simd.enter(
-                    #[inline(always)]
-                    || samples.gather::<S>(start_of(newest), channels, slot),
-                );
-                let Some(tile) = newest.checked_sub(depth - 1) else { continue };
-                let next = start_of(newest + 1)..start_of(newest + 2);
-                prefetch.plan(STEPS_PER_CHANNEL * channels, |prefetch| samples.prefetch(next, prefetch));
-                self.tile(filter, group, tile, sink, &mut prefetch);
-            }
+        let samples = Group::new(window, group * S::LANES..(group + 1) * S::LANES, &tokens);
+        for newest in 0..tiles + depth - 1 {
+            let slot = &mut self.samples[newest % depth * slot_len..][..slot_len];
+            simd.enter(
+                #[inline(always)]
+                || samples.gather::<S>(start_of(newest), channels, slot),
+            );
+            let Some(tile) = newest.checked_sub(depth - 1) else { continue };
+            let next = start_of(newest + 1)..start_of(newest + 2);
+            prefetch.plan(STEPS_PER_CHANNEL * channels, |prefetch| samples.prefetch(next, prefetch));
+            self.tile(filter, tile, sink, &mut prefetch);
         }
-        Ok(())
     }
 
     fn tile(
         &mut self,
         filter: &Filter,
-        group: usize,
         tile: usize,
         sink: &mut impl SpectraSink<S>,
         prefetch: &mut Prefetch,
@@ -135,7 +128,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         }
         for column in 0..grid.columns {
             transform(self.points, grid.column(column), prefetch);
-            sink.take(simd, &Spectra { group, tile, grid, points: self.points }, column, prefetch);
+            sink.take(simd, &Spectra { tile, grid, points: self.points }, column, prefetch);
         }
     }
 
@@ -179,13 +172,13 @@ impl<'a, S: Simd> FilterBank<'a, S> {
 
 /// Writes spectra as `channelize`'s own tokens.
 pub struct SpectraWriter<'a> {
-    pub antennas: usize,
-    pub tokens: &'a mut [Complex<f32>],
+    /// A row for each spectrum, with the group's antennas.
+    pub tokens: Band<'a, Complex<f32>>,
 }
 
 impl<S: Simd> SpectraSink<S> for SpectraWriter<'_> {
     fn take(&mut self, _: S, spectra: &Spectra<S>, column: usize, _: &mut Prefetch) {
-        let Spectra { group, tile, grid, points } = *spectra;
+        let Spectra { tile, grid, points } = *spectra;
         // Only whole rows of the grid make long enough stretches of a token.
         if column + 1 < grid.columns {
             return;
@@ -193,9 +186,8 @@ impl<S: Simd> SpectraSink<S> for SpectraWriter<'_> {
         let channels = grid.rows * grid.columns;
         for row in 0..grid.rows {
             let points = &points[grid.index(row, 0)..][..grid.columns];
-            let tokens = self.tokens.chunks_mut(self.antennas * channels).skip(tile * TILE);
-            for (spectrum, token) in (0..TILE).zip(tokens) {
-                for (lane, antenna) in (0..S::LANES).zip(token.chunks_mut(channels).skip(group * S::LANES)) {
+            for (spectrum, token) in (0..TILE).zip(tile * TILE..self.tokens.nrows()) {
+                for (lane, antenna) in row_of(&mut self.tokens, token).chunks_mut(channels).enumerate() {
                     for (value, point) in antenna[row * grid.columns..].iter_mut().zip(points) {
                         let floats: &[f32] = bytemuck::cast_slice(&point[spectrum]);
                         *value = [floats[lane], floats[S::LANES + lane]];

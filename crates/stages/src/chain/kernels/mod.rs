@@ -3,8 +3,8 @@
 //! The whole chain goes through a `pipeline` in two phases. The `filter_bank` gathers `samples` for as many
 //! antennas as a vector has lanes, filters them, does their `fft` and stores 8-bit `voltages`. Then the
 //! `beamformer` takes one channel at a time through a matrix `product` with the `weights`, and detects the
-//! `beams`. Shorter stretches of the chain are the same code with other ends. `journal/kernels.md` has the
-//! measurements behind each choice.
+//! `beams`. Cores share both phases as `tiles`. Shorter stretches of the chain are the same code with other ends.
+//! `journal/kernels.md` has the measurements behind each choice.
 
 mod beamformer;
 mod beams;
@@ -25,6 +25,7 @@ mod recipe;
 mod samples;
 mod scratch;
 mod simd;
+mod tiles;
 mod tokenwise;
 mod variant;
 mod voltages;
@@ -32,15 +33,3 @@ mod weights;
 
 pub use costs::KernelCosts;
 pub use variant::Variant;
-
-/// Nobody wants the batch's results any more.
-struct Abandoned;
-
-#[derive(Clone, Copy)]
-struct Poll<'a>(&'a (dyn Fn() -> bool + Sync));
-
-impl Poll<'_> {
-    fn check(self) -> Result<(), Abandoned> {
-        if self.0() { Err(Abandoned) } else { Ok(()) }
-    }
-}

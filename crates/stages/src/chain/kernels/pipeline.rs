@@ -5,19 +5,17 @@ use std::sync::Arc;
 
 use bytemuck::cast_slice_mut;
 use bytes::Bytes;
-use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe};
+use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe, Window};
 
-use super::beamformer::Beamformer;
-use super::beams::{BeamWriter, Detector, HELD_CHANNELS, Powers};
+use super::beamformer::{BeamSink, Beamformer, TILE_CHANNELS};
+use super::beams::{BeamWriter, Detector, Powers};
 use super::costs::KernelCosts;
-use super::filter_bank::{Filter, FilterBank, SpectraWriter};
+use super::filter_bank::{Filter, FilterBank, SpectraSink, SpectraWriter};
 use super::multipliers::Multiplies;
-use super::product::Wide;
 use super::scratch::Scratch;
+use super::tiles::{Abandoned, COLUMNS, Sharers, matrix};
 use super::voltages::{Corrector, Gains, Voltages};
 use super::weights::{Geometry, Weights};
-use super::{Abandoned, Poll};
-use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
 
 /// The spectra that go through a pipeline together. More would need more memory for their voltages, and
@@ -50,6 +48,46 @@ impl<S: Multiplies> Pipeline<S> {
         self.integrate.unwrap_or(1) as u64
     }
 
+    /// The spectra of a sweep, in a batch of this many firings.
+    fn sweep(&self, firings: u64) -> usize {
+        firings.saturating_mul(self.spectra_per_firing()).min(SWEEP as u64) as usize
+    }
+
+    /// The seconds for one spectrum: up to its voltages, and from there on.
+    fn phase_seconds(&self) -> [f64; 2] {
+        // Nanoseconds for each element, fitted to AVX-512 at 3 GHz with three real products for a complex one.
+        let voltages = self.antennas.next_multiple_of(self.costs.lanes) as f64 * self.channels as f64;
+        let front = self.channelize().map_or(1.1, |op| {
+            let operations = 20.0 + 2.0 * op.taps as f64 + 3.0 * f64::from(op.channels.ilog2());
+            let written = match (self.corrects, self.beams) {
+                (false, _) => 0.9,
+                (true, None) => 0.6,
+                (true, Some(_)) => 0.0,
+            };
+            0.4 + 0.014 * operations * self.costs.float + written
+        });
+        let beams = self.beams.map_or(0, |beams| beams.next_multiple_of(self.costs.beam_width)) as f64;
+        let after_beams = if self.integrate.is_some() { 0.3 } else { 3.5 };
+        let back = beams * (0.0093 * self.costs.dot * voltages + after_beams * self.channels as f64);
+        [front * voltages * 1e-9, back * 1e-9]
+    }
+
+    fn cores(&self, firings: u64, cores_for: impl Fn(f64) -> usize) -> usize {
+        cores_for(self.sweep(firings) as f64 * self.phase_seconds().iter().sum::<f64>())
+    }
+
+    fn filter_bank<'a>(&self, scratch: &mut Scratch<'a>) -> Option<FilterBank<'a, S>> {
+        self.channelize().map(|op| FilterBank::new(self.simd, self.channels, op.taps, scratch))
+    }
+
+    fn beamformer<'a>(
+        &self,
+        spectra: usize,
+        scratch: &mut Scratch<'a>,
+    ) -> Option<Beamformer<'a, S, S::Multiplier<'a>>> {
+        Some(Beamformer::new(self.simd, self.geometry()?, spectra, self.integrate.is_none(), scratch))
+    }
+
     fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Appraisal>>> {
         Some(Arc::new(Weights::new(self.simd, rows, self.channels, self.antennas, self.beams?)))
     }
@@ -71,21 +109,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     }
 
     fn seconds(&self) -> f64 {
-        // Nanoseconds for each element, fitted to AVX-512 at 3 GHz with three real products for a complex one.
-        let voltages = self.antennas.next_multiple_of(self.costs.lanes) as f64 * self.channels as f64;
-        let front = self.channelize().map_or(1.1, |op| {
-            let operations = 20.0 + 2.0 * op.taps as f64 + 3.0 * f64::from(op.channels.ilog2());
-            let written = match (self.corrects, self.beams) {
-                (false, _) => 0.9,
-                (true, None) => 0.6,
-                (true, Some(_)) => 0.0,
-            };
-            0.4 + 0.014 * operations * self.costs.float + written
-        });
-        let beams = self.beams.map_or(0, |beams| beams.next_multiple_of(self.costs.beam_width)) as f64;
-        let after_beams = if self.integrate.is_some() { 0.3 } else { 3.5 };
-        let back = beams * (0.0093 * self.costs.dot * voltages + after_beams * self.channels as f64);
-        (front * voltages + back) * self.spectra_per_firing() as f64 * 1e-9
+        self.phase_seconds().iter().sum::<f64>() * self.spectra_per_firing() as f64
     }
 
     fn best_batch(&self) -> u64 {
@@ -95,7 +119,21 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     }
 
     fn scratch_bytes(&self, firings: u64) -> usize {
-        Scratch::measure(|scratch| Workspace::new(self, firings, scratch))
+        let phases = [
+            Scratch::measure(|scratch| self.filter_bank(scratch)),
+            Scratch::measure(|scratch| Voltages::<S>::staging(self.channels, scratch)),
+            Scratch::measure(|scratch| self.beamformer(self.sweep(firings), scratch)),
+        ];
+        let shared = Scratch::measure(|scratch| Workspace::new(self, firings, scratch));
+        shared.saturating_add(phases.into_iter().fold(0, usize::max))
+    }
+
+    fn speedup(&self, firings: u64, cores_for: &dyn Fn(f64) -> usize) -> f64 {
+        let (cores, [front, back]) = (self.cores(firings, cores_for), self.phase_seconds());
+        let shared = |seconds: f64, tiles: usize| seconds * tiles.div_ceil(cores) as f64 / tiles as f64;
+        let (groups, bands) =
+            (self.antennas.div_ceil(self.costs.lanes), self.channels.div_ceil(TILE_CHANNELS));
+        (front + back) / (shared(front, groups) + shared(back, bands))
     }
 
     fn resident_bytes(&self) -> usize {
@@ -131,31 +169,20 @@ struct Built<S: Multiplies> {
     weights: Option<Arc<Weights<S, S::Appraisal>>>,
 }
 
-/// A batch's scratch. What a pipeline does not need is absent or empty.
+/// What the cores of a batch share. What a pipeline does not need is empty.
 struct Workspace<'a, S: Multiplies> {
-    filter_bank: Option<FilterBank<'a, S>>,
     voltages: Voltages<'a, S>,
-    beamformer: Option<Beamformer<'a, S, S::Multiplier<'a>>>,
     unfinished: &'a mut [Powers<S>],
-    held: &'a mut [Complex<Wide<S>>],
 }
 
 impl<'a, S: Multiplies> Workspace<'a, S> {
     fn new(pipeline: &Pipeline<S>, firings: u64, scratch: &mut Scratch<'a>) -> Self {
-        let Pipeline { simd, antennas, channels, corrects, beams, integrate, .. } = *pipeline;
-        let spectra = firings.saturating_mul(pipeline.spectra_per_firing()).min(SWEEP as u64) as usize;
+        let Pipeline { antennas, channels, corrects, beams, integrate, .. } = *pipeline;
+        let spectra = if corrects || beams.is_some() { pipeline.sweep(firings) } else { 0 };
         let panels = pipeline.geometry().map_or(0, |geometry| geometry.panels);
         Workspace {
-            filter_bank: pipeline.channelize().map(|op| FilterBank::new(simd, channels, op.taps, scratch)),
-            voltages: Voltages::new(
-                antennas,
-                channels,
-                if corrects || beams.is_some() { spectra } else { 0 },
-                scratch,
-            ),
-            beamformer: pipeline.geometry().map(|geometry| Beamformer::new(simd, geometry, spectra, scratch)),
+            voltages: Voltages::new(antennas, channels, spectra, scratch),
             unfinished: scratch.take(if integrate.is_some() { channels * panels } else { 0 }),
-            held: scratch.take(if integrate.is_some() { 0 } else { panels * spectra * HELD_CHANNELS }),
         }
     }
 }
@@ -171,9 +198,13 @@ impl<S: Multiplies> Kernel for Built<S> {
 impl<S: Multiplies> Built<S> {
     fn sweep_through(&self, batch: Batch<'_>) -> Result<(), Abandoned> {
         let Pipeline { simd, antennas, channels, beams, integrate, .. } = self.pipeline;
-        let Range { start, end } = batch.firings;
-        let mut space = Workspace::new(&self.pipeline, end - start, &mut Scratch::new(batch.scratch));
-        let (window, output, poll) = (&batch.reads[0], &mut *batch.writes[0], Poll(batch.abandoned));
+        let (Range { start, end }, worker) = (batch.firings, batch.worker);
+        let mut scratch = Scratch::new(batch.scratch);
+        let Workspace { mut voltages, unfinished } =
+            Workspace::new(&self.pipeline, end - start, &mut scratch);
+        let cores = self.pipeline.cores(end - start, |seconds| worker.cores_for(seconds));
+        let sharers = &mut Sharers { worker, cores, scratch: scratch.rest() };
+        let (window, output) = (&batch.reads[0], &mut *batch.writes[0]);
         let all = start * self.pipeline.spectra_per_firing()..end * self.pipeline.spectra_per_firing();
 
         for first in all.clone().step_by(SWEEP) {
@@ -182,35 +213,83 @@ impl<S: Multiplies> Built<S> {
             // Where this sweep's tokens lie, if each spectrum gives one of this many rows of channels.
             let span = |rows: usize| done * rows * channels..(done + count) * rows * channels;
 
-            match (space.filter_bank.as_mut().zip(self.filter.as_ref()), &self.gains) {
-                (None, _) => space.voltages.read(simd, window, spectra, poll)?,
-                (Some((bank, filter)), Some(gains)) => {
-                    let mut sink = Corrector { simd, gains, voltages: &mut space.voltages };
-                    bank.run(filter, window, spectra, &mut sink, poll)?;
+            match (&self.filter, &self.gains) {
+                (None, _) => voltages.read(simd, window, spectra, sharers)?,
+                (Some(_), Some(gains)) => {
+                    let mut records = voltages.by_tile();
+                    let bands = records.axis_chunks_iter_mut(COLUMNS, channels + 1).enumerate();
+                    let sinks = bands.map(|(group, records)| Corrector { simd, gains, group, records });
+                    self.channelize(window, spectra, sinks, sharers)?;
                 }
-                (Some((bank, filter)), None) => {
-                    let tokens = &mut cast_slice_mut(output)[span(antennas)];
-                    bank.run(filter, window, spectra, &mut SpectraWriter { antennas, tokens }, poll)?;
+                (Some(_), None) => {
+                    let mut tokens = matrix(&mut cast_slice_mut(output)[span(antennas)], antennas * channels);
+                    let bands = tokens.axis_chunks_iter_mut(COLUMNS, S::LANES * channels);
+                    self.channelize(window, spectra, bands.map(|tokens| SpectraWriter { tokens }), sharers)?;
                     continue;
                 }
             }
 
-            let (Some(beamformer), Some(weights), Some(beams)) =
-                (&mut space.beamformer, &self.weights, beams)
-            else {
-                space.voltages.write(&mut cast_slice_mut(output)[span(antennas)]);
-                continue;
-            };
-            if let Some(integrate) = integrate {
-                let (unfinished, tokens) = (&mut *space.unfinished, cast_slice_mut(output));
-                let mut sink = Detector { beams, channels, integrate, done, unfinished, tokens };
-                beamformer.run(weights, &space.voltages, count, &mut sink, poll)?;
-            } else {
-                let tokens = &mut cast_slice_mut(output)[span(beams)];
-                let mut sink = BeamWriter { beams, channels, held: space.held, tokens };
-                beamformer.run(weights, &space.voltages, count, &mut sink, poll)?;
+            match (beams, integrate) {
+                (None, _) => voltages.write(&mut cast_slice_mut(output)[span(antennas)], sharers)?,
+                (Some(beams), Some(integrate)) => {
+                    let mut tokens = matrix(cast_slice_mut(output), channels);
+                    let unfinished = unfinished.chunks_mut(unfinished.len() / channels * TILE_CHANNELS);
+                    let bands = tokens.axis_chunks_iter_mut(COLUMNS, TILE_CHANNELS).zip(unfinished);
+                    let sinks = bands.map(|(tokens, unfinished)| Detector {
+                        beams,
+                        integrate,
+                        done,
+                        unfinished,
+                        tokens,
+                    });
+                    self.beamform(&voltages, count, sinks, sharers)?;
+                }
+                (Some(beams), None) => {
+                    let mut tokens = matrix(&mut cast_slice_mut(output)[span(beams)], channels);
+                    let bands = tokens.axis_chunks_iter_mut(COLUMNS, TILE_CHANNELS);
+                    self.beamform(
+                        &voltages,
+                        count,
+                        bands.map(|tokens| BeamWriter { beams, tokens }),
+                        sharers,
+                    )?;
+                }
             }
         }
         Ok(())
+    }
+
+    /// The first phase, with a sink for each group of antennas.
+    fn channelize(
+        &self,
+        window: &Window,
+        spectra: Range<u64>,
+        sinks: impl ExactSizeIterator<Item = impl SpectraSink<S>> + Send,
+        sharers: &mut Sharers,
+    ) -> Result<(), Abandoned> {
+        sharers.share(sinks.enumerate(), |sinks, scratch, poll| {
+            let parts = self.pipeline.filter_bank(scratch).zip(self.filter.as_ref());
+            let (mut bank, filter) = parts.expect("this pipeline channelizes");
+            for (group, mut sink) in sinks {
+                poll.check()?;
+                bank.run(filter, window, group, &spectra, &mut sink);
+            }
+            Ok(())
+        })
+    }
+
+    /// The second phase, with a sink for each tile of channels.
+    fn beamform(
+        &self,
+        voltages: &Voltages<S>,
+        spectra: usize,
+        sinks: impl ExactSizeIterator<Item = impl BeamSink<S>> + Send,
+        sharers: &mut Sharers,
+    ) -> Result<(), Abandoned> {
+        sharers.share(sinks.enumerate(), |sinks, scratch, poll| {
+            let parts = self.pipeline.beamformer(spectra, scratch).zip(self.weights.as_ref());
+            let (mut beamformer, weights) = parts.expect("this pipeline forms beams");
+            beamformer.run(weights, voltages, spectra, sinks, poll)
+        })
     }
 }

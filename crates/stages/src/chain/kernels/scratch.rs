@@ -22,6 +22,11 @@ impl<'a> Scratch<'a> {
         scratch.taken
     }
 
+    /// All that has not been taken.
+    pub fn rest(&mut self) -> &'a mut [u8] {
+        self.rest.take().unwrap_or_default()
+    }
+
     /// `len` values that hold rubbish, starting on a cache line.
     pub fn take<T: Pod>(&mut self, len: usize) -> &'a mut [T] {
         let bytes = len.saturating_mul(size_of::<T>());

@@ -93,7 +93,7 @@ impl<S: Simd> Kernel for Built<S> {
             low.fill(0);
             high.fill(0);
             for token in firing * pop..(firing + 1) * pop {
-                if (batch.abandoned)() {
+                if batch.worker.is_abandoned() {
                     return Ok(());
                 }
                 with_token(&batch.reads[0], token, room, |input| {

@@ -13,7 +13,7 @@ use super::prefetch::Prefetch;
 use super::product::Column;
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
-use super::{Abandoned, Poll};
+use super::tiles::{Abandoned, Band, Sharers, matrix, row_of};
 use crate::chain::Complex;
 
 /// One channel of a tile of spectra of a group of antennas. Each part is `[quad][spectrum][antenna]`.
@@ -27,15 +27,17 @@ pub struct Voltages<'a, S: Simd> {
     channels: usize,
     /// `[tile][group][channel]`, with a spare channel so that one channel's records spread over cache sets.
     records: &'a mut [Record<S>],
-    /// One tile of one group in the order of tokens: `[spectrum][antenna][channel]`.
-    staging: &'a mut [Complex<u8>],
 }
 
 impl<'a, S: Simd> Voltages<'a, S> {
     pub fn new(antennas: usize, channels: usize, spectra: usize, scratch: &mut Scratch<'a>) -> Self {
         let records = spectra.div_ceil(TILE) * antennas.div_ceil(S::LANES) * (channels + 1);
-        let (records, staging) = (scratch.take(records), scratch.take(TILE * S::LANES * channels));
-        Voltages { antennas, channels, records, staging }
+        Voltages { antennas, channels, records: scratch.take(records) }
+    }
+
+    /// What each core needs to [`Voltages::read`]: one tile of one group, as `[spectrum][antenna][channel]`.
+    pub fn staging<'s>(channels: usize, scratch: &mut Scratch<'s>) -> &'s mut [Complex<u8>] {
+        scratch.take(TILE * S::LANES * channels)
     }
 
     #[inline(always)]
@@ -90,59 +92,76 @@ impl<'a, S: Simd> Voltages<'a, S> {
         );
     }
 
+    /// A row for each tile of spectra. Each group has a band of it.
+    pub fn by_tile(&mut self) -> Band<'_, Record<S>> {
+        let columns = self.groups() * (self.channels + 1);
+        matrix(self.records, columns)
+    }
+
     /// Takes `spectra` from a stream of voltages.
     pub fn read(
         &mut self,
         simd: S,
         window: &Window,
         spectra: Range<u64>,
-        poll: Poll,
+        sharers: &mut Sharers,
     ) -> Result<(), Abandoned> {
-        let (channels, all) = (self.channels, &window.name.region.0[0]);
-        for (tile, first) in spectra.clone().step_by(TILE).enumerate() {
-            poll.check()?;
-            for (group, antenna) in all.clone().step_by(S::LANES).enumerate() {
-                let mut name =
-                    Name { tokens: first..spectra.end.min(first + TILE as u64), ..window.name.clone() };
-                name.region.0[0] = antenna..all.end.min(antenna + S::LANES);
-                gather(window.parts, &name, self.staging[..name.elements()].as_flattened_mut());
-                let (span, antennas) = (self.span(tile, group), name.region.0[0].len());
-                let (records, staging) = (&mut self.records[span], &*self.staging);
-                simd.enter(
-                    #[inline(always)]
-                    || {
-                        for (stretch, records) in records.chunks_mut(STRETCH).enumerate() {
-                            for word in 0..S::LANES {
-                                // Rows past a ragged edge are other rows' voltages. They meet no weight.
-                                let row = word % TILE * antennas + word / TILE * QUAD;
-                                pack::<S>(
-                                    &staging[row * channels + stretch * STRETCH..],
-                                    channels,
-                                    records,
-                                    word,
-                                );
+        let (channels, groups, all) = (self.channels, self.groups(), &window.name.region.0[0]);
+        let count = ((spectra.end - spectra.start) as usize).div_ceil(TILE) * groups;
+        sharers.share(
+            self.records.chunks_mut(channels + 1).take(count).enumerate(),
+            |tiles, scratch, poll| {
+                let staging = Self::staging(channels, scratch);
+                for (index, records) in tiles {
+                    poll.check()?;
+                    let first = spectra.start + (index / groups * TILE) as u64;
+                    let antenna = all.start + index % groups * S::LANES;
+                    let mut name =
+                        Name { tokens: first..spectra.end.min(first + TILE as u64), ..window.name.clone() };
+                    name.region.0[0] = antenna..all.end.min(antenna + S::LANES);
+                    gather(window.parts, &name, staging[..name.elements()].as_flattened_mut());
+                    let antennas = name.region.0[0].len();
+                    simd.enter(
+                        #[inline(always)]
+                        || {
+                            for (stretch, records) in records[..channels].chunks_mut(STRETCH).enumerate() {
+                                for word in 0..S::LANES {
+                                    // Rows past a ragged edge are other rows' voltages. They meet no weight.
+                                    let row = word % TILE * antennas + word / TILE * QUAD;
+                                    let rows = &staging[row * channels + stretch * STRETCH..];
+                                    pack::<S>(rows, channels, records, word);
+                                }
                             }
-                        }
-                    },
-                );
-            }
-        }
-        Ok(())
+                        },
+                    );
+                }
+                Ok(())
+            },
+        )
     }
 
     /// Writes the first spectra as `correct`'s own tokens, as many as fit.
-    pub fn write(&self, tokens: &mut [Complex<u8>]) {
-        let (channels, token) = (self.channels, self.antennas * self.channels);
-        for (tile, tokens) in tokens.chunks_mut(TILE * token).enumerate() {
-            for group in 0..self.groups() {
-                for (stretch, records) in self.records[self.span(tile, group)].chunks(STRETCH).enumerate() {
-                    for (spectrum, token) in tokens.chunks_mut(token).enumerate() {
-                        let antennas = token[group * S::LANES * channels..].chunks_mut(channels);
-                        for (lane, antenna) in (0..S::LANES).zip(antennas) {
-                            let byte = (lane / QUAD * TILE + spectrum) * QUAD + lane % QUAD;
-                            for (voltage, [re, im]) in antenna[stretch * STRETCH..].iter_mut().zip(records) {
-                                *voltage = [bytes_of(re)[byte], bytes_of(im)[byte]];
-                            }
+    pub fn write(&self, tokens: &mut [Complex<u8>], sharers: &mut Sharers) -> Result<(), Abandoned> {
+        let tiles = tokens.chunks_mut(TILE * self.antennas * self.channels).enumerate();
+        sharers.share(tiles, |tiles, _, poll| {
+            for (tile, tokens) in tiles {
+                poll.check()?;
+                self.write_tile(tile, tokens);
+            }
+            Ok(())
+        })
+    }
+
+    fn write_tile(&self, tile: usize, tokens: &mut [Complex<u8>]) {
+        let channels = self.channels;
+        for group in 0..self.groups() {
+            for (stretch, records) in self.records[self.span(tile, group)].chunks(STRETCH).enumerate() {
+                for (spectrum, token) in tokens.chunks_mut(self.antennas * channels).enumerate() {
+                    let antennas = token[group * S::LANES * channels..].chunks_mut(channels);
+                    for (lane, antenna) in (0..S::LANES).zip(antennas) {
+                        let byte = (lane / QUAD * TILE + spectrum) * QUAD + lane % QUAD;
+                        for (voltage, [re, im]) in antenna[stretch * STRETCH..].iter_mut().zip(records) {
+                            *voltage = [bytes_of(re)[byte], bytes_of(im)[byte]];
                         }
                     }
                 }
@@ -200,20 +219,21 @@ impl Gains {
     }
 }
 
-/// `correct`, as the last step of the filter bank. The voltages are complete once it is dropped.
-pub struct Corrector<'a, 'b, S: Simd> {
+/// `correct` for one group, as the last step of the filter bank. The voltages are complete once it is dropped.
+pub struct Corrector<'a, S: Simd> {
     pub simd: S,
     pub gains: &'a Gains,
-    pub voltages: &'a mut Voltages<'b, S>,
+    pub group: usize,
+    /// The group's band of [`Voltages::by_tile`].
+    pub records: Band<'a, Record<S>>,
 }
 
-impl<S: Simd> SpectraSink<S> for Corrector<'_, '_, S> {
+impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
     fn take(&mut self, simd: S, spectra: &Spectra<S>, column: usize, prefetch: &mut Prefetch) {
-        let Spectra { group, tile, grid, points } = *spectra;
-        let span = self.voltages.span(tile, group);
-        let gains =
-            &cast_slice::<u8, Complex<S::Floats>>(&self.gains.vectors)[group * span.len()..][..span.len()];
-        let (records, wild) = (&mut self.voltages.records[span], self.gains.wild);
+        let Spectra { tile, grid, points } = *spectra;
+        let channels = grid.rows * grid.columns;
+        let gains = &cast_slice::<u8, Complex<S::Floats>>(&self.gains.vectors)[self.group * channels..];
+        let (records, wild) = (row_of(&mut self.records, tile), self.gains.wild);
         simd.enter(
             #[inline(always)]
             || {
@@ -239,7 +259,7 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, '_, S> {
     }
 }
 
-impl<S: Simd> Drop for Corrector<'_, '_, S> {
+impl<S: Simd> Drop for Corrector<'_, S> {
     fn drop(&mut self) {
         self.simd.end_streaming();
     }

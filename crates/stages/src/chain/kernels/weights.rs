@@ -136,10 +136,6 @@ impl<S: Simd, V: Appraisal<S>> Weights<S, V> {
         Weights { geometry, planes, appraisals, simd: PhantomData }
     }
 
-    pub fn channels(&self) -> usize {
-        self.appraisals.len()
-    }
-
     pub fn appraisal(&self, channel: usize) -> &V {
         &self.appraisals[channel]
     }

@@ -174,12 +174,7 @@ impl Case {
     }
 
     /// Runs the variant's kernel on input in random parts, with rubbish in all that it may write.
-    pub fn fast(
-        &self,
-        variant: Variant,
-        abandoned: &(dyn Fn() -> bool + Sync),
-        rng: &mut ChaCha8Rng,
-    ) -> Results {
+    pub fn fast(&self, variant: Variant, worker: &dyn Worker, rng: &mut ChaCha8Rng) -> Results {
         let recipe = self.recipe(variant);
         assert_eq!(recipe.stages(), self.stages.len());
         let count = self.firings.end - self.firings.start;
@@ -206,7 +201,7 @@ impl Case {
             writes: &mut [&mut output],
             state: &mut state,
             scratch: &mut scratch,
-            abandoned,
+            worker,
         };
         recipe.build(&tables).run(batch).unwrap();
         (output.to_vec(), state)

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
+use retune_graph::Worker;
 use retune_stages::chain::Variant;
 
 use super::Sizes;
@@ -111,5 +112,40 @@ fn an_abandoned_batch_stops_at_once() {
         let polls = AtomicUsize::new(0);
         case.fast(Variant::in_use(), &|| polls.fetch_add(1, Ordering::Relaxed) >= 2, rng);
         assert_eq!(polls.into_inner(), 3);
+    }
+}
+
+/// Shares all work among three threads, however little it is.
+struct ThreeCores;
+
+impl Worker for ThreeCores {
+    fn is_abandoned(&self) -> bool {
+        false
+    }
+
+    fn cores_for(&self, _: f64) -> usize {
+        3
+    }
+
+    fn share(&self, helpers: usize, work: &(dyn Fn(&dyn Worker) + Sync)) {
+        // Each poll gives way, so that the tiles are spread even on one core.
+        let worker = || {
+            std::thread::yield_now();
+            false
+        };
+        std::thread::scope(|scope| (0..=helpers).for_each(|_| drop(scope.spawn(|| work(&worker)))));
+    }
+}
+
+#[test]
+fn cores_that_share_a_batch_give_the_same_bits() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let sizes = Sizes { antennas: 70, channels: 64, taps: 3, beams: 37, integrate: 27 };
+    for stages in STRETCHES {
+        let firings = if stages.contains(&3) { 1..6 } else { 1..71 };
+        let case = Case::new(sizes, stages.clone(), firings, [Level::Usual; 2], false, rng);
+        for variant in Variant::supported() {
+            assert!(case.fast(variant, &ThreeCores, rng) == case.plain(), "{variant:?}, stages {stages:?}");
+        }
     }
 }

@@ -157,7 +157,7 @@ fn kernel_agrees(graph: &Graph, rng: &mut ChaCha8Rng) -> bool {
             writes: &mut writes.iter_mut().map(|write| &mut write[..]).collect::<Vec<_>>(),
             state: &mut state,
             scratch: &mut Buffer::new(recipe.scratch_bytes(end - start)),
-            abandoned: &|| false,
+            worker: &|| false,
         };
         kernel.run(batch).unwrap();
         let expected = names
@@ -194,10 +194,8 @@ fn a_long_filter_polls_within_a_batch_and_gives_the_same_bits() {
         let (mut made, mut scratch) =
             (Buffer::zeroed(4 * count as usize), Buffer::new(recipe.scratch_bytes(count)));
         let reads = &[Window { name: name(graph.stages[0].reads[0].items(&firings)), parts }];
-        let (writes, abandoned) = (&mut [&mut made[..]], &|| abandoned);
-        kernel
-            .run(Batch { firings, reads, writes, state: &mut [], scratch: &mut scratch, abandoned })
-            .unwrap();
+        let (writes, worker) = (&mut [&mut made[..]], &|| abandoned);
+        kernel.run(Batch { firings, reads, writes, state: &mut [], scratch: &mut scratch, worker }).unwrap();
         made[made.len() - 4..].to_vec()
     };
     let last = run(firings - 1..firings, false);

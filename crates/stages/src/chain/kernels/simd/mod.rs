@@ -36,7 +36,7 @@ pub trait Simd: Copy + Send + Sync + 'static {
     const DOT_COST: f64;
 
     type Floats: Pod;
-    type Words: Pod;
+    type Words: Pod + Send + Sync;
     /// A byte for each lane.
     type Bytes: Pod;
 
