@@ -5,6 +5,7 @@ pub mod dada;
 pub mod durable;
 mod error;
 pub mod filterbank;
+mod gaussian;
 pub mod history;
 mod noise;
 pub mod npy;
@@ -15,6 +16,7 @@ mod sky;
 pub mod spead;
 
 pub use error::{Error, Problem};
+pub use gaussian::Gaussian;
 pub use jiff::Timestamp;
 pub use noise::Noise;
 pub use observation::Observation;

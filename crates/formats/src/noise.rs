@@ -23,6 +23,11 @@ impl Noise {
         Noise { key: draw(scramble(seed), input as u64) }
     }
 
+    /// Names the random sequence of one place in a token.
+    pub(crate) fn key(&self, place: u64) -> u64 {
+        draw(self.key, place)
+    }
+
     pub fn make(&self, shape: &Shape, tokens: Range<u64>, region: &Region) -> Vec<u8> {
         let mut bytes =
             vec![0; (tokens.end - tokens.start) as usize * region.elements() * shape.elem.bytes()];
@@ -35,7 +40,7 @@ impl Noise {
     /// `ci8` parts lie within ±32, so that voltages seldom clip. Other integers take their whole range,
     /// and floats lie within ±1.
     pub fn fill(&self, shape: &Shape, first: u64, region: &Region, into: &mut [u8]) {
-        let keys: Vec<u64> = places(shape, region).into_iter().map(|place| draw(self.key, place)).collect();
+        let keys: Vec<u64> = places(shape, region).into_iter().map(|place| self.key(place)).collect();
         if keys.is_empty() {
             return;
         }
@@ -53,7 +58,7 @@ impl Noise {
 }
 
 /// Where each element of `region` lies in a whole token.
-fn places(shape: &Shape, region: &Region) -> Vec<u64> {
+pub(crate) fn places(shape: &Shape, region: &Region) -> Vec<u64> {
     shape.axes.iter().zip(&region.0).fold(vec![0], |outer, (axis, range)| {
         let within = |place: u64| range.clone().map(move |index| place * axis.len as u64 + index as u64);
         outer.into_iter().flat_map(within).collect()

@@ -52,6 +52,7 @@ impl<'a> Bench<'a> {
         ensure!(is_one_trial || scenario.updates.is_none(), "updates need a fixed rate, as in --rate 1GB/s");
         let job = Arc::new(Job::new(scenario)?);
         let mut bench = Bench { machine, observer, records, job, seed, done: vec![] };
+        let mut sustained = None;
         match scenario.load.rate {
             Offer::Fixed(rate) => bench.attempt(scenario, rate, Manner::Complete).map(drop)?,
             Offer::FlatOut => bench.attempt(scenario, BOUNDLESS, Manner::Probe).map(drop)?,
@@ -60,12 +61,14 @@ impl<'a> Bench<'a> {
                 bench.attempt(scenario, rate, Manner::Complete)?;
             }
             Offer::Sustained => {
-                if let Some(rate) = bench.narrow(scenario)? {
-                    search::confirm(rate, |rate| bench.holds(scenario, rate))?;
+                if let Some(guess) = scenario.load.guess {
+                    sustained = search::around(guess.0, |rate| bench.holds(scenario, rate))?;
+                } else if let Some(rate) = bench.narrow(scenario)? {
+                    sustained = search::confirm(rate, |rate| bench.holds(scenario, rate))?;
                 }
             }
         }
-        let mut report = bench.judge()?;
+        let mut report = bench.judge(sustained)?;
         report.searched = scenario.load.rate == Offer::Sustained;
         report.passed &= report.rate.is_some() || !report.searched;
         Ok(report)
@@ -137,9 +140,13 @@ impl<'a> Bench<'a> {
     }
 
     /// All trials have the same samples, so one run in this process checks every output of them all.
-    fn judge(&self) -> Result<Report> {
+    /// The figures are those of the trial that `sustained` a rate, or else of the last.
+    fn judge(&self, sustained: Option<f64>) -> Result<Report> {
         self.observer.tell(Progress::Heading("checking every output".into()));
-        let (last, earlier) = self.done.split_last().expect("there was a trial");
+        let mut others: Vec<&Finished> = self.done.iter().collect();
+        let chosen =
+            others.iter().rposition(|it| sustained.is_none() || it.attempt.offered_rate == sustained);
+        let chosen = others.remove(chosen.expect("there was a trial"));
         let reached = self.done.iter().flat_map(|it| &it.record).filter_map(|entry| match &entry.event {
             Event::Got(got) => {
                 Some(self.job.frame_of(&self.job.consumers[got.consumer], got.tokens.start) + 1)
@@ -148,14 +155,14 @@ impl<'a> Bench<'a> {
         });
         let folder = self.records.join("answers");
         let checker =
-            Checker { trial: &last.trial, frames: reached.max().unwrap_or(0), record: &last.record };
+            Checker { trial: &chosen.trial, frames: reached.max().unwrap_or(0), record: &chosen.record };
         checker.run(Default::default(), &self.machine.cores, &folder, self.observer)?;
         let answers = record::merge(&folder)?;
 
         let mut audit = Audit::default();
-        earlier.iter().for_each(|it| audit.absorb(Audit::of(&History::new(&it.trial, &it.record), &answers)));
+        others.iter().for_each(|it| audit.absorb(Audit::of(&History::new(&it.trial, &it.record), &answers)));
         let trials = self.done.iter().map(|it| it.attempt.clone()).collect();
-        Ok(Report { trials, ..Report::new(&last.trial, &last.record, &answers, audit) })
+        Ok(Report { trials, ..Report::new(&chosen.trial, &chosen.record, &answers, audit) })
     }
 }
 

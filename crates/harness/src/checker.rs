@@ -89,7 +89,7 @@ impl Checker<'_> {
 
     /// With each update where the cluster said that it would be.
     fn tables(&self) -> Result<Vec<Vec<TableVersion>>> {
-        let mut tables = self.trial.job.loaded.table_versions()?;
+        let mut tables = self.trial.program()?.table_versions()?;
         for entry in self.record {
             let Event::Updated { number, from, .. } = entry.event else { continue };
             let (table, bytes) = self.trial.update(number)?;

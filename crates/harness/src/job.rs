@@ -49,6 +49,11 @@ impl Job {
             ensure!(antennas || !scenario.sky, "the sky is ci8[antenna], and `{}` is {whole}", input.name);
             ensure!(along_first, "sources can share `{}` only along its first axis", input.name);
         }
+        for name in &scenario.full_range {
+            let table = graph.table(name).with_context(|| format!("the program has no table `{name}`"))?;
+            let is_float = matches!(graph[table].shape.elem.real(), Elem::F32 | Elem::F64);
+            ensure!(!is_float, "`full_range` is for tables of integers, which `{name}` is not");
+        }
         Ok(Job { loaded, sources, consumers })
     }
 

@@ -16,6 +16,8 @@ pub struct Report {
     pub nodes: usize,
     pub warm_up: f64,
     pub hold: f64,
+    /// The most p99 delay at which a rate counted as held.
+    pub max_p99: f64,
     pub disturbed: bool,
     pub in_memory: bool,
     /// Whether the rate was held for too short a time to count as sustained.
@@ -61,6 +63,7 @@ impl Report {
             nodes: scenario.cluster.nodes,
             warm_up: scenario.load.warm_up,
             hold: scenario.load.hold,
+            max_p99: scenario.load.max_p99,
             disturbed: scenario.is_disturbed(),
             in_memory: scenario.cluster.in_memory,
             shortened: scenario.load.hold < FULL_HOLD,
@@ -85,6 +88,9 @@ impl Report {
         let per_core = self.rate_per_core.map(|rate| format!(", {} a core over {cores} cores", speed(rate)));
         let outcome = match self.rate {
             Some(_) if self.shortened => format!("held for {} s: too short to count as sustained", self.hold),
+            Some(_) if self.max_p99 != DEADLINE => {
+                format!("sustained for {} s with p99 delay within {} s", self.hold, self.max_p99)
+            }
             Some(_) => format!("sustained for {} s", self.hold),
             None if shortfalls.is_empty() => "does not count: a promise was broken".into(),
             None => format!("offered, and not held: {}", shortfalls.join("; ")),

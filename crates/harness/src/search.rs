@@ -6,11 +6,27 @@ use anyhow::Result;
 const RESOLUTION: f64 = 1.05;
 const MOST_TRIES: usize = 8;
 
-/// Starts a little under `estimate`, strides until the answer is bracketed, and then halves the bracket.
-pub fn narrow(estimate: f64, mut holds: impl FnMut(f64) -> Result<bool>) -> Result<Option<f64>> {
+/// Starts a little under `estimate`, which is what a probe delivered.
+pub fn narrow(estimate: f64, holds: impl FnMut(f64) -> Result<bool>) -> Result<Option<f64>> {
+    bracket(0.92 * estimate, 1.1, holds)
+}
+
+/// Starts at `guess`, with a stride so short that a good guess takes two tries.
+pub fn around(guess: f64, holds: impl FnMut(f64) -> Result<bool>) -> Result<Option<f64>> {
+    bracket(guess, RESOLUTION - 1e-6, holds)
+}
+
+/// Takes growing strides from `rate` until the answer is bracketed, and then halves the bracket.
+fn bracket(
+    mut rate: f64,
+    mut stride: f64,
+    mut holds: impl FnMut(f64) -> Result<bool>,
+) -> Result<Option<f64>> {
+    if rate <= 0.0 {
+        return Ok(None);
+    }
     let (mut held, mut failed) = (None::<f64>, None::<f64>);
-    let (mut rate, mut stride) = (0.92 * estimate, 1.1);
-    for _ in (0..MOST_TRIES).filter(|_| estimate > 0.0) {
+    for tries in 1.. {
         if holds(rate)? {
             held = Some(rate);
         } else {
@@ -19,6 +35,7 @@ pub fn narrow(estimate: f64, mut holds: impl FnMut(f64) -> Result<bool>) -> Resu
         rate = match (held, failed) {
             (Some(held), Some(failed)) if failed / held <= RESOLUTION => break,
             (Some(held), Some(failed)) => (held * failed).sqrt(),
+            _ if tries == MOST_TRIES => break,
             (Some(_), None) => rate * stride,
             _ => rate / stride,
         };
@@ -52,6 +69,19 @@ mod tests {
             });
             assert!((1000.0 / RESOLUTION..=1000.0).contains(&found.unwrap().unwrap()));
             assert!(tries <= most_tries, "{tries} tries from {estimate}");
+        }
+    }
+
+    #[test]
+    fn a_good_guess_takes_two_tries() {
+        for (guess, most_tries) in [(970.0, 2), (1030.0, 2), (920.0, 4), (600.0, 9)] {
+            let mut tries = 0;
+            let found = around(guess, |rate| {
+                tries += 1;
+                Ok(rate <= 1000.0)
+            });
+            assert!((1000.0 / RESOLUTION..=1000.0).contains(&found.unwrap().unwrap()));
+            assert!(tries <= most_tries, "{tries} tries from {guess}");
         }
     }
 

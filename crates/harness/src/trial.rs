@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use rand::RngCore;
 use rand::seq::IteratorRandom;
 use retune_buffer::Buffer;
-use retune_formats::{Noise, Sky};
+use retune_formats::{Gaussian, Noise, Sky};
 use retune_graph::{Name, TableId, Writer};
+use retune_stages::Loaded;
 
 use crate::job::{Job, Tap};
 use crate::scenario::{ByteRate, Fault, Kind, Offer, Scenario, Target, dice};
@@ -23,6 +25,7 @@ pub struct Trial {
     pub seed: u64,
     pub rate: ByteRate,
     pub timetable: Timetable,
+    gaussian: Option<Arc<Gaussian>>,
 }
 
 impl Trial {
@@ -31,7 +34,23 @@ impl Trial {
             bail!("one trial has one rate; give it, as in --rate 2GB/s")
         };
         let timetable = Timetable::new(&scenario.load, rate.0 / job.bytes_per_position());
-        Ok(Trial { scenario, job, seed, rate, timetable })
+        let gaussian = scenario.gaussian_rms.map(|rms| Arc::new(Gaussian::new(rms)));
+        Ok(Trial { scenario, job, seed, rate, timetable, gaussian })
+    }
+
+    /// The same trial with other bytes at every position.
+    pub fn with_other_samples(&self) -> Trial {
+        Trial { seed: !self.seed, ..self.clone() }
+    }
+
+    /// The program, with the tables that this trial starts from.
+    pub fn program(&self) -> Result<Loaded> {
+        let mut loaded = self.job.loaded.clone();
+        for name in &self.scenario.full_range {
+            let (table, bytes) = self.seeded_table(name, 0)?;
+            loaded.set_table(table, bytes)?;
+        }
+        Ok(loaded)
     }
 
     /// The stream is the whole frames that it takes to fill the measured part.
@@ -48,9 +67,13 @@ impl Trial {
         let (stream, first) = (&self.job.graph()[name.stream], name.tokens.start);
         let Writer::Input(input) = stream.writer else { panic!("`{}` is not an input", stream.name) };
         let mut bytes = Buffer::new(self.job.graph().bytes(name));
-        match self.scenario.sky.then(|| stream.shape.axes[0].len) {
-            Some(antennas) => Sky::new(self.seed, antennas).fill(first, name.region.0[0].clone(), &mut bytes),
-            None => Noise::new(self.seed, input).fill(&stream.shape, first, &name.region, &mut bytes),
+        let (noise, shape, region) = (Noise::new(self.seed, input), &stream.shape, &name.region);
+        match &self.gaussian {
+            Some(gaussian) => gaussian.fill(noise, shape, first, region, &mut bytes),
+            None if self.scenario.sky => {
+                Sky::new(self.seed, shape.axes[0].len).fill(first, region.0[0].clone(), &mut bytes)
+            }
+            None => noise.fill(shape, first, region, &mut bytes),
         }
         bytes.freeze()
     }
@@ -63,9 +86,19 @@ impl Trial {
     /// The table and the contents of one of the scenario's updates, counting from 1.
     pub fn update(&self, number: usize) -> Result<(TableId, Bytes)> {
         let names = &self.scenario.updates.as_ref().context("the scenario has no updates")?.tables;
-        let (graph, name) = (self.job.graph(), &names[(number - 1) % names.len()]);
+        self.seeded_table(&names[(number - 1) % names.len()], number)
+    }
+
+    fn seeded_table(&self, name: &String, number: usize) -> Result<(TableId, Bytes)> {
+        let graph = self.job.graph();
         let table = graph.table(name).with_context(|| format!("the program has no table `{name}`"))?;
-        let (noise, shape) = (Noise::new(self.seed, graph.inputs.len() + number), &graph[table].shape);
+        let shape = &graph[table].shape;
+        if self.scenario.full_range.contains(name) {
+            let mut bytes = vec![0; shape.bytes()];
+            dice(self.seed, format_args!("version {number} of {name}")).fill_bytes(&mut bytes);
+            return Ok((table, bytes.into()));
+        }
+        let noise = Noise::new(self.seed, graph.inputs.len() + number);
         Ok((table, noise.make(shape, 0..1, &shape.whole()).into()))
     }
 

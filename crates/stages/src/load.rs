@@ -12,6 +12,7 @@ use retune_graph::{
 
 use crate::registry::{define, written_in};
 
+#[derive(Clone)]
 pub struct Loaded {
     pub program: Program,
     pub graph: Graph,

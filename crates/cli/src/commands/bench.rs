@@ -12,7 +12,7 @@ use retune_harness::job::Job;
 use retune_harness::outside::cores::Cores;
 use retune_harness::part::{self, Part};
 use retune_harness::report::Report;
-use retune_harness::scenario::{Offer, Scenario};
+use retune_harness::scenario::{ByteRate, Offer, Scenario};
 use retune_harness::trial::Trial;
 use retune_harness::who::{self, Who};
 use retune_harness::{Machine, bench, record};
@@ -56,6 +56,12 @@ struct Changes {
     /// Such as 500MB/s, or 70% of the undisturbed rate, `flat-out`, or `sustained` to search for it
     #[arg(long)]
     rate: Option<Offer>,
+    /// Start the search at this rate, with trials of full length only. A guess within 5% takes two
+    #[arg(long, value_name = "RATE")]
+    guess: Option<ByteRate>,
+    /// The most p99 delay at which a rate counts as held [default: 2]
+    #[arg(long, value_name = "SECONDS")]
+    max_p99: Option<f64>,
     /// Leave out slowdowns, pauses and faults
     #[arg(long)]
     undisturbed: bool,
@@ -203,6 +209,8 @@ impl Changes {
         let mut scenario = if self.undisturbed { scenario.undisturbed() } else { scenario };
         let Scenario { cluster, load, define, switches, .. } = &mut scenario;
         load.rate = self.rate.unwrap_or(load.rate);
+        load.guess = self.guess.or(load.guess);
+        load.max_p99 = self.max_p99.unwrap_or(load.max_p99);
         load.hold = self.hold.unwrap_or(load.hold);
         load.warm_up = self.warm_up.unwrap_or(load.warm_up);
         cluster.nodes = self.nodes.unwrap_or(cluster.nodes);

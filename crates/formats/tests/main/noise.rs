@@ -1,7 +1,7 @@
 use std::collections::HashSet;
 
 use proptest::prelude::*;
-use retune_formats::Noise;
+use retune_formats::{Gaussian, Noise};
 use retune_graph::{Elem, Name, Part, Region, Shape, StreamId};
 
 proptest! {
@@ -10,13 +10,20 @@ proptest! {
         elem in prop::sample::select(vec![Elem::Ci8, Elem::Ci8, Elem::U16, Elem::Cf32, Elem::F64]),
         (row, column) in (0..3usize, 0..100usize),
         (first, skip) in (16_000..16_400u64, 0..200u64),
+        is_gaussian: bool,
     ) {
-        let shape = Shape::new(elem, &[("row", 3), ("column", 100)]);
+        let shape = Shape::new(elem, &[("row", 3), ("column", 200)]);
         let noise = Noise::new(7, 0);
         let whole = Name { stream: StreamId(0), tokens: first..first + 300, region: shape.whole() };
-        let region = Region([row..3, column..100].into_iter().collect());
+        let region = Region([row..3, column..170].into_iter().collect());
         let some = Name { stream: StreamId(0), tokens: first + skip..first + 250, region };
-        let make = |name: &Name| noise.make(&shape, name.tokens.clone(), &name.region);
+        let make = |name: &Name| {
+            let mut bytes = noise.make(&shape, name.tokens.clone(), &name.region);
+            if is_gaussian {
+                Gaussian::new(18.0).fill(noise, &shape, name.tokens.start, &name.region, &mut bytes);
+            }
+            bytes
+        };
         let whole = Part { bytes: make(&whole).into(), name: whole };
         prop_assert!(whole.extract(&some).bytes == make(&some));
     }
@@ -37,5 +44,27 @@ fn voltages_are_white_and_do_not_repeat() {
     assert!((18.0..19.0).contains(&moment(0).sqrt()));
     for lag in [1, 2, 3, 4, 8, 4096] {
         assert!((moment(lag) / moment(0)).abs() < 0.01, "correlated at lag {lag}");
+    }
+}
+
+#[test]
+fn gaussian_voltages_have_their_tails_and_do_not_repeat() {
+    let shape = Shape::new(Elem::Ci8, &[("antenna", 16)]);
+    let mut bytes = vec![0; 32 << 18];
+    Gaussian::new(18.0).fill(Noise::new(1, 0), &shape, 0, &shape.whole(), &mut bytes);
+    assert_eq!(bytes.chunks(32).collect::<HashSet<_>>().len(), 1 << 18);
+
+    let values: Vec<f64> = bytes.iter().map(|&byte| f64::from(byte as i8)).collect();
+    let count = values.len() as f64;
+    let moment = |lag: usize| values.iter().zip(&values[lag..]).map(|(a, b)| a * b).sum::<f64>() / count;
+    assert!((values.iter().sum::<f64>() / count).abs() < 0.05);
+    assert!((moment(0).sqrt() - 18.0).abs() < 0.05);
+    for lag in [1, 2, 3, 4, 32, 64, 4096] {
+        assert!((moment(lag) / moment(0)).abs() < 0.02, "correlated at lag {lag}");
+    }
+    for limit in [18.5, 36.5, 54.5, 72.5] {
+        let beyond = values.iter().filter(|value| value.abs() > limit).count() as f64 / count;
+        let expected = libm::erfc(limit / 18.0 / std::f64::consts::SQRT_2);
+        assert!((beyond / expected - 1.0).abs() < 0.15, "{beyond} lie beyond {limit}, not {expected}");
     }
 }

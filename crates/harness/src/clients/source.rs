@@ -108,7 +108,7 @@ impl Sender<'_> {
             });
         let Some(last) = acknowledged.max() else { return Ok(()) };
         let tokens = job.tokens_in(self.tap(), job.frame_of(self.tap(), last)).start..last + 1;
-        let liar = Trial { seed: !self.trial.seed, ..self.trial.clone() };
+        let liar = self.trial.with_other_samples();
         let (client, mut handle) = self.open().await?;
         let attempt = async {
             handle.seek(tokens.start)?;

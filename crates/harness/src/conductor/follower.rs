@@ -79,12 +79,13 @@ impl<'a> Follower<'a> {
     pub fn lost_cause(&self, now: f64) -> Option<&'static str> {
         let load = &self.trial.scenario.load;
         // Seconds of the measured part that are past the deadline and still not through.
-        let overdue =
-            |role| (now - DEADLINE).min(load.window().end) - (now - self.lag(role, now)).max(load.warm_up);
+        let overdue = |role, limit: f64| {
+            (now - limit).min(load.window().end) - (now - self.lag(role, now)).max(load.warm_up)
+        };
         let tolerated = 0.01 * load.hold * self.trial.job.consumers.len() as f64;
-        if overdue(Role::Source) > 0.1 {
+        if overdue(Role::Source, DEADLINE) > 0.1 {
             Some("acknowledgements fell behind")
-        } else if overdue(Role::Consumer) > 0.1 + tolerated {
+        } else if overdue(Role::Consumer, load.max_p99) > 0.1 + tolerated {
             Some("output fell behind")
         } else {
             None

@@ -123,7 +123,7 @@ impl Local<'_> {
     /// The same program on other samples, so that the disks hold other bytes for the same positions.
     async fn earlier_run(&self, client: &Client) -> Result<()> {
         const FRAMES: u64 = 8;
-        let other = Trial { seed: !self.trial.seed, ..self.trial.clone() };
+        let other = self.trial.with_other_samples();
         submit(&other, client).await?;
         let feed = async |tap: &crate::job::Tap| {
             let options = SourceOptions { range: tap.range(), ..SourceOptions::default() };

@@ -46,7 +46,7 @@ pub async fn submit(trial: &Trial, client: &Client) -> Result<()> {
         ..SubmitOptions::default()
     };
     client
-        .submit(&trial.job.loaded, options)
+        .submit(&trial.program()?, options)
         .await
         .map(drop)
         .context("the cluster would not take the program")

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::series::{Series, highest, quantile, ratio, slope};
-use super::{DEADLINE, FaultMeasure, GROWTH, History, SwitchMeasure, UpdateMeasure};
+use super::{FaultMeasure, GROWTH, History, SwitchMeasure, UpdateMeasure};
 use crate::record::Event;
 use crate::who::{Role, Who};
 
@@ -117,7 +117,8 @@ impl Measures {
             history.abandoned.map(String::from),
             (self.delivered_rate == 0.0).then(|| "nothing was delivered".into()),
             (self.refused_bytes > 0.0 || self.rejections > 0).then(|| "input was refused".into()),
-            (self.delay.p99 > DEADLINE).then(|| format!("p99 delay was {:.2} s", self.delay.p99)),
+            (self.delay.p99 > history.trial.scenario.load.max_p99)
+                .then(|| format!("p99 delay was {:.2} s", self.delay.p99)),
             (self.delay_growth > GROWTH).then(|| format!("delay grew by {:.2} s", self.delay_growth)),
         ];
         shortfalls.into_iter().flatten().collect()

@@ -9,6 +9,8 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
+use crate::judge::DEADLINE;
+
 /// A rate counts as sustained only if it is held for so many seconds.
 pub const FULL_HOLD: f64 = 60.0;
 /// A probe's sources wait only for its gate.
@@ -18,6 +20,10 @@ pub const BOUNDLESS: ByteRate = ByteRate(1e13);
 #[serde(deny_unknown_fields, default)]
 pub struct Load {
     pub rate: Offer,
+    /// Where the search for the sustained rate starts. It then makes no probe and no short trials.
+    pub guess: Option<ByteRate>,
+    /// The most p99 delay at which a rate counts as held.
+    pub max_p99: f64,
     pub warm_up: f64,
     pub hold: f64,
     pub steps: Vec<Step>,
@@ -50,7 +56,15 @@ pub struct ByteRate(pub f64);
 
 impl Default for Load {
     fn default() -> Load {
-        Load { rate: Offer::Sustained, warm_up: 10.0, hold: FULL_HOLD, steps: vec![], patience: 30.0 }
+        Load {
+            rate: Offer::Sustained,
+            guess: None,
+            max_p99: DEADLINE,
+            warm_up: 10.0,
+            hold: FULL_HOLD,
+            steps: vec![],
+            patience: 30.0,
+        }
     }
 }
 
@@ -65,6 +79,7 @@ impl Load {
             self.warm_up >= 0.0 && self.hold > 0.0,
             "`load.hold` must be positive, and `warm_up` not negative"
         );
+        ensure!(self.max_p99 > 0.0, "`load.max_p99` must be positive");
         ensure!(self.window().end.is_finite(), "the load must end");
         ensure!(self.steps.is_sorted_by(|a, b| a.at < b.at), "put `load.steps` in order of time");
         ensure!(

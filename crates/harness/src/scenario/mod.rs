@@ -13,6 +13,7 @@ use bytesize::ByteSize;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use retune_client::view::{Forwarding, Run};
+use retune_formats::Gaussian;
 use serde::{Deserialize, Serialize};
 
 pub use fault::*;
@@ -29,6 +30,11 @@ pub struct Scenario {
     /// Whether sources send the synthetic sky, and not its much cheaper load-test form.
     #[serde(default)]
     pub sky: bool,
+    /// Makes `ci8` noise Gaussian with this rms. Otherwise it is even within ±32.
+    pub gaussian_rms: Option<f64>,
+    /// Tables of integers whose every version is drawn from the seed, over the whole range of their type.
+    #[serde(default)]
+    pub full_range: Vec<String>,
     pub cluster: Cluster,
     #[serde(default)]
     pub load: Load,
@@ -232,6 +238,11 @@ impl Scenario {
         ensure!(
             self.updates.as_ref().is_none_or(|it| !it.tables.is_empty()),
             "`updates` needs some `tables`"
+        );
+        ensure!(
+            self.gaussian_rms.is_none_or(|rms| (1.0..=Gaussian::MAX_RMS).contains(&rms) && !self.sky),
+            "`gaussian_rms` must be 1 to {}, and the `sky` has noise of its own",
+            Gaussian::MAX_RMS
         );
         self.load.validate()?;
         self.slowdowns.iter().try_for_each(Slowdown::validate)?;
