@@ -28,6 +28,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [A failed read frees nothing](read-errors.md): an unreadable block is kept and read again, because the fault may pass.
 - [The limit of ingress counts pages](small-blocks.md): a small block costs many times its length.
 - [What a byte costs on the wire](network.md): no copies, few wake-ups, and the price of encryption.
+- [Limits on callers](limits.md): each right has its own share of every process, and the view always fits the control store.
 - [Packing input](packing.md): fewer bits on links and disks, and what that depends on.
 - [Packing](packing.md): small samples travel and rest in fewer bits, with nothing lost.
 - [Who sends the second copy](forwarding.md): the source does, since forwarding lost on real links.
