@@ -29,7 +29,7 @@ def parse():
     add("--rate", type=float, default=16, help="MB/s of input")
     add("--soak", type=float, metavar="SECONDS", help="one long run with drift, judged also for leaks")
     add("--cluster", type=Path, metavar="FILE", help="use this idle cluster, and harm only our own clients")
-    add("--forwarding", default="never", metavar="WHEN", help="as for `retune submit`")
+    add("--dealing", default="queue", metavar="HOW", help="as for `retune submit`")
     add("--no-etcd", action="store_true", help="one controller with its embedded store")
     add("--retune", type=Path, metavar="FILE", help="the command, if not that of the Python package")
     add("--records", type=Path, metavar="FOLDER", help="a new folder for the records")

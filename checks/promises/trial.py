@@ -152,7 +152,7 @@ class Trial:
         tables = "--fixed-tables" if self.job.name == "fixed" else "--lead=5"
         flags = [
             tables,
-            f"--forwarding={self.options.forwarding}",
+            f"--dealing={self.options.dealing}",
             "--subscription=whole",
             "--subscription=part",
         ]

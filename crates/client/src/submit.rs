@@ -7,7 +7,7 @@ use bytes::Bytes;
 use retune_graph::{Position, TableId};
 use retune_protocol::Failure;
 use retune_protocol::request::{Reply, Request, Submission, Switch};
-use retune_protocol::view::{Forwarding, Run, RunId, TableEntry};
+use retune_protocol::view::{Dealing, Run, RunId, TableEntry};
 use retune_stages::{Loaded, check_table};
 
 use crate::client::unexpected;
@@ -25,7 +25,7 @@ pub struct SubmitOptions {
     /// How soon a change of table can act, and so how long output goes on with no controller.
     pub lead: Duration,
     pub hedging: bool,
-    pub forwarding: Forwarding,
+    pub dealing: Dealing,
     pub tune: bool,
     pub first_plan: Switch,
     /// Every output is held for each of these from the start.
@@ -40,7 +40,7 @@ impl Default for SubmitOptions {
             fixed_tables: false,
             lead: Run::USUAL_LEAD,
             hedging: true,
-            forwarding: Forwarding::default(),
+            dealing: Dealing::default(),
             tune: true,
             first_plan: Switch::default(),
             subscriptions: vec![DEFAULT_SUBSCRIPTION.into()],
@@ -52,7 +52,7 @@ impl Default for SubmitOptions {
 impl Client {
     /// Returns once the tables are safe on the nodes and the first plan runs.
     pub async fn submit(&self, loaded: &Loaded, options: SubmitOptions) -> Result<RunId> {
-        let SubmitOptions { fixed_tables, lead, hedging, forwarding, tune, first_plan, subscriptions, keep } =
+        let SubmitOptions { fixed_tables, lead, hedging, dealing, tune, first_plan, subscriptions, keep } =
             options;
         let program = loaded.program.clone();
         if program.includes.values().chain([&program.text]).map(String::len).sum::<usize>() > PROGRAM_BYTES {
@@ -71,7 +71,7 @@ impl Client {
 
         let id = RunId(rand::random());
         let lead = (!fixed_tables && !tables.is_empty()).then_some(lead);
-        let run = Run { id, program, lead, hedging, keep, forwarding };
+        let run = Run { id, program, lead, hedging, keep, dealing };
         let submission = Submission {
             run,
             tables: tables.clone(),

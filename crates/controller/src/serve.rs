@@ -4,6 +4,7 @@ use std::convert::Infallible;
 
 use retune_net::{Limits, Listener, Security};
 use retune_protocol::controller::{Controller, Effect};
+use retune_protocol::deals::DealLog;
 use retune_protocol::view::View;
 use retune_protocol::{StateMachine, Time};
 use retune_shell::{Event, Links, build};
@@ -36,7 +37,8 @@ pub async fn serve(
         let view = View::from_entries(&records).map_err(|error| Error::Unreadable(error.to_string()))?;
         tracing::info!(version = view.version(), "leading");
         let (pid, seed) = (std::process::id(), rand::random());
-        let controller = Controller::new(view, address.clone(), pid, build, seed, links.now());
+        let deals = DealLog::from_entries(&records, view.run_id());
+        let controller = Controller::new(view, deals, address.clone(), pid, build, seed, links.now());
         lead(controller, &mut links, &mut store, &mut has_stood_aside).await?;
         tracing::warn!("no longer leading");
         let callers: Vec<_> = links.open().map(|(link, _)| link).collect();

@@ -68,7 +68,8 @@ impl Pair {
     /// The first node restarts as a real machine. The others only join, and say once that they are ready for anything.
     fn new(view: &View, right: Right) -> Pair {
         let (now, have) = (Time::ZERO, Head::default());
-        let mut controller = Controller::new(view.clone(), String::new(), 0, build, 1, now);
+        let mut controller =
+            Controller::new(view.clone(), Default::default(), String::new(), 0, build, 1, now);
         for (id, member) in view.roster.iter().skip(1) {
             let join =
                 Message::Join { profile: member.profile.clone(), boot: member.boot, have, remembered: have };

@@ -146,6 +146,7 @@ impl Shell {
                 self.workers.prepare(run, shards, tables);
             }
             Effect::Run(work) => self.workers.run(work),
+            Effect::Probe => self.workers.probe(),
             Effect::Abandon { ticket } => self.workers.abandon(ticket),
         }
     }

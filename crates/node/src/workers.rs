@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Sender;
 use retune_compiler::Compiled;
 use retune_exec::{Scratch, Stopped, Workshop};
-use retune_graph::{Part, Position, Slice, Worker, share_tiles};
+use retune_graph::{Part, Slice, Worker, share_tiles};
 use retune_protocol::Parcel;
-use retune_protocol::node::{Assignment, Event, Outcome, TableIndex};
+use retune_protocol::node::{Assignment, Event, Outcome, Priority, TableIndex};
 use retune_protocol::report::WorkerTime;
 use retune_protocol::view::RunId;
 use retune_store::Reader;
@@ -27,13 +27,6 @@ const SCRATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const UNPACKING_SECONDS: f64 = 0.25e-9;
 
 type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
-
-/// Tasks are served in this order, the least first.
-type Priority = Position;
-
-fn priority(work: &Assignment) -> Priority {
-    work.task.positions.start
-}
 
 enum Preparation {
     Memory(usize),
@@ -88,7 +81,6 @@ impl Workers {
     }
 
     /// If no task is running, spins a core for a moment, so that [`Workers::time`] shows the node's present speed.
-    #[allow(dead_code)] // The protocol does not ask for it yet.
     pub fn probe(&mut self) {
         self.pool.probe();
     }
@@ -119,7 +111,7 @@ impl Workers {
         let ticket = work.ticket;
         self.abandoned.insert(ticket, abandoned.clone());
         self.pool.run(
-            priority(&work),
+            work.priority,
             width,
             abandoned,
             move |worker| spares.lend(|scratch| fulfil(work, &workshop, &store, scratch, worker)),

@@ -43,14 +43,19 @@ impl Message {
     pub fn check_bounds(&self) -> Checked {
         use Message::*;
         match self {
-            Ping { .. } | Pong { .. } | Tell { .. } | Cancel { .. } | Answer { .. } | Word(_) => Ok(()),
+            Ping { .. } | Pong { .. } | Tell { .. } | Cancel { .. } | Answer { .. } | Follow { .. } => Ok(()),
+            Bid(bid) => check_duration(bid.left.unwrap_or_default()),
+            Dealt { batch, .. } => batch.frames().try_for_each(check_frame),
+            Load(load) => [load.link, load.disk, load.processor].into_iter().try_for_each(|station| {
+                check_duration(station.queued).and(check_duration(station.per_frame.unwrap_or_default()))
+            }),
             // Only a controller makes these, and it keeps the view within its budget.
             Update(_) | Reply { .. } => Ok(()),
             Request { .. } => Ok(()),
             Want(want) => check_want(want),
             Put(item) | Fetched(item) => check_key(item.label.key),
-            Forward { label, .. }
-            | Forwarded { label, .. }
+            Offer { label }
+            | Grant { label }
             | Stored { label, .. }
             | Refused { label, .. }
             | Settled { label, .. } => check_key(label.key),

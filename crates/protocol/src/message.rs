@@ -1,16 +1,19 @@
 //! Everything that is said on the wire. Bulk bytes travel beside a message, as its body.
 
+use std::time::Duration;
+
 use retune_compiler::{NodeId, TaskId};
 use retune_graph::Name;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Right;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
+use crate::deals::{DealBatch, DealCursor};
 use crate::inventory::Page;
-use crate::report::{ClientReport, NodeReport};
+use crate::report::{ClientReport, Load, NodeReport};
 use crate::request::{Origin, Reply, Request};
 use crate::view::{Head, Profile, RunId, Update};
+use crate::{Right, Time};
 
 pub type Nodes = SmallVec<[NodeId; 3]>;
 
@@ -42,26 +45,14 @@ pub struct Want {
     pub ahead: Nodes,
 }
 
-/// What one of a frame's candidates tells the others of its task.
+/// What a holder of a frame tells the others of the frame's task, while it means to run it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Word {
+pub struct Bid {
     pub run: RunId,
     pub job: Job,
     pub by: NodeId,
-    /// How long such a task takes it.
-    pub pace_ms: u32,
-    pub stand: Stand,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Stand {
-    /// "This is ready, but I am busy; take it if you are free first."
-    Spare,
-    /// "I am running this." It lapses unless it is repeated.
-    Claimed {
-        left_ms: u32,
-    },
-    Done,
+    /// Until it expects to be done. `None` if it has the result.
+    pub left: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,22 +80,33 @@ pub enum Message {
         crc: u32,
         epoch: Option<u64>,
     },
-    Word(Word),
+    Bid(Bid),
+
+    // Dealing.
+    /// Asks the controller or a node for the deals that the sender lacks. The controller then sends all new ones.
+    Follow {
+        run: RunId,
+        have: DealCursor,
+        /// By the sender's own clock.
+        sent: Time,
+    },
+    Dealt {
+        batch: DealBatch,
+        /// The `sent` of the question that this answers, if a dealer is known to be at work.
+        echo: Option<Time>,
+    },
+    Load(Load),
 
     // Ingress and repair.
+    /// A source has this block for the node, and sends it once it is granted.
+    Offer {
+        label: Label,
+    },
+    Grant {
+        label: Label,
+    },
     /// The body is the block.
     Put(Item),
-    /// A `Put` from a source, which also asks for the block to be put to another node.
-    Forward {
-        label: Label,
-        to: NodeId,
-    },
-    /// What came of that.
-    Forwarded {
-        label: Label,
-        to: NodeId,
-        receipt: Option<Receipt>,
-    },
     /// Synced. `label` is what the node now has under that key, which may supersede what was put.
     Stored {
         label: Label,
@@ -186,14 +188,16 @@ impl Message {
     pub fn right(&self) -> Right {
         use Message::*;
         match self {
-            Ping { .. } | Tell { .. } | Want(_) | Cancel { .. } | Fetch { .. } => Right::Watch,
+            Ping { .. } | Tell { .. } | Follow { .. } | Want(_) | Cancel { .. } | Fetch { .. } => {
+                Right::Watch
+            }
             Watch { report: ClientReport::Nothing, .. } => Right::Watch,
             Watch { report: ClientReport::Source(_), .. } => Right::Feed,
             Watch { report: ClientReport::Consumer(_), .. } => Right::Read,
             Request { request, .. } => request.right(),
             Put(Item { label: Label { key: Key::Input { .. }, .. }, settled: 0 }) => Right::Feed,
             Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,
-            Forward { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
+            Offer { label: Label { key: Key::Input { .. }, .. } } => Right::Feed,
             Settled { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
             Survey { .. } => Right::Feed,
             _ => Right::Member,

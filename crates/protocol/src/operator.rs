@@ -47,7 +47,11 @@ struct Upload {
 
 impl Operator {
     pub fn new(build: Build, seed: u64) -> Operator {
-        Operator { up: Uplink::new(build, seed), uploads: BTreeMap::new(), shunned: BTreeMap::new() }
+        Operator {
+            up: Uplink::new(build, seed).without_deals(),
+            uploads: BTreeMap::new(),
+            shunned: BTreeMap::new(),
+        }
     }
 
     pub fn outlook(&self) -> &Outlook {

@@ -7,6 +7,7 @@ use retune_compiler::{Bounds, Compiled};
 use retune_graph::{Front, Graph, Name, Position, Program, StreamId};
 
 use crate::Nodes;
+use crate::deals::DealLog;
 use crate::frames::snapshot_names;
 use crate::limits::MAX_TOKEN;
 use crate::view::{RunId, View};
@@ -18,6 +19,9 @@ pub struct Outlook {
     pub view: View,
     pub run: Option<Running>,
     pub(crate) build: Build,
+    pub(crate) deals: DealLog,
+    /// Whether frames that are not dealt go by the ring, instead of waiting for the dealer.
+    pub(crate) is_dealer_silent: bool,
 }
 
 #[derive(Clone)]
@@ -38,14 +42,16 @@ pub struct Running {
 
 impl Outlook {
     pub(crate) fn new(view: View, build: Build) -> Outlook {
-        let mut outlook = Outlook { view, run: None, build };
+        let mut outlook =
+            Outlook { view, run: None, build, deals: DealLog::default(), is_dealer_silent: false };
         outlook.refresh();
         outlook
     }
 
     /// Builds only what this one lacks.
     pub(crate) fn with_view(&self, view: View) -> Outlook {
-        let mut outlook = Outlook { view, run: self.run.clone(), build: self.build };
+        let mut outlook =
+            Outlook { view, run: self.run.clone(), ..Outlook::new(View::default(), self.build) };
         outlook.refresh();
         outlook
     }
@@ -92,8 +98,19 @@ impl Outlook {
         entry.map_or(Position(0), |entry| entry.cut).max(self.view.marks.floor)
     }
 
+    /// The nodes that should hold a frame: the one that computes it, its second holder, and a spare.
     pub fn candidates(&self, frame: u64) -> Nodes {
-        self.view.placements.candidates(&self.view.roster, frame)
+        let dealt = self.deals.holders(frame).map_or(&[][..], |holders| holders);
+        self.view.placements.candidates(&self.view.roster, frame, dealt)
+    }
+
+    pub(crate) fn is_dealt(&self, frame: u64) -> bool {
+        frame < self.deals.cursor().end
+    }
+
+    /// Whether to go by the frame's candidates now. If not, the dealer is about to choose others.
+    pub(crate) fn is_routable(&self, frame: u64) -> bool {
+        self.is_dealt(frame) || self.is_dealer_silent
     }
 }
 

@@ -8,6 +8,8 @@ pub use retune_tuner::{Meters, PieceUsage, PutUsage, Usage, WorkerTime};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Hash, SourceId};
+use crate::deals::DealCursor;
+use crate::machine::ms;
 use crate::view::RunId;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +54,33 @@ pub struct RunningTask {
     pub piece: usize,
     pub position: Position,
     pub elapsed: Duration,
+}
+
+/// How long a node would take for more input. It tells the dealer in answer to every round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Load {
+    pub run: RunId,
+    /// How much of the deal log it has.
+    pub dealt: DealCursor,
+    /// The frame after the last that it has begun to receive. The queues cover only frames before this.
+    pub next_frame: u64,
+    pub link: Station,
+    pub disk: Station,
+    pub processor: Station,
+}
+
+/// One resource of a node, as a queue.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Station {
+    /// How long it will take for the work that waits.
+    pub queued: Duration,
+    /// How long it takes for one frame, once that has been measured.
+    pub per_frame: Option<Duration>,
+}
+
+/// The time between the dealer's rounds. It grows with the cluster, so that the dealer's load stays level.
+pub(crate) fn deal_interval(nodes: usize) -> Duration {
+    Duration::from_micros(400 * nodes as u64).clamp(ms(20), ms(200))
 }
 
 /// The oldest value that someone has asked for and not got.

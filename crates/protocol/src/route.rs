@@ -23,11 +23,23 @@ pub(crate) enum Origin {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Route {
     pub name: Name,
-    /// `None` while there is no way yet, for want of a plan or a source.
+    /// `None` while there is no way yet, for want of a plan, a source or a deal.
     pub via: Option<Via>,
     pub nodes: Nodes,
     /// How many of them to ask at once. Holders are asked together, as they can tell who should answer.
     pub width: usize,
+    /// The frame whose deal it waits for, or would follow if a dealer came back.
+    pub undealt: Option<u64>,
+}
+
+impl Route {
+    fn unknown(name: Name, undealt: Option<u64>) -> Route {
+        Route { name, via: None, nodes: Nodes::new(), width: 0, undealt }
+    }
+
+    pub fn leads_as(&self, other: &Route) -> bool {
+        (&self.name, self.via, &self.nodes, self.width) == (&other.name, other.via, &other.nodes, other.width)
+    }
 }
 
 pub(crate) struct Router<'a> {
@@ -45,7 +57,11 @@ impl Router<'_> {
             (Origin::Need { epoch }, _) => self.written(epoch, name),
             (Origin::Carry { position, epoch }, _) => self.carry(position, epoch, name),
         };
-        routes.unwrap_or_else(|| vec![Route { name: name.clone(), via: None, nodes: Nodes::new(), width: 0 }])
+        routes.unwrap_or_else(|| vec![Route::unknown(name.clone(), None)])
+    }
+
+    fn undealt(&self, frame: u64) -> Option<u64> {
+        Some(frame).filter(|&frame| !self.outlook.is_dealt(frame))
     }
 
     fn input(&self, input: usize, name: &Name) -> Option<Vec<Route>> {
@@ -58,6 +74,11 @@ impl Router<'_> {
         let mut routes = Vec::new();
         for frame in frame_of(graph, input, name.tokens.start)..=frame_of(graph, input, name.tokens.end - 1) {
             let Some(tokens) = overlap(&frame_tokens(graph, input, frame), &name.tokens) else { continue };
+            let undealt = self.undealt(frame);
+            if !self.outlook.is_routable(frame) {
+                routes.push(Route::unknown(Name { tokens, ..name.clone() }, undealt));
+                continue;
+            }
             let mut nodes = self.outlook.candidates(frame);
             let rank = nodes.iter().position(|&node| Some(node) == self.me);
             if let Some(rank) = rank {
@@ -69,7 +90,7 @@ impl Router<'_> {
                 if let Some(region) = source_region(graph, entry).overlap(&name.region) {
                     let name = Name { stream: name.stream, tokens: tokens.clone(), region };
                     let via = Some(Via::Block(Key::Input { frame, source }));
-                    routes.push(Route { name, via, nodes: nodes.clone(), width });
+                    routes.push(Route { name, via, nodes: nodes.clone(), width, undealt });
                 }
             }
         }
@@ -134,7 +155,7 @@ impl Router<'_> {
             let via = Some(Via::Block(Key::Snapshot { position: view.marks.floor, chunk }));
             let nodes =
                 view.marks.snapshot.iter().copied().filter(|&node| view.roster.is_alive(node)).collect();
-            Some(Route { name: stored.overlap(name)?, via, nodes, width: 1 })
+            Some(Route { name: stored.overlap(name)?, via, nodes, width: 1, undealt: None })
         });
         let routes: Vec<Route> = routes.collect();
         (routes.iter().map(|route| route.name.elements()).sum::<usize>() == name.elements()).then_some(routes)
@@ -143,11 +164,17 @@ impl Router<'_> {
     fn jobs(&self, epoch: u64, tasks: Vec<(TaskId, Name)>) -> Vec<Route> {
         let (plan, roster) = (&self.run.plans[&epoch], &self.outlook.view.roster);
         let routes = tasks.into_iter().map(|(task, name)| {
-            let (nodes, width) = match plan.nodes(task) {
-                Some(nodes) => (nodes.iter().copied().filter(|&node| roster.is_alive(node)).collect(), 1),
-                None => (self.outlook.candidates(plan.home_frame(task)), CANDIDATES),
-            };
-            Route { name, via: Some(Via::Job(Job { epoch, task })), nodes, width }
+            let via = Some(Via::Job(Job { epoch, task }));
+            if let Some(nodes) = plan.nodes(task) {
+                let nodes = nodes.iter().copied().filter(|&node| roster.is_alive(node)).collect();
+                return Route { name, via, nodes, width: 1, undealt: None };
+            }
+            let frame = plan.home_frame(task);
+            let undealt = self.undealt(frame);
+            match self.outlook.is_routable(frame) {
+                true => Route { name, via, nodes: self.outlook.candidates(frame), width: 2, undealt },
+                false => Route::unknown(name, undealt),
+            }
         });
         routes.collect()
     }

@@ -104,6 +104,8 @@ pub const TABLE_CHUNK_BYTES: usize = 4 * MIB;
 
 /// What etcd accepts in one request by default, less some room for keys.
 pub const MAX_COMMIT_BYTES: usize = 1536 * KIB - 16 * KIB;
+/// The pages of the deal log that go with one commit.
+pub const MAX_DEALS_BYTES: usize = 10 * KIB;
 /// About 1,500 nodes with names and paths of the usual length. A name keeps its place for ever.
 pub const MAX_ROSTER_BYTES: usize = 256 * KIB;
 /// The program with its written stages: some 2,500 lines.
@@ -112,8 +114,8 @@ pub const MAX_PROGRAM_BYTES: usize = 96 * KIB;
 pub const MAX_PLAN_BYTES: usize = 100 * KIB;
 /// Three plans in the log, one that is proposed, the operator's own, and two lists of nodes.
 pub const MAX_PLANS_BYTES: usize = 5 * MAX_PLAN_BYTES + 20 * KIB;
-/// Twenty placements on 1,000 nodes. While it is full, input stays shared out as it was.
-pub const MAX_PLACEMENTS_BYTES: usize = 80 * KIB;
+/// Seventeen placements on 1,000 nodes. While it is full, input stays shared out as it was.
+pub const MAX_PLACEMENTS_BYTES: usize = 70 * KIB;
 /// About 1,200 sources that feed files, or 2,500 that leave no note.
 pub const MAX_SOURCES_BYTES: usize = 224 * KIB;
 /// About 1,200 table versions. Expired ones are forgotten to make room.
@@ -134,6 +136,7 @@ const _: () = assert!(
         + MAX_TABLES_BYTES
         + MAX_SUBSCRIPTIONS_BYTES
         + 3 * MAX_LEDGER_BYTES
+        + MAX_DEALS_BYTES
         + MAX_OTHER_BYTES
         <= MAX_COMMIT_BYTES
 );

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use retune_compiler::Layout;
 use retune_graph::{Graph, Position, Slice};
-use retune_protocol::view::Forwarding;
+use retune_protocol::view::Dealing;
 use retune_protocol::{Footprint, Message};
 use retune_stages::random::Case;
 use serde::{Deserialize, Serialize};
@@ -88,7 +88,7 @@ pub struct Workload {
     pub cost: Duration,
     pub lead: Option<Duration>,
     pub hedging: bool,
-    pub forwarding: Forwarding,
+    pub dealing: Dealing,
     pub tune: bool,
     pub keep: Duration,
     pub feeds: Vec<Feed>,
@@ -235,10 +235,11 @@ impl Workload {
             lead,
             hedging: chance.odds(0.9),
             // Drawn apart, so that all else in a seed is as it was before there was a choice.
-            forwarding: Chance::new(case.seed, 7).pick(&[
-                Forwarding::Never,
-                Forwarding::Auto,
-                Forwarding::Always,
+            dealing: Chance::new(case.seed, 7).pick(&[
+                Dealing::Queue,
+                Dealing::Queue,
+                Dealing::Queue,
+                Dealing::Push,
             ]),
             tune: chance.odds(0.5),
             keep: chance.pick(&[Duration::ZERO, Duration::ZERO, ms(700)]),

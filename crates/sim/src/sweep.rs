@@ -47,8 +47,10 @@ pub struct Tally {
     pub switches: u64,
     /// How far into a simulation the latest came.
     pub last_switch: Duration,
-    /// The times that input was shared out anew under the same plan and nodes, which only the tuner does.
-    pub sharings: u64,
+    /// Deals that were announced: to nodes of the dealer's choice, to the ring, and by a dealer that had been deposed.
+    pub deals: u64,
+    pub deals_to_the_ring: u64,
+    pub stale_deals: u64,
     pub table_updates: u64,
     /// Requests that reached a leader late or again, and those of them that found a later run there.
     pub replays: u64,
@@ -140,7 +142,9 @@ impl Tally {
         self.held_switches += other.held_switches;
         self.sources_at_limit += other.sources_at_limit;
         self.switches += other.switches;
-        self.sharings += other.sharings;
+        self.deals += other.deals;
+        self.deals_to_the_ring += other.deals_to_the_ring;
+        self.stale_deals += other.stale_deals;
         self.last_switch = self.last_switch.max(other.last_switch);
         self.table_updates += other.table_updates;
         self.replays += other.replays;
@@ -179,7 +183,11 @@ impl fmt::Display for Sweep {
         writeln!(f, "longest stall    {:.0?} in a switch without faults", tally.longest_stall)?;
         writeln!(f, "most peers       {} dialled by one node", tally.most_peers)?;
         writeln!(f, "largest message  {} bytes", tally.largest_message)?;
-        writeln!(f, "new shares       {} by the tuner", tally.sharings)?;
+        let Tally { deals, deals_to_the_ring, stale_deals, .. } = tally;
+        writeln!(
+            f,
+            "deals announced  {deals}; {deals_to_the_ring} to the ring, {stale_deals} by a deposed dealer"
+        )?;
         writeln!(f, "table updates    {}", tally.table_updates)?;
         writeln!(
             f,

@@ -11,7 +11,7 @@ use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use base64::prelude::*;
 use bytes::Bytes;
-use retune_client::view::{Forwarding, RunId};
+use retune_client::view::{Dealing, RunId};
 use retune_client::{Client, SubmitOptions, Switch, Target};
 use retune_compiler::{Layout, Plan};
 use retune_formats::npy;
@@ -46,7 +46,7 @@ struct Submission {
     keep: Option<f64>,
     tune: Option<bool>,
     hedging: Option<bool>,
-    forwarding: Option<Forwarding>,
+    dealing: Option<Dealing>,
     subscriptions: Option<Vec<String>>,
     #[serde(default)]
     first_plan: Choice,
@@ -234,7 +234,7 @@ impl Submission {
             lead: seconds(self.lead, usual.lead)?,
             keep: seconds(self.keep, usual.keep)?,
             hedging: self.hedging.unwrap_or(usual.hedging),
-            forwarding: self.forwarding.unwrap_or(usual.forwarding),
+            dealing: self.dealing.unwrap_or(usual.dealing),
             tune: self.tune.unwrap_or(usual.tune),
             first_plan: self.first_plan.switch(&loaded.graph)?,
             subscriptions: self.subscriptions.unwrap_or(usual.subscriptions),

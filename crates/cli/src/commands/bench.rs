@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use miette::{IntoDiagnostic, Result, bail};
-use retune_client::view::Forwarding;
+use retune_client::view::Dealing;
 use retune_harness::checker::{Checker, Share};
 use retune_harness::job::Job;
 use retune_harness::outside::cores::Cores;
@@ -86,9 +86,9 @@ struct Changes {
     /// Never repeat late work
     #[arg(long)]
     no_hedging: bool,
-    /// When holders send the second copy: never, auto or always
-    #[arg(long, value_name = "WHEN")]
-    forwarding: Option<Forwarding>,
+    /// How input finds its holders: queue, push (without grants) or ring (without a dealer)
+    #[arg(long, value_name = "HOW")]
+    dealing: Option<Dealing>,
     /// Send and store all eight bits of every byte, as if the input were too loud to pack
     #[arg(long)]
     no_packing: bool,
@@ -218,7 +218,7 @@ impl Changes {
         cluster.in_memory |= self.in_memory;
         cluster.tuner &= !self.no_tuner;
         cluster.hedging &= !self.no_hedging;
-        cluster.forwarding = self.forwarding.unwrap_or(cluster.forwarding);
+        cluster.dealing = self.dealing.unwrap_or(cluster.dealing);
         cluster.packing &= !self.no_packing;
         anyhow::ensure!(
             switches.is_some() || !self.stop_the_world,

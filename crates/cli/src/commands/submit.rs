@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_client::view::Forwarding;
+use retune_client::view::Dealing;
 use retune_client::{DEFAULT_SUBSCRIPTION, SubmitOptions};
 
 use super::switch::PlanArgs;
@@ -34,9 +34,9 @@ pub struct Submit {
     /// Never ask a second node for work that is late
     #[arg(long)]
     no_hedging: bool,
-    /// When a holder, and not the source, sends a block's second copy: never, always, or auto for a source whose link is full
-    #[arg(long, value_name = "WHEN", default_value = "never")]
-    forwarding: Forwarding,
+    /// How input finds its holders: queue, or as yardsticks push (without grants) or ring (without a dealer)
+    #[arg(long, value_name = "HOW", default_value = "queue")]
+    dealing: Dealing,
     #[command(flatten)]
     plan: PlanArgs,
 }
@@ -49,7 +49,7 @@ impl Submit {
             fixed_tables: self.fixed_tables,
             lead: self.lead.unwrap_or(usual.lead),
             hedging: !self.no_hedging,
-            forwarding: self.forwarding,
+            dealing: self.dealing,
             tune: !self.no_tune,
             first_plan: self.plan.switch(&loaded.graph)?,
             subscriptions: self.subscriptions,

@@ -40,7 +40,7 @@ pub async fn submit(trial: &Trial, client: &Client) -> Result<()> {
         fixed_tables: cluster.fixed_tables,
         lead: Duration::from_secs_f64(cluster.lead),
         hedging: cluster.hedging,
-        forwarding: cluster.forwarding,
+        dealing: cluster.dealing,
         tune: cluster.tuner,
         first_plan: Switch { to: target(trial, cluster.plan.as_deref())?, ..Switch::default() },
         ..SubmitOptions::default()

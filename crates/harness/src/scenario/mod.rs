@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use retune_client::view::{Forwarding, Run};
+use retune_client::view::{Dealing, Run};
 use retune_formats::Gaussian;
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ pub struct Cluster {
     pub etcd: bool,
     pub tuner: bool,
     pub hedging: bool,
-    pub forwarding: Forwarding,
+    pub dealing: Dealing,
     pub packing: bool,
     pub fixed_tables: bool,
     /// Of the tables' horizon, in seconds.
@@ -101,7 +101,7 @@ impl Default for Cluster {
             etcd: false,
             tuner: true,
             hedging: true,
-            forwarding: Forwarding::default(),
+            dealing: Dealing::default(),
             packing: true,
             fixed_tables: false,
             lead: Run::USUAL_LEAD.as_secs_f64(),

@@ -40,14 +40,6 @@ impl Controller {
         }
     }
 
-    /// Adds to the last decision of its kind, so that the two are read, and forgotten, together.
-    pub(super) fn add_outcome(&mut self, kind: DecisionKind, outcome: &str) {
-        tracing::info!(?kind, outcome, "seen");
-        if let Some((_, last)) = self.decisions.entries.iter_mut().rfind(|(_, old)| old.kind == kind) {
-            last.reason = format!("{}. {outcome}", last.reason);
-        }
-    }
-
     pub(super) fn why(&self) -> Vec<Decision> {
         let entries = self.decisions.entries.iter().cloned();
         entries.map(|(when, old)| Decision { seconds_ago: (self.now - when).as_secs_f64(), ..old }).collect()

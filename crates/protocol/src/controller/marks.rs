@@ -126,6 +126,7 @@ impl Controller {
         self.flow.ingress.record(self.now, marks.ingested);
         self.flow.arrivals.record(self.now, marks.ingested, marks.floor);
         self.flow.delivery.record(self.now, delivered.unwrap_or(marks.floor).min(marks.ingested));
+        marks.delivered = self.flow.delivery.position();
         if marks != *self.view().marks {
             self.expire_tables(oldest_table_use(&graph, marks.floor));
             *edit!(self, marks) = marks;

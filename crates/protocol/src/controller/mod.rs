@@ -5,6 +5,8 @@
 
 mod admission;
 mod clients;
+mod dealer;
+mod dealing;
 mod decisions;
 mod detector;
 mod easing;
@@ -31,12 +33,14 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use retune_tuner::Tuner;
 
+use self::dealer::Dealer;
 use self::decisions::Decisions;
 use self::detector::FailureDetector;
 use self::flow::Flow;
 use self::log::{Log, edit};
 use self::requests::Outcome;
 use self::switch::Switching;
+use crate::deals::DealLog;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::report::{ClientReport, NodeReport};
@@ -87,6 +91,7 @@ pub struct Controller {
     /// What the consumers that are still before that cut had been delivered when we last looked.
     trailed: Option<u64>,
     next_replan: Time,
+    dealer: Option<Dealer>,
     tuner: Option<Tuner>,
     decisions: Decisions,
     next_tick: Time,
@@ -101,6 +106,7 @@ struct Caller {
     node: Option<NodeId>,
     /// A node that remembers a history which we lack.
     dissents: bool,
+    follows_deals: bool,
 }
 
 struct Client {
@@ -122,13 +128,23 @@ struct Pending {
 }
 
 impl Controller {
-    pub fn new(view: View, address: String, pid: u32, build: Build, seed: u64, now: Time) -> Controller {
+    /// `view` and `deals` are what the control store holds.
+    pub fn new(
+        view: View,
+        deals: DealLog,
+        address: String,
+        pid: u32,
+        build: Build,
+        seed: u64,
+        now: Time,
+    ) -> Controller {
         let mut controller = Controller {
             now,
             address,
             pid,
             store_members: Vec::new(),
             term_began: view.version() + 1,
+            dealer: view.run_id().map(|run| Dealer::resume(run, deals, view.version() + 1, now)),
             detector: FailureDetector::new(now, view.roster.iter().map(|(node, _)| node)),
             reports: BTreeMap::new(),
             log: Log::new(view, build),
@@ -180,6 +196,9 @@ impl Controller {
         let tells_nodes =
             new.routing() > old.routing() && (new.roster.0.len() <= MOST_TOLD_AT_ONCE || !is_roster_only);
         let tells_clients = new.routing() > old.routing();
+        if new.run_id() != old.run_id() {
+            self.dealer = new.run_id().map(|run| Dealer::new(run, self.term_began, self.now));
+        }
         // Nodes first, so that they know a plan by the time that clients ask for its work.
         let mut links: Vec<(bool, Link)> =
             self.callers.iter().map(|(&link, caller)| (caller.node.is_none(), link)).collect();
@@ -291,6 +310,8 @@ impl StateMachine for Controller {
                 self.clients.insert(link, Client { heard: self.now, version: have.version, report });
                 self.tell(link);
             }
+            Message::Follow { run, have, sent } => self.follow(link, run, have, sent),
+            Message::Load(load) => self.hear_load(link, load),
             // A refusal would have to be recorded. This way the client simply asks again.
             Message::Request { ref request, .. } if !self.has_room_to_wait(link, request) => {
                 self.hang_up(link)
@@ -327,6 +348,7 @@ impl StateMachine for Controller {
         self.check_members(self.now.saturating_sub(self.next_tick + TICK));
         self.next_tick = self.now + TICK;
         self.move_marks();
+        self.deal();
         self.advance_switch();
         for pending in std::mem::take(&mut self.pending) {
             self.attempt(pending);
@@ -348,7 +370,11 @@ impl StateMachine for Controller {
             return Some(Effect::Net(net));
         }
         self.is_commit_due &= self.log.is_dirty();
-        let commit = (self.is_commit_due || self.log.is_urgent()).then(|| self.log.commit(self.now))??;
+        let mut commit =
+            (self.is_commit_due || self.log.is_urgent()).then(|| self.log.commit(self.now))??;
+        if let (Effect::Commit { entries, .. }, Some(dealer)) = (&mut commit, &mut self.dealer) {
+            entries.extend(dealer.take_entries());
+        }
         self.is_commit_due = false;
         Some(commit)
     }

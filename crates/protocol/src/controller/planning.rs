@@ -227,7 +227,8 @@ impl Controller {
         self.next_replan = self.now + JOIN_PATIENCE / 2;
         match proposal {
             Ok(proposal) if *proposal.plan() == *present.plan => {
-                self.place(proposal.shares, nodes);
+                self.place(&nodes);
+                self.set_basis(nodes);
                 self.decide(None, format!("{reason}: the plan stays, and new input is shared out again"));
             }
             Ok(_) if may_return => {}

@@ -251,15 +251,14 @@ impl Controller {
         // State catches up and old plans retire, but the present plan stays as large as it is.
         let may_pass = self.view().plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
         let overlap = if switch.stop_the_world { Overlap::Never } else { Overlap::Required };
-        let shares = proposal.shares.clone();
-        let epoch = match self.propose(proposal, nodes, overlap, reason) {
+        let epoch = match self.propose(proposal, nodes.clone(), overlap, reason) {
             Err(_) if can_wait && may_pass => return Ok(None),
             outcome => outcome?,
         };
         let plans = edit!(self, plans);
         (plans.without, plans.target) = (without, switch.to);
         if self.view().placements.0.is_empty() {
-            self.place(shares, Vec::new());
+            self.place(&nodes);
         }
         Ok(Some(epoch))
     }

@@ -1,10 +1,8 @@
 //! Puts what the controller knows into words and figures for people.
 
-use std::collections::BTreeMap;
-
 use retune_compiler::NodeId;
 
-use super::Controller;
+use super::{Controller, Dealer};
 use crate::frames::position_bytes;
 use crate::outlook::Running;
 use crate::report::ClientReport;
@@ -31,10 +29,7 @@ impl Controller {
 
     fn describe(&self) -> Status {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
-        let shares = view.placements.0.last().map_or(&[][..], |placement| &placement.shares);
-        let total = shares.iter().map(|&(_, share)| f64::from(share)).sum::<f64>().max(1.0);
-        let shares: BTreeMap<NodeId, f64> =
-            shares.iter().map(|&(node, share)| (node, f64::from(share) / total)).collect();
+        let shares = self.dealer.as_ref().map(Dealer::shares).unwrap_or_default();
         let nodes =
             view.roster.iter().filter(|(_, member)| member.standing == Standing::Member).map(
                 |(node, member)| self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0)),

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_compiler::{Circuit, NodeId, Proposal, Shares};
+use retune_compiler::{Circuit, NodeId, Proposal};
 use retune_graph::Position;
 
 use super::Controller;
@@ -49,7 +49,6 @@ pub(super) enum Overlap {
 
 pub(super) struct Switching {
     nodes: Vec<NodeId>,
-    shares: Shares,
     reason: String,
     half_ready: Option<Time>,
     proposed_at: Time,
@@ -89,7 +88,6 @@ impl Controller {
         });
         self.switching = Some(Switching {
             nodes,
-            shares: proposal.shares,
             reason,
             half_ready: None,
             proposed_at: self.now,
@@ -183,7 +181,7 @@ impl Controller {
     }
 
     fn commit_plan(&mut self) {
-        let Switching { nodes, shares, reason, .. } = self.switching.take().expect("a switch is under way");
+        let Switching { nodes, reason, .. } = self.switching.take().expect("a switch is under way");
         let answered = self.consumers().map(|(consumer, _)| consumer.answered).max();
         let ramp = answered.and_then(|answered| self.ramp(answered));
         let top = ramp.map_or(Position(0), |(_, top)| top);
@@ -196,7 +194,8 @@ impl Controller {
         plans.log.push(entry);
         plans.log.drain(..plans.log.len().saturating_sub(MOST_PLANS));
         (self.switched, self.cut_passed) = (self.now, None);
-        self.place(shares, nodes);
+        self.place(&nodes);
+        self.set_basis(nodes);
         self.decide(Some(epoch), reason);
     }
 
@@ -228,11 +227,20 @@ impl Controller {
         Position(earliest.max(ramp_top.0).next_multiple_of(grid))
     }
 
-    /// Steers new input, from a frame ahead of the sources. `basis` is the nodes that the plan now counts on.
-    pub(super) fn place(&mut self, shares: Shares, basis: Vec<NodeId>) {
+    /// `basis` is the nodes that the plan now counts on.
+    pub(super) fn set_basis(&mut self, basis: Vec<NodeId>) {
         if self.view().plans.basis != basis {
             edit!(self, plans).basis = basis;
         }
+        self.log.draft.refresh();
+    }
+
+    /// Has new input go to these nodes, from a frame ahead of the sources.
+    pub(super) fn place(&mut self, nodes: &[NodeId]) {
+        let disk = |node: NodeId| u128::from(self.view().roster[node].profile.disk_bytes);
+        let largest = nodes.iter().map(|&node| disk(node)).max().unwrap_or(0).max(1);
+        let shares: Vec<_> =
+            nodes.iter().map(|&node| (node, (1000 * disk(node) / largest).max(1) as u32)).collect();
         let (Some(run), marks) = (&self.log.draft.run, &self.view().marks) else { return };
         let plan = self.view().plans.log.last().and_then(|entry| run.plans.get(&entry.epoch));
         let circuit = plan.and_then(|plan| plan.circuit).or(Circuit::of(shares.len()));
@@ -246,7 +254,6 @@ impl Controller {
             );
             let mut placements = (*self.view().placements).clone();
             placements.append(Placement::new(from, shares, circuit));
-            placements.relieve(acknowledged);
             let log = &mut placements.0;
             log.drain(..log.partition_point(|old| old.from_frame < first).saturating_sub(1));
             match placements.check_budget() {

@@ -70,11 +70,7 @@ impl Controller {
             match action {
                 Action::Stay => self.note(DecisionKind::Stay, None, reason),
                 Action::SwitchSeen => self.decide(None, reason),
-                Action::SharesSeen => self.add_outcome(DecisionKind::Shares, &reason),
-                Action::Share(shares) => {
-                    self.place(shares, basis.clone());
-                    self.note(DecisionKind::Shares, None, reason);
-                }
+                Action::Share(_) | Action::SharesSeen => {}
                 Action::Switch(proposal) => {
                     match self.propose(*proposal, basis.clone(), Overlap::Required, reason.clone()) {
                         Ok(_) => edit!(self, plans).target = Target::Best,

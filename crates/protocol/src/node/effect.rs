@@ -8,6 +8,7 @@ use retune_compiler::{Compiled, Task};
 use retune_graph::{Fault, Part, Position, Slice};
 use serde::{Deserialize, Serialize};
 
+use super::Priority;
 use crate::Parcel;
 use crate::block::{Hash, Label};
 use crate::machine::Net;
@@ -44,8 +45,10 @@ pub enum Effect {
         shards: Vec<(Arc<Compiled>, usize, Slice)>,
         tables: Arc<TableIndex>,
     },
-    /// Never more than there are cores, and one that overtakes. Answer with [`Event::Finished`].
+    /// Never more than there are cores, and one more. The most urgent is to be served first. Answer with [`Event::Finished`].
     Run(Assignment),
+    /// Keep an idle worker busy for a moment, so that the meters show how much of a core it gets.
+    Probe,
     /// Asks a running task to stop early. It is still answered.
     Abandon {
         ticket: u64,
@@ -55,8 +58,7 @@ pub enum Effect {
 #[derive(Debug)]
 pub struct Assignment {
     pub ticket: u64,
-    /// It is to share a busy core, and to have most of it.
-    pub overtakes: bool,
+    pub priority: Priority,
     pub run: RunId,
     pub plan: Arc<Compiled>,
     pub task: Arc<Task>,

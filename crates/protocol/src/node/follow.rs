@@ -11,10 +11,11 @@ impl Node {
         while let Some(news) = self.up.news.pop_front() {
             match &news {
                 News::View(old) => self.follow(old),
-                &News::Lost(node) => {
-                    self.repair.lost(node);
-                    self.forwards.lost(&mut self.up, node);
+                News::Dealt(frames) => {
+                    self.load.note_deals(self.up.now);
+                    self.repair.review(&self.up, &self.holdings, frames.clone());
                 }
+                &News::Lost(node) => self.repair.lost(node),
                 _ => {}
             }
             self.work.puller.hear(&mut self.up, &news);
@@ -38,14 +39,14 @@ impl Node {
         }
         if is_new_run {
             (self.fences, self.repair) = Default::default();
+            self.load.begin_run();
         }
         self.trim(is_new_run);
         if is_new_run
             || view.roster.changed != old.roster.changed
             || view.placements.changed != old.placements.changed
         {
-            self.repair.review(&self.up, &self.holdings);
-            self.work.forget_passed_over(&self.up);
+            self.repair.review(&self.up, &self.holdings, 0..u64::MAX);
         }
         if is_new_run || view.tables.changed != old.tables.changed {
             self.tables.take_stock(&self.up, &self.holdings);

@@ -268,7 +268,7 @@ impl Holdings {
     }
 }
 
-fn keys(frames: Range<u64>) -> Range<Key> {
+pub(super) fn keys(frames: Range<u64>) -> Range<Key> {
     Key::Input { frame: frames.start, source: 0 }..Key::Input { frame: frames.end, source: 0 }
 }
 

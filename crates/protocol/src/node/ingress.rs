@@ -1,7 +1,6 @@
 //! A node as a holder: it takes blocks, vouches for them, and lets them go below the floor.
 
 use bytes::Bytes;
-use retune_compiler::NodeId;
 use retune_graph::Position;
 
 use super::Node;
@@ -14,6 +13,9 @@ use crate::{Link, Message};
 /// How far a source may be ahead of all that a node has heard of, in frames and in restarts.
 const UNSEEN_FRAMES: u64 = 256;
 const UNSEEN_INCARNATIONS: u32 = 16;
+
+/// Blocks that wait for a slow disk are better left at their sources, from where they can go elsewhere.
+const MAX_WRITE_QUEUE: usize = 128 << 20;
 
 impl Node {
     /// `None` until the controller has let this process in, and while it is expelled.
@@ -64,6 +66,7 @@ impl Node {
     fn admit(&self, item: Item, body_len: usize, is_intact: bool) -> Result<(), Refusal> {
         let Item { label, settled } = item;
         let is_roomy = self.holdings.writing_bytes == 0
+            || body_len == 0
             || self.holdings.writing_bytes.saturating_add(self.profile.footprint.in_memory(body_len))
                 <= self.room() / 2;
         if !self.is_current(label.run) || !self.is_wanted(label) || !is_roomy || label.len == 0 || !is_intact
@@ -97,8 +100,37 @@ impl Node {
         if label.incarnation < fence && !is_found() && !stands() { Err(Refusal::Fenced) } else { Ok(()) }
     }
 
-    /// Returns whether the block was taken.
-    pub(super) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, body: Bytes) -> bool {
+    /// An offer is refused for all that its block would be, except want of room, which a grant waits for.
+    pub(super) fn offered(&mut self, from: Link, label: Label) {
+        let outcome = self.admit(Item { label, settled: 0 }, 0, true);
+        let queue = |()| self.intake.offer(from, label).then_some(()).ok_or(Refusal::NotNow);
+        if let Err(why) = outcome.and_then(queue) {
+            self.up.send(from, Message::Refused { label, why });
+        }
+    }
+
+    pub(super) fn grant(&mut self) {
+        let room = (self.room() / 2).min(MAX_WRITE_QUEUE).saturating_sub(self.holdings.writing_bytes);
+        loop {
+            let is_empty = self.holdings.writing_bytes == 0 && !self.intake.is_receiving();
+            let Some((link, label)) = self.intake.grant(self.up.now, Some(room).filter(|_| !is_empty)) else {
+                break;
+            };
+            self.load.begin(self.up.now, label);
+            self.up.send(link, Message::Grant { label });
+        }
+        self.load.set_busy(self.up.now, self.intake.is_receiving(), self.holdings.writing_bytes > 0);
+    }
+
+    pub(super) fn received(&mut self, from: Link, label: Label) {
+        if self.intake.close(from, label) {
+            self.load.received(self.up.now, label.len, self.frame_bytes());
+        } else if self.is_current(label.run) {
+            self.load.begin(self.up.now, label);
+        }
+    }
+
+    pub(super) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, body: Bytes) {
         let outcome = self
             .admit(item, body.len(), is_intact && item.label.fits(&body))
             .and_then(|()| self.holdings.put(item, body, from));
@@ -109,19 +141,12 @@ impl Node {
             (Some(link), Err(why), _) => self.up.send(link, Message::Refused { label: item.label, why }),
             _ => {}
         }
-        outcome.is_ok()
-    }
-
-    /// It goes on at once, so that both holders sync together.
-    pub(super) fn forward(&mut self, from: Link, to: NodeId, label: Label, is_intact: bool, bytes: Bytes) {
-        let is_taken = self.put(Some(from), Item { label, settled: 0 }, is_intact, bytes.clone());
-        let most_bytes = if is_taken { self.room() / 8 } else { 0 };
-        self.forwards.send(&mut self.up, from, to, label, bytes, most_bytes);
     }
 
     pub(super) fn written(&mut self, label: Label, outcome: Result<(), String>) {
         let is_synced = outcome.is_ok();
         self.disk.wrote(self.up.now, outcome);
+        self.load.written(self.up.now, label.len, self.frame_bytes());
         let owed = self.holdings.written(label, is_synced, self.up.view().roster.changed);
         // Only now, after the sync: the source forgets a block once two nodes have said this.
         let receipt = self.receipt().filter(|_| is_synced && self.is_current(label.run));

@@ -10,10 +10,11 @@ mod clients;
 mod disk_health;
 mod effect;
 mod follow;
-mod forwards;
 mod holdings;
 mod ingress;
+mod intake;
 mod kernels;
+mod load;
 mod memory;
 mod partners;
 mod quarantine;
@@ -22,6 +23,7 @@ mod repair;
 mod report;
 mod results;
 mod serve;
+mod service;
 mod snapshots;
 mod tables;
 mod work;
@@ -34,16 +36,19 @@ use retune_compiler::NodeId;
 use self::clients::Clients;
 use self::disk_health::DiskHealth;
 pub use self::effect::*;
-use self::forwards::Forwards;
 use self::holdings::Holdings;
+use self::intake::Intake;
+pub(crate) use self::intake::MAX_OFFERS;
 use self::kernels::Kernels;
 pub(crate) use self::kernels::kernels_on;
+use self::load::LoadMeter;
 use self::repair::Repair;
 pub(crate) use self::report::beat_interval;
 use self::results::Results;
 use self::serve::Demand;
 use self::snapshots::Snapshots;
 use self::tables::Tables;
+pub use self::work::Priority;
 use self::work::{Tag, Work};
 use crate::block::{Key, Label, SourceId, checksum};
 use crate::outlook::{Build, Outlook};
@@ -59,7 +64,8 @@ pub struct Node {
     boot: u64,
     holdings: Holdings,
     repair: Repair,
-    forwards: Forwards,
+    intake: Intake,
+    load: LoadMeter,
     /// The highest incarnation that has surveyed us, for each source.
     fences: BTreeMap<SourceId, u32>,
     /// Who is waiting for a whole block.
@@ -96,7 +102,8 @@ impl Node {
             up,
             holdings: Holdings::new(profile.footprint),
             repair: Repair::default(),
-            forwards: Forwards::new(profile.footprint),
+            intake: Intake::default(),
+            load: LoadMeter::default(),
             fences: BTreeMap::new(),
             fetches: BTreeSet::new(),
             closing: BTreeSet::new(),
@@ -125,7 +132,7 @@ impl Node {
     }
 
     pub fn meter(&mut self, meters: Meters) {
-        self.work.meter(meters.workers);
+        self.work.processor.meter(&meters, self.disk.written_bytes, self.frame_bytes());
         self.meters = meters;
     }
 
@@ -176,17 +183,19 @@ impl Node {
                     None => {}
                 }
             }
-            // A new placement has passed it over, so whoever wants the result no longer asks it.
-            (Message::Word(word), _) if !self.is_candidate(word.by, word.job) => {}
-            (Message::Word(word), _) if is_current(word.run) => self.work.heard(&mut self.up, word),
-            (Message::Put(item), _) => _ = self.put(Some(link), item, is_intact(item.label.body_crc), body),
-            (Message::Forward { label, to }, _) => {
-                self.forward(link, to, label, is_intact(label.body_crc), body)
+            (Message::Bid(bid), _) if is_current(bid.run) => self.work.heard(&mut self.up, &self.demand, bid),
+            (Message::Offer { label }, _) => self.offered(link, label),
+            (Message::Put(item), _) => {
+                self.received(link, item.label);
+                self.put(Some(link), item, is_intact(item.label.body_crc), body);
             }
             (Message::Fetched(item), Link::Node(_)) => {
-                _ = self.put(None, item, is_intact(item.label.body_crc), body)
+                self.put(None, item, is_intact(item.label.body_crc), body)
             }
-            (Message::Settled { label, holders }, _) => self.settled(label, holders),
+            (Message::Settled { label, holders }, _) => {
+                self.intake.close(link, label);
+                self.settled(label, holders);
+            }
             (Message::Stored { label, receipt }, Link::Node(node)) => self.stored(node, label, receipt),
             (Message::Refused { label, .. }, Link::Node(node)) => self.refused(node, label),
             (Message::Compare { items, receipt }, _) => self.compare(link, items, receipt),
@@ -206,6 +215,7 @@ impl Node {
         self.up.out.push_back(Net::Close(client));
         self.closing.insert(client);
         self.cancel_all(client);
+        self.intake.lost(client);
         self.clients.forget(client);
         self.is_unsettled = true;
     }
@@ -221,7 +231,7 @@ impl Node {
                 self.serve_block(key, ..);
                 self.serve_fetches(key);
                 match key {
-                    Key::Input { frame, .. } => self.work.frame_changed(frame),
+                    Key::Input { .. } => {}
                     Key::Snapshot { .. } => self.up.hurry(),
                     Key::Table { .. } => {
                         self.holdings.uncache(key);
@@ -233,17 +243,17 @@ impl Node {
                 self.tables.take_stock(&self.up, &self.holdings);
                 self.tables.fetch(&mut self.up, &self.holdings);
             }
-            self.work.share_out(&mut self.up, &self.holdings, &self.demand);
             let room = self.room_for_tasks();
             self.work.admit(&mut self.up, room);
             if self.up.loopback.is_empty() {
-                self.work.start(&mut self.up, &self.tables, room);
+                self.work.start(&mut self.up, &self.tables);
             }
             if self.up.loopback.is_empty() {
                 break;
             }
         }
-        self.work.offer(&mut self.up);
+        self.grant();
+        self.report_load();
         self.repair.copy(&mut self.up, &mut self.holdings);
         self.out.extend(self.kernels.prepare(&self.up, &self.tables));
         self.keep_to_budget();
@@ -258,7 +268,8 @@ impl Node {
     fn is_idle(&self) -> bool {
         self.work.is_idle()
             && self.repair.is_idle()
-            && self.forwards.is_idle()
+            && self.intake.is_idle()
+            && self.load.is_idle()
             && self.tables.is_idle()
             && self.holdings.quarantine().is_empty()
             && self.demand.is_idle()
@@ -288,6 +299,9 @@ impl StateMachine for Node {
             }
             return;
         }
+        if link == Link::Controller && matches!(message, Message::Dealt { .. }) {
+            self.load.ask();
+        }
         let message = self.up.receive(now, link, message);
         self.digest();
         if let Some(message) = message {
@@ -299,6 +313,7 @@ impl StateMachine for Node {
         self.up.lost(now, link);
         if matches!(link, Link::Caller(_)) {
             self.cancel_all(link);
+            self.intake.lost(link);
             self.clients.forget(link);
         }
         self.digest();
@@ -307,8 +322,10 @@ impl StateMachine for Node {
     fn tick(&mut self, now: Time) {
         self.up.tick(now);
         self.digest();
-        self.work.tick(&mut self.up, &self.holdings);
-        self.forwards.watch(&mut self.up);
+        self.work.tick(&mut self.up, &self.holdings, &self.demand);
+        for sender in self.intake.tick(self.up.now) {
+            self.up.send(sender, Message::Pong { version: self.up.view().version() });
+        }
         self.retry_reads();
         self.tables.fetch(&mut self.up, &self.holdings);
         if self.up.outlook.run.is_some() {

@@ -9,9 +9,6 @@ use crate::{Link, Message};
 impl Node {
     /// A copy that we sent has been stored.
     pub(super) fn stored(&mut self, node: NodeId, label: Label, theirs: Receipt) {
-        if self.forwards.answered(&mut self.up, node, label, Some(theirs)) {
-            return;
-        }
         self.repair.copied(label.key);
         let from = Link::Node(node);
         let settled = self.repair.learn(&mut self.up, &mut self.holdings, from, &[label], theirs);
@@ -22,9 +19,7 @@ impl Node {
     }
 
     pub(super) fn refused(&mut self, node: NodeId, label: Label) {
-        if !self.forwards.answered(&mut self.up, node, label, None) {
-            self.repair.refused(self.up.now, node, label.key);
-        }
+        self.repair.refused(self.up.now, node, label.key);
     }
 
     pub(super) fn compare(&mut self, from: Link, items: Vec<Item>, theirs: Receipt) {

@@ -4,12 +4,13 @@
 //! hands over blocks that were placed by an old view, and empties a draining node.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use retune_buffer::PAGE;
 use retune_compiler::NodeId;
 
-use super::holdings::{Held, Holdings};
+use super::holdings::{Held, Holdings, keys};
 use crate::block::{Holder, Item, Key, Label, Receipt};
 use crate::machine::ms;
 use crate::uplink::Uplink;
@@ -93,10 +94,10 @@ impl Repair {
         }
     }
 
-    /// Looks at every block again, because the roster or the placement has changed.
-    pub fn review(&mut self, up: &Uplink, holdings: &Holdings) {
+    /// Looks at the blocks of these frames again, because their candidates may have changed.
+    pub fn review(&mut self, up: &Uplink, holdings: &Holdings, frames: Range<u64>) {
         let mut candidates = (u64::MAX, Nodes::new());
-        for (&key, held) in &holdings.held {
+        for (&key, held) in holdings.held.range(keys(frames)) {
             let Some(frame) = frame(key) else { break };
             if frame != candidates.0 {
                 candidates = (frame, up.outlook.candidates(frame));
@@ -216,7 +217,9 @@ impl Repair {
         for key in due {
             let frame = frame(key).expect("only input is worried about");
             let until = self.worries[&key].awaited_until;
-            if up.now < until && up.is_arriving(frame) {
+            // Without the deal log, as after a restart, every block would seem to be in the wrong place.
+            let is_unplaced = !up.outlook.is_routable(frame) || up.outlook.deals.cursor().term == 0;
+            if is_unplaced || (up.now < until && up.is_arriving(frame)) {
                 self.await_source(key, up.now + COMPARE_AGAIN, until);
                 continue;
             }

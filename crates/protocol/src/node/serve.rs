@@ -6,7 +6,6 @@ use std::ops::RangeBounds;
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
-use retune_compiler::NodeId;
 use retune_graph::{Name, Part, assemble};
 
 use super::Node;
@@ -117,9 +116,8 @@ impl Node {
             }
             Via::Job(_) if self.block_if_behind(asker) => {}
             Via::Job(job) => {
-                if let Some(done) = self.serve_result(asker) {
-                    self.work.hold_off_others(&mut self.up, done);
-                } else if !self.work.demand(&mut self.up, job, asker) {
+                let is_first = self.demand.wants[&asker].ahead.is_empty();
+                if !self.serve_result(asker) && !self.work.demand(&mut self.up, job, asker, is_first) {
                     // It is below our floor, or of a retired plan. The asker will learn that, and ask otherwise.
                     self.up.send(asker.0, Message::Pong { version: self.up.view().version() });
                     self.cancel(asker);
@@ -140,11 +138,6 @@ impl Node {
         positions.is_some_and(|positions| {
             positions.start.0.saturating_sub(known) > 2 * marks.window + FAR_FRAMES * run.graph.frame
         })
-    }
-
-    /// Whether `node` is among those that are asked for a holders' task, as far as we can tell.
-    pub(super) fn is_candidate(&self, node: NodeId, job: Job) -> bool {
-        self.work.home_of(job).is_none_or(|frame| self.up.outlook.candidates(frame).contains(&node))
     }
 
     /// Takes up the wants that were parked, or whose tasks the view has changed.
@@ -186,7 +179,7 @@ impl Node {
             self.results.keep(part.clone(), made.job, index >= made.task.makes.len());
         }
         for asker in made.askers {
-            if self.block_if_behind(asker) || self.serve_result(asker).is_some() {
+            if self.block_if_behind(asker) || self.serve_result(asker) {
                 continue;
             }
             // The cache looks only so far. A name that no part covers was asked under other bounds, and will be asked again.
@@ -198,13 +191,13 @@ impl Node {
         }
     }
 
-    /// Returns the job that had made it, if the want could be answered.
-    fn serve_result(&mut self, asker: Asker) -> Option<Job> {
-        let name = &self.demand.wants.get(&asker)?.name;
-        let (part, job) = self.results.serve(name)?;
+    /// Returns whether the want could be answered.
+    fn serve_result(&mut self, asker: Asker) -> bool {
+        let Some(Want { name, .. }) = self.demand.wants.get(&asker) else { return false };
+        let Some((part, job)) = self.results.serve(name) else { return false };
         let bytes = cut_out(part, name);
         self.answer(asker, bytes, Some(job.epoch));
-        Some(job)
+        true
     }
 
     pub(super) fn serve_block(&mut self, key: Key, whom: impl RangeBounds<Asker>) {

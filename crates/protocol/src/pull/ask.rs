@@ -5,6 +5,7 @@ use retune_graph::Position;
 use smallvec::SmallVec;
 
 use crate::dice::mix;
+use crate::estimate::SLACK;
 use crate::outlook::Running;
 use crate::route::{Origin, Route};
 use crate::uplink::Uplink;
@@ -22,7 +23,6 @@ pub(super) struct Ask<T> {
     pub width: usize,
     /// Who has the request, and how many had been given up when it was sent.
     sent: SmallVec<[(NodeId, usize); 3]>,
-    pub asked: Time,
     /// Since when it has been the first of its stream with all its input there. Until then it only stands ahead.
     pub awaited: Option<Time>,
     /// When something no older was first answered, or when we last gave a node up.
@@ -30,7 +30,7 @@ pub(super) struct Ask<T> {
 }
 
 impl<T> Ask<T> {
-    pub fn new(id: u64, tag: T, origin: Origin, route: Route, now: Time) -> Ask<T> {
+    pub fn new(id: u64, tag: T, origin: Origin, route: Route) -> Ask<T> {
         let (nodes, width) = (route.nodes.clone(), route.width);
         Ask {
             id,
@@ -41,7 +41,6 @@ impl<T> Ask<T> {
             given_up: 0,
             width,
             sent: SmallVec::new(),
-            asked: now,
             awaited: None,
             overtaken: None,
         }
@@ -58,6 +57,11 @@ impl<T> Ask<T> {
         // News of a node can come just before that of a new run, in whose plans the task means nothing.
         let plan = run.plans.get(&job.epoch).filter(|plan| job.task.piece < plan.plan.pieces.len());
         plan.is_some_and(|plan| plan.is_sequential(job.task.piece))
+    }
+
+    /// Whether it has been waited for, or has trailed another answer, for longer than is usual for stored input.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.awaited.or(self.overtaken).is_some_and(|since| now >= since + SLACK)
     }
 
     pub fn relied_on(&self) -> Option<NodeId> {

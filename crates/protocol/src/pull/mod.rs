@@ -6,6 +6,7 @@ mod ask;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use retune_packing::is_sound;
 
 use self::ask::Ask;
 use crate::block::Key;
+use crate::estimate::{Lateness, SLACK};
 use crate::machine::ms;
 use crate::report::Waiting;
 use crate::route::{Origin, Route, Router};
@@ -22,15 +24,11 @@ use crate::uplink::{News, Uplink};
 use crate::view::CANDIDATES;
 use crate::{Parcel, Time, Via};
 
-/// An answer is late once it trails its peers by this, plus a multiple of what is usual.
-const LEAST_PATIENCE: Duration = ms(250);
-/// With no peers to compare with, by this.
+/// With no neighbours to compare it with, an answer is late after this long.
 const LONGEST_PATIENCE: Duration = ms(2000);
 /// For a task with state, as long as its node answers pings. Most likely it is catching up, or waits for one that
 /// is, and a stand-in would only send that one back to the snapshot.
 const STATEFUL_PATIENCE: Duration = ms(60_000);
-/// How long a block that was due on this node is waited for before its other candidates are asked.
-const LOCAL_PATIENCE: Duration = ms(120);
 /// Hedges earned by each answer, and the most that can be saved up. Overload must not breed more work.
 const HEDGE_RATE: f64 = 0.08;
 const HEDGE_BURST: f64 = 32.0;
@@ -44,6 +42,8 @@ pub(crate) struct Puller<T> {
     queues: BTreeMap<StreamId, Queue>,
     /// Those whose routes may have changed, the oldest last.
     stale: Vec<u64>,
+    /// Those whose routes depend on a frame that has not been dealt, by frame.
+    undealt: BTreeSet<(u64, u64)>,
     next_id: u64,
     hedges: f64,
 }
@@ -56,7 +56,7 @@ struct Queue {
     /// The first token of the newest answer: ever, and since the last tick.
     newest: u64,
     just_answered: Option<u64>,
-    usual_lateness: Duration,
+    lateness: Lateness,
     /// The first token that is waited for, and since when.
     head: Option<(u64, Time)>,
 }
@@ -68,6 +68,7 @@ impl<T: Copy + Ord> Puller<T> {
             by_tag: BTreeSet::new(),
             queues: BTreeMap::new(),
             stale: Vec::new(),
+            undealt: BTreeSet::new(),
             next_id: 0,
             hedges: HEDGE_BURST,
         }
@@ -98,7 +99,7 @@ impl<T: Copy + Ord> Puller<T> {
 
     fn add(&mut self, up: &mut Uplink, tag: T, origin: Origin, route: Route) {
         self.next_id += 1;
-        let mut ask = Ask::new(self.next_id, tag, origin, route, up.now);
+        let mut ask = Ask::new(self.next_id, tag, origin, route);
         ask.send(up);
         self.queues
             .entry(ask.route.name.stream)
@@ -106,12 +107,14 @@ impl<T: Copy + Ord> Puller<T> {
             .order
             .insert((ask.route.name.tokens.start, ask.id));
         self.by_tag.insert((tag, ask.id));
+        self.undealt.extend(ask.route.undealt.map(|frame| (frame, ask.id)));
         self.asks.insert(ask.id, ask);
     }
 
     fn remove(&mut self, id: u64) -> Ask<T> {
         let ask = self.asks.remove(&id).expect("only asks that exist are removed");
         self.by_tag.remove(&(ask.tag, id));
+        ask.route.undealt.map(|frame| self.undealt.remove(&(frame, id)));
         self.queues
             .entry(ask.route.name.stream)
             .or_default()
@@ -155,8 +158,7 @@ impl<T: Copy + Ord> Puller<T> {
             (ask.route.name.tokens.start, self.queues.entry(ask.route.name.stream).or_default());
         queue.newest = queue.newest.max(first);
         queue.just_answered = queue.just_answered.max(Some(first));
-        let lateness = ask.overtaken.map_or(Duration::ZERO, |since| up.now - since);
-        queue.usual_lateness = (queue.usual_lateness * 31 + lateness) / 32;
+        queue.lateness.record(ask.overtaken.map_or(Duration::ZERO, |since| up.now - since));
         self.hedges = HEDGE_BURST.min(self.hedges + HEDGE_RATE);
         Some((ask.tag, Parcel { name: ask.route.name, len, body }))
     }
@@ -176,12 +178,21 @@ impl<T: Copy + Ord> Puller<T> {
                 let is_sequential = up.outlook.run.as_ref().is_some_and(|run| run.graph.is_sequential());
                 let snapshot_moved = (marks.floor, &marks.snapshot) != (old.marks.floor, &old.marks.snapshot);
                 if view.routing() != old.routing() || (is_sequential && snapshot_moved) {
-                    self.stale = self.asks.keys().rev().copied().collect();
-                    self.stale.sort_by_cached_key(|id| Reverse(self.asks[id].position(up)));
-                    self.reroute(up);
+                    self.reroute_all(up);
                 }
             }
+            News::Dealt(Range { start: 0, end: u64::MAX }) => self.reroute_all(up),
+            News::Dealt(Range { end, .. }) => {
+                self.stale.extend(self.undealt.range(..(end, 0)).rev().map(|&(_, id)| id));
+                self.reroute(up);
+            }
         }
+    }
+
+    fn reroute_all(&mut self, up: &mut Uplink) {
+        self.stale = self.asks.keys().rev().copied().collect();
+        self.stale.sort_by_cached_key(|id| Reverse(self.asks[id].position(up)));
+        self.reroute(up);
     }
 
     /// For whoever pulls, this is the whole of a switch.
@@ -190,10 +201,16 @@ impl<T: Copy + Ord> Puller<T> {
         while made < REROUTES_PER_TICK
             && let Some(id) = self.stale.pop()
         {
-            let Some(ask) = self.asks.get(&id) else { continue };
+            let Some(ask) = self.asks.get_mut(&id) else { continue };
             let routes = routes(up, ask.origin, &ask.route.name);
             made += routes.len();
-            if routes.as_slice() != std::slice::from_ref(&ask.route) {
+            if let [route] = &routes[..]
+                && route.leads_as(&ask.route)
+            {
+                let old = std::mem::replace(&mut ask.route.undealt, route.undealt);
+                old.map(|frame| self.undealt.remove(&(frame, id)));
+                self.undealt.extend(route.undealt.map(|frame| (frame, id)));
+            } else {
                 // The new request goes first, so that a node that gets both does not drop work in between.
                 let old = self.remove(id);
                 routes.into_iter().for_each(|route| self.add(up, old.tag, old.origin, route));
@@ -211,7 +228,8 @@ impl<T: Copy + Ord> Puller<T> {
             let Some(&(first, _)) = queue.order.first() else { continue };
             let (_, head_since) =
                 *queue.head.insert(queue.head.filter(|head| head.0 == first).unwrap_or((first, now)));
-            let patience = LEAST_PATIENCE + queue.usual_lateness * 4;
+            // Holders relieve each other, and know more than we do. They get the time for that first.
+            let patience = queue.lateness.timeout() + SLACK;
 
             for &(token, id) in queue.order.range(..=(queue.newest.max(first), u64::MAX)) {
                 let ask = self.asks.get_mut(&id).expect("a queue lists asks");
@@ -238,7 +256,7 @@ impl<T: Copy + Ord> Puller<T> {
                     ask.give_up(up);
                 } else if is_late && !is_costly && run.hedging && self.hedges >= 1.0 && ask.give_up(up) {
                     self.hedges -= 1.0;
-                } else if is_input && ask.width < CANDIDATES && now >= ask.asked + LOCAL_PATIENCE {
+                } else if is_input && ask.width < CANDIDATES && exists && ask.is_overdue(now) {
                     ask.width = CANDIDATES;
                     ask.send(up);
                 }

@@ -1,6 +1,7 @@
-//! Gets each block synced on two nodes: its first two candidates, or the next if one is slow.
+//! Gets each block synced on two nodes: the holders that its frame was dealt to, or a spare if one of them is late.
 //!
-//! A block's first sending may go to one holder only, which forwards it. Any later one goes straight to its node.
+//! A block is first only *offered*. It is sent when the node grants it, so a slow or paused node ties up nothing of
+//! the source's link, and an offer that a spare has made needless costs no traffic.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,71 +10,98 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use smallvec::SmallVec;
 
-use super::load::{Load, Pending, Way};
-use super::strain::Strain;
 use crate::block::{Holder, Item, Key, Label, Receipt};
+use crate::estimate::Lateness;
 use crate::machine::ms;
+use crate::node::MAX_OFFERS;
 use crate::report::PutUsage;
 use crate::uplink::Uplink;
-use crate::view::Forwarding;
+use crate::view::{CANDIDATES, Dealing};
 use crate::{Link, Message, Nodes, Time};
 
-/// A receipt is late after this, plus a multiple of what is usual. So overload does not breed third copies.
-const LEAST_PATIENCE: Duration = ms(200);
-/// Only a node that has been silent for this long, plus the same multiple, is replaced from beyond the candidates.
-const GONE: Duration = ms(700);
-const AFTER_REFUSAL: Duration = ms(250);
-/// The oldest blocks are the ones that output waits for, and looking no further keeps a backlog cheap.
-const MOST_WAITING: usize = 64;
-/// No block is begun while more than both of these are under way. Hundreds of nodes would together take seconds of a
-/// full link, and then all look dead, as pings wait in the same queue.
-const MOST_BLOCKS: usize = 32;
-const MOST_BYTES: usize = 256 << 20;
-/// Hundreds of blocks may be under way, too many to look at for each receipt. A tick is never skipped.
-const REVIEW_EVERY: Duration = ms(10);
+/// With no neighbour to compare it with, a block counts as trailing one after this long. A node that has been silent
+/// for as long is replaced from beyond the frame's candidates.
+const STUCK_TIMEOUT: Duration = ms(700);
+/// A node that has refused a block is probably full, and is passed over for this long.
+const REFUSAL_TIMEOUT: Duration = ms(250);
+/// However late they all are, a block is on offer to no more nodes than this, since every copy takes room.
+const MAX_COPIES: usize = CANDIDATES + 1;
+/// No block is offered while both of these are exceeded. Were seconds of a full link granted at once, the oldest
+/// block would be no sooner than the youngest.
+const MAX_BLOCKS: usize = 32;
+const MAX_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct Copies {
     blocks: BTreeMap<u64, Block>,
-    nodes: BTreeMap<NodeId, Load>,
-    usual: Duration,
-    strain: Strain,
-    /// The frames that are new or have a new receipt, and when all are next looked at.
-    stirred: BTreeSet<u64>,
-    next_review: Time,
-    pub bytes: usize,
-    /// Those that have been sent somewhere: how many, and their bytes.
-    begun: (usize, usize),
-    pub next_frame: u64,
+    /// The frames of those that are on offer nowhere, and the bytes of the others.
+    unoffered: BTreeSet<u64>,
+    offered_bytes: usize,
+    bytes: usize,
+    /// The frames that have had a receipt or a refusal since they were last looked at.
+    dirty: BTreeSet<u64>,
+    /// Nodes that have refused a block, and until when they are passed over.
+    shunned: BTreeMap<NodeId, Time>,
+    lateness: Lateness,
+    /// The frame after the last that was offered, and the last that is on two nodes.
+    next_frame: u64,
+    newest_stored: u64,
     usage: BTreeMap<NodeId, PutUsage>,
 }
 
 struct Block {
     label: Label,
-    bytes: Bytes,
-    /// Everyone that it went to.
-    sent: Nodes,
-    receipts: SmallVec<[Receipt; 3]>,
+    body: Bytes,
+    copies: SmallVec<[Copy; CANDIDATES]>,
+    /// When it was last offered to a node.
+    offered: Time,
+    /// Since when one of its copies, or a younger block, has been stored.
+    overtaken: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Copy {
+    node: NodeId,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Offered,
+    Sent(Time),
+    Stored(Receipt),
 }
 
 impl Copies {
-    /// Replaces any shorter block of the frame.
+    /// Of all blocks that are not yet on two nodes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn block_count(&self) -> usize {
         self.blocks.len()
     }
 
-    pub fn add(&mut self, frame: u64, label: Label, bytes: Bytes) {
+    pub fn next_frame(&self) -> u64 {
+        self.next_frame
+    }
+
+    /// Replaces any shorter block of the frame.
+    pub fn add(&mut self, frame: u64, label: Label, body: Bytes) {
         self.remove(frame);
         self.bytes += label.len;
-        self.stirred.insert(frame);
-        self.blocks.insert(frame, Block { label, bytes, sent: Nodes::new(), receipts: SmallVec::new() });
+        self.unoffered.insert(frame);
+        self.blocks.insert(
+            frame,
+            Block { label, body, copies: SmallVec::new(), offered: Time::ZERO, overtaken: None },
+        );
     }
 
     fn remove(&mut self, frame: u64) -> Option<Block> {
         let block = self.blocks.remove(&frame)?;
         self.bytes -= block.label.len;
-        if !block.sent.is_empty() {
-            self.begun = (self.begun.0 - 1, self.begun.1 - block.label.len);
+        if !self.unoffered.remove(&frame) {
+            self.offered_bytes -= block.label.len;
         }
         Some(block)
     }
@@ -96,198 +124,165 @@ impl Copies {
         std::mem::take(&mut self.usage).into_values().collect()
     }
 
+    /// The block with exactly this label, if it still waits.
+    fn find(&mut self, label: Label) -> Option<(u64, &mut Block)> {
+        let Key::Input { frame, .. } = label.key else { return None };
+        self.blocks.get_mut(&frame).filter(|block| block.label == label).map(|block| (frame, block))
+    }
+
+    pub fn granted(&mut self, up: &mut Uplink, node: NodeId, label: Label) {
+        let Some((_, Block { copies, body, .. })) = self.find(label) else { return };
+        if let Some(copy) = copies.iter_mut().find(|copy| copy.node == node && copy.state == State::Offered) {
+            copy.state = State::Sent(up.now);
+            up.send_with(Link::Node(node), Message::Put(Item { label, settled: 0 }), body.clone());
+        }
+    }
+
     pub fn stored(&mut self, now: Time, node: NodeId, label: Label, receipt: Receipt) {
-        let pending = &mut self.nodes.entry(node).or_default().pending;
-        let sent = pending.remove(&label);
-        pending.retain(|other, _| other.key != label.key || !label.supersedes(other));
-        if let Some(Pending { since, way: Way::Direct }) = sent {
-            // One long pause must not teach us to be patient with the next.
-            self.usual = (self.usual * 15 + (now - since).min(self.patience() * 2)) / 16;
-            self.strain.receipt(now, now - since);
+        let Some((frame, block)) = self.find(label) else { return };
+        let old =
+            block.copies.iter().position(|copy| copy.node == node).map(|index| block.copies.remove(index));
+        block.copies.push(Copy { node, state: State::Stored(receipt) });
+        let trailed = now - *block.overtaken.get_or_insert(now);
+        self.lateness.record(trailed);
+        self.dirty.insert(frame);
+        if let Some(Copy { state: State::Sent(sent), .. }) = old {
             let usage = self.usage(node);
-            usage.blocks += 1;
-            usage.elapsed += now - since;
+            (usage.blocks, usage.elapsed) = (usage.blocks + 1, usage.elapsed + (now - sent));
         }
-        for other in self.count(node, label, receipt) {
-            let pending = self.nodes.get_mut(&other).and_then(|load| load.pending.get_mut(&label));
-            if let Some(pending) = pending.filter(|it| it.way == Way::Behind(node)) {
-                *pending = Pending { since: now, way: Way::Through(node) };
-            }
-        }
-    }
-
-    /// Its time is not noted, since that could be either node's. Without a receipt, `to` will be sent its own copy.
-    pub fn forwarded(&mut self, by: NodeId, to: NodeId, label: Label, receipt: Option<Receipt>) {
-        let pending = &mut self.nodes.entry(to).or_default().pending;
-        if pending.get(&label).is_some_and(|it| it.forwarder() == Some(by)) {
-            pending.remove(&label);
-        }
-        match receipt.filter(|receipt| receipt.holder.node == to) {
-            Some(receipt) => drop(self.count(to, label, receipt)),
-            None => self.next_review = Time::ZERO,
-        }
-    }
-
-    /// Returns everyone that the block went to, if it still waits.
-    fn count(&mut self, node: NodeId, label: Label, receipt: Receipt) -> Nodes {
-        let Key::Input { frame, .. } = label.key else { return Nodes::new() };
-        let Some(block) = self.blocks.get_mut(&frame).filter(|block| block.label == label) else {
-            return Nodes::new();
-        };
-        block.receipts.retain(|old| old.holder.node != node);
-        block.receipts.push(receipt);
-        self.stirred.insert(frame);
-        block.sent.clone()
     }
 
     pub fn refused(&mut self, now: Time, node: NodeId, label: Label) {
-        let load = self.nodes.entry(node).or_default();
-        load.pending.remove(&label);
-        load.shunned_until = now + AFTER_REFUSAL;
-        self.next_review = Time::ZERO;
+        self.shunned.insert(node, now + REFUSAL_TIMEOUT);
+        if let Some((frame, block)) = self.find(label) {
+            block.copies.retain(|copy| copy.node != node);
+            self.dirty.insert(frame);
+        }
     }
 
+    /// The node has forgotten our offers, and may not have got what we sent.
     pub fn lost(&mut self, node: NodeId) {
-        self.nodes.remove(&node);
-        self.nodes.values_mut().for_each(|load| load.pending.retain(|_, it| it.forwarder() != Some(node)));
-        self.next_review = Time::ZERO;
-    }
-
-    fn patience(&self) -> Duration {
-        LEAST_PATIENCE + self.usual * 3
-    }
-
-    /// Also stops relying on forwarders that are late. A node that answers us is not blamed for long for one of those.
-    pub fn watch(&mut self, up: &mut Uplink) {
-        let (now, patience) = (up.now, self.patience());
-        for (&node, load) in self.nodes.iter_mut().filter(|(_, load)| !load.pending.is_empty()) {
-            load.pending.retain(|_, it| match it.way {
-                Way::Direct => true,
-                Way::Behind(by) => now < it.since + patience && up.peers.silent_for(now, by) <= GONE,
-                Way::Through(_) => now < it.since + patience * 2 || up.peers.is_silent(node),
-            });
-            if load.is_late(now, LEAST_PATIENCE) {
-                up.watch(node);
-            }
+        for (&frame, block) in &mut self.blocks {
+            block.copies.retain(|copy| copy.node != node || matches!(copy.state, State::Stored(_)));
+            self.dirty.insert(frame);
         }
     }
 
-    /// Sends what can be sent of the frames before `limit`, and returns the blocks that are now on two nodes.
+    /// Has every block that is on offer looked at again, and the silence of the nodes that it waits for noticed.
+    pub fn tick(&mut self, up: &mut Uplink) {
+        self.shunned.retain(|_, until| up.now < *until);
+        for (&frame, block) in self.blocks.range(..self.next_frame) {
+            self.dirty.insert(frame);
+            let awaited = block.copies.iter().filter(|copy| !matches!(copy.state, State::Stored(_)));
+            awaited.for_each(|copy| up.watch_since(copy.node, block.offered));
+        }
+    }
+
+    /// Offers what can be offered of the frames before `limit`, and returns the blocks that are now on two nodes.
     pub fn advance(&mut self, up: &mut Uplink, limit: u64) -> Vec<(u64, Label)> {
-        let mut frames =
-            Vec::from_iter(std::mem::take(&mut self.stirred).into_iter().filter(|&frame| frame < limit));
-        if up.now >= self.next_review {
-            self.next_review = up.now + REVIEW_EVERY;
-            frames = self.blocks.range(..limit).map(|(&frame, _)| frame).collect();
-        }
-        let (roster, mut settled, mut waiting) = (up.view().roster.clone(), Vec::new(), 0);
-        for frame in frames {
-            let Some(block) = self.blocks.get_mut(&frame) else { continue };
-            block
-                .receipts
-                .retain(|receipt| receipt.roster > roster.changed || roster.vouches_for(receipt.holder));
-            let mut holders: SmallVec<[Holder; 3]> = SmallVec::new();
-            for receipt in &block.receipts {
-                match receipt.roster <= roster.changed {
-                    true => holders.push(receipt.holder),
-                    false => up.need_view(Link::Node(receipt.holder.node), receipt.roster),
-                }
+        let mut settled = Vec::new();
+        while let Some(frame) = self.dirty.pop_first() {
+            if !self.blocks.contains_key(&frame) || self.unoffered.contains(&frame) {
+                continue;
             }
-            if let [first, second, ..] = holders[..] {
-                let Block { label, sent, .. } = self.remove(frame).expect("it was just seen");
-                for node in sent {
-                    up.send(Link::Node(node), Message::Settled { label, holders: [first, second] });
+            match self.holders(up, frame) {
+                Some(holders) => {
+                    let Block { label, copies, .. } = self.remove(frame).expect("it was just seen");
+                    copies
+                        .iter()
+                        .for_each(|it| up.send(Link::Node(it.node), Message::Settled { label, holders }));
+                    self.newest_stored = self.newest_stored.max(frame);
+                    settled.push((frame, label));
                 }
-                settled.push((frame, label));
-            } else if waiting < MOST_WAITING && !self.send(up, frame) {
-                waiting += 1;
+                None => self.offer(up, frame),
             }
         }
-        // Any receipt may make room for those that wait, and the oldest must have it.
-        if waiting > 0 || self.blocks.range(limit..).next().is_some() {
-            self.next_review = Time::ZERO;
+        while let Some(&frame) = self.unoffered.first()
+            && frame < limit
+            && up.outlook.is_routable(frame)
+            && self.has_room()
+        {
+            self.unoffered.remove(&frame);
+            self.offered_bytes += self.blocks[&frame].label.len;
+            self.next_frame = self.next_frame.max(frame + 1);
+            self.offer(up, frame);
         }
         settled
     }
 
-    /// Returns whether the block is on its way to enough nodes.
-    fn send(&mut self, up: &mut Uplink, frame: u64) -> bool {
-        let (now, patience, block) = (up.now, self.patience(), &self.blocks[&frame]);
-        if block.sent.is_empty() && self.begun.0 >= MOST_BLOCKS && self.begun.1 >= MOST_BYTES {
-            return false;
+    fn has_room(&self) -> bool {
+        let offered = self.blocks.len() - self.unoffered.len();
+        offered < MAX_BLOCKS || (self.offered_bytes < MAX_BYTES && offered < MAX_OFFERS / 2)
+    }
+
+    /// Two nodes whose receipts for the frame's block stand, if there are.
+    fn holders(&mut self, up: &mut Uplink, frame: u64) -> Option<[Holder; 2]> {
+        let (roster, copies) = (up.view().roster.clone(), &mut self.blocks.get_mut(&frame)?.copies);
+        let mut holders: SmallVec<[Holder; CANDIDATES]> = SmallVec::new();
+        copies.retain(|copy| match copy.state {
+            State::Stored(receipt) if receipt.roster > roster.changed => {
+                up.need_view(Link::Node(copy.node), receipt.roster);
+                true
+            }
+            State::Stored(receipt) => {
+                holders.extend(Some(receipt.holder).filter(|&holder| roster.vouches_for(holder)));
+                roster.vouches_for(receipt.holder)
+            }
+            _ => true,
+        });
+        if let [first, second, ..] = holders[..] { Some([first, second]) } else { None }
+    }
+
+    /// Offers the block to as many more nodes as it takes for two copies to be stored or to be expected.
+    fn offer(&mut self, up: &mut Uplink, frame: u64) {
+        let (now, block) = (up.now, self.blocks.get_mut(&frame).expect("only blocks that wait are offered"));
+        if self.newest_stored > frame || (!block.copies.is_empty() && now >= block.offered + STUCK_TIMEOUT) {
+            block.overtaken.get_or_insert(now);
         }
-        let idle = Load::default();
-        let load = |node| self.nodes.get(&node).unwrap_or(&idle);
-        let has = |node| block.receipts.iter().any(|receipt| receipt.holder.node == node);
-        let is_pending = |node| load(node).pending.contains_key(&block.label);
+        let is_stored = |copy: &Copy| matches!(copy.state, State::Stored(_));
         let is_gone = |node| {
             !up.view().roster.is_alive(node)
                 || up.peers.is_lost(node)
-                || up.peers.silent_for(now, node) > GONE + self.usual * 3
+                || up.peers.silent_for(now, node) > STUCK_TIMEOUT
         };
-        let is_on_trial = |node| up.view().placements.is_on_trial(node, frame);
-        let is_timely = |node| !is_gone(node) && !load(node).is_late(now, patience) && !is_on_trial(node);
-        let in_hand =
-            block.sent.iter().filter(|&&node| has(node) || (is_pending(node) && is_timely(node))).count();
-        if in_hand >= 2 {
-            return true;
+        let under_way = block.copies.iter().filter(|copy| is_stored(copy) || !is_gone(copy.node)).count();
+        let expected = block.copies.iter().filter(|copy| is_stored(copy) || !up.peers.is_silent(copy.node));
+        // A copy beyond the candidates must later be moved by repair, so it is waited for longer.
+        let has_spare = under_way < CANDIDATES;
+        let timeout = self.lateness.timeout() + if has_spare { Duration::ZERO } else { STUCK_TIMEOUT };
+        let is_late = block.overtaken.is_some_and(|since| now >= since.max(block.offered) + timeout);
+        let needs_spare = (is_late && under_way < MAX_COPIES) || (has_spare && expected.count() < 2);
+        let wanted = if under_way < 2 { 2 - under_way } else { usize::from(needs_spare) };
+        if wanted == 0 {
+            return;
         }
 
-        let is_usable = |node| has(node) || !(is_gone(node) || now < load(node).shunned_until);
-        let mut usable: Nodes =
-            up.outlook.candidates(frame).into_iter().filter(|&node| is_usable(node)).collect();
-        let mut others = up.view().placements.order(&up.view().roster, frame);
-        while usable.len() < 2
-            && let Some(node) = others.find(|&node| is_usable(node) && !usable.contains(&node))
-        {
-            usable.push(node);
+        let is_new = |node: NodeId| block.copies.iter().all(|copy| copy.node != node);
+        let others = up.outlook.view.placements.order(&up.outlook.view.roster, frame);
+        let others = others.take(if under_way < 2 || is_late { usize::MAX } else { 0 });
+        let mut chosen = Nodes::new();
+        for node in up.outlook.candidates(frame).into_iter().chain(others) {
+            if is_new(node) && !chosen.contains(&node) && !is_gone(node) && !self.shunned.contains_key(&node)
+            {
+                chosen.push(node);
+            }
+            if chosen.len() == wanted {
+                break;
+            }
         }
-        drop(others);
-        let tried = usable.iter().copied().find(|&node| is_on_trial(node));
-        let passed_over: Nodes =
-            usable.iter().take(2).copied().filter(|&node| !is_timely(node) && !is_on_trial(node)).collect();
-        let under_way =
-            block.sent.iter().filter(|&&node| has(node) || (is_pending(node) && !is_gone(node))).count();
-        usable.retain(|node| !has(*node) && !is_pending(*node));
-        usable.sort_by_key(|&node| !is_timely(node));
-        // A late node is still better than none. A full one is waited for, which is what slows a source down.
-        let chosen = usable
-            .iter()
-            .take(2 - in_hand)
-            .enumerate()
-            .filter(|&(i, &node)| is_timely(node) || under_way + i < 2);
-        let mut chosen: Nodes = chosen.map(|(_, &node)| node).collect();
-        let is_free =
-            |node: &NodeId| block.sent.is_empty() && load(*node).pending.is_empty() && !chosen.contains(node);
-        chosen.extend(tried.filter(is_free));
-        let sending: Nodes = chosen.iter().copied().filter(|&node| !load(node).is_full()).collect();
-
-        let policy = up.view().run.as_ref().map_or(Forwarding::Never, |run| run.forwarding);
-        let may_forward = block.sent.is_empty() && self.strain.forwards(policy, frame);
-        let pair =
-            sending.first_chunk().filter(|pair| may_forward && pair.iter().all(|&node| is_timely(node)));
-
-        let Block { label, bytes, sent, .. } = self.blocks.get_mut(&frame).expect("it was just seen");
-        if sent.is_empty() && !sending.is_empty() {
-            self.begun = (self.begun.0 + 1, self.begun.1 + label.len);
+        let is_diverted = under_way >= 2 && !chosen.is_empty();
+        let late: Nodes =
+            block.copies.iter().filter(|it| is_diverted && !is_stored(it)).map(|it| it.node).collect();
+        let (label, is_pushed) =
+            (block.label, up.view().run.as_ref().is_some_and(|run| run.dealing == Dealing::Push));
+        for &node in &chosen {
+            block.copies.push(Copy { node, state: State::Offered });
+            block.offered = now;
+            if !is_pushed {
+                up.send(Link::Node(node), Message::Offer { label });
+            }
         }
-        for &node in &sending {
-            let (way, message) = match pair {
-                Some(&[first, to]) if node == first => {
-                    (Way::Direct, Some(Message::Forward { label: *label, to }))
-                }
-                Some(&[first, to]) if node == to => (Way::Behind(first), None),
-                _ => (Way::Direct, Some(Message::Put(Item { label: *label, settled: 0 }))),
-            };
-            self.nodes.entry(node).or_default().pending.insert(*label, Pending { since: now, way });
-            sent.retain(|other| *other != node);
-            sent.push(node);
-            message.into_iter().for_each(|message| up.send_with(Link::Node(node), message, bytes.clone()));
-        }
-        if !sending.is_empty() {
-            self.next_frame = self.next_frame.max(frame + 1);
-            passed_over.into_iter().for_each(|node| self.usage(node).diverted += 1);
-        }
-        sending.len() == chosen.len()
+        chosen.into_iter().filter(|_| is_pushed).for_each(|node| self.granted(up, node, label));
+        late.into_iter().for_each(|node| self.usage(node).diverted += 1);
     }
 }

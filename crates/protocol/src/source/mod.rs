@@ -5,10 +5,8 @@
 
 mod copies;
 mod draft;
-mod load;
 mod mark;
 mod opening;
-mod strain;
 mod survey;
 mod writer;
 
@@ -218,8 +216,8 @@ impl Client for Source {
                     false => writer.copies.stored(self.up.now, node, label, receipt),
                 }
             }
-            (Message::Forwarded { label, to, receipt }, Phase::Writing(writer)) => {
-                writer.copies.forwarded(node, to, label, receipt);
+            (Message::Grant { label }, Phase::Writing(writer)) => {
+                writer.copies.granted(&mut self.up, node, label)
             }
             (Message::Refused { label, why }, Phase::Writing(writer)) => match (why, label.key) {
                 _ if label.incarnation != writer.id.incarnation => {}
@@ -241,7 +239,7 @@ impl Client for Source {
 
     fn watch(&mut self) {
         if let Phase::Writing(writer) = &mut self.phase {
-            writer.copies.watch(&mut self.up);
+            writer.copies.tick(&mut self.up);
             self.rounds.tick(&mut self.up, |up| up.view().roster.serving().collect());
         }
     }
@@ -255,7 +253,7 @@ impl Client for Source {
             source: writer.id.source,
             incarnation: writer.id.incarnation,
             acknowledged: writer.settled,
-            next_frame: writer.copies.next_frame,
+            next_frame: writer.copies.next_frame(),
             puts: writer.copies.take_usage(),
         })
     }

@@ -131,7 +131,8 @@ impl Writer {
 
     /// Whether the blocks that are not yet acknowledged take less than `max_bytes` of memory.
     pub fn has_room(&self, max_bytes: usize) -> bool {
-        let bytes = self.copies.bytes + self.sealed.iter().map(|(_, draft)| draft.bytes.len()).sum::<usize>();
+        let bytes =
+            self.copies.bytes() + self.sealed.iter().map(|(_, draft)| draft.bytes.len()).sum::<usize>();
         // However short a block is, its buffer takes a page.
         let max_blocks = (max_bytes / PAGE).max(MIN_BUFFERED_BLOCKS);
         bytes < max_bytes && self.copies.block_count() + self.sealed.len() < max_blocks
@@ -197,7 +198,7 @@ impl Writer {
             match if frame < first_frame { Ok(true) } else { self.write(up, frame, &draft) } {
                 Ok(true) => {}
                 // What comes before is stored first. It may fill a gap, and let the next incarnation begin beyond this.
-                Err(failure) if self.copies.bytes == 0 => return Err(failure),
+                Err(failure) if self.copies.bytes() == 0 => return Err(failure),
                 _ => break,
             }
             self.sealed.pop_front();
@@ -219,7 +220,7 @@ impl Writer {
             self.settled_beyond.insert(frame, label.len);
         }
         self.adopted_last.get_or_insert(up.now);
-        self.has_adopted |= self.adopting.is_empty() && self.copies.bytes == 0;
+        self.has_adopted |= self.adopting.is_empty() && self.copies.bytes() == 0;
         // What has been freed was on two nodes, up to the input's end. Beyond that the floor waits for no source.
         let (freed, end) = (self.id.tokens(first_frame).start, up.view().input_end(self.id.input));
         self.settled = self.settled.max(freed.min(end));

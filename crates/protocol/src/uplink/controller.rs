@@ -73,6 +73,7 @@ impl Uplink {
         self.controller.next_beat = self.now + next_in;
         self.controller.unanswered_since.get_or_insert(self.now);
         self.controller.open = true;
+        self.follow_dealer(next_in);
     }
 
     pub fn beat_as_client(&mut self, report: ClientReport) {

@@ -1,17 +1,21 @@
 //! What nodes and clients have in common: a link to the controller, a view kept fresh, and peers.
 
 mod controller;
+mod dealing;
 mod outbox;
 mod peers;
 mod views;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
 use self::controller::ControllerLink;
+pub(crate) use self::dealing::DEALER_TIMEOUT;
+use self::dealing::DealerContact;
 use self::outbox::Outbox;
 use self::peers::{Chore, Peers};
 use self::views::{OTHER_VIEW, Rumour};
@@ -29,6 +33,8 @@ const TICK: Duration = ms(20);
 pub(crate) enum News {
     /// With the view before.
     View(View),
+    /// These frames have been dealt, or dealt anew, or now go by the ring.
+    Dealt(Range<u64>),
     /// All that was asked of it is forgotten.
     Lost(NodeId),
     Back(NodeId),
@@ -49,6 +55,8 @@ pub(crate) struct Uplink {
     pub head: Head,
     pub refusal: Option<&'static str>,
     controller: ControllerLink,
+    /// `None` in a process that has no use for deals.
+    dealer: Option<DealerContact>,
     outbox: Outbox,
     rumour: Option<Rumour>,
     next_tick: Time,
@@ -68,10 +76,15 @@ impl Uplink {
             head: Head::default(),
             refusal: None,
             controller: ControllerLink::default(),
+            dealer: Some(DealerContact::default()),
             outbox: Outbox::new(mix(!seed)),
             rumour: None,
             next_tick: Time::ZERO,
         }
+    }
+
+    pub fn without_deals(self) -> Uplink {
+        Uplink { dealer: None, ..self }
     }
 
     pub fn view(&self) -> &View {
@@ -102,7 +115,12 @@ impl Uplink {
 
     /// Says that we are waiting on `node`, so that its silence will be noticed.
     pub fn watch(&mut self, node: NodeId) {
-        if self.me != Some(node) && self.peers.watch(self.now, node) {
+        self.watch_since(node, Time::ZERO);
+    }
+
+    /// The same, for an answer to what we said at `since`, which will do in place of a ping if it comes soon.
+    pub fn watch_since(&mut self, node: NodeId, since: Time) {
+        if self.me != Some(node) && self.peers.watch(self.now, node, since) {
             self.ping(node);
         }
     }
@@ -132,6 +150,14 @@ impl Uplink {
                 self.send(link, Message::Update(Box::new(self.view().update_for(have))));
             }
             Message::Tell { .. } => {}
+            Message::Follow { run, have, sent } => {
+                if self.view().run_id() == Some(run) {
+                    let (batch, echo) =
+                        (self.outlook.deals.batch_for(run, have), self.hears_dealer().then_some(sent));
+                    self.send(link, Message::Dealt { batch, echo });
+                }
+            }
+            Message::Dealt { batch, echo } => self.take_deals(link, batch, echo),
             Message::Update(update) => self.update(link, *update),
             // A controller that has forgotten would answer by what it last knew, such as that our run does not exist.
             Message::Reply { .. } if self.refusal.is_some() => {}
@@ -176,6 +202,7 @@ impl Uplink {
             self.hang_up(Link::Controller);
         }
         self.chase_rumour();
+        self.watch_dealer(lull);
     }
 
     pub fn next_tick(&self) -> Time {

@@ -106,9 +106,9 @@ impl Peers {
     }
 
     /// Says that we are waiting on `node`. Returns whether to ping it.
-    pub fn watch(&mut self, now: Time, node: NodeId) -> bool {
+    pub fn watch(&mut self, now: Time, node: NodeId, since: Time) -> bool {
         let peer = self.peers.entry(node).or_default();
-        let ping = peer.pinged.is_none() && peer.lost.is_none() && now >= peer.heard + QUIET;
+        let ping = peer.pinged.is_none() && peer.lost.is_none() && now >= peer.heard.max(since) + QUIET;
         if ping {
             peer.pinged = Some(now);
             self.uneasy.insert(node);

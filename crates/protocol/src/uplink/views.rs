@@ -50,6 +50,7 @@ impl Uplink {
             self.outlook.view.apply(update);
             self.outlook.refresh();
             self.redial_restarted(&old);
+            self.follow_run(&old);
             self.news.push_back(News::View(old));
         }
         if link == Link::Controller {

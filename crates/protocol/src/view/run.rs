@@ -43,25 +43,27 @@ pub struct Run {
     pub hedging: bool,
     /// Input is kept for this long after it is needed, as far as the disks allow.
     pub keep: Duration,
-    pub forwarding: Forwarding,
+    pub dealing: Dealing,
 }
 
-/// When a source sends a block to one holder only, which passes it on to the other.
+/// How input finds its holders. All but the default are there only to measure what that is worth.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Forwarding {
+pub enum Dealing {
+    /// Each frame goes to the nodes that would finish it first, and they grant its blocks.
     #[default]
-    Never,
-    /// While its own link seems to be the limit.
-    Auto,
-    Always,
+    Queue,
+    /// The same, but sources send without waiting for a grant.
+    Push,
+    /// Frames go round the nodes in a fixed order.
+    Ring,
 }
 
-impl std::str::FromStr for Forwarding {
+impl std::str::FromStr for Dealing {
     type Err = serde::de::value::Error;
 
-    fn from_str(word: &str) -> Result<Forwarding, Self::Err> {
-        Forwarding::deserialize(serde::de::value::StrDeserializer::new(word))
+    fn from_str(word: &str) -> Result<Dealing, Self::Err> {
+        Dealing::deserialize(serde::de::value::StrDeserializer::new(word))
     }
 }
 
@@ -192,6 +194,8 @@ pub struct Marks {
     pub first_frame: u64,
     /// All input before it is acknowledged.
     pub ingested: Position,
+    /// The foremost reader has all output before it. Work further back is replay.
+    pub delivered: Position,
     /// Sources send only frames that start before it.
     pub limit: Position,
     /// Tables are final before it.

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use clap::Parser;
 use rayon::prelude::*;
 use retune_harness::scenario::Scenario;
-use retune_protocol::view::Forwarding;
+use retune_protocol::view::Dealing;
 
 use crate::cluster::{Cluster, Figures};
 
@@ -52,7 +52,7 @@ pub struct Options {
     #[arg(long, default_value_t = 0.0, requires = "link")]
     spread: f64,
     #[arg(long)]
-    forwarding: Option<Forwarding>,
+    dealing: Option<Dealing>,
     /// A line for each half second, and the controller's decisions.
     #[arg(long)]
     timeline: bool,
@@ -65,7 +65,7 @@ fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let mut scenario = Scenario::read(&options.scenario)?;
     scenario.cluster.tuner &= !options.no_tuner;
-    scenario.cluster.forwarding = options.forwarding.unwrap_or(scenario.cluster.forwarding);
+    scenario.cluster.dealing = options.dealing.unwrap_or(scenario.cluster.dealing);
     if options.undisturbed {
         (scenario.slowdowns, scenario.pauses) = (Vec::new(), None);
     }

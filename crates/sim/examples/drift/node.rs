@@ -9,7 +9,7 @@ use retune_graph::Part;
 use retune_protocol::block::Label;
 use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome};
 use retune_protocol::report::Meters;
-use retune_protocol::{Message, Net, StateMachine, Time, Word};
+use retune_protocol::{Bid, Message, Net, StateMachine, Time};
 
 use crate::Options;
 use crate::wires::Wires;
@@ -25,7 +25,7 @@ const STAGES: [f64; 4] = [0.045, 0.004, 0.090, 0.004];
 const OTHER_STAGE: f64 = 0.001;
 /// Of a worker, against 1 for the other threads.
 const WORKER_WEIGHT: f64 = 0.33;
-const OVERTAKER_WEIGHT: f64 = 0.8;
+const PROBE: f64 = 0.02;
 const GROUP_BYTES: usize = 16 << 20;
 
 /// Untouched memory is all one page, so checksums of it are quick.
@@ -54,8 +54,9 @@ pub struct ModelNode {
     /// With the processor seconds and the disk's bytes that it still needs.
     group: (Vec<Label>, f64, f64),
     reads: VecDeque<(Label, f64)>,
-    /// On the worker, and on the thread for tasks that overtake.
-    running: [Option<Running>; 2],
+    /// The most urgent last.
+    running: Vec<Running>,
+    probe: f64,
     pub meters: Meters,
     pub wasted: f64,
     pub tasks: u64,
@@ -75,7 +76,8 @@ impl ModelNode {
             writes: VecDeque::new(),
             group: Default::default(),
             reads: VecDeque::new(),
-            running: [None, None],
+            running: Vec::new(),
+            probe: 0.0,
             meters: Meters::default(),
             wasted: 0.0,
             tasks: 0,
@@ -95,8 +97,7 @@ impl ModelNode {
             f64::from(has_letters || self.sending > 0.0),
             f64::from(self.group.1 > 0.0),
             f64::from(!self.reads.is_empty()),
-            f64::from(self.running[1].is_some()) * OVERTAKER_WEIGHT,
-            f64::from(self.running[0].is_some()) * WORKER_WEIGHT,
+            f64::from(!self.running.is_empty() || self.probe > 0.0) * WORKER_WEIGHT,
         ];
         // What one thread leaves goes to those after it.
         let (mut left, mut weight) = (seconds, weights.iter().sum::<f64>());
@@ -106,14 +107,13 @@ impl ModelNode {
                 0 => self.receive(now, share, wires),
                 1 => spend(&mut self.group.1, share),
                 2 => self.read(now, share),
-                3 => self.compute(now, 1, share),
-                _ => self.compute(now, 0, share),
+                _ => self.compute(now, share),
             };
             weight -= own;
         }
         self.meters.processor += Duration::from_secs_f64(seconds - left);
         let since_last = now - std::mem::replace(&mut self.stepped, now);
-        if weights[3] + weights[4] > 0.0 {
+        if weights[3] > 0.0 {
             self.meters.workers.elapsed += since_last;
             self.meters.workers.granted += Duration::from_secs_f64(seconds);
         }
@@ -179,13 +179,14 @@ impl ModelNode {
         spent
     }
 
-    fn compute(&mut self, now: Time, thread: usize, seconds: f64) -> f64 {
-        let running = self.running[thread].as_mut().expect("only a worker with a task has weight");
+    fn compute(&mut self, now: Time, seconds: f64) -> f64 {
+        self.running.sort_by_key(|it| (it.is_abandoned, std::cmp::Reverse(it.work.priority)));
+        let Some(running) = self.running.last_mut() else { return spend(&mut self.probe, seconds) };
+        self.probe = 0.0;
         let spent = spend(&mut running.left, seconds);
         running.spent += spent;
         self.meters.workers.processor += Duration::from_secs_f64(spent);
-        let Some(done) = self.running[thread].take_if(|running| running.left <= 0.0 || running.is_abandoned)
-        else {
+        let Some(done) = self.running.pop_if(|running| running.left <= 0.0 || running.is_abandoned) else {
             return spent;
         };
         let (Assignment { ticket, plan, task, .. }, elapsed) = (done.work, now - done.started);
@@ -209,12 +210,8 @@ impl ModelNode {
         match effect {
             Effect::Net(net) => {
                 if let Net::Send { message, body, .. } = &net {
-                    if let Message::Word(Word { job, pace_ms, stand, .. }) = message {
-                        self.diary.push((
-                            job.task.unit,
-                            now,
-                            format!("says {stand:?} at a pace of {pace_ms}"),
-                        ));
+                    if let Message::Bid(Bid { job, left, .. }) = message {
+                        self.diary.push((job.task.unit, now, format!("bids {left:.2?}")));
                     }
                     self.sending += MESSAGE + body.len() as f64 * SENDING;
                     self.meters.sent_bytes += body.len() as u64;
@@ -228,12 +225,11 @@ impl ModelNode {
             Effect::Run(work) => {
                 self.diary.push((work.task.id.unit, now, "starts".into()));
                 let left = seconds_for(&work) * self.kernels;
-                let thread = usize::from(work.overtakes);
-                self.running[thread] =
-                    Some(Running { work, started: now, left, spent: 0.0, is_abandoned: false });
+                self.running.push(Running { work, started: now, left, spent: 0.0, is_abandoned: false });
             }
+            Effect::Probe => self.probe = PROBE,
             Effect::Abandon { ticket } => {
-                self.running.iter_mut().flatten().for_each(|it| it.is_abandoned |= it.work.ticket == ticket)
+                self.running.iter_mut().for_each(|it| it.is_abandoned |= it.work.ticket == ticket)
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use retune_protocol::controller::{Controller, Effect};
-use retune_protocol::{StateMachine, Time};
+use retune_protocol::{Message, Net, StateMachine, Time};
 
 use super::{Input, Shell, Turn, build};
 use crate::world::Commit;
@@ -26,13 +26,21 @@ impl ControllerShell {
 impl Shell for ControllerShell {
     fn take(&mut self, turn: &mut Turn, input: Input) {
         match (input, &mut self.leading) {
-            (Input::Elected(term, view), _) => {
+            (Input::Elected(term, view, deals), _) => {
                 self.step_down(turn);
                 turn.trace(format_args!("leads"));
                 let seed = turn.world.chance.number();
                 self.leading = Some((
                     term,
-                    Controller::new(*view, "controller".into(), turn.pid as u32, build, seed, turn.now),
+                    Controller::new(
+                        *view,
+                        deals,
+                        "controller".into(),
+                        turn.pid as u32,
+                        build,
+                        seed,
+                        turn.now,
+                    ),
                 ));
             }
             (Input::Committed(term), Some((ours, controller))) if term == *ours => {
@@ -56,7 +64,17 @@ impl Shell for ControllerShell {
         turn.tick(controller);
         while let Some(effect) = controller.poll(turn.now) {
             match effect {
-                Effect::Net(effect) => turn.perform(effect, controller),
+                Effect::Net(effect) => {
+                    if let Net::Send { message: Message::Dealt { batch, echo: None }, .. } = &effect {
+                        let (world, deals) = (&mut *turn.world, batch.deals().len() as u64);
+                        let by_ring =
+                            batch.deals().iter().filter(|deal| deal.holders.is_empty()).count() as u64;
+                        world.tally.deals += deals - by_ring;
+                        world.tally.deals_to_the_ring += by_ring;
+                        world.tally.stale_deals += if world.control.elections > *term { deals } else { 0 };
+                    }
+                    turn.perform(effect, controller)
+                }
                 Effect::Commit { expect, version, entries } => {
                     turn.world.commit(Commit { pid: turn.pid, term: *term, expect, version, entries });
                 }

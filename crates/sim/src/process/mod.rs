@@ -17,6 +17,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use retune_graph::{Graph, Program};
 use retune_protocol::block::Label;
+use retune_protocol::deals::DealLog;
 use retune_protocol::view::View;
 use retune_protocol::{Link, Message, Net, Right, StateMachine, Time};
 
@@ -51,7 +52,7 @@ pub enum Input {
     Prepare,
     Compute(u64),
     // For controllers, each with its term of office.
-    Elected(u64, Box<View>),
+    Elected(u64, Box<View>, DealLog),
     Committed(u64),
     Deposed(u64),
     /// A late copy of a request, for a controller in any term. No connection carries its reply.

@@ -136,9 +136,8 @@ impl NodeShell {
         }
         let packed = work.given.iter().zip(&given).filter(|(parcel, _)| parcel.is_packed());
         let _unpacked = packed.map(|(_, part)| self.memory.lend(&part.bytes)).collect();
-        let alike = self.running.values().filter(|other| other.work.overtakes == work.overtakes).count();
-        if alike >= if work.overtakes { 1 } else { self.cores } {
-            world.observer.violate(Promise::Conduct, "a node ran more tasks than it has cores".into());
+        if self.running.len() > self.cores {
+            world.observer.violate(Promise::Conduct, "a node ran more than one task beyond its cores".into());
         }
         turn.trace(format_args!("runs {:?} {:?}", task.id, task.positions));
         turn.later(duration, Input::Compute(work.ticket));
@@ -259,6 +258,11 @@ impl Shell for NodeShell {
                     turn.later(delay, Input::Prepare);
                 }
                 Effect::Run(work) => self.start(turn, work),
+                Effect::Probe => {
+                    self.meters.workers.elapsed += ms(20) * world.slowdown(self.index);
+                    self.meters.workers.granted += ms(20);
+                    self.node.meter(self.meters.clone());
+                }
                 Effect::Abandon { ticket } => {
                     self.running.entry(ticket).and_modify(|running| running.is_abandoned = true);
                     turn.later(ms(1), Input::Compute(ticket));

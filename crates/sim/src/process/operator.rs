@@ -95,7 +95,7 @@ impl OperatorShell {
                 lead: workload.lead,
                 hedging: workload.hedging,
                 keep: workload.keep,
-                forwarding: workload.forwarding,
+                dealing: workload.dealing,
             },
             tables: record
                 .tables

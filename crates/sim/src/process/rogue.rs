@@ -224,10 +224,7 @@ impl Aim<'_> {
 
 /// Gives a message that needs a body one that is all zeros, and the checksums to match.
 pub fn make_body(message: &mut Message) -> Bytes {
-    let (Message::Put(Item { label, .. })
-    | Message::Fetched(Item { label, .. })
-    | Message::Forward { label, .. }) = message
-    else {
+    let (Message::Put(Item { label, .. }) | Message::Fetched(Item { label, .. })) = message else {
         return Bytes::new();
     };
     let body = vec![0; label.len.min(1 << 16)];

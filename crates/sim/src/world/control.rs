@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_protocol::Time;
+use retune_protocol::deals::DealLog;
 use retune_protocol::limits::MAX_COMMIT_BYTES;
 use retune_protocol::view::{State, View};
 
@@ -72,7 +73,8 @@ impl World {
                 self.tally.elections_in_a_switch += u64::from(view.plans.proposed.is_some());
                 self.control.elections += 1;
                 (self.control.leader, self.control.renewed) = (Some(pid), now);
-                self.post(pid, Input::Elected(self.control.elections, Box::new(view)));
+                let deals = DealLog::from_entries(&entries, view.run_id());
+                self.post(pid, Input::Elected(self.control.elections, Box::new(view), deals));
             }
         }
     }
@@ -118,7 +120,6 @@ impl World {
         }
         records.version = commit.version;
         records.entries.extend(commit.entries);
-        self.tally.sharings += u64::from(new.placements.changed > 0 && new.plans.changed == 0);
         let is_checked = !self.scenario.is_garbled && self.mischief.rolled_back.is_none();
         if is_checked && new.run.changed > 0 && new.run_id() != records.view.run_id() {
             self.observer.run_changed(records.view.run_id(), new.run_id());

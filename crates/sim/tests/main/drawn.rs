@@ -52,7 +52,7 @@ fn a_seed_replays_exactly() {
 #[test]
 fn the_tuner_acts_by_itself_and_keeps_every_promise() {
     let tally = holds(0..40, |seed| Scenario::drifting(seed, None));
-    assert!(tally.sharings > 0 && tally.switches > 0);
+    assert!(tally.deals > 0 && tally.switches > 0);
 }
 
 #[test]

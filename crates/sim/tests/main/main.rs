@@ -1,6 +1,7 @@
 //! The promises, under drawn faults and under scripted ones.
 
 mod control;
+mod dealing;
 mod drawn;
 mod forgotten;
 mod peers;

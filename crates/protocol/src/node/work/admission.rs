@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Lane, Phase, Work};
+use super::{Class, Lane, Phase, Work};
 use crate::Job;
 use crate::machine::ms;
 use crate::uplink::Uplink;
@@ -35,12 +35,12 @@ impl Work {
                 && let Some(&task) = lane.waiting.first()
             {
                 let entry = &self.entries[&Job { epoch, task }];
-                let ahead = if entry.home.is_some() { HOLDER_READ_AHEAD } else { MOST_AHEAD };
+                let ahead = if entry.contest.is_some() { HOLDER_READ_AHEAD } else { MOST_AHEAD };
                 let is_deep = lane.admitted.len() >= self.cores + ahead;
                 let fits = lane.bytes + lane.carry_bytes + entry.bytes <= share && !is_deep;
                 // State that lags must catch up, and only what it has asked for is being computed meanwhile.
                 let is_sequential = entry.plan.is_sequential(task.piece);
-                let is_crowded = entry.home.is_none() && !is_sequential && self.is_crowded(epoch, lane);
+                let is_crowded = entry.contest.is_none() && !is_sequential && self.is_crowded(epoch, lane);
                 let must_wait = self.has_older_plan(epoch)
                     && self.bytes() + entry.bytes > most_bytes
                     && up.now < entry.since + OLD_PLAN_PATIENCE;
@@ -71,7 +71,7 @@ impl Work {
         if self.has_older_plan(epoch) {
             return even;
         }
-        let newer = || self.lanes.range((epoch + 1, 0, None)..).map(|(_, lane)| lane);
+        let newer = || self.lanes.range((epoch + 1, 0, Class::Overdue, None)..).map(|(_, lane)| lane);
         let taken: usize = newer().map(|lane| lane.bytes + lane.carry_bytes).sum();
         even.max(most_bytes.saturating_sub(taken) / (self.lanes.len() - newer().count()).max(1))
     }

@@ -4,25 +4,25 @@
 //! *ready*, and *running*. It may be sent back at any point, which loses nothing but time.
 
 mod admission;
-mod choice;
-mod claims;
-mod overtaking;
-mod pace;
+mod priority;
 mod running;
-mod stealing;
-mod turns;
+mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use retune_compiler::{Bounds, Compiled, Task, TaskId};
 use retune_graph::{Name, Position};
 
-use self::claims::Hint;
+pub use self::priority::Priority;
+use self::priority::{Class, Deficit};
 pub(super) use self::running::{Made, Tally};
-
+use self::takeover::Contest;
 use super::Effect;
-use super::serve::Asker;
+use super::holdings::Holdings;
+use super::serve::{Asker, Demand};
+use super::service::{Kind, Processor};
 use crate::block::Key;
 use crate::limits::MAX_TOKEN;
 use crate::pull::Puller;
@@ -50,7 +50,10 @@ enum Phase {
 struct Entry {
     plan: Arc<Compiled>,
     task: Arc<Task>,
-    kind: pace::Kind,
+    priority: Priority,
+    kind: Kind,
+    /// Its positions, times the part of the piece that its shard covers.
+    work: f64,
     askers: BTreeSet<Asker>,
     phase: Phase,
     since: Time,
@@ -61,15 +64,16 @@ struct Entry {
     unasked: Vec<Name>,
     carry: Vec<Parcel>,
     /// Only for a task that goes to holders.
-    home: Option<stealing::Home>,
+    contest: Option<Contest>,
 }
 
-/// An epoch, a piece, and with state a shard: one that lags must not crowd out another that is being read.
-type LaneId = (u64, usize, Option<usize>);
+/// An epoch, a piece, a class, and with state a shard: work that lags must not crowd out work that is being read.
+type LaneId = (u64, usize, Class, Option<usize>);
 
 impl Entry {
     fn lane(&self, job: Job) -> LaneId {
-        (job.epoch, job.task.piece, self.plan.is_sequential(job.task.piece).then_some(job.task.shard))
+        let shard = self.plan.is_sequential(job.task.piece).then_some(job.task.shard);
+        (job.epoch, job.task.piece, self.priority.class, shard)
     }
 }
 
@@ -87,26 +91,20 @@ pub(super) struct Work {
     pub puller: Puller<Tag>,
     pub out: VecDeque<Effect>,
     pub tally: Tally,
+    pub processor: Processor,
     cores: usize,
     entries: BTreeMap<Job, Entry>,
     by_start: BTreeSet<(Position, Job)>,
     lanes: BTreeMap<LaneId, Lane>,
-    ready: BTreeSet<(Position, Job)>,
+    ready: BTreeSet<(Priority, Job)>,
     running: BTreeMap<u64, running::Started>,
     next_ticket: u64,
-    by_home: BTreeSet<(u64, Job)>,
-    /// Tasks for holders that have to be looked at again: at once, and with every tick.
-    stirred: BTreeSet<Job>,
-    watched: BTreeSet<Job>,
-    /// Those that another holder should have run, but has left to whoever is free first.
-    spare: BTreeSet<(Position, Job)>,
-    hints: BTreeMap<Job, Hint>,
-    /// Home frames of tasks that some holder has just finished.
+    /// The tasks that go to holders: by frame, and by priority.
+    by_frame: BTreeSet<(u64, Job)>,
+    contested: BTreeSet<(Priority, Job)>,
+    /// The frames of such tasks that have just gone, whoever ran them.
     finished: Vec<u64>,
-    pace: pace::Pace,
-    turns: turns::Turns,
-    /// How many frames that we do not hold we may still fetch, in order to steal their tasks.
-    fetches: f64,
+    deficit: Deficit,
 }
 
 impl Work {
@@ -115,6 +113,7 @@ impl Work {
             puller: Puller::new(),
             out: VecDeque::new(),
             tally: Tally::default(),
+            processor: Processor::new(cores),
             cores: cores.max(1),
             entries: BTreeMap::new(),
             by_start: BTreeSet::new(),
@@ -122,20 +121,15 @@ impl Work {
             ready: BTreeSet::new(),
             running: BTreeMap::new(),
             next_ticket: 0,
-            by_home: BTreeSet::new(),
-            stirred: BTreeSet::new(),
-            watched: BTreeSet::new(),
-            spare: BTreeSet::new(),
-            hints: BTreeMap::new(),
+            by_frame: BTreeSet::new(),
+            contested: BTreeSet::new(),
             finished: Vec::new(),
-            pace: pace::Pace::new(),
-            turns: turns::Turns::default(),
-            fetches: 1.0,
+            deficit: Deficit::default(),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.puller.is_empty() && self.watched.is_empty() && self.running.is_empty()
+        self.puller.is_empty() && self.contested.is_empty() && self.running.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
@@ -151,9 +145,12 @@ impl Work {
         lanes.map(|(_, lane)| lane.carry_bytes).sum()
     }
 
+    /// How many tasks have their input, and wait for memory or a core.
     pub fn queue(&self) -> u64 {
-        let waiting = self.watched.iter().filter(|job| self.entries[job].phase == Phase::Waiting);
-        (self.ready.len() + waiting.count()) as u64
+        let entries = self.contested.iter().map(|(_, job)| &self.entries[job]);
+        let is_runnable = |entry: &&Entry| entry.contest.as_ref().is_some_and(Contest::is_runnable);
+        (self.ready.len() + entries.filter(|entry| entry.phase == Phase::Waiting).filter(is_runnable).count())
+            as u64
     }
 
     /// Where the oldest wanted task starts.
@@ -161,28 +158,57 @@ impl Work {
         self.by_start.first().map(|&(start, _)| start)
     }
 
-    pub fn home_of(&self, job: Job) -> Option<u64> {
-        Some(self.entries.get(&job)?.home.as_ref()?.frame)
+    fn of_frames(&self, frames: Range<u64>) -> impl Iterator<Item = Job> + '_ {
+        let first = Job { epoch: 0, task: TaskId { piece: 0, unit: 0, shard: 0 } };
+        self.by_frame.range((frames.start, first)..(frames.end, first)).map(|&(_, job)| job)
     }
 
-    /// Returns false if there is no such task within our bounds.
-    pub fn demand(&mut self, up: &mut Uplink, job: Job, asker: Asker) -> bool {
+    /// The frames that no task here has any more use for, not even to peek into. Dropping them from memory
+    /// now, and not at the floor, leaves room for a backlog, which would be slower to clear from the disk.
+    pub fn take_spent_frames(&mut self) -> Vec<u64> {
+        let finished = std::mem::take(&mut self.finished).into_iter().flat_map(|frame| [frame, frame + 1]);
+        finished
+            .filter(|&frame| self.of_frames(frame.saturating_sub(1)..frame + 1).next().is_none())
+            .collect()
+    }
+
+    /// The frames whose blocks admitted tasks have in hand.
+    pub fn frames_in_hand(&self) -> impl Iterator<Item = u64> + '_ {
+        let jobs =
+            self.ready.iter().map(|(_, job)| job).chain(self.running.values().map(|started| &started.job));
+        jobs.filter_map(|job| Some(self.entries.get(job)?.contest.as_ref()?.frame))
+    }
+
+    pub fn tick(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand) {
+        self.puller.tick(up);
+        self.contest(up, holdings, demand);
+    }
+
+    /// Returns false if there is no such task within our bounds. `is_first` if the asker relies on us first of all.
+    pub fn demand(&mut self, up: &mut Uplink, job: Job, asker: Asker, is_first: bool) -> bool {
         if !self.entries.contains_key(&job) && !self.create(up, job) {
             return false;
         }
-        let entry = self.entries.get_mut(&job).expect("it was just made");
-        entry.askers.insert(asker);
-        self.stirred.extend(entry.home.as_ref().map(|_| job));
+        self.entries.get_mut(&job).expect("it was just made").askers.insert(asker);
+        if is_first {
+            self.assume(up, job);
+        }
         true
     }
 
     fn create(&mut self, up: &mut Uplink, job: Job) -> bool {
         let Some((plan, task)) = task_of(up, job) else { return false };
         let names = task.needs.iter().chain(&task.makes);
+        let (piece, positions) = (&plan.plan.pieces[job.task.piece], &task.positions);
+        let shape = &plan.graph[plan.graph[piece.stages[0]].writes[0].stream].shape;
+        let fraction = shape.region(&task.slice).elements() as f64 / shape.elements() as f64;
+        let class = if positions.end <= up.view().marks.delivered { Class::Replay } else { Class::Live };
         let entry = Entry {
             bytes: names.map(|name| plan.graph.bytes(name)).sum(),
-            home: plan.nodes(job.task).is_none().then(|| stealing::Home::new(plan.home_frame(job.task))),
-            kind: pace::Kind::of(&plan.plan.pieces[job.task.piece]),
+            contest: plan.nodes(job.task).is_none().then(|| Contest::new(plan.home_frame(job.task))),
+            priority: Priority { class, position: positions.start },
+            kind: Kind::of(piece),
+            work: (positions.end.0 - positions.start.0) as f64 * fraction,
             askers: BTreeSet::new(),
             phase: Phase::StandingBy,
             since: up.now,
@@ -196,10 +222,13 @@ impl Work {
         let origin = Origin::Carry { position: entry.task.positions.start, epoch: Some(job.epoch) };
         entry.task.carry_in.iter().for_each(|name| self.puller.want(up, Tag::Carry(job), origin, name));
         self.by_start.insert((entry.task.positions.start, job));
-        let home = entry.home.as_ref().map(|home| home.frame);
+        let (priority, frame) = (entry.priority, entry.contest.as_ref().map(|contest| contest.frame));
         self.entries.insert(job, entry);
-        match home {
-            Some(frame) => drop(self.by_home.insert((frame, job))),
+        match frame {
+            Some(frame) => {
+                self.by_frame.insert((frame, job));
+                self.contested.insert((priority, job));
+            }
             None => self.enter(up, job, Phase::Waiting),
         }
         true
@@ -220,12 +249,10 @@ impl Work {
         self.puller.cancel(up, Tag::Carry(job));
         let entry = self.entries.remove(&job).expect("only tasks that exist are removed");
         self.by_start.remove(&(entry.task.positions.start, job));
-        if let Some(home) = &entry.home {
-            self.by_home.remove(&(home.frame, job));
-            self.finished.extend(self.hints.get(&job).filter(|hint| hint.is_done).map(|_| home.frame));
-            self.spare.remove(&(entry.task.positions.start, job));
-            self.stirred.remove(&job);
-            self.watched.remove(&job);
+        if let Some(contest) = &entry.contest {
+            self.by_frame.remove(&(contest.frame, job));
+            self.contested.remove(&(entry.priority, job));
+            self.finished.push(contest.frame);
         }
         entry
     }
@@ -233,17 +260,17 @@ impl Work {
     /// Every change of phase goes through here, which keeps the indexes and the memory count true.
     fn enter(&mut self, up: &mut Uplink, job: Job, phase: Phase) {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist change phase");
-        let (old, start) = (std::mem::replace(&mut entry.phase, phase), entry.task.positions.start);
+        let (old, priority) = (std::mem::replace(&mut entry.phase, phase), entry.priority);
         let is_admitted = |phase| matches!(phase, Phase::Gathering | Phase::Ready | Phase::Running { .. });
         let id = entry.lane(job);
         let lane = self.lanes.entry(id).or_default();
         if old != phase {
-            tracing::trace!(unit = job.task.unit, piece = job.task.piece, ?phase, pace = ?self.pace.ours(entry.kind), "a task moves on");
+            tracing::trace!(unit = job.task.unit, piece = job.task.piece, ?phase, "a task moves on");
         }
         entry.since = up.now;
         match old {
             Phase::Waiting => drop(lane.waiting.remove(&job.task)),
-            Phase::Ready => drop(self.ready.remove(&(start, job))),
+            Phase::Ready => drop(self.ready.remove(&(priority, job))),
             Phase::Running { ticket } if self.running.contains_key(&ticket) => {
                 self.out.push_back(Effect::Abandon { ticket })
             }
@@ -251,7 +278,7 @@ impl Work {
         }
         match phase {
             Phase::Waiting => drop(lane.waiting.insert(job.task)),
-            Phase::Ready => drop(self.ready.insert((start, job))),
+            Phase::Ready => drop(self.ready.insert((priority, job))),
             _ => {}
         }
         if is_admitted(old) && !is_admitted(phase) {
@@ -301,7 +328,6 @@ impl Work {
     /// Drops the tasks that the view has changed or retired, and returns who wanted them.
     /// Unless `all`, only the floor has moved, which can change only tasks that start before it.
     pub fn revise(&mut self, up: &mut Uplink, all: bool) -> Vec<Asker> {
-        self.turns.follow(up);
         let floor = up.view().marks.floor;
         let suspects =
             self.by_start.iter().take_while(|&&(start, _)| all || start <= floor).map(|&(_, job)| job);
@@ -317,9 +343,7 @@ impl Work {
             self.remove(up, job);
         }
         self.puller.clear(up);
-        self.hints.clear();
-        self.pace.forget_kinds();
-        self.turns = turns::Turns::default();
+        self.processor.forget_costs();
         self.tally.pieces.clear();
         self.tally.fault = None;
     }

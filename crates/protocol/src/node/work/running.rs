@@ -1,35 +1,24 @@
-//! Gives each free core the oldest task that can run, and keeps count of how the work went.
+//! Gives the workers the most urgent tasks that can run, and keeps count of how the work went.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_compiler::Task;
+use retune_compiler::{Crew, Task};
 use retune_graph::{Fault, Part, Position};
 
-use super::choice::Choice;
-use super::pace::Kind;
-use super::{Phase, Work};
+use super::{Class, Phase, Priority, Work};
 use crate::node::serve::Asker;
+use crate::node::service::Kind;
 use crate::node::tables::Tables;
 use crate::node::{self, Effect, Outcome};
-use crate::report::{PieceUsage, RunningTask, WorkerTime};
+use crate::report::{PieceUsage, RunningTask, Station};
 use crate::uplink::Uplink;
 use crate::{Job, Time};
 
-/// Frames that each finished task lets us fetch, and the most that can be saved up. Overload must not breed traffic.
-const FETCH_RATE: f64 = 0.08;
-const FETCH_BURST: f64 = 3.0;
-
 pub(super) struct Started {
     pub job: Job,
-    pub overtakes: bool,
-    kind: Kind,
-    work: f64,
-    /// What the pace had served when it began.
-    served: Duration,
-    /// It did not go ahead of an older task.
-    was_oldest: bool,
+    priority: Priority,
 }
 
 #[derive(Default)]
@@ -37,6 +26,7 @@ pub(in crate::node) struct Tally {
     pub pieces: BTreeMap<(u64, usize), PieceUsage>,
     pub busy: Duration,
     pub wasted: Duration,
+    pub takeovers: u64,
     pub fault: Option<Fault>,
 }
 
@@ -48,44 +38,81 @@ pub(in crate::node) struct Made {
 }
 
 impl Work {
-    pub fn start(&mut self, up: &mut Uplink, tables: &Tables, most_bytes: usize) {
+    pub fn start(&mut self, up: &mut Uplink, tables: &Tables) {
         let view = up.view();
         // Unlike a stale plan, a stale table would be wrong.
         let horizon =
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
-        loop {
-            let task = |job| &self.entries[&job].task;
-            let can_run = |job| task(job).table_positions.as_ref().is_none_or(|uses| uses.end <= known_until);
-            let fits = |job| self.lanes.is_empty() || self.bytes() + self.entries[&job].bytes <= most_bytes;
-            let may_take = self.taken() < self.cores;
-            let is_free = self.running.len() < self.cores;
-
-            if let Some(job) = self.overtaker(up, can_run) {
-                self.run(up, job, tables);
-                continue;
-            }
-            match self.choose(up, can_run, |job| may_take && fits(job)) {
-                Some(Choice::Run(job)) if is_free => self.run(up, job, tables),
-                Some(Choice::Take(job)) => self.take(up, job),
-                _ => return,
-            }
+        while let Some((priority, job)) = self.next_to_start(known_until) {
+            self.run(up, job, priority, tables);
         }
     }
 
-    /// Until a core is free.
-    pub(super) fn wait(&self) -> Duration {
-        let on_cores = self.running.values().filter(|started| !started.overtakes);
-        let left = on_cores.map(|started| self.pace.left(started.kind, started.served));
-        left.min().filter(|_| self.running.len() >= self.cores).unwrap_or_default()
+    /// Workers leave a task for a more urgent one, so one more than there are cores is started if it is that.
+    fn next_to_start(&self, known_until: Position) -> Option<(Priority, Job)> {
+        let can_run = |(_, job): &&(Priority, Job)| {
+            self.entries[job].task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
+        };
+        let running = || self.running.values().map(|started| started.priority);
+        let overdue = self.ready_replay().find(can_run).filter(|&&(_, job)| {
+            self.deficit.covers(self.cost(job)) && running().all(|priority| priority.class == Class::Live)
+        });
+        let overdue = overdue.map(|&(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
+        let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
+        let overtakes = self.running.len() == self.cores && running().any(|other| priority < other);
+        (self.running.len() < self.cores || overtakes).then_some((priority, job))
     }
 
-    /// Until a task that we have claimed will be done.
-    pub(super) fn left(&self, job: Job) -> Duration {
-        let started = self.running.values().rfind(|started| started.job == job);
-        // Reckoned alike before and after the start, or of two claims that cross each could seem the later.
-        let unstarted = || self.wait() + self.pace.left(self.entries[&job].kind, self.pace.served);
-        started.map_or_else(unstarted, |started| self.pace.left(started.kind, started.served))
+    fn ready_replay(&self) -> impl Iterator<Item = &(Priority, Job)> {
+        self.ready.iter().skip_while(|(priority, _)| priority.class < Class::Replay)
+    }
+
+    /// Whether the processor seems slow, and has no task by which to show that it has recovered.
+    pub fn needs_probe(&self) -> bool {
+        self.running.is_empty() && self.processor.is_slow()
+    }
+
+    /// In seconds of a core. Zero until a task of its kind has finished here.
+    pub(super) fn cost(&self, job: Job) -> f64 {
+        self.entries.get(&job).and_then(|entry| self.processor.cost(entry.kind, entry.work)).unwrap_or(0.0)
+    }
+
+    /// What is left of the tasks that are running, and of those of teams that are ready to.
+    fn cost_in_hand(&self) -> f64 {
+        let running = self.running.values().map(|started| self.cost(started.job)).sum();
+        let ready = self.ready.iter().filter(|(_, job)| self.entries[job].contest.is_none());
+        let left = if running > 0.0 { self.processor.left_of(running) } else { 0.0 };
+        left + ready.map(|&(_, job)| self.cost(job)).sum::<f64>()
+    }
+
+    /// For each of these holders' tasks, the time until we have run all of them that are ours, up to that one.
+    pub(super) fn finishes(&self, jobs: impl Iterator<Item = Job>) -> Vec<Duration> {
+        let costs = jobs.scan(self.cost_in_hand(), |cost, job| {
+            if matches!(self.entries[&job].phase, Phase::Waiting | Phase::Gathering | Phase::Ready) {
+                *cost += self.cost(job);
+            }
+            Some(*cost)
+        });
+        costs.map(|cost| self.processor.time_for(cost)).collect()
+    }
+
+    /// The processor's queue for the frames before `end`, and its time for another under the newest plan.
+    pub fn station(&self, up: &Uplink, end: u64, frame_bytes: usize) -> Station {
+        let live = self.of_frames(0..end).filter(|job| self.entries[job].priority.class == Class::Live);
+        let queued =
+            self.finishes(live).pop().unwrap_or_else(|| self.processor.time_for(self.cost_in_hand()));
+        let plan =
+            up.view().plans.log.last().and_then(|entry| up.outlook.run.as_ref()?.plans.get(&entry.epoch));
+        let tasks = plan.and_then(|plan| {
+            let held = plan.plan.pieces.iter().filter(|piece| piece.crew == Crew::Holders);
+            held.map(|piece| self.processor.cost(Kind::of(piece), plan.graph.frame as f64))
+                .sum::<Option<f64>>()
+        });
+        // A node stores two frames for each that it computes.
+        let per_frame =
+            tasks.map(|tasks| self.processor.time_for(tasks + self.processor.overhead(2 * frame_bytes)));
+        Station { queued, per_frame }
     }
 
     /// The wanted task that has been running for longest.
@@ -97,38 +124,18 @@ impl Work {
         })
     }
 
-    pub fn meter(&mut self, workers: WorkerTime) {
-        self.pace.meter(workers, self.running.len());
-    }
-
-    fn run(&mut self, up: &mut Uplink, job: Job, tables: &Tables) {
+    fn run(&mut self, up: &mut Uplink, job: Job, priority: Priority, tables: &Tables) {
         self.next_ticket += 1;
-        let (ticket, overtakes) = (self.next_ticket, self.running.len() >= self.cores);
-        let was_oldest = !self.due(up).into_iter().any(|subscription| self.serves(up, job, subscription))
-            || self.ready.first().is_some_and(|&(_, oldest)| oldest == job);
+        let ticket = self.next_ticket;
         self.enter(up, job, Phase::Running { ticket });
-        self.claim(up, job);
+        self.running.insert(ticket, Started { job, priority });
         let entry = &self.entries[&job];
         let (plan, task) = (entry.plan.clone(), entry.task.clone());
-        let stage = &plan.graph[plan.plan.pieces[job.task.piece].stages[0]];
-        let shape = &plan.graph[stage.writes[0].stream].shape;
-        let fraction = shape.region(&task.slice).elements() as f64 / shape.elements() as f64;
-        self.running.insert(
-            ticket,
-            Started {
-                job,
-                overtakes,
-                kind: entry.kind,
-                work: (task.positions.end.0 - task.positions.start.0) as f64 * fraction,
-                served: self.pace.served,
-                was_oldest,
-            },
-        );
         let given = entry.needs.iter().chain(&entry.carry).cloned().collect();
         let run = up.view().run_id().expect("tasks belong to a run");
         self.out.push_back(Effect::Run(node::Assignment {
             ticket,
-            overtakes,
+            priority,
             run,
             plan,
             task,
@@ -145,14 +152,19 @@ impl Work {
         elapsed: Duration,
         processor: Duration,
     ) -> Option<Made> {
-        let Started { job, work, was_oldest, .. } =
+        let Started { job, priority } =
             self.running.remove(&ticket).expect("only tasks that were started finish");
-        self.tally.busy += elapsed;
-        if self.entries.get(&job).is_none_or(|entry| entry.phase != Phase::Running { ticket }) {
-            self.tally.wasted += elapsed;
-
+        let entry = self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket });
+        let done =
+            entry.filter(|_| matches!(outcome, Outcome::Made(_))).map(|entry| (entry.kind, entry.work));
+        self.processor.finished(processor, done, self.running.is_empty());
+        let is_replay_waiting = self.ready_replay().next().is_some();
+        self.deficit.book(priority.class, processor, is_replay_waiting);
+        self.tally.busy += processor;
+        let Some(work) = entry.map(|entry| entry.work) else {
+            self.tally.wasted += processor;
             return None;
-        }
+        };
         match outcome {
             Outcome::Made(parts) => {
                 let (epoch, piece) = (job.epoch, job.task.piece);
@@ -163,14 +175,8 @@ impl Work {
                 });
                 (usage.tasks, usage.work) = (usage.tasks + 1, usage.work + work);
                 (usage.elapsed, usage.processor) = (usage.elapsed + elapsed, usage.processor + processor);
-                self.book_turn(up, job, processor, was_oldest);
-                self.hold_off_others(up, job);
+                self.announce(up, job);
                 let entry = self.remove(up, job);
-                self.pace.finished(entry.kind, processor);
-                if let Some(home) = &entry.home {
-                    self.finished.push(home.frame);
-                    self.fetches = FETCH_BURST.min(self.fetches + FETCH_RATE);
-                }
                 return Some(Made {
                     job,
                     task: entry.task,

@@ -1,0 +1,188 @@
+//! Receiver-driven flow control for input: sources offer blocks, and the node grants them, oldest frame first.
+//!
+//! A frame comes from all sources at once. Sent unasked, its blocks would share the link with those of younger
+//! frames, and overflow the switch's buffers. So only a few senders have a grant at any time. All else waits at its
+//! source, from where it can still go to another node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::block::{Key, Label};
+use crate::machine::ms;
+use crate::{Link, Time};
+
+/// The bytes that may be in flight, from all senders and from one. A longer block counts as `SENDER_WINDOW`,
+/// since TCP keeps no more than about that of it in flight.
+const WINDOW: usize = 8 << 20;
+const SENDER_WINDOW: usize = 1 << 20;
+/// The most blocks that one sender may have on offer.
+pub(crate) const MAX_OFFERS: usize = 4096;
+/// A grant that has not been used by then leaves the window, so that a paused source holds nobody up for long.
+const GRANT_TIMEOUT: Duration = ms(1000);
+/// A sender's pings queue behind its block, so while that arrives it is told this often that we are there.
+const KEEP_ALIVE_INTERVAL: Duration = ms(40);
+
+#[derive(Default)]
+pub(super) struct Intake {
+    senders: BTreeMap<Link, Sender>,
+    /// The oldest offer of each sender that has room in its window.
+    next: BTreeSet<(Key, Link)>,
+    /// Of all grants: what they take of the window, and their length.
+    in_flight: usize,
+    granted_bytes: usize,
+}
+
+#[derive(Default)]
+struct Sender {
+    offers: BTreeMap<Key, Label>,
+    grants: BTreeMap<Key, (Label, Time)>,
+    last_told: Time,
+}
+
+impl Sender {
+    fn in_flight(&self) -> usize {
+        self.grants.values().map(|(label, _)| label.len.min(SENDER_WINDOW)).sum()
+    }
+
+    fn granted_bytes(&self) -> usize {
+        self.grants.values().map(|(label, _)| label.len).sum()
+    }
+
+    fn next(&self) -> Option<Key> {
+        self.offers.keys().next().copied().filter(|_| self.in_flight() < SENDER_WINDOW)
+    }
+}
+
+impl Intake {
+    pub fn is_idle(&self) -> bool {
+        self.senders.is_empty()
+    }
+
+    /// Whether any block is on its way.
+    pub fn is_receiving(&self) -> bool {
+        self.in_flight > 0
+    }
+
+    /// Every change to a sender goes through here, which keeps the sums and the index true.
+    fn edit<T>(&mut self, link: Link, change: impl FnOnce(&mut Sender) -> T) -> T {
+        let sender = self.senders.entry(link).or_default();
+        sender.next().map(|key| self.next.remove(&(key, link)));
+        self.in_flight -= sender.in_flight();
+        self.granted_bytes -= sender.granted_bytes();
+        let result = change(sender);
+        self.in_flight += sender.in_flight();
+        self.granted_bytes += sender.granted_bytes();
+        self.next.extend(sender.next().map(|key| (key, link)));
+        if sender.offers.is_empty() && sender.grants.is_empty() {
+            self.senders.remove(&link);
+        }
+        result
+    }
+
+    /// Replaces any earlier offer under the same key. Returns false if the sender has too many.
+    pub fn offer(&mut self, link: Link, label: Label) -> bool {
+        self.edit(link, |sender| {
+            sender.grants.remove(&label.key);
+            let has_room = sender.offers.len() + sender.grants.len() < MAX_OFFERS;
+            has_room.then(|| sender.offers.insert(label.key, label)).is_some()
+        })
+    }
+
+    /// The block has come, or will not. Returns whether it had been granted.
+    pub fn close(&mut self, link: Link, label: Label) -> bool {
+        self.edit(link, |sender| {
+            sender.offers.extract_if(label.key..=label.key, |_, offered| *offered == label).count();
+            sender.grants.extract_if(label.key..=label.key, |_, (granted, _)| *granted == label).count() > 0
+        })
+    }
+
+    pub fn lost(&mut self, link: Link) {
+        self.edit(link, |sender| *sender = Sender::default());
+    }
+
+    /// The next block to grant. `room` is how many bytes the disk's queue can still take, or `None` if it is empty.
+    pub fn grant(&mut self, now: Time, room: Option<usize>) -> Option<(Link, Label)> {
+        let &(key, link) = self.next.first().filter(|_| self.in_flight < WINDOW)?;
+        let label = self.senders[&link].offers[&key];
+        if room.is_some_and(|room| self.granted_bytes + label.len > room) {
+            return None;
+        }
+        self.edit(link, |sender| {
+            sender.offers.remove(&key);
+            sender.grants.insert(key, (label, now));
+            sender.last_told = now;
+        });
+        Some((link, label))
+    }
+
+    /// Lets old grants lapse. Returns the senders that are to be told that we are still there.
+    pub fn tick(&mut self, now: Time) -> Vec<Link> {
+        let sending = self.senders.iter().filter(|(_, sender)| !sender.grants.is_empty());
+        let mut due: Vec<Link> = sending
+            .filter(|(_, it)| now >= it.last_told + KEEP_ALIVE_INTERVAL)
+            .map(|(&link, _)| link)
+            .collect();
+        due.retain(|&link| {
+            self.edit(link, |sender| {
+                sender.last_told = now;
+                sender.grants.retain(|_, (_, granted)| now < *granted + GRANT_TIMEOUT);
+                !sender.grants.is_empty()
+            })
+        });
+        due
+    }
+
+    /// The bytes of frames before `end` that are on offer or on their way.
+    pub fn waiting_bytes(&self, end: u64) -> usize {
+        let before = ..Key::Input { frame: end, source: 0 };
+        let offers = self.senders.values().flat_map(|sender| sender.offers.range(before));
+        self.granted_bytes + offers.map(|(_, label)| label.len).sum::<usize>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::RunId;
+
+    fn block(frame: u64, source: usize, len: usize) -> (Link, Label) {
+        let label = Label::new(RunId(1), Key::Input { frame, source }, 1, &[]);
+        (Link::Caller(source as u64), Label { len, ..label })
+    }
+
+    fn offered(blocks: impl IntoIterator<Item = (Link, Label)>) -> Intake {
+        let mut intake = Intake::default();
+        assert!(blocks.into_iter().all(|(link, label)| intake.offer(link, label)));
+        intake
+    }
+
+    fn grants(intake: &mut Intake, now: Time) -> Vec<(Link, Label)> {
+        std::iter::from_fn(|| intake.grant(now, None)).collect()
+    }
+
+    #[test]
+    fn eight_senders_go_at_once_and_the_oldest_frame_first() {
+        let frame = |frame| (0..12).map(move |source| block(frame, source, 4 << 20));
+        let mut intake = offered(frame(6).chain(frame(5)));
+        assert_eq!(grants(&mut intake, ms(0)), Vec::from_iter(frame(5).take(8)));
+        let (link, label) = block(5, 0, 4 << 20);
+        assert!(intake.close(link, label));
+        assert_eq!(grants(&mut intake, ms(0)), [block(5, 8, 4 << 20)]);
+    }
+
+    #[test]
+    fn senders_that_never_send_hold_the_window_for_a_second() {
+        let mut intake = offered((0..9).map(|source| block(0, source, 1 << 20)));
+        assert_eq!(grants(&mut intake, ms(0)).len(), 8);
+        assert_eq!((intake.tick(ms(900)).len(), grants(&mut intake, ms(900)).len()), (8, 0));
+        assert_eq!((intake.tick(ms(1000)).len(), grants(&mut intake, ms(1000)).len()), (0, 1));
+    }
+
+    #[test]
+    fn nothing_is_granted_that_the_disks_queue_has_no_room_for() {
+        let mut intake = offered([block(0, 0, 600), block(0, 1, 600)]);
+        assert_eq!(std::iter::from_fn(|| intake.grant(ms(0), Some(1000))).count(), 1);
+        intake.lost(Link::Caller(0));
+        assert_eq!((intake.waiting_bytes(1), intake.is_receiving()), (600, false));
+    }
+}

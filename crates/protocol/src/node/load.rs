@@ -1,0 +1,132 @@
+//! What a node tells the dealer: the seconds of work that wait at its link, its disk and its processor.
+
+use std::time::Duration;
+
+use super::service::Throughput;
+use super::{Effect, Node};
+use crate::block::{Key, Label};
+use crate::frames::position_bytes;
+use crate::limits::MAX_DURATION;
+use crate::machine::ms;
+use crate::report::{Load, Station, deal_interval};
+use crate::{Link, Message, Time};
+
+/// Sources go by the clock, so once one has offered its part of a frame, the rest are expected for this long.
+const SKEW: Duration = ms(200);
+/// How often a node that seems slow, and so gets no work, measures its processor while the stream flows.
+const PROBE_INTERVAL: Duration = ms(200);
+/// The queue that a disk reports while its writes fail. The dealer then prefers any other node.
+const FAILING: Duration = ms(10_000);
+
+#[derive(Default)]
+pub(super) struct LoadMeter {
+    link: Throughput,
+    disk: Throughput,
+    /// The frame after the last that we have begun to receive, when that was, and how much of it was granted.
+    next_frame: u64,
+    newest: (Time, usize),
+    /// Whether the dealer waits for a report, and whether it would want one.
+    is_asked: bool,
+    has_news: bool,
+    reported: Time,
+    dealt: Time,
+    probed: Time,
+}
+
+impl LoadMeter {
+    pub fn is_idle(&self) -> bool {
+        !self.has_news
+    }
+
+    pub fn begin_run(&mut self) {
+        (self.next_frame, self.newest) = Default::default();
+    }
+
+    pub fn ask(&mut self) {
+        self.is_asked = true;
+    }
+
+    pub fn note_deals(&mut self, now: Time) {
+        self.dealt = now;
+    }
+
+    /// A block is about to come.
+    pub fn begin(&mut self, now: Time, label: Label) {
+        let Key::Input { frame, .. } = label.key else { return };
+        if frame >= self.next_frame {
+            (self.next_frame, self.newest, self.has_news) = (frame + 1, (now, 0), true);
+        }
+        if frame + 1 == self.next_frame {
+            self.newest.1 = self.newest.1.saturating_add(label.len);
+        }
+    }
+
+    pub fn set_busy(&mut self, now: Time, is_receiving: bool, is_writing: bool) {
+        self.link.set_busy(now, is_receiving);
+        self.disk.set_busy(now, is_writing);
+    }
+
+    pub fn received(&mut self, now: Time, bytes: usize, frame_bytes: usize) {
+        self.link.moved(now, bytes, frame_bytes);
+    }
+
+    pub fn written(&mut self, now: Time, bytes: usize, frame_bytes: usize) {
+        self.disk.moved(now, bytes, frame_bytes);
+    }
+
+    /// The bytes of the newest frame that are expected, but have not been granted.
+    fn expected_bytes(&self, now: Time, frame_bytes: usize) -> usize {
+        let (since, granted) = self.newest;
+        if granted > 0 && now < since + SKEW { frame_bytes.saturating_sub(granted) } else { 0 }
+    }
+}
+
+impl Node {
+    pub(super) fn frame_bytes(&self) -> usize {
+        let graph = self.up.outlook.run.as_ref().map(|run| &run.graph);
+        graph.map_or(1, |graph| (position_bytes(graph) * graph.frame as f64).ceil() as usize)
+    }
+
+    /// Answers the dealer, or tells it unasked that the stream has moved on.
+    pub(super) fn report_load(&mut self) {
+        let (now, meter) = (self.up.now, &mut self.load);
+        let is_news_due =
+            meter.has_news && now >= meter.reported + deal_interval(self.up.view().roster.0.len());
+        if !meter.is_asked && !is_news_due {
+            return;
+        }
+        (meter.is_asked, meter.has_news, meter.reported) = (false, false, now);
+        let is_flowing = now < meter.dealt + PROBE_INTERVAL;
+        if is_flowing && now >= meter.probed + PROBE_INTERVAL && self.work.needs_probe() {
+            meter.probed = now;
+            self.out.push_back(Effect::Probe);
+        }
+        if let Some(load) = self.load().filter(|_| self.up.is_connected() && self.receipt().is_some()) {
+            self.up.send(Link::Controller, Message::Load(load));
+        }
+    }
+
+    fn load(&self) -> Option<Load> {
+        let (now, meter, frame_bytes) = (self.up.now, &self.load, self.frame_bytes());
+        // After a restart, the frames on disk say how far the stream had got.
+        let held = self.holdings.has_frames_from(0).then(|| self.holdings.newest_frame() + 1);
+        let next_frame = meter.next_frame.max(held.unwrap_or(0));
+        let on_offer =
+            self.intake.waiting_bytes(next_frame.saturating_sub(1)) + meter.expected_bytes(now, frame_bytes);
+        let incoming = on_offer.max(self.intake.waiting_bytes(next_frame));
+        let mut disk = meter.disk.station(incoming + self.holdings.writing_bytes, frame_bytes);
+        disk.queued += meter.disk.stall(now) + self.disk.trouble(now).map_or(Duration::ZERO, |_| FAILING);
+        let bounded = |Station { queued, per_frame }| Station {
+            queued: queued.min(MAX_DURATION),
+            per_frame: per_frame.map(|time| time.min(MAX_DURATION)),
+        };
+        Some(Load {
+            run: self.up.view().run_id()?,
+            dealt: self.up.outlook.deals.cursor(),
+            next_frame,
+            link: bounded(meter.link.station(incoming, frame_bytes)),
+            disk: bounded(disk),
+            processor: bounded(self.work.station(&self.up, next_frame, frame_bytes)),
+        })
+    }
+}

@@ -1,0 +1,196 @@
+//! The one estimate of how quick a node is: its link, its disk and its processor, measured while they are busy.
+//!
+//! The dealer goes by it, and so do the holders of a frame when they decide who computes it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use retune_compiler::Piece;
+use retune_graph::StageId;
+
+use crate::Time;
+use crate::estimate::{Average, SILENCE_FACTOR};
+use crate::machine::ms;
+use crate::report::{Meters, Station};
+
+/// A node can slow down at a stroke, so its speed is taken over only this much busy time.
+const SPEED_MEMORY: Duration = ms(200);
+/// No sample counts for longer than this. A pause is then one bad sample, and not a lasting slowdown.
+const MAX_SAMPLE: Duration = ms(60);
+/// Below this speed an idle node keeps measuring itself, or nobody would see it recover.
+const SLOW: f64 = 0.8;
+const MIN_SPEED: f64 = 0.02;
+/// In tasks, and in frames.
+const COST_MEMORY: f64 = 8.0;
+
+/// Tasks that take about the same time for each position, under whichever plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Kind {
+    first_stage: StageId,
+    stages: usize,
+}
+
+impl Kind {
+    pub fn of(piece: &Piece) -> Kind {
+        Kind { first_stage: piece.stages[0], stages: piece.stages.len() }
+    }
+}
+
+/// Times a link or a disk: the seconds for which it was busy, over the bytes that it moved.
+#[derive(Default)]
+pub(super) struct Throughput {
+    seconds_per_byte: Average,
+    /// Since when it has been busy without finishing anything.
+    busy_since: Option<Time>,
+}
+
+impl Throughput {
+    /// Call whenever it may have become busy or idle.
+    pub fn set_busy(&mut self, now: Time, is_busy: bool) {
+        self.busy_since = self.busy_since.or(Some(now)).filter(|_| is_busy);
+    }
+
+    /// The estimate goes by about the last `memory` bytes.
+    pub fn moved(&mut self, now: Time, bytes: usize, memory: usize) {
+        let Some(since) = self.busy_since.replace(now) else { return };
+        let longest = self.time_for(8 * bytes).map_or(Duration::MAX, |time| time.max(MAX_SAMPLE));
+        let (seconds, bytes) = ((now - since).min(longest).as_secs_f64(), bytes.max(1) as f64);
+        self.seconds_per_byte.record(seconds / bytes, bytes, memory as f64);
+    }
+
+    fn time_for(&self, bytes: usize) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.seconds_per_byte.get()? * bytes as f64).ok()
+    }
+
+    pub fn station(&self, queued_bytes: usize, frame_bytes: usize) -> Station {
+        Station {
+            queued: self.time_for(queued_bytes).unwrap_or_default(),
+            per_frame: self.time_for(frame_bytes),
+        }
+    }
+
+    /// How much longer to expect it to finish nothing, given how long it has not.
+    pub fn stall(&self, now: Time) -> Duration {
+        self.busy_since
+            .map_or(Duration::ZERO, |since| (now - since).saturating_sub(MAX_SAMPLE) * SILENCE_FACTOR)
+    }
+}
+
+/// Times the processor. Costs are in seconds of one core, and the speed turns them into seconds by the clock.
+pub(super) struct Processor {
+    cores: f64,
+    /// The part of its cores that the node gets while it wants them.
+    speed: Average,
+    /// For each position of a whole piece.
+    costs: BTreeMap<Kind, Average>,
+    /// For each byte that is stored: all the time that is not spent on tasks.
+    overhead: Average,
+    /// What the tasks that are running now have had so far.
+    progress: f64,
+    meters: Meters,
+    /// The time outside tasks, and the bytes stored, when the overhead was last measured.
+    overhead_from: (Duration, u64),
+}
+
+impl Processor {
+    pub fn new(cores: usize) -> Processor {
+        let (speed, costs, overhead, meters, overhead_from) = Default::default();
+        Processor { cores: cores.max(1) as f64, speed, costs, overhead, progress: 0.0, meters, overhead_from }
+    }
+
+    pub fn meter(&mut self, meters: &Meters, stored_bytes: u64, frame_bytes: usize) {
+        let (old, new) = (std::mem::replace(&mut self.meters, meters.clone()).workers, meters.workers);
+        self.progress += new.processor.saturating_sub(old.processor).as_secs_f64();
+        let elapsed = new.elapsed.saturating_sub(old.elapsed);
+        if !elapsed.is_zero() {
+            let speed = new.granted.saturating_sub(old.granted).div_duration_f64(elapsed).min(1.0);
+            let weight = elapsed.div_f64(self.cores).min(MAX_SAMPLE).as_secs_f64();
+            self.speed.record(speed, weight, SPEED_MEMORY.as_secs_f64());
+        }
+        let outside = meters.processor.saturating_sub(new.processor);
+        let (then, stored_then) = std::mem::replace(&mut self.overhead_from, (outside, stored_bytes));
+        // Only while input arrives. What a node does at other times is no cost of a frame.
+        if stored_bytes > stored_then {
+            let (seconds, bytes) =
+                (outside.saturating_sub(then).as_secs_f64(), (stored_bytes - stored_then) as f64);
+            self.overhead.record(seconds / bytes, bytes, COST_MEMORY * frame_bytes as f64);
+        }
+    }
+
+    /// A task has stopped. `work` is its positions times its part of the piece, if it got to its end.
+    pub fn finished(&mut self, processor: Duration, work: Option<(Kind, f64)>, is_idle: bool) {
+        self.progress = if is_idle { 0.0 } else { (self.progress - processor.as_secs_f64()).max(0.0) };
+        if let Some((kind, work)) = work.filter(|&(_, work)| work > 0.0) {
+            self.costs.entry(kind).or_default().record(processor.as_secs_f64() / work, 1.0, COST_MEMORY);
+        }
+    }
+
+    /// Stages' numbers mean something else in another run.
+    pub fn forget_costs(&mut self) {
+        self.costs.clear();
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.speed() < SLOW
+    }
+
+    fn speed(&self) -> f64 {
+        self.speed.get().unwrap_or(1.0).max(MIN_SPEED)
+    }
+
+    /// `None` until a task of the kind has finished here.
+    pub fn cost(&self, kind: Kind, work: f64) -> Option<f64> {
+        Some(self.costs.get(&kind)?.get()? * work)
+    }
+
+    pub fn overhead(&self, bytes: usize) -> f64 {
+        self.overhead.get().unwrap_or(0.0) * bytes as f64
+    }
+
+    /// What is left of running tasks that cost `cost` in all. One that has overrun is not about to end for that.
+    pub fn left_of(&self, cost: f64) -> f64 {
+        (cost - self.progress).abs().max(cost / 8.0)
+    }
+
+    /// How long all cores together take for `cost`.
+    pub fn time_for(&self, cost: f64) -> Duration {
+        Duration::try_from_secs_f64(cost / (self.cores * self.speed())).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Books so many milliseconds of wanting a core, of which the node got `granted`.
+    fn book(processor: &mut Processor, elapsed: u64, granted: u64) {
+        let mut meters = processor.meters.clone();
+        meters.workers.elapsed += ms(elapsed);
+        meters.workers.granted += ms(granted);
+        processor.meter(&meters, 0, 1);
+    }
+
+    #[test]
+    fn a_slowdown_shows_within_half_a_second_and_a_long_pause_hardly_at_all() {
+        let mut processor = Processor::new(1);
+        (0..20).for_each(|_| book(&mut processor, 50, 50));
+        book(&mut processor, 3000, 20);
+        assert!(processor.speed() > 0.7);
+        (0..10).for_each(|_| book(&mut processor, 50, 15));
+        assert!(processor.speed() < 0.4 && processor.is_slow());
+    }
+
+    #[test]
+    fn a_link_is_timed_only_while_it_is_busy() {
+        let mut link = Throughput::default();
+        for second in 0..10 {
+            link.set_busy(ms(1000 * second), true);
+            link.moved(ms(1000 * second + 20), 1000, 4000);
+            link.set_busy(ms(1000 * second + 20), false);
+        }
+        let station = link.station(500, 2000);
+        assert!(
+            station.queued.abs_diff(ms(10)) < ms(1) && station.per_frame.unwrap().abs_diff(ms(40)) < ms(1)
+        );
+    }
+}

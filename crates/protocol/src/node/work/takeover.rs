@@ -1,0 +1,276 @@
+//! How the holders of a frame agree on which of them computes it, without ever waiting for each other.
+//!
+//! A request stands at both. The first holder runs the task, and meanwhile *bids*: it tells the other when it expects
+//! to be done. The other takes the task over if it would be done sooner, and if the task would otherwise be later than
+//! its own. It then bids in turn, and whoever hears a better bid than its own stands by.
+
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use super::{Phase, Priority, Work};
+use crate::estimate::{SILENCE_FACTOR, SLACK};
+use crate::frames::frame_tokens;
+use crate::machine::ms;
+use crate::node::holdings::Holdings;
+use crate::node::serve::Demand;
+use crate::uplink::Uplink;
+use crate::{Bid, Job, Link, Message, Time};
+
+/// A bid is repeated after a quarter of the time that it names, but within these bounds.
+const BID_INTERVALS: (Duration, Duration) = (ms(40), ms(500));
+/// A holder that has the result gets this long to answer, and whoever asked to cancel their requests here.
+const ANSWER_TIMEOUT: Duration = ms(800);
+/// However deep the backlog, only so many of the most urgent tasks are bid for or taken over.
+const MAX_CONTESTED: usize = 64;
+
+/// This node's part in a task that goes to the holders of a frame.
+pub(super) struct Contest {
+    pub frame: u64,
+    /// Since when the frame has been here, which is the same moment on both holders, give or take.
+    runnable: Option<Time>,
+    /// When we expect to be done, if the task is ours and can run.
+    finish: Option<Time>,
+    next_bid: Time,
+    has_bid: bool,
+    rival: Option<Rival>,
+}
+
+#[derive(Clone, Copy)]
+struct Rival {
+    node: NodeId,
+    heard: Time,
+    /// `None` if it has the result.
+    left: Option<Duration>,
+}
+
+fn bid_interval(left: Duration) -> Duration {
+    (left / 4).clamp(BID_INTERVALS.0, BID_INTERVALS.1)
+}
+
+impl Rival {
+    /// How much longer its answer will take. Silence makes that longer, until it is as good as never.
+    fn left(&self, now: Time) -> Duration {
+        let age = now - self.heard;
+        match self.left {
+            Some(left) => {
+                left.saturating_sub(age) + age.saturating_sub(2 * bid_interval(left)) * SILENCE_FACTOR
+            }
+            None if age < ANSWER_TIMEOUT => Duration::ZERO,
+            None => Duration::MAX,
+        }
+    }
+}
+
+/// What it would mean to take a task over.
+struct Prospect {
+    /// Until we would be done with it.
+    ours: Duration,
+    /// The greatest age that any of our own tasks which it went ahead of would then reach.
+    displaced: Duration,
+}
+
+impl Contest {
+    pub fn new(frame: u64) -> Contest {
+        Contest { frame, runnable: None, finish: None, next_bid: Time::ZERO, has_bid: false, rival: None }
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.runnable.is_some()
+    }
+
+    /// Returns whether to leave the task to the bidder.
+    fn hear(&mut self, now: Time, node: NodeId, left: Option<Duration>) -> bool {
+        let new = Rival { node, heard: now, left };
+        if self.rival.is_none_or(|old| old.node == node || new.left(now) < old.left(now)) {
+            self.rival = Some(new);
+        }
+        // By a margin, or two bids that crossed could each make the other's sender stand by.
+        let is_better = |left: Duration| self.finish.is_none_or(|finish| now + left + SLACK / 2 < finish);
+        left.is_none_or(is_better)
+    }
+
+    /// Whether `theirs` is so much longer that we should run the task. It is late against its neighbours only if it
+    /// would get older than the tasks that would make way for it. Under overload all are old, and none is moved.
+    fn is_worth_taking(&self, now: Time, theirs: Duration, prospect: &Prospect) -> bool {
+        let age = self.runnable.map_or(Duration::ZERO, |since| now - since);
+        theirs > prospect.ours + SLACK && age.saturating_add(theirs) > prospect.displaced + SLACK
+    }
+}
+
+impl Work {
+    pub fn heard(&mut self, up: &mut Uplink, demand: &Demand, Bid { job, by, left, .. }: Bid) {
+        let is_first = self.is_first(demand, job);
+        let Some(entry) = self.entries.get_mut(&job).filter(|entry| entry.phase != Phase::Failed) else {
+            return;
+        };
+        let Some(contest) = &mut entry.contest else { return };
+        // Whoever has turned to us has given up on the holders before us, and would never get their answer.
+        let candidates = up.outlook.candidates(contest.frame);
+        let rank = |node| candidates.iter().position(|&candidate| Some(candidate) == node);
+        let is_asked = rank(Some(by)).is_some_and(|theirs| !is_first || Some(theirs) > rank(up.me));
+        if is_asked && contest.hear(up.now, by, left) {
+            contest.finish = None;
+            self.enter(up, job, Phase::StandingBy);
+        }
+    }
+
+    /// Whether anybody relies on this node first of all for the task.
+    fn is_first(&self, demand: &Demand, job: Job) -> bool {
+        let mut askers = self.entries.get(&job).into_iter().flat_map(|entry| &entry.askers);
+        askers.any(|asker| demand.wants[asker].ahead.is_empty())
+    }
+
+    /// Somebody relies on us first of all. Only a holder that has taken the task over from us may keep it.
+    pub(super) fn assume(&mut self, up: &mut Uplink, job: Job) {
+        let entry = self.entries.get_mut(&job).expect("only tasks that exist are assumed");
+        let Some(contest) = &mut entry.contest else { return };
+        let ahead = up.outlook.candidates(contest.frame).into_iter().take_while(|&node| Some(node) != up.me);
+        contest.rival.take_if(|rival| ahead.into_iter().any(|node| node == rival.node));
+        if entry.phase == Phase::StandingBy && contest.rival.is_none() {
+            self.enter(up, job, Phase::Waiting);
+        }
+    }
+
+    /// Bids for the tasks that are ours, and takes over one that is late. Call with every tick.
+    pub(super) fn contest(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand) {
+        let (now, hedging) = (up.now, up.outlook.run.as_ref().is_some_and(|run| run.hedging));
+        let mut queue: Vec<(Priority, Job)> = self.contested.iter().copied().take(MAX_CONTESTED).collect();
+        queue.retain(|(_, job)| self.entries[job].phase != Phase::Failed);
+        let finishes = self.finishes(queue.iter().map(|&(_, job)| job));
+
+        for (&(_, job), &left) in queue.iter().zip(&finishes) {
+            let entry = self.entries.get_mut(&job).expect("contested tasks exist");
+            let contest = entry.contest.as_mut().expect("they have a contest");
+            let is_ready = matches!(entry.phase, Phase::Ready | Phase::Running { .. });
+            if is_ready || (contest.runnable.is_none() && has_frame(up, holdings, contest.frame)) {
+                contest.runnable.get_or_insert(now);
+            }
+            // One that waits for input makes no bid, since the other holder would wait as long. One that waits for
+            // memory has a queue before it, and that is what the other wants to know.
+            let is_queued = is_ready || (entry.phase == Phase::Waiting && contest.is_runnable());
+            let is_taken = entry.phase == Phase::Gathering && contest.has_bid && now < entry.since + SLACK;
+            contest.finish = (is_queued || is_taken).then_some(now + left);
+            if hedging && contest.finish.is_some() && now >= contest.next_bid {
+                (contest.next_bid, contest.has_bid) = (now + bid_interval(left), true);
+                bid(up, contest.frame, job, Some(left));
+            }
+        }
+
+        for (index, &(priority, job)) in queue.iter().enumerate() {
+            let entry = &self.entries[&job];
+            let contest = entry.contest.as_ref().expect("they have a contest");
+            let theirs = match contest.rival {
+                _ if entry.phase != Phase::StandingBy => continue,
+                Some(rival) => rival.left(now),
+                None if hedging && contest.is_runnable() && was_passed_over(up, holdings, contest.frame) => {
+                    Duration::MAX
+                }
+                None => continue,
+            };
+            let cost = self.processor.time_for(self.cost(job));
+            let younger =
+                queue.iter().zip(&finishes).skip(index + 1).filter(|((it, _), _)| it.class == priority.class);
+            let displaced = younger.filter_map(|((_, other), &left)| {
+                let theirs = self.entries[other].contest.as_ref()?;
+                theirs
+                    .finish
+                    .map(|_| theirs.runnable.map_or(Duration::ZERO, |since| now - since) + left + cost)
+            });
+            let prospect =
+                Prospect { ours: finishes[index] + cost, displaced: displaced.max().unwrap_or_default() };
+            // A first holder that stood by must in the end run the task whatever it has, as nobody else may be asked.
+            let is_abandoned = theirs > prospect.ours + ANSWER_TIMEOUT && self.is_first(demand, job);
+            let is_late = contest.is_runnable() && contest.is_worth_taking(now, theirs, &prospect);
+            if is_late || (is_abandoned && contest.rival.is_some_and(|it| now > it.heard + ANSWER_TIMEOUT)) {
+                return self.take_over(up, job, prospect.ours);
+            }
+        }
+    }
+
+    fn take_over(&mut self, up: &mut Uplink, job: Job, left: Duration) {
+        let entry = self.entries.get_mut(&job).expect("contested tasks exist");
+        let contest = entry.contest.as_mut().expect("they have a contest");
+        tracing::debug!(frame = contest.frame, ?left, theirs = ?contest.rival.map(|it| it.left(up.now)), "took over");
+        (contest.rival, contest.finish) = (None, Some(up.now + left));
+        (contest.next_bid, contest.has_bid) = (up.now + bid_interval(left), true);
+        bid(up, contest.frame, job, Some(left));
+        self.tally.takeovers += 1;
+        self.enter(up, job, Phase::Waiting);
+    }
+
+    /// We have the result. The other holder need not hear of that if it has never had reason to think of the task.
+    pub(super) fn announce(&self, up: &mut Uplink, job: Job) {
+        if let Some(contest) = &self.entries[&job].contest
+            && (contest.has_bid || up.outlook.candidates(contest.frame).first().copied() != up.me)
+        {
+            bid(up, contest.frame, job, None);
+        }
+    }
+}
+
+fn bid(up: &mut Uplink, frame: u64, job: Job, left: Option<Duration>) {
+    let Some((run, by)) = up.view().run_id().zip(up.me) else { return };
+    for node in up.outlook.candidates(frame).into_iter().filter(|&node| node != by) {
+        up.send(Link::Node(node), Message::Bid(Bid { run, job, by, left }));
+    }
+}
+
+/// Whether all input of the frame is here, and known to be on two nodes.
+fn has_frame(up: &Uplink, holdings: &Holdings, frame: u64) -> bool {
+    let Some(run) = &up.outlook.run else { return false };
+    let bytes = run.graph.inputs.iter().enumerate().map(|(input, endpoint)| {
+        let tokens = frame_tokens(&run.graph, input, frame);
+        tokens.end.min(run.bounds.ends[input]).saturating_sub(tokens.start) as usize
+            * run.graph[endpoint.stream].shape.bytes()
+    });
+    holdings.frame(frame).map(|held| held.item.settled).sum::<usize>() >= bytes.sum()
+}
+
+/// Whether a source has sent some of the frame to a spare in place of the first holder, which is then not worth
+/// waiting for: it was late, and would be later still for having to fetch that part.
+fn was_passed_over(up: &Uplink, holdings: &Holdings, frame: u64) -> bool {
+    let first = up.outlook.candidates(frame).first().copied();
+    holdings.frame(frame).any(|held| held.partner.is_some_and(|partner| Some(partner.node) != first))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: NodeId = NodeId(1);
+
+    /// A second holder whose frame came at time zero, and which needs 200 ms for the task.
+    fn takes(bid: (u64, u64), now: u64, displaced: u64) -> bool {
+        let mut contest = Contest { runnable: Some(ms(0)), ..Contest::new(0) };
+        contest.hear(ms(bid.0), FIRST, Some(ms(bid.1)));
+        let theirs = contest.rival.unwrap().left(ms(now));
+        contest.is_worth_taking(ms(now), theirs, &Prospect { ours: ms(200), displaced: ms(displaced) })
+    }
+
+    #[test]
+    fn a_slow_holder_is_relieved_and_one_that_is_nearly_as_quick_is_not() {
+        assert!(takes((0, 700), 10, 0));
+        assert!(!takes((0, 300), 10, 0));
+    }
+
+    #[test]
+    fn a_silent_holder_is_relieved_after_a_fifth_of_a_second() {
+        assert!(!takes((0, 100), 150, 0));
+        assert!(takes((0, 100), 210, 0));
+    }
+
+    #[test]
+    fn nothing_moves_when_the_second_holders_own_tasks_are_as_late() {
+        assert!(takes((2000, 700), 2010, 2000));
+        assert!(!takes((2000, 700), 2010, 2700));
+    }
+
+    #[test]
+    fn of_two_bids_that_cross_only_the_worse_gives_way() {
+        let running = |finish| Contest { finish: Some(ms(finish)), ..Contest::new(0) };
+        assert!(running(400).hear(ms(0), FIRST, Some(ms(200))));
+        assert!(!running(200).hear(ms(0), FIRST, Some(ms(400))));
+        assert!(!running(210).hear(ms(0), FIRST, Some(ms(200))));
+    }
+}

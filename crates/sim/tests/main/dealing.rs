@@ -1,0 +1,54 @@
+//! The dealer is only advice: every promise holds when it dies, lags or is doubled.
+
+use std::time::Duration;
+
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Return, Scenario, Tally, Target};
+
+use crate::holds;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// A stream that outlasts its faults, each of which comes so many milliseconds in.
+fn under(faults: &[(u64, Fault)]) -> Tally {
+    holds(0..16, |seed| {
+        let mut scenario = Scenario::without_faults(seed, Some(6), true);
+        scenario.programs.truncate(1);
+        scenario.programs[0].lengthen(600, ms(20));
+        let faults = faults.iter().map(|&(at, fault)| (When::After(ms(at)), fault)).collect();
+        Scenario { is_calm: false, controllers: 3, faults, ..scenario }
+    })
+}
+
+#[test]
+fn a_healthy_dealer_leaves_nothing_to_the_ring() {
+    let tally = under(&[]);
+    assert!(tally.deals > 0 && tally.deals_to_the_ring == 0);
+}
+
+#[test]
+fn input_goes_by_the_ring_while_the_dealer_is_dead() {
+    let crash =
+        Fault::Crash { target: Target::Leader, has_power: true, disk: Return::Intact, duration: ms(4000) };
+    assert!(under(&[(2000, crash)]).deals_to_the_ring > 0, "no source ever fell back on the ring");
+}
+
+#[test]
+fn a_dealer_that_lags_is_overtaken_by_the_ring() {
+    let faults =
+        [(2000, Fault::Pause(Target::Leader, ms(900))), (5000, Fault::SlowLinks(Target::Leader, ms(3000)))];
+    assert!(under(&faults).deals_to_the_ring > 0, "no source ever fell back on the ring");
+}
+
+#[test]
+fn two_dealers_cost_only_time() {
+    let tally = under(&[(2000, Fault::Depose), (6000, Fault::Depose)]);
+    assert!(tally.stale_deals > 0, "no deposed dealer went on dealing");
+}
+
+#[test]
+fn a_backlog_is_found_where_it_was_dealt_after_a_power_cut() {
+    under(&[(500, Fault::StopReading(0, ms(6000))), (4000, Fault::PowerCut(ms(500)))]);
+}
