@@ -6,13 +6,16 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use retune_buffer::PAGE;
+use retune_buffer::{Buffer, PAGE};
 use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags, fadvise, fallocate, fstatfs};
 use rustix::io::{Errno, pwritev};
 
+use crate::huge_pages::{self, HUGE_PAGE};
 use crate::space::Extent;
 
 const TMPFS: FsWord = 0x0102_1994;
+/// The pages in a huge page.
+const HUGE_PAGES: u64 = (HUGE_PAGE / PAGE) as u64;
 
 /// Every slice is whole pages, and begins on a page in memory.
 pub trait Disk: Send + Sync {
@@ -24,6 +27,10 @@ pub trait Disk: Send + Sync {
     /// Gives the pages back to the file system, if it can take them.
     fn discard(&self, extent: Extent);
     fn is_in_memory(&self) -> bool;
+    /// Writes zeros to pages past the end, so that later writes to them are quick.
+    fn warm(&self, extent: Extent) -> io::Result<()> {
+        write_zeros(self, extent)
+    }
     /// Gives a fault time to pass.
     fn wait(&self, delay: Duration);
 }
@@ -41,6 +48,13 @@ pub fn open(path: &Path) -> io::Result<File> {
     file.sync_data()?;
     let _ = fadvise(&file, 0, None, Advice::DontNeed);
     Ok(file)
+}
+
+fn write_zeros(disk: &(impl Disk + ?Sized), extent: Extent) -> io::Result<()> {
+    let pages_from = |page: u64| HUGE_PAGES.min(extent.end.saturating_sub(page)) as usize;
+    let zeros = Buffer::zeroed(pages_from(extent.start) * PAGE);
+    let mut starts = extent.clone().step_by(HUGE_PAGES as usize);
+    starts.try_for_each(|page| disk.write(page, &[&zeros[..pages_from(page) * PAGE]]))
 }
 
 fn offset(page: u64) -> u64 {
@@ -95,6 +109,17 @@ impl Disk for File {
 
     fn is_in_memory(&self) -> bool {
         fstatfs(self).is_ok_and(|system| system.f_type == TMPFS)
+    }
+
+    fn warm(&self, extent: Extent) -> io::Result<()> {
+        for page in (extent.start.next_multiple_of(HUGE_PAGES)..extent.end).step_by(HUGE_PAGES as usize) {
+            let end = page + HUGE_PAGES;
+            if end <= extent.end {
+                write_zeros(self, end - 1..end)?;
+                huge_pages::request(self, offset(page));
+            }
+        }
+        write_zeros(self, extent)
     }
 
     fn wait(&self, delay: Duration) {

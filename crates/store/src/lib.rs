@@ -22,6 +22,7 @@
 //! ```
 
 mod disk;
+mod huge_pages;
 mod journal;
 mod lock;
 mod memo;

@@ -19,7 +19,6 @@ use crate::{Error, Label, MAX_LABEL, Record, Result};
 const PAGES_IN_USE_PER_LEAF: u64 = 512;
 /// How many extents that a write failed on are avoided, in case the fault lies in that part of the disk.
 const SHUNNED: usize = 64;
-const RESERVE_STEP: usize = 1024;
 
 /// The writing half of a store. Every call blocks.
 pub struct Store {
@@ -135,12 +134,9 @@ impl Store {
             return Ok(());
         }
         self.write(&[])?;
-        let (end, zeros) = (self.reader.disk.pages()?, Buffer::zeroed(RESERVE_STEP * PAGE));
-        for gap in self.space.gaps().map(|gap| gap.start.max(end)..gap.end.min(self.reserved)) {
-            for page in gap.clone().step_by(RESERVE_STEP) {
-                let pages = RESERVE_STEP.min((gap.end - page) as usize);
-                self.reader.disk.write(page, &[&zeros[..pages * PAGE]])?;
-            }
+        let end = self.reader.disk.pages()?;
+        for gap in self.space.gaps() {
+            self.reader.disk.warm(gap.start.max(end)..gap.end.min(self.reserved))?;
         }
         Ok(self.reader.disk.sync()?)
     }
