@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use retune_graph::Shape;
-use retune_protocol::{Draft, Found, Packing, Source as StateMachine};
+use retune_graph::{Elem, Shape};
+use retune_protocol::{Draft, Found, Packing, Source as StateMachine, Strips};
 use retune_shell::build;
 use tokio::task::spawn_blocking;
 
@@ -62,15 +62,24 @@ impl Client {
                 }
             }
         }
+        let packing = match (options.packing, &shape.axes[..]) {
+            (Packing::IfShorter, [antennas]) if shape.elem == Elem::Ci8 => {
+                let range = options.range.clone().unwrap_or(0..antennas.len);
+                Packing::InStrips(Strips::of(
+                    range.start * shape.elem.bytes()..range.end * shape.elem.bytes(),
+                ))
+            }
+            (packing, _) => packing,
+        };
         let machine =
             StateMachine::new(input, options.range, options.unacknowledged_bytes, build, rand::random())
-                .with_packing(options.packing);
+                .with_packing(packing);
         let driver = Driver::start(&self.access, machine);
         let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await;
         let found = found.map_err(|error| error.giving_up(driver.act(StateMachine::withdraw_requests)))?;
         let receipts = Receipts(Arc::new(driver));
         let Found { extent, strays, note } = found;
-        Ok(Source { receipts, shape, note, strays, packing: options.packing, position: extent, begun: false })
+        Ok(Source { receipts, shape, note, strays, packing, position: extent, begun: false })
     }
 }
 

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use retune_buffer::Buffer;
 use retune_compiler::Task;
-use retune_graph::{Graph, Name, Part, Read, Stage, gather};
+use retune_graph::{Graph, Name, Packed, Part, Read, Stage, gather};
 
+use crate::given::{Given, open};
 use crate::plain::Ports;
 use crate::tape::Tape;
 
@@ -16,20 +17,35 @@ pub(crate) struct Inlet {
     token_bytes: usize,
     /// Empty if the stream is written within the piece.
     given: Vec<Part>,
+    /// What the segment's kernel unpacks for itself.
+    pub packed: Vec<Packed>,
     /// Whether the segment writes this stream too, so that it must read a copy.
     own: bool,
 }
 
 impl Inlet {
-    pub fn new(graph: &Graph, stage: &Stage, read: &Read, task: &Task, given: &[Part]) -> Inlet {
+    pub fn new(
+        graph: &Graph,
+        stage: &Stage,
+        read: &Read,
+        task: &Task,
+        given: Given,
+        reads_strips: bool,
+    ) -> Inlet {
         let shape = &graph[read.stream].shape;
         let need = task.needs.iter().find(|need| need.stream == read.stream);
-        let parts = given.iter().filter(|part| need.is_some_and(|need| need.overlap(&part.name).is_some()));
+        let is_needed = |name: &Name| need.is_some_and(|need| need.overlap(name).is_some());
+        let mut parts = Vec::from_iter(given.parts.iter().filter(|part| is_needed(&part.name)).cloned());
+        let mut packed = Vec::from_iter(given.packed.iter().filter(|value| is_needed(&value.name)).cloned());
+        if !reads_strips || read.delay > 0 {
+            parts.extend(packed.drain(..).map(|value| open(&value)));
+        }
         let window = Name { stream: read.stream, tokens: 0..0, region: shape.region(&task.slice) };
         Inlet {
             token_bytes: window.region.elements() * shape.elem.bytes(),
             window,
-            given: parts.map(|part| delayed(part.clone(), read)).collect(),
+            given: parts.into_iter().map(|part| delayed(part, read)).collect(),
+            packed,
             own: stage.writes.iter().any(|write| write.stream == read.stream),
         }
     }

@@ -1,5 +1,6 @@
 //! Runs one task of a plan, or all of them in one process. It does no I/O.
 
+mod given;
 mod inlet;
 mod local;
 mod plain;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use retune_buffer::Buffer;
 use retune_compiler::{Segment, Task};
-use retune_graph::{Batch, Fault, Graph, Kernel, Part, Read, StreamId, Window, Worker, Write, gather};
+use retune_graph::{Batch, Fault, Graph, Kernel, Read, StreamId, Window, Worker, Write, gather};
 
+use crate::given::Given;
 use crate::inlet::Inlet;
 use crate::plain::{Plain, Ports};
 use crate::tape::Tape;
@@ -41,18 +42,20 @@ impl Step {
         firings: Range<u64>,
         tools: Vec<(u64, Arc<Tool>)>,
         task: &Task,
-        given: &[Part],
+        given: Given,
     ) -> Step {
         let stage = &graph[segment.first()];
         let state = stage.state.map(|state| match task.carry_in.iter().find(|name| name.stream == state) {
             None => Buffer::zeroed(graph[state].shape.sliced(&task.slice).bytes()),
             Some(name) => {
                 let mut buffer = Buffer::new(graph.bytes(name));
-                gather(given, name, &mut buffer);
+                gather(given.parts, name, &mut buffer);
                 buffer
             }
         });
-        let inlets = stage.reads.iter().map(|read| Inlet::new(graph, stage, read, task, given)).collect();
+        let reads_strips = segment.recipe.as_ref().is_some_and(|recipe| recipe.reads_strips());
+        let inlets = stage.reads.iter().map(|read| Inlet::new(graph, stage, read, task, given, reads_strips));
+        let inlets = inlets.collect();
         Step { next: firings.start, segment, firings, state, tools, inlets }
     }
 
@@ -108,8 +111,9 @@ impl Step {
         let seen: Ports<_> =
             ports.map(|(inlet, read)| inlet.parts(read, tapes[read.stream.0].as_ref())).collect();
         let windows = self.inlets.iter().zip(&seen);
-        let reads: &Ports<_> =
-            &windows.map(|(inlet, parts)| Window { name: inlet.window.clone(), parts }).collect();
+        let reads: &Ports<_> = &windows
+            .map(|(inlet, parts)| Window { name: inlet.window.clone(), parts, packed: &inlet.packed })
+            .collect();
         let scratch =
             room(scratch, self.segment.recipe.as_ref().map_or(0, |recipe| recipe.scratch_bytes(count)));
         let state = self.state.as_deref_mut().unwrap_or_default();

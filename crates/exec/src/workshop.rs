@@ -9,9 +9,10 @@ use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::{Compiled, Segment, Task, segments};
 use retune_graph::{
-    Fault, Graph, Kernel, Name, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId, Worker,
+    Fault, Graph, Kernel, Name, Packed, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId, Worker,
 };
 
+use crate::given::{self, Given};
 use crate::plain::Plain;
 use crate::schedule::{self, Scratch};
 use crate::sharing;
@@ -102,8 +103,25 @@ impl Workshop {
         scratch: &mut Scratch,
         worker: &dyn Worker,
     ) -> Result<Vec<Part>, Stopped> {
+        let given = Given { parts: given, packed: &[] };
         sharing::run(plan, task, scratch, worker, |task, scratch, worker| {
             self.run_whole(plan, task, given, tables, scratch, worker)
+        })
+    }
+
+    /// Like [`Workshop::run`], from values as they arrived.
+    pub fn run_packed(
+        &self,
+        plan: &Compiled,
+        task: &Task,
+        given: &[Packed],
+        tables: &dyn Tables,
+        scratch: &mut Scratch,
+        worker: &dyn Worker,
+    ) -> Result<Vec<Part>, Stopped> {
+        let (parts, packed) = &given::open_for(plan, task, given, worker)?;
+        sharing::run(plan, task, scratch, worker, |task, scratch, worker| {
+            self.run_whole(plan, task, Given { parts, packed }, tables, scratch, worker)
         })
     }
 
@@ -111,7 +129,7 @@ impl Workshop {
         &self,
         plan: &Compiled,
         task: &Task,
-        given: &[Part],
+        given: Given,
         tables: &dyn Tables,
         scratch: &mut Scratch,
         worker: &dyn Worker,
@@ -148,7 +166,7 @@ impl Workshop {
             }
             steps.push(Step::new(graph, segment, firings, tools, task, given));
         }
-        schedule::run(graph, piece.tile, task, given, &mut steps, scratch, worker)
+        schedule::run(graph, piece.tile, task, given.parts, &mut steps, scratch, worker)
     }
 
     fn tool(

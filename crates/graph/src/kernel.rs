@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Fault, Graph, Name, Part, Slice, StageId, Worker};
+use crate::{Fault, Graph, Name, Packed, Part, Slice, StageId, Worker};
 
 /// Stages in a row within one piece. Each but the last has one write, which only the next stage reads,
 /// with no delay, as its only read. So nothing outside sees the streams between them.
@@ -35,6 +35,11 @@ pub trait Recipe: Send + Sync {
     /// How many times sooner a batch ends because the kernel shares it among cores. See [`Worker::cores_for`].
     fn speedup(&self, _firings: u64, _cores_for: &dyn Fn(f64) -> usize) -> f64 {
         1.0
+    }
+
+    /// Whether the kernel unpacks input that is packed in strips, which saves it a trip through memory.
+    fn reads_strips(&self) -> bool {
+        false
     }
 
     /// The memory that the kernel keeps, mostly its own arrangement of the tables.
@@ -71,8 +76,16 @@ pub trait Kernel: Send + Sync {
 /// Initial tokens appear as ordinary parts: token numbers here count the port's delay in.
 pub struct Window<'a> {
     pub name: Name,
-    /// They cover `name` exactly once, and may reach beyond it.
+    /// With `packed` they cover `name` exactly once, and may reach beyond it.
     pub parts: &'a [Part],
+    /// Input in strips of its tokens. Only for a recipe that [reads strips](Recipe::reads_strips).
+    pub packed: &'a [Packed],
+}
+
+impl<'a> Window<'a> {
+    pub fn new(name: Name, parts: &'a [Part]) -> Window<'a> {
+        Window { name, parts, packed: &[] }
+    }
 }
 
 pub struct Batch<'a> {

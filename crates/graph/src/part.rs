@@ -11,6 +11,15 @@ pub struct Part {
     pub bytes: Bytes,
 }
 
+/// A value in the form in which it travels and rests, which the crate `packing` can open.
+#[derive(Clone, Debug)]
+pub struct Packed {
+    pub name: Name,
+    /// Of the value, in bytes.
+    pub len: usize,
+    pub body: Bytes,
+}
+
 impl Part {
     fn element_bytes(&self) -> usize {
         self.bytes.len().checked_div(self.name.elements()).unwrap_or(0)

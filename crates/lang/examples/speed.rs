@@ -97,7 +97,7 @@ fn time_kernel(graph: &Graph, stages: &[StageId], from: &Part, tables: &[Bytes])
     let name = Name { stream, tokens: 0..firings, region: graph[stream].shape.whole() };
     let (mut made, mut scratch) = (vec![0; graph.bytes(&name)], vec![0; recipe.scratch_bytes(firings)]);
     let mut state = vec![0; last.state.map_or(0, |state| graph[state].shape.bytes())];
-    let reads = &[Window { name: from.name.clone(), parts: std::slice::from_ref(from) }];
+    let reads = &[Window::new(from.name.clone(), std::slice::from_ref(from))];
     let mut pass = |made: &mut [u8]| {
         let (state, scratch) = (&mut state, &mut scratch);
         let batch =

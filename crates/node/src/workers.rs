@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Sender;
 use retune_compiler::Compiled;
 use retune_exec::{Scratch, Stopped, Workshop};
-use retune_graph::{Part, Slice, Worker, share_tiles};
+use retune_graph::{Slice, Worker};
 use retune_protocol::Parcel;
 use retune_protocol::node::{Assignment, Event, Outcome, Priority, TableIndex};
 use retune_protocol::report::WorkerTime;
@@ -23,8 +23,6 @@ use crate::{Events, lock, spawn_yielding};
 const PREPARER_NICENESS: i32 = 12;
 /// Scratch memory that no task has used for this long is given up.
 const SCRATCH_TIMEOUT: Duration = Duration::from_secs(2);
-/// Unpacking takes roughly this many seconds a byte.
-const UNPACKING_SECONDS: f64 = 0.25e-9;
 
 type Shards = Vec<(Arc<Compiled>, usize, Slice)>;
 
@@ -158,31 +156,14 @@ fn fulfil(
     scratch: &mut Scratch,
     worker: &dyn Worker,
 ) -> Outcome {
-    let (given, tables) = (open(&work.given, worker), StoredTables::new(&work.tables, store));
-    match workshop.run(&work.plan, &work.task, &given, &tables, scratch, worker) {
+    let given = Vec::from_iter(work.given.iter().map(Parcel::unopened));
+    let tables = StoredTables::new(&work.tables, store);
+    match workshop.run_packed(&work.plan, &work.task, &given, &tables, scratch, worker) {
         Ok(parts) => Outcome::Made(parts),
         Err(Stopped::Abandoned) => Outcome::Abandoned,
         Err(Stopped::NoTable(hash)) => Outcome::Unreadable(hash),
         Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
     }
-}
-
-fn open(parcels: &[Parcel], worker: &dyn Worker) -> Vec<Part> {
-    let packed: usize = parcels.iter().filter(|it| it.is_packed()).map(|it| 2 * it.name.elements()).sum();
-    let parts = Mutex::new(Vec::new());
-    share_tiles(
-        worker,
-        worker.cores_for(packed as f64 * UNPACKING_SECONDS),
-        parcels.iter(),
-        |worker, parcels| {
-            for parcel in parcels {
-                worker.is_abandoned();
-                let part = parcel.open();
-                lock(&parts).push(part);
-            }
-        },
-    );
-    parts.into_inner().expect("a panic ends the process")
 }
 
 fn prepare(workshop: &Workshop, shards: &Shards, tables: &StoredTables) -> Event {

@@ -4,9 +4,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
-use retune_packing::{Packing, unpack};
+use retune_packing::{Packing, Strips, unpack};
 
 const BLOCK: usize = 8 << 20;
+/// Of a source with 64 antennas.
+const ROW: usize = 128;
 const BLOCKS: usize = 64;
 
 fn main() {
@@ -31,7 +33,7 @@ fn report(name: &str, mut sample: impl FnMut() -> f32) {
         let done: Vec<Bytes> = blocks.iter().map(work).collect();
         (done, start.elapsed().as_secs_f64() * 1e9 / (BLOCK * BLOCKS) as f64)
     };
-    let (bodies, packing) = timed(&blocks, &|block| Packing::IfShorter.pack(block));
+    let (bodies, packing) = timed(&blocks, &|block| Packing::InStrips(Strips::of(0..ROW)).pack(block));
     let (again, unpacking) = timed(&bodies, &|body| unpack(body, BLOCK, 0..BLOCK));
     assert!(again == blocks);
     println!(

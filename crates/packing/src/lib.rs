@@ -16,12 +16,16 @@
 
 mod groups;
 mod page;
+mod strips;
 
 use std::ops::Range;
 
 use bytes::Bytes;
+use groups::GROUP;
 use page::{PAGE, Page};
 use retune_buffer::Buffer;
+use strips::{Cell, copy_rows};
+pub use strips::{Strip, Strips};
 
 /// Unpacking takes time, which a smaller part saved than one in this many would not repay.
 const LEAST_SAVING: usize = 12;
@@ -31,6 +35,8 @@ pub enum Packing {
     Never,
     #[default]
     IfShorter,
+    /// As `IfShorter`, but so that a kernel can unpack a few antennas at a time.
+    InStrips(Strips),
     /// For tests, whose blocks are too small to gain.
     Always,
 }
@@ -38,20 +44,30 @@ pub enum Packing {
 impl Packing {
     pub fn pack(self, plain: &Bytes) -> Bytes {
         let is_worth = |len: usize| match self {
-            Packing::Never => false,
-            Packing::IfShorter => len < plain.len() - plain.len() / LEAST_SAVING,
             Packing::Always => len != plain.len(),
+            _ => len < plain.len() - plain.len() / LEAST_SAVING,
         };
-        if self == Packing::Never {
-            return plain.clone();
-        }
-        let (widths, likely): (Vec<_>, Vec<_>) = plain.chunks(PAGE).map(page::judge).unzip();
+        let strips = match self {
+            Packing::Never => return plain.clone(),
+            Packing::InStrips(strips) => strips.fitted_to(plain.len()),
+            Packing::IfShorter | Packing::Always => Strips::NONE,
+        };
+        let (cells, row_bytes, header) = (|| strips.pages(plain.len()), strips.row_bytes(), strips.header());
+        let mut room = Buffer::new(PAGE);
+        let judge = |cell: Cell| {
+            let rows =
+                cell.rows.start..cell.rows.end.min(cell.rows.start + GROUP.div_ceil(cell.columns.len()));
+            page::judge(Cell { rows, ..cell.clone() }.gather(plain, row_bytes, &mut room), cell.len())
+        };
+        let (widths, likely): (Vec<_>, Vec<_>) = cells().map(judge).unzip();
         if !is_worth(likely.into_iter().sum()) {
             return plain.clone();
         }
-        let (mut body, mut len) = (Buffer::new(plain.chunks(PAGE).map(page::most_bytes).sum()), 0);
-        for (plain, width) in plain.chunks(PAGE).zip(widths) {
-            len += page::write(plain, width, &mut body[len..]);
+        let mut len = header.len();
+        let mut body = Buffer::new(len + cells().map(|cell| page::most_bytes(cell.len())).sum::<usize>());
+        body[..len].copy_from_slice(&header);
+        for (cell, width) in cells().zip(widths) {
+            len += page::write(cell.gather(plain, row_bytes, &mut room), width, &mut body[len..]);
         }
         body.truncate(len);
         if is_worth(len) { body.freeze() } else { plain.clone() }
@@ -62,7 +78,15 @@ impl Packing {
 pub fn is_sound(body: &[u8], len: usize) -> bool {
     let mut rest = body;
     body.len() == len
-        || (spans(len).all(|span| Page::take(&mut rest, span.len()).is_some()) && rest.is_empty())
+        || Strips::take(&mut rest, len).is_some_and(|strips| {
+            strips.pages(len).all(|cell| Page::take(&mut rest, cell.len()).is_some()) && rest.is_empty()
+        })
+}
+
+/// The bytes in each row of a sound `body` for `len` bytes, if it is packed in strips.
+pub fn strip_rows(body: &[u8], len: usize) -> Option<usize> {
+    let strips = Strips::take(&mut &*body, len).filter(|&it| it != Strips::NONE && body.len() != len);
+    strips.map(Strips::row_bytes)
 }
 
 /// Part of the `len` bytes that a sound `body` stands for.
@@ -70,18 +94,27 @@ pub fn unpack(body: &Bytes, len: usize, wanted: Range<usize>) -> Bytes {
     if body.len() == len {
         return body.slice(wanted);
     }
-    let whole = wanted.start / groups::GROUP * groups::GROUP..wanted.end.next_multiple_of(groups::GROUP);
-    let (mut plain, mut rest) = (Buffer::new(whole.len()), &body[..]);
-    for span in spans(len).take_while(|span| span.start < whole.end) {
-        let page = Page::take(&mut rest, span.len()).expect("a sound body");
-        let shared = whole.start.max(span.start)..whole.end.min(span.start + PAGE);
-        if !shared.is_empty() {
-            page.read(shared.start - span.start, &mut plain[shared.start - whole.start..][..shared.len()]);
+    let mut rest = &body[..];
+    let strips = Strips::take(&mut rest, len).expect("a sound body");
+    // So many rows are whole groups in a strip of any width.
+    let (row_bytes, step) = (strips.row_bytes(), GROUP * strips.row_bytes());
+    let rows = wanted.start / step * GROUP..wanted.end.div_ceil(step) * GROUP;
+    let (mut plain, mut room) = (Buffer::new(rows.len() * row_bytes), Buffer::new(PAGE));
+    for cell in strips.pages(len).take_while(|cell| cell.rows.start < rows.end) {
+        let page = Page::take(&mut rest, cell.len()).expect("a sound body");
+        let shared = rows.start.max(cell.rows.start)..rows.end.min(cell.rows.end.next_multiple_of(GROUP));
+        if shared.is_empty() {
+            continue;
+        }
+        let (width, to) = (cell.columns.len(), &mut plain[(shared.start - rows.start) * row_bytes..]);
+        let (first, count) = ((shared.start - cell.rows.start) * width, shared.len() * width);
+        if width == row_bytes {
+            page.read(first, &mut to[..count]);
+        } else {
+            page.read(first, &mut room[..count]);
+            copy_rows(shared.len(), width, (&room, width), (&mut to[cell.columns.start..], row_bytes));
         }
     }
-    plain.freeze().slice(wanted.start - whole.start..wanted.end - whole.start)
-}
-
-fn spans(len: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..len).step_by(PAGE).map(move |start| start..len.min(start.saturating_add(PAGE)))
+    let skipped = rows.start * row_bytes;
+    plain.freeze().slice(wanted.start - skipped..wanted.end - skipped)
 }

@@ -26,12 +26,14 @@ impl<'a> Page<'a> {
         Some(Page { width, groups, patches: patches.as_chunks().0 })
     }
 
+    pub fn bytes(&self) -> [&'a [u8]; 2] {
+        [self.groups, self.patches.as_flattened()]
+    }
+
     /// Fills `plain` with whole groups, from byte `first` of the page on.
     pub fn read(&self, first: usize, plain: &mut [u8]) {
-        let packed = self.groups.chunks_exact(packed_bytes(self.width)).skip(first / GROUP);
-        for (packed, plain) in packed.zip(plain.as_chunks_mut().0) {
-            groups::unpack(packed, self.width, plain);
-        }
+        let packed = &self.groups[first / GROUP * packed_bytes(self.width)..];
+        groups::unpack(packed, self.width, plain.as_chunks_mut().0);
         for &[low, high, value] in self.patches {
             let place = usize::from(u16::from_le_bytes([low, high])).wrapping_sub(first);
             if let Some(byte) = plain.get_mut(place) {
@@ -41,12 +43,12 @@ impl<'a> Page<'a> {
     }
 }
 
-pub fn most_bytes(plain: &[u8]) -> usize {
-    HEAD + plain.len().next_multiple_of(GROUP)
+pub fn most_bytes(len: usize) -> usize {
+    HEAD + len.next_multiple_of(GROUP)
 }
 
-/// The best width and the size that it would give, going by the first group.
-pub fn judge(plain: &[u8]) -> (u8, usize) {
+/// The best width for a page of `len` bytes and the size that it would give, going by the first group of `plain`.
+pub fn judge(plain: &[u8], len: usize) -> (u8, usize) {
     let (mut spare, mut best) = ([0; GROUP], (8, GROUP));
     let sample = padded(&plain[..plain.len().min(GROUP)], &mut spare);
     for width in (1..8).rev() {
@@ -57,12 +59,12 @@ pub fn judge(plain: &[u8]) -> (u8, usize) {
         }
         best = (width, size);
     }
-    (best.0, HEAD + plain.len().div_ceil(GROUP) * best.1)
+    (best.0, HEAD + len.div_ceil(GROUP) * best.1)
 }
 
 /// Returns how much of `body` it took, which is never over [`most_bytes`].
 pub fn write(plain: &[u8], width: u8, body: &mut [u8]) -> usize {
-    let body = &mut body[..most_bytes(plain)];
+    let body = &mut body[..most_bytes(plain.len())];
     (width..=8).find_map(|width| write_at(plain, width, body)).expect("eight bits need no patches")
 }
 

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
-use retune_packing::{Packing, is_sound, unpack};
+use retune_packing::{Packing, Strip, Strips, is_sound, unpack};
 
 /// Stretches of any length, each with a size of its own and some rate of wild bytes.
 fn signal() -> impl Strategy<Value = Bytes> {
@@ -20,6 +20,12 @@ fn signal() -> impl Strategy<Value = Bytes> {
     })
 }
 
+/// Bytes that pack well, with a patch now and then.
+fn quiet(len: usize, seed: u64) -> Bytes {
+    let bytes = rand::rngs::SmallRng::seed_from_u64(seed).random_iter::<u16>().take(len);
+    bytes.map(|bits| if bits < 300 { bits as u8 } else { (bits as i8 >> 4) as u8 }).collect()
+}
+
 proptest! {
     #[test]
     fn any_part_comes_back_as_it_was(plain in signal(), ends in any::<[prop::sample::Index; 2]>()) {
@@ -31,6 +37,42 @@ proptest! {
             prop_assert!(unpack(&body, plain.len(), 0..plain.len()) == plain);
             prop_assert!(unpack(&body, plain.len(), a.min(b)..a.max(b)) == plain[a.min(b)..a.max(b)]);
         }
+    }
+
+    #[test]
+    fn strips_come_back_whole_and_one_by_one(
+        (start, row, rows) in (0..40usize, 1..50usize, 2048..7000usize),
+        ends in any::<[prop::sample::Index; 2]>(),
+        seed in any::<u64>(),
+    ) {
+        let (start, row) = (2 * start, 2 * row);
+        let plain = quiet(rows * row, seed);
+        let (body, len) = (Packing::InStrips(Strips::of(start..start + row)).pack(&plain), plain.len());
+        let [a, b] = ends.map(|end| end.index(len + 1));
+        prop_assert!(is_sound(&body, len));
+        prop_assert!(unpack(&body, len, a.min(b)..a.max(b)) == plain[a.min(b)..a.max(b)]);
+
+        let (first, mut room, mut next) = (a / row % rows, vec![0; Strip::ROOM], 0);
+        for strip in Strip::all(&body, len, 0..row).expect("it is in strips") {
+            prop_assert!(strip.columns.start == next && (next == 0 || (start + next) % 32 == 0));
+            next = strip.columns.end;
+            let got = strip.unpack(first..rows, &mut room);
+            let expected = plain.chunks(row).skip(first).flat_map(|row| &row[strip.columns.clone()]);
+            prop_assert!(!got.is_empty() && expected.take(got.len()).eq(got));
+        }
+        prop_assert_eq!(next, row);
+    }
+
+    #[test]
+    fn forged_strips_are_unsound_or_have_one_meaning(place in 0..12usize, value in any::<u8>(), seed in any::<u64>()) {
+        let plain = quiet(2100 * 40, seed);
+        let mut body = Packing::InStrips(Strips::of(8..48)).pack(&plain).to_vec();
+        body[place] = value;
+        let (body, len) = (Bytes::from(body), plain.len());
+        if is_sound(&body, len) {
+            prop_assert!(unpack(&body, len, 0..len)[len / 2..] == unpack(&body, len, len / 2..len));
+        }
+        prop_assert!(!is_sound(&body, usize::MAX));
     }
 
     #[test]

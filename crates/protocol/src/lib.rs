@@ -44,6 +44,6 @@ pub use operator::Operator;
 pub use outlook::{Build, Outlook, Running};
 pub use parcel::Parcel;
 pub use retriever::Retriever;
-pub use retune_packing::Packing;
+pub use retune_packing::{Packing, Strips};
 pub use retune_rights::{Right, limits};
 pub use source::{Draft, Found, Source};

@@ -1,7 +1,7 @@
 //! A value as it arrives. Input may still be packed, since unpacking is a worker's job.
 
 use bytes::Bytes;
-use retune_graph::{Name, Part};
+use retune_graph::{Name, Packed, Part};
 use retune_packing::unpack;
 
 #[derive(Clone, Debug)]
@@ -15,6 +15,11 @@ pub struct Parcel {
 impl Parcel {
     pub fn open(&self) -> Part {
         Part { name: self.name.clone(), bytes: unpack(&self.body, self.len, 0..self.len) }
+    }
+
+    /// The same value, for a task to open as it needs.
+    pub fn unopened(&self) -> Packed {
+        Packed { name: self.name.clone(), len: self.len, body: self.body.clone() }
     }
 
     pub fn is_packed(&self) -> bool {

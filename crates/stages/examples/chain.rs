@@ -106,7 +106,7 @@ impl Job {
                 let parts = &parts[frame as usize * sources..][..2 * sources];
                 let batch = Batch {
                     firings: frame..frame + 1,
-                    reads: &[Window { name: Name { tokens, ..input.name.clone() }, parts }],
+                    reads: &[Window::new(Name { tokens, ..input.name.clone() }, parts)],
                     writes: &mut [&mut output],
                     state: &mut [],
                     scratch: &mut scratch,

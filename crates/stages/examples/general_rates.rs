@@ -70,7 +70,7 @@ fn measure(token: &str, stage: &str) -> (f64, f64) {
         }
     });
     let batched = time(numbers, || {
-        let (reads, writes) = (&[Window { name: name.clone(), parts: &parts }], &mut [&mut result[..]]);
+        let (reads, writes) = (&[Window::new(name.clone(), &parts)], &mut [&mut result[..]]);
         let (state, scratch) = (&mut state[..], &mut scratch[..]);
         kernel
             .run(black_box(Batch { firings: 0..firings, reads, writes, state, scratch, worker: &|| false }))

@@ -53,7 +53,7 @@ impl Step {
             }
             let batch = Batch {
                 firings: self.firings(unit),
-                reads: &[Window { name: self.needs(graph, unit), parts }],
+                reads: &[Window::new(self.needs(graph, unit), parts)],
                 writes: &mut [into],
                 state: &mut [],
                 scratch,

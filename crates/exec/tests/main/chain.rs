@@ -5,14 +5,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use retune_compiler::{
-    Compiled, Layout, Machines, Proposal, SNAPSHOT_FRAMES, Style, random_plan, sensible_choices,
+    Bounds, Compiled, Layout, Machines, Proposal, SNAPSHOT_FRAMES, Style, TaskId, random_plan,
+    sensible_choices,
 };
-use retune_exec::Stretch;
+use retune_exec::{Scratch, Stretch, Workshop};
 use retune_formats::Noise;
-use retune_graph::{Elem, Graph, Position, TableVersion};
+use retune_graph::{Elem, Graph, Name, Packed, Position, Region, TableVersion, Worker};
+use retune_packing::{Packing, Strips, strip_rows};
 
 use crate::cluster::{Cluster, lengths};
 use crate::random::NODES;
+use crate::sharing::ThreeCores;
 
 const CHANNELS: u64 = 32;
 const INTEGRATE: u64 = 4;
@@ -94,5 +97,48 @@ fn every_layout_takes_over_from_another_and_matches_the_reference() {
                 assert!(all == expected[output], "{program}: {}", log[1].1.summary());
             }
         });
+    }
+}
+
+#[test]
+fn input_that_is_packed_in_strips_gives_the_reference_bits() {
+    let sizes = [("antennas", 53), ("channels", 128), ("beams", 5), ("taps", 4), ("integrate", 24)];
+    let path = format!("{}/../../programs/kestrel.toml", env!("CARGO_MANIFEST_DIR"));
+    let loaded =
+        retune_stages::load(path, sizes.map(|(name, size)| (name.into(), size.to_string()))).unwrap();
+    let (tables, graph) =
+        (loaded.table_versions().unwrap(), Arc::new(Graph { frame: 2 * 128 * 24, ..loaded.graph }));
+    let (stream, noise) = (graph.inputs[0].stream, Noise::new(1, 0));
+    let shape = &graph[stream].shape;
+    let input = Bytes::from(noise.make(shape, 0..3 * graph.frame, &shape.whole()));
+    let expected = &retune_reference::run(&graph, &tables, &[input]).unwrap()[0];
+
+    // Blocks end within tiles and spectra, and sources within groups. One block is plain, and one is not in strips.
+    let mut given = Vec::new();
+    for (tokens, antennas) in [0..5001, 5001..3 * graph.frame]
+        .into_iter()
+        .flat_map(|tokens| [0..3, 3..41, 41..42, 42..50, 50..53].map(|antennas| (tokens.clone(), antennas)))
+    {
+        let packing = match (tokens.start, antennas.start) {
+            (0, 42) => Packing::Never,
+            (5001, 50) => Packing::IfShorter,
+            _ => Packing::InStrips(Strips::of(2 * antennas.start..2 * antennas.end)),
+        };
+        let name = Name { stream, tokens, region: Region([antennas].into_iter().collect()) };
+        let plain = Bytes::from(noise.make(shape, name.tokens.clone(), &name.region));
+        given.push(Packed { name, len: plain.len(), body: packing.pack(&plain) });
+    }
+    assert_eq!(given.iter().filter(|value| strip_rows(&value.body, value.len).is_some()).count(), 8);
+
+    let machines = Machines::alike(2);
+    let plan = Proposal::new(&graph, &Style::from(Layout::Dealt).choices(&graph, &machines), &machines);
+    let (plan, workshop) = (plan.unwrap().compiled, Workshop::default());
+    for worker in [&ThreeCores as &dyn Worker, &|| false] {
+        let made = (0..3).flat_map(|unit| {
+            let task = plan.task(TaskId { piece: 0, unit, shard: 0 }, &Bounds::open(&graph)).unwrap();
+            workshop.run_packed(&plan, &task, &given, &tables, &mut Scratch::default(), worker).unwrap()
+        });
+        let made: Vec<u8> = made.flat_map(|part| part.bytes).collect();
+        assert!(!made.is_empty() && expected.starts_with(&made));
     }
 }

@@ -112,7 +112,7 @@ impl Rig {
             kernel
                 .run(Batch {
                     firings: start..end,
-                    reads: &[Window { name: self.name(stream, tokens, slice), parts: &parts }],
+                    reads: &[Window::new(self.name(stream, tokens, slice), &parts)],
                     writes: &mut [&mut made],
                     state: &mut state,
                     scratch: &mut vec![0x5a; recipe.scratch_bytes(end - start)],

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use retune_graph::Window;
+use retune_packing::Strip;
 
 use super::fft::{self, Grid, Point};
 use super::prefetch::{Prefetch, draw_near};
@@ -33,6 +34,8 @@ pub struct FilterBank<'a, S: Simd> {
     /// The tiles of samples that one tile of spectra reads, as a ring.
     samples: &'a mut [Samples<S>],
     points: &'a mut [Point<S>],
+    /// Where packed samples are unpacked, a page at a time.
+    unpacked: &'a mut [u8],
 }
 
 /// The coefficients, with the filter in the order of use: `[point][tap]`.
@@ -68,7 +71,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
     pub fn new(simd: S, channels: usize, taps: usize, scratch: &mut Scratch<'a>) -> Self {
         let grid = Grid::new(channels);
         let (samples, points) = (scratch.take(depth(taps) * place(channels)), scratch.take(grid.len()));
-        FilterBank { simd, channels, taps, grid, samples, points }
+        FilterBank { simd, channels, taps, grid, samples, points, unpacked: scratch.take(Strip::ROOM) }
     }
 
     /// Hands `sink` one group's `spectra`, of which the first is in tile 0.
@@ -91,7 +94,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             let slot = &mut self.samples[newest % depth * slot_len..][..slot_len];
             simd.enter(
                 #[inline(always)]
-                || samples.gather::<S>(start_of(newest), channels, slot),
+                || samples.gather::<S>(start_of(newest), channels, slot, self.unpacked),
             );
             let Some(tile) = newest.checked_sub(depth - 1) else { continue };
             let next = start_of(newest + 1)..start_of(newest + 2);

@@ -22,6 +22,9 @@ use crate::chain::channelize::Channelize;
 /// fewer would not hide the time that the weights take to arrive from it.
 const SWEEP: usize = 64;
 
+/// With fewer, a tile has so few samples that most of what it unpacked would be its neighbours'.
+const MIN_CHANNELS_FOR_STRIPS: usize = 64;
+
 /// Consecutive stages of channelize, correct, beamform and detect, with the lengths of their slice.
 #[derive(Clone)]
 pub struct Pipeline<S> {
@@ -134,6 +137,10 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
         let (groups, bands) =
             (self.antennas.div_ceil(self.costs.lanes), self.channels.div_ceil(TILE_CHANNELS));
         (front + back) / (shared(front, groups) + shared(back, bands))
+    }
+
+    fn reads_strips(&self) -> bool {
+        self.channelize.is_some() && self.channels >= MIN_CHANNELS_FOR_STRIPS
     }
 
     fn resident_bytes(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use retune_graph::{Window, overlap};
+use retune_graph::{Packed, Window, overlap};
 
 use super::prefetch::Prefetch;
 use super::scratch::CACHE_LINE;
@@ -33,8 +33,20 @@ struct Strip<'a> {
     lanes: Range<usize>,
 }
 
+/// What one strip of a packed block holds of the group.
+struct PackedStrip<'a> {
+    tokens: Range<u64>,
+    /// The token in the block's first row.
+    origin: u64,
+    strip: retune_packing::Strip<'a>,
+    /// The bytes of each row that come before the group's.
+    skipped: usize,
+    lanes: Range<usize>,
+}
+
 pub struct Group<'a> {
     strips: Vec<Strip<'a>>,
+    packed: Vec<PackedStrip<'a>>,
 }
 
 impl<'a> Group<'a> {
@@ -53,18 +65,26 @@ impl<'a> Group<'a> {
                 lanes: shared.start - antennas.start..shared.end - antennas.start,
             })
         }));
+        let packed = window.packed.iter().flat_map(|value| PackedStrip::all(value, &antennas, tokens));
+        let packed = Vec::from_iter(packed.flatten());
+        let sizes = strips.iter().map(|it| (&it.tokens, &it.lanes));
+        let sizes = sizes.chain(packed.iter().map(|it| (&it.tokens, &it.lanes)));
         let covered: u64 =
-            strips.iter().map(|s| (s.tokens.end - s.tokens.start) * s.lanes.len() as u64).sum();
+            sizes.map(|(tokens, lanes)| (tokens.end - tokens.start) * lanes.len() as u64).sum();
         assert_eq!(
             covered,
             (tokens.end - tokens.start) * antennas.len() as u64,
             "parts must cover a window once"
         );
-        Group { strips }
+        Group { strips, packed }
     }
 
     /// Asks for `tokens`.
     pub fn prefetch(&self, tokens: Range<u64>, prefetch: &mut Prefetch) {
+        for packed in &self.packed {
+            let Some(held) = overlap(&packed.tokens, &tokens) else { continue };
+            packed.strip.packed(packed.rows(&held)).for_each(|bytes| prefetch.all(bytes));
+        }
         for strip in &self.strips {
             let Some(held) = overlap(&strip.tokens, &tokens) else { continue };
             let (bytes, count) = (strip.bytes_from(held.start), (held.end - held.start) as usize);
@@ -78,26 +98,79 @@ impl<'a> Group<'a> {
 
     /// Fills a tile with the rows from token `first` on. Rows and lanes that do not exist keep their rubbish.
     #[inline(always)]
-    pub fn gather<S: Simd>(&self, first: u64, channels: usize, tile: &mut [Samples<S>]) {
-        for (stretch, samples) in tile.chunks_mut(STRETCH + 1).enumerate() {
-            let samples = &mut samples[..STRETCH.min(channels)];
-            let start = first + (stretch * STRETCH) as u64;
-            let all_rows = start..start + ((TILE - 1) * channels + samples.len()) as u64;
-            for strip in &self.strips {
-                if strip.tokens.start <= all_rows.start && all_rows.end <= strip.tokens.end {
-                    strip.copy::<S, TILE>(all_rows.start, channels, samples, 0);
-                    continue;
-                }
-                for row in 0..TILE {
-                    let start = start + (row * channels) as u64;
-                    let Some(held) = overlap(&strip.tokens, &(start..start + samples.len() as u64)) else {
-                        continue;
-                    };
-                    let samples = &mut samples[(held.start - start) as usize..(held.end - start) as usize];
-                    strip.copy::<S, 1>(held.start, channels, samples, row);
-                }
+    pub fn gather<S: Simd>(&self, first: u64, channels: usize, tile: &mut [Samples<S>], room: &mut [u8]) {
+        fill::<S>(&self.strips, first, channels, tile);
+        for packed in &self.packed {
+            let mut tokens =
+                overlap(&packed.tokens, &(first..first + (TILE * channels) as u64)).unwrap_or(0..0);
+            while !tokens.is_empty() {
+                let (bytes, stride) =
+                    (packed.strip.unpack(packed.rows(&tokens), room), packed.strip.columns.len());
+                let page = tokens.start..tokens.start + (bytes.len() / stride) as u64;
+                tokens.start = page.end;
+                let strip = Strip {
+                    tokens: page,
+                    bytes: &bytes[packed.skipped..],
+                    stride,
+                    lanes: packed.lanes.clone(),
+                };
+                fill::<S>(&[strip], first, channels, tile);
             }
         }
+    }
+}
+
+/// Copies what the strips have of a tile to their lanes.
+#[inline(always)]
+fn fill<S: Simd>(strips: &[Strip], first: u64, channels: usize, tile: &mut [Samples<S>]) {
+    for (stretch, samples) in tile.chunks_mut(STRETCH + 1).enumerate() {
+        let samples = &mut samples[..STRETCH.min(channels)];
+        let start = first + (stretch * STRETCH) as u64;
+        let all_rows = start..start + ((TILE - 1) * channels + samples.len()) as u64;
+        for strip in strips {
+            if strip.tokens.start <= all_rows.start && all_rows.end <= strip.tokens.end {
+                strip.copy::<S, TILE>(all_rows.start, channels, samples, 0);
+                continue;
+            }
+            for row in 0..TILE {
+                let start = start + (row * channels) as u64;
+                let Some(held) = overlap(&strip.tokens, &(start..start + samples.len() as u64)) else {
+                    continue;
+                };
+                let samples = &mut samples[(held.start - start) as usize..(held.end - start) as usize];
+                strip.copy::<S, 1>(held.start, channels, samples, row);
+            }
+        }
+    }
+}
+
+impl<'a> PackedStrip<'a> {
+    /// Those of a block that have any of these tokens of these antennas.
+    fn all(
+        block: &'a Packed,
+        antennas: &Range<usize>,
+        tokens: &Range<u64>,
+    ) -> Option<impl Iterator<Item = PackedStrip<'a>>> {
+        let (held, first) = (block.name.region.0.first()?, antennas.start);
+        let (shared, tokens) = (overlap(held, antennas)?, overlap(&block.name.tokens, tokens)?);
+        let columns = (shared.start - held.start) * ANTENNA_BYTES..(shared.end - held.start) * ANTENNA_BYTES;
+        let strips = retune_packing::Strip::all(&block.body, block.len, columns.clone());
+        Some(strips.expect("kernels are given only strips").into_iter().filter_map(move |strip| {
+            let ours = overlap(&strip.columns, &columns)?;
+            let lane = |column: usize| held.start + column / ANTENNA_BYTES - first;
+            let (skipped, lanes) = (ours.start - strip.columns.start, lane(ours.start)..lane(ours.end));
+            Some(PackedStrip {
+                tokens: tokens.clone(),
+                origin: block.name.tokens.start,
+                strip,
+                skipped,
+                lanes,
+            })
+        }))
+    }
+
+    fn rows(&self, tokens: &Range<u64>) -> Range<usize> {
+        (tokens.start - self.origin) as usize..(tokens.end - self.origin) as usize
     }
 }
 

@@ -197,7 +197,7 @@ impl Case {
         let mut state = self.state.clone();
         let batch = Batch {
             firings: self.firings.clone(),
-            reads: &[Window { name: self.window(), parts: &parts }],
+            reads: &[Window::new(self.window(), &parts)],
             writes: &mut [&mut output],
             state: &mut state,
             scratch: &mut scratch,

@@ -145,6 +145,7 @@ fn kernel_agrees(graph: &Graph, rng: &mut ChaCha8Rng) -> bool {
         let end = total.min(start + rng.random_range(1..9));
         let reads = stage.reads.iter().zip(&parts);
         let reads = reads.map(|(read, parts)| Window {
+            packed: &[],
             name: name(read.stream, start * read.pop..(end - 1) * read.pop + read.peek),
             parts,
         });
@@ -193,7 +194,7 @@ fn a_long_filter_polls_within_a_batch_and_gives_the_same_bits() {
         let count = firings.end - firings.start;
         let (mut made, mut scratch) =
             (Buffer::zeroed(4 * count as usize), Buffer::new(recipe.scratch_bytes(count)));
-        let reads = &[Window { name: name(graph.stages[0].reads[0].items(&firings)), parts }];
+        let reads = &[Window::new(name(graph.stages[0].reads[0].items(&firings)), parts)];
         let (writes, worker) = (&mut [&mut made[..]], &|| abandoned);
         kernel.run(Batch { firings, reads, writes, state: &mut [], scratch: &mut scratch, worker }).unwrap();
         made[made.len() - 4..].to_vec()

@@ -1,0 +1,167 @@
+//! Tokens in strips, so that a reader can unpack a few antennas without touching the others.
+//!
+//! A body in strips opens with a zero, which no page does, and its [`Strips`]. Then come runs of [`PAGE_ROWS`] rows,
+//! with a page for each strip. Any other body is one strip that is one byte wide.
+
+use std::ops::Range;
+
+use crate::groups::GROUP;
+use crate::page::{PAGE, Page};
+
+/// The most bytes of a row in one strip: 16 antennas, which fill the widest vectors.
+const STRIP_BYTES: usize = 32;
+const PAGE_ROWS: usize = PAGE / STRIP_BYTES;
+const MARK: u8 = 0;
+
+/// Where the rows of some plain bytes are cut. A row is one token of a source's slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Strips {
+    row_bytes: u32,
+    /// How far into a strip the row starts.
+    phase: u8,
+}
+
+/// The bytes that one page stands for.
+#[derive(Clone, Debug)]
+pub(crate) struct Cell {
+    pub rows: Range<usize>,
+    pub columns: Range<usize>,
+}
+
+impl Strips {
+    pub(crate) const NONE: Strips = Strips { row_bytes: 1, phase: 0 };
+
+    /// For rows that are these bytes of a whole token. Strips have the same edges whichever source sends them.
+    pub fn of(bytes: Range<usize>) -> Strips {
+        let phase = (bytes.start % STRIP_BYTES) as u8;
+        let strips = u32::try_from(bytes.len()).ok().map(|row_bytes| Strips { row_bytes, phase });
+        strips.filter(|strips| strips.is_valid()).unwrap_or(Strips::NONE)
+    }
+
+    /// No strip may part the two bytes of a complex sample.
+    fn is_valid(self) -> bool {
+        let Strips { row_bytes, phase } = self;
+        row_bytes > 0
+            && row_bytes.is_multiple_of(2)
+            && phase.is_multiple_of(2)
+            && usize::from(phase) < STRIP_BYTES
+    }
+
+    /// These strips, unless `len` bytes are too few to fill their pages, or are not whole rows.
+    pub(crate) fn fitted_to(self, len: usize) -> Strips {
+        let fits = len.is_multiple_of(self.row_bytes()) && len / self.row_bytes() >= PAGE_ROWS;
+        if fits { self } else { Strips::NONE }
+    }
+
+    pub(crate) fn header(self) -> Vec<u8> {
+        match self {
+            Strips::NONE => Vec::new(),
+            Strips { row_bytes, phase } => [&[MARK, phase], &row_bytes.to_le_bytes()[..]].concat(),
+        }
+    }
+
+    /// Takes the header, if there is one, off a packed body for `len` bytes.
+    pub(crate) fn take(body: &mut &[u8], len: usize) -> Option<Strips> {
+        if body.first() != Some(&MARK) {
+            return Some(Strips::NONE);
+        }
+        let &[_, phase, a, b, c, d] = body.split_off(..6)? else { return None };
+        let strips = Strips { row_bytes: u32::from_le_bytes([a, b, c, d]), phase };
+        (strips.is_valid() && strips.fitted_to(len) == strips).then_some(strips)
+    }
+
+    pub(crate) fn row_bytes(self) -> usize {
+        self.row_bytes as usize
+    }
+
+    /// In the order of the body.
+    pub(crate) fn pages(self, len: usize) -> impl Iterator<Item = Cell> {
+        let (rows, step) = (len / self.row_bytes(), if self == Strips::NONE { PAGE } else { PAGE_ROWS });
+        (0..rows).step_by(step).flat_map(move |first| {
+            let rows = first..rows.min(first.saturating_add(step));
+            self.columns().map(move |columns| Cell { rows: rows.clone(), columns })
+        })
+    }
+
+    fn columns(self) -> impl Iterator<Item = Range<usize>> {
+        let (phase, end) = (usize::from(self.phase), self.row_bytes());
+        let edges = (0..phase + end).step_by(STRIP_BYTES);
+        edges.map(move |edge| edge.saturating_sub(phase)..end.min(edge + STRIP_BYTES - phase))
+    }
+}
+
+impl Cell {
+    pub fn len(&self) -> usize {
+        self.rows.len() * self.columns.len()
+    }
+
+    /// Its bytes, from `plain`. They are copied to `room` unless they lie together.
+    pub fn gather<'a>(&self, plain: &'a [u8], row_bytes: usize, room: &'a mut [u8]) -> &'a [u8] {
+        let (from, width) = (&plain[self.rows.start * row_bytes + self.columns.start..], self.columns.len());
+        if width == row_bytes {
+            return &from[..self.len()];
+        }
+        copy_rows(self.rows.len(), width, (from, row_bytes), (room, width));
+        &room[..self.len()]
+    }
+}
+
+/// Copies `width` bytes of each row. Each side comes with its stride.
+pub(crate) fn copy_rows(rows: usize, width: usize, from: (&[u8], usize), to: (&mut [u8], usize)) {
+    #[inline(always)]
+    fn copy(rows: usize, width: usize, from: (&[u8], usize), to: (&mut [u8], usize)) {
+        for row in 0..rows {
+            to.0[row * to.1..][..width].copy_from_slice(&from.0[row * from.1..][..width]);
+        }
+    }
+    // A copy whose length the compiler knows is a move or two, not a call.
+    match width {
+        32 => copy(rows, 32, from, to),
+        24 => copy(rows, 24, from, to),
+        16 => copy(rows, 16, from, to),
+        8 => copy(rows, 8, from, to),
+        _ => copy(rows, width, from, to),
+    }
+}
+
+/// One strip of a body.
+pub struct Strip<'a> {
+    /// The bytes of each row that it has.
+    pub columns: Range<usize>,
+    pages: Vec<Page<'a>>,
+}
+
+impl<'a> Strip<'a> {
+    /// What [`Strip::unpack`] needs.
+    pub const ROOM: usize = PAGE;
+
+    /// The strips of a sound `body` for `len` bytes that have some of these columns. `None` if it is not in strips.
+    pub fn all(body: &'a [u8], len: usize, columns: Range<usize>) -> Option<Vec<Strip<'a>>> {
+        let mut rest = body;
+        let layout = Strips::take(&mut rest, len).filter(|&it| it != Strips::NONE && body.len() != len)?;
+        let wanted = layout.columns().filter(|all| all.start < columns.end && columns.start < all.end);
+        let mut strips = Vec::from_iter(wanted.map(|columns| Strip { columns, pages: Vec::new() }));
+        for patch in layout.pages(len) {
+            let page = Page::take(&mut rest, patch.len()).expect("a sound body");
+            if let Some(strip) = strips.iter_mut().find(|strip| strip.columns == patch.columns) {
+                strip.pages.push(page);
+            }
+        }
+        Some(strips)
+    }
+
+    /// Unpacks `rows` up to the end of the first one's page, and returns them.
+    pub fn unpack<'r>(&self, rows: Range<usize>, room: &'r mut [u8]) -> &'r [u8] {
+        let (page, first) = (rows.start / PAGE_ROWS, rows.start % PAGE_ROWS);
+        let wanted = first * self.columns.len()..PAGE_ROWS.min(first + rows.len()) * self.columns.len();
+        let whole = wanted.start / GROUP * GROUP..wanted.end.next_multiple_of(GROUP);
+        self.pages[page].read(whole.start, &mut room[..whole.len()]);
+        &room[wanted.start - whole.start..][..wanted.len()]
+    }
+
+    /// The packed bytes that unpacking `rows` will read, for prefetching.
+    pub fn packed(&self, rows: Range<usize>) -> impl Iterator<Item = &'a [u8]> {
+        let pages = &self.pages[rows.start / PAGE_ROWS..rows.end.div_ceil(PAGE_ROWS)];
+        pages.iter().flat_map(Page::bytes)
+    }
+}
