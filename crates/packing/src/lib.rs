@@ -24,7 +24,7 @@ use bytes::Bytes;
 use groups::GROUP;
 use page::{PAGE, Page};
 use retune_buffer::Buffer;
-use strips::{Cell, copy_rows};
+use strips::{Cell, Layout, copy_rows};
 pub use strips::{Strip, Strips};
 
 /// Unpacking takes time, which a smaller part saved than one in this many would not repay.
@@ -47,12 +47,12 @@ impl Packing {
             Packing::Always => len != plain.len(),
             _ => len < plain.len() - plain.len() / LEAST_SAVING,
         };
-        let strips = match self {
+        let layout = match self {
             Packing::Never => return plain.clone(),
-            Packing::InStrips(strips) => strips.fitted_to(plain.len()),
-            Packing::IfShorter | Packing::Always => Strips::NONE,
+            Packing::InStrips(strips) => Layout::new(Some(strips), plain.len()),
+            Packing::IfShorter | Packing::Always => Layout::new(None, plain.len()),
         };
-        let (cells, row_bytes, header) = (|| strips.pages(plain.len()), strips.row_bytes(), strips.header());
+        let (cells, row_bytes, header) = (|| layout.pages(plain.len()), layout.row_bytes(), layout.header());
         let mut room = Buffer::new(PAGE);
         let judge = |cell: Cell| {
             let rows =
@@ -78,15 +78,24 @@ impl Packing {
 pub fn is_sound(body: &[u8], len: usize) -> bool {
     let mut rest = body;
     body.len() == len
-        || Strips::take(&mut rest, len).is_some_and(|strips| {
-            strips.pages(len).all(|cell| Page::take(&mut rest, cell.len()).is_some()) && rest.is_empty()
+        || Layout::take(&mut rest, len).is_some_and(|layout| {
+            layout.pages(len).all(|cell| Page::take(&mut rest, cell.len()).is_some()) && rest.is_empty()
         })
 }
 
 /// The bytes in each row of a sound `body` for `len` bytes, if it is packed in strips.
 pub fn strip_rows(body: &[u8], len: usize) -> Option<usize> {
-    let strips = Strips::take(&mut &*body, len).filter(|&it| it != Strips::NONE && body.len() != len);
-    strips.map(Strips::row_bytes)
+    Layout::take_strips(&mut &*body, len).map(Layout::row_bytes)
+}
+
+/// A body for the first `wanted` of the `len` bytes that a sound `body` stands for, made without unpacking or copying.
+/// `None` if it has no strips, or if the cut would be much longer than those bytes.
+pub fn cut(body: &Bytes, len: usize, wanted: usize) -> Option<Bytes> {
+    let mut rest = &body[..];
+    let layout = Layout::take_strips(&mut rest, len).filter(|it| wanted.is_multiple_of(it.row_bytes()))?;
+    layout.pages(wanted).try_for_each(|cell| Page::take(&mut rest, cell.len()).map(drop))?;
+    let end = body.len() - rest.len();
+    (end != wanted && end <= wanted + wanted / 8).then(|| body.slice(..end))
 }
 
 /// Part of the `len` bytes that a sound `body` stands for.
@@ -95,12 +104,12 @@ pub fn unpack(body: &Bytes, len: usize, wanted: Range<usize>) -> Bytes {
         return body.slice(wanted);
     }
     let mut rest = &body[..];
-    let strips = Strips::take(&mut rest, len).expect("a sound body");
+    let layout = Layout::take(&mut rest, len).expect("a sound body");
     // So many rows are whole groups in a strip of any width.
-    let (row_bytes, step) = (strips.row_bytes(), GROUP * strips.row_bytes());
+    let (row_bytes, step) = (layout.row_bytes(), GROUP * layout.row_bytes());
     let rows = wanted.start / step * GROUP..wanted.end.div_ceil(step) * GROUP;
     let (mut plain, mut room) = (Buffer::new(rows.len() * row_bytes), Buffer::new(PAGE));
-    for cell in strips.pages(len).take_while(|cell| cell.rows.start < rows.end) {
+    for cell in layout.pages(len).take_while(|cell| cell.rows.start < rows.end) {
         let page = Page::take(&mut rest, cell.len()).expect("a sound body");
         let shared = rows.start.max(cell.rows.start)..rows.end.min(cell.rows.end.next_multiple_of(GROUP));
         if shared.is_empty() {

@@ -1,7 +1,8 @@
 //! Tokens in strips, so that a reader can unpack a few antennas without touching the others.
 //!
-//! A body in strips opens with a zero, which no page does, and its [`Strips`]. Then come runs of [`PAGE_ROWS`] rows,
-//! with a page for each strip. Any other body is one strip that is one byte wide.
+//! A body in strips opens with a zero, which no page does, and its [`Layout`]. Then come runs of [`PAGE_ROWS`] rows,
+//! with a page for each strip. It may be cut after any run, and then stands for the rows up to any point in that run.
+//! Any other body is one strip that is one byte wide.
 
 use std::ops::Range;
 
@@ -21,6 +22,14 @@ pub struct Strips {
     phase: u8,
 }
 
+/// How a body is divided into pages.
+#[derive(Clone, Copy)]
+pub(crate) struct Layout {
+    strips: Strips,
+    /// Those that were packed, before any cut.
+    rows: usize,
+}
+
 /// The bytes that one page stands for.
 #[derive(Clone, Debug)]
 pub(crate) struct Cell {
@@ -29,7 +38,7 @@ pub(crate) struct Cell {
 }
 
 impl Strips {
-    pub(crate) const NONE: Strips = Strips { row_bytes: 1, phase: 0 };
+    const NONE: Strips = Strips { row_bytes: 1, phase: 0 };
 
     /// For rows that are these bytes of a whole token. Strips have the same edges whichever source sends them.
     pub fn of(bytes: Range<usize>) -> Strips {
@@ -46,45 +55,63 @@ impl Strips {
             && phase.is_multiple_of(2)
             && usize::from(phase) < STRIP_BYTES
     }
+}
 
-    /// These strips, unless `len` bytes are too few to fill their pages, or are not whole rows.
-    pub(crate) fn fitted_to(self, len: usize) -> Strips {
-        let fits = len.is_multiple_of(self.row_bytes()) && len / self.row_bytes() >= PAGE_ROWS;
-        if fits { self } else { Strips::NONE }
+impl Layout {
+    /// Without strips if `len` bytes are too few to fill their pages, or are not whole rows.
+    pub fn new(strips: Option<Strips>, len: usize) -> Layout {
+        let layout = strips.map(|strips| Layout { strips, rows: len / strips.row_bytes as usize });
+        layout.filter(|layout| layout.suits(len)).unwrap_or(Layout { strips: Strips::NONE, rows: len })
     }
 
-    pub(crate) fn header(self) -> Vec<u8> {
-        match self {
-            Strips::NONE => Vec::new(),
-            Strips { row_bytes, phase } => [&[MARK, phase], &row_bytes.to_le_bytes()[..]].concat(),
-        }
+    fn suits(self, len: usize) -> bool {
+        self.strips.is_valid()
+            && (PAGE_ROWS..=u32::MAX as usize).contains(&self.rows)
+            && len.is_multiple_of(self.row_bytes())
+            && len / self.row_bytes() <= self.rows
+    }
+
+    pub fn has_strips(self) -> bool {
+        self.strips != Strips::NONE
+    }
+
+    pub fn header(self) -> Vec<u8> {
+        let Layout { strips: Strips { row_bytes, phase }, rows } = self;
+        let header = [&[MARK, phase][..], &row_bytes.to_le_bytes(), &(rows as u32).to_le_bytes()];
+        if self.has_strips() { header.concat() } else { Vec::new() }
     }
 
     /// Takes the header, if there is one, off a packed body for `len` bytes.
-    pub(crate) fn take(body: &mut &[u8], len: usize) -> Option<Strips> {
+    pub fn take(body: &mut &[u8], len: usize) -> Option<Layout> {
         if body.first() != Some(&MARK) {
-            return Some(Strips::NONE);
+            return Some(Layout::new(None, len));
         }
-        let &[_, phase, a, b, c, d] = body.split_off(..6)? else { return None };
-        let strips = Strips { row_bytes: u32::from_le_bytes([a, b, c, d]), phase };
-        (strips.is_valid() && strips.fitted_to(len) == strips).then_some(strips)
+        let phase = body.split_off(..2)?[1];
+        let mut number = || Some(u32::from_le_bytes(body.split_off(..4)?.try_into().ok()?));
+        let layout = Layout { strips: Strips { row_bytes: number()?, phase }, rows: number()? as usize };
+        layout.suits(len).then_some(layout)
     }
 
-    pub(crate) fn row_bytes(self) -> usize {
-        self.row_bytes as usize
+    /// Like `take`, but only for a body that is packed in strips.
+    pub fn take_strips(body: &mut &[u8], len: usize) -> Option<Layout> {
+        (body.len() != len).then(|| Layout::take(body, len))?.filter(|layout| layout.has_strips())
     }
 
-    /// In the order of the body.
-    pub(crate) fn pages(self, len: usize) -> impl Iterator<Item = Cell> {
-        let (rows, step) = (len / self.row_bytes(), if self == Strips::NONE { PAGE } else { PAGE_ROWS });
-        (0..rows).step_by(step).flat_map(move |first| {
-            let rows = first..rows.min(first.saturating_add(step));
+    pub fn row_bytes(self) -> usize {
+        self.strips.row_bytes as usize
+    }
+
+    /// Those that hold the first `len` bytes, in the order of the body.
+    pub fn pages(self, len: usize) -> impl Iterator<Item = Cell> {
+        let step = if self.has_strips() { PAGE_ROWS } else { PAGE };
+        (0..len / self.row_bytes()).step_by(step).flat_map(move |first| {
+            let rows = first..self.rows.min(first.saturating_add(step));
             self.columns().map(move |columns| Cell { rows: rows.clone(), columns })
         })
     }
 
     fn columns(self) -> impl Iterator<Item = Range<usize>> {
-        let (phase, end) = (usize::from(self.phase), self.row_bytes());
+        let (phase, end) = (usize::from(self.strips.phase), self.row_bytes());
         let edges = (0..phase + end).step_by(STRIP_BYTES);
         edges.map(move |edge| edge.saturating_sub(phase)..end.min(edge + STRIP_BYTES - phase))
     }
@@ -138,12 +165,12 @@ impl<'a> Strip<'a> {
     /// The strips of a sound `body` for `len` bytes that have some of these columns. `None` if it is not in strips.
     pub fn all(body: &'a [u8], len: usize, columns: Range<usize>) -> Option<Vec<Strip<'a>>> {
         let mut rest = body;
-        let layout = Strips::take(&mut rest, len).filter(|&it| it != Strips::NONE && body.len() != len)?;
+        let layout = Layout::take_strips(&mut rest, len)?;
         let wanted = layout.columns().filter(|all| all.start < columns.end && columns.start < all.end);
         let mut strips = Vec::from_iter(wanted.map(|columns| Strip { columns, pages: Vec::new() }));
-        for patch in layout.pages(len) {
-            let page = Page::take(&mut rest, patch.len()).expect("a sound body");
-            if let Some(strip) = strips.iter_mut().find(|strip| strip.columns == patch.columns) {
+        for cell in layout.pages(len) {
+            let page = Page::take(&mut rest, cell.len()).expect("a sound body");
+            if let Some(strip) = strips.iter_mut().find(|strip| strip.columns == cell.columns) {
                 strip.pages.push(page);
             }
         }

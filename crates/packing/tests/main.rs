@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
-use retune_packing::{Packing, Strip, Strips, is_sound, unpack};
+use retune_packing::{Packing, Strip, Strips, cut, is_sound, unpack};
 
 /// Stretches of any length, each with a size of its own and some rate of wild bytes.
 fn signal() -> impl Strategy<Value = Bytes> {
@@ -61,10 +61,17 @@ proptest! {
             prop_assert!(!got.is_empty() && expected.take(got.len()).eq(got));
         }
         prop_assert_eq!(next, row);
+
+        let start = a / row * row;
+        let cut = cut(&body, len, start);
+        prop_assert!(cut.is_some() || start < 4096 * row || row < 8);
+        if let Some(cut) = cut {
+            prop_assert!(is_sound(&cut, start) && unpack(&cut, start, 0..start) == plain[..start]);
+        }
     }
 
     #[test]
-    fn forged_strips_are_unsound_or_have_one_meaning(place in 0..12usize, value in any::<u8>(), seed in any::<u64>()) {
+    fn forged_strips_are_unsound_or_have_one_meaning(place in 0..14usize, value in any::<u8>(), seed in any::<u64>()) {
         let plain = quiet(2100 * 40, seed);
         let mut body = Packing::InStrips(Strips::of(8..48)).pack(&plain).to_vec();
         body[place] = value;

@@ -246,6 +246,12 @@ impl Node {
                 self.send_answer(asker, body.clone(), label.body_crc, None);
                 continue;
             }
+            // The previous frame's task wants the start of this one, which need not be unpacked here.
+            let is_start = name.region == whole.region && name.tokens.start == whole.tokens.start;
+            if is_start && let Some(start) = retune_packing::cut(&body, label.len, offset(name.tokens.end)) {
+                self.answer(asker, start, None);
+                continue;
+            }
             unpacked.take_if(|part| !part.name.contains(name));
             let part = unpacked.get_or_insert_with(|| Part {
                 name: Name { tokens: name.tokens.clone(), ..whole.clone() },

@@ -246,8 +246,9 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
                         im[spectrum] = simd.mul_add(xr, gi, simd.mul(xi, gr));
                     }
                     if wild {
-                        for part in re.iter_mut().chain(&mut im) {
-                            *part = simd.limit(*part);
+                        for spectrum in 0..TILE {
+                            (re[spectrum], im[spectrum]) =
+                                (simd.limit(re[spectrum]), simd.limit(im[spectrum]));
                         }
                     }
                     prefetch.step();
