@@ -16,6 +16,7 @@ pub fn interpreted(
     inputs: &[Bytes],
     unwanted: Arc<AtomicBool>,
 ) -> Outputs {
+    let graph = graph.as_written();
     let (mut interpreter, mut rest) = (Interpreter::new(graph, tables), inputs.to_vec());
     let (abandoned, mut position) = (|| unwanted.load(Ordering::Relaxed), Position(0));
     loop {

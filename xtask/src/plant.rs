@@ -34,8 +34,8 @@ const BUGS: &[Bug] = &[
         name: "trim too early",
         breaks: "TwoCopies",
         file: "controller/marks.rs",
-        sound: "needed.unwrap_or(0)",
-        broken: "needed.map_or(0, |frame| frame + u64::from(frame > 0))",
+        sound: "first_frame_needed(graph, marks.floor)",
+        broken: "Some(first_frame_needed(graph, marks.floor)).map_or(0, |frame| frame + u64::from(frame > 0))",
     },
     Bug {
         name: "free a block that cannot be read",

@@ -82,7 +82,9 @@ impl Compiled {
         let span = self.plan.pieces[piece].span;
         let unit = (position.0 / span).checked_sub(1).filter(|_| position.0.is_multiple_of(span))?;
         let mut carriers = Vec::new();
-        self.split(piece, unit, name, &mut carriers);
+        self.graph
+            .carry_chunks(name.clone())
+            .for_each(|chunk| self.split(piece, unit, &chunk, &mut carriers));
         Some(carriers)
     }
 

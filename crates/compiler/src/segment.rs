@@ -104,7 +104,7 @@ impl Segment {
             Some(recipe) => recipe.scratch_bytes(firings),
             None => {
                 let reads = graph[self.first()].reads.iter();
-                reads.map(|read| bytes(read.stream, read.items(&(0..firings)).end)).sum()
+                reads.map(|read| bytes(read.stream, read.items(&(0..firings)).end - read.first_item(0))).sum()
             }
         };
         let tapes = graph[self.last()].writes.iter().map(|write| {

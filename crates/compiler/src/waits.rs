@@ -4,7 +4,7 @@
 //! is allowed only where a loop's initial tokens leave a whole span of slack, so that the reader's unit
 //! needs nothing later than the writer's unit before it.
 
-use retune_graph::{Graph, Rate, Read, StageId, Writer};
+use retune_graph::{Graph, Rate, Read, StageId, Stride, Writer};
 
 use crate::check::{title, writer};
 use crate::{Compiled, Plan, PlanError};
@@ -129,9 +129,15 @@ fn offsets(graph: &Graph, span: u64) -> (Vec<f64>, Vec<f64>) {
     for _ in 0..=backward.count() {
         for (index, stage) in graph.stages.iter().enumerate() {
             for read in &stage.reads {
-                let (pop, spare) = (read.pop as f64, read.delay as f64 - read.peek as f64);
-                let low = (token_offset(graph, read, &least, -1.0) + spare + 1.0) / pop;
-                let high = (token_offset(graph, read, &most, 0.0) + spare) / pop + 1.0;
+                let (pop, delay) = (read.pop as f64 / read.firings_per_pop() as f64, read.delay as f64);
+                // An even stride with these peeks would fire no later, and no earlier.
+                let (min_peek, max_peek) = match read.stride {
+                    Stride::Even => (read.peek as f64, read.peek as f64),
+                    Stride::Last => (pop, pop),
+                    Stride::Parts(_) => (0.0, 3.0 * pop + 1.0),
+                };
+                let low = (token_offset(graph, read, &least, -1.0) + delay - max_peek + 1.0) / pop;
+                let high = (token_offset(graph, read, &most, 0.0) + delay - min_peek) / pop + 1.0;
                 least[index] = least[index].min(low);
                 // A count is never negative, however long the wait for the first firing.
                 most[index] = most[index].min(high.max(-ratio(stage.rate) * span as f64));

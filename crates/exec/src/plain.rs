@@ -28,22 +28,20 @@ pub(crate) struct Plain {
 
 struct Port {
     shape: Shape,
-    /// The bytes that one firing moves on by, and those that it sees.
-    stride: usize,
-    len: usize,
+    token_bytes: usize,
 }
 
 impl Plain {
     pub fn new(graph: &Graph, id: StageId, slice: &Slice, tables: Vec<Bytes>) -> Plain {
         let stage = &graph[id];
-        let port = |stream: StreamId, stride: u64, len: u64| {
+        let port = |stream: StreamId| {
             let shape = graph[stream].shape.sliced(slice);
-            Port { stride: stride as usize * shape.bytes(), len: len as usize * shape.bytes(), shape }
+            Port { token_bytes: shape.bytes(), shape }
         };
         Plain {
             stage: id,
-            reads: stage.reads.iter().map(|read| port(read.stream, read.pop, read.peek)).collect(),
-            writes: stage.writes.iter().map(|write| port(write.stream, write.push, write.push)).collect(),
+            reads: stage.reads.iter().map(|read| port(read.stream)).collect(),
+            writes: stage.writes.iter().map(|write| port(write.stream)).collect(),
             state: stage.state.map(|state| graph[state].shape.sliced(slice)),
             tables: stage.tables.iter().map(|&table| graph[table].shape.sliced(slice)).zip(tables).collect(),
             firings_between_polls: ((POLL_SECONDS / stage.op.seconds()) as u64).clamp(1, 4096),
@@ -60,25 +58,29 @@ impl Plain {
         state: &mut [u8],
         abandoned: &dyn Fn() -> bool,
     ) -> Result<(), Fault> {
-        let op = &*graph[self.stage].op;
+        let stage = &graph[self.stage];
         let tables: Ports<_> = self.tables.iter().map(|(shape, bytes)| Tokens { shape, bytes }).collect();
         let mut seen: Ports<_> =
             self.reads.iter().map(|port| Tokens { shape: &port.shape, bytes: &[] }).collect();
         let mut room: Ports<_> = writes
             .iter_mut()
-            .zip(&self.writes)
-            .map(|(all, port)| (&port.shape, all.chunks_mut(port.len)))
+            .zip(self.writes.iter().zip(&stage.writes))
+            .map(|(all, (port, write))| (&port.shape, all.chunks_mut(write.push as usize * port.token_bytes)))
             .collect();
         let mut next_poll = firings.start + self.firings_between_polls;
-        for (done, index) in firings.enumerate() {
+        for index in firings.clone() {
             if index == next_poll {
                 next_poll += self.firings_between_polls;
                 if abandoned() {
                     break;
                 }
             }
-            for ((tokens, all), port) in seen.iter_mut().zip(reads).zip(&self.reads) {
-                tokens.bytes = &all[done * port.stride..][..port.len];
+            for ((tokens, all), (port, read)) in
+                seen.iter_mut().zip(reads).zip(self.reads.iter().zip(&stage.reads))
+            {
+                let (first, items) = (read.first_item(firings.start), read.items(&(index..index + 1)));
+                let offset = |item: u64| (item - first) as usize * port.token_bytes;
+                tokens.bytes = &all[offset(items.start)..offset(items.end)];
             }
             let mut made =
                 room.iter_mut().filter_map(|(shape, room)| Some(TokensMut { shape, bytes: room.next()? }));
@@ -90,7 +92,7 @@ impl Plain {
                 count => &mut (0..count).map(next).collect::<Vec<_>>(),
             };
             let state = self.state.as_ref().map(|shape| TokensMut { shape, bytes: &mut *state });
-            op.fire(Firing { index, reads: &seen, writes, state, tables: &tables, abandoned })?;
+            stage.op.fire(Firing { index, reads: &seen, writes, state, tables: &tables, abandoned })?;
         }
         Ok(())
     }

@@ -81,6 +81,13 @@ impl Tape {
         Part { name: Name { tokens, ..self.name.clone() }, bytes }
     }
 
+    /// Like [`Tape::share`], but it copies a few tokens that would otherwise keep a long history alive.
+    pub fn result(&self, tokens: Range<u64>) -> Part {
+        let part = self.share(tokens);
+        let is_most = 2 * part.name.token_count() >= self.name.token_count();
+        if is_most { part } else { Part { bytes: Buffer::copy_of(&part.bytes).freeze(), ..part } }
+    }
+
     /// The buffer, unless results share it.
     pub fn into_buffer(self) -> Option<Buffer> {
         Arc::into_inner(self.buffer)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Interval, Op, Shape};
+use crate::{Fold, Interval, Op, Shape, Stride};
 
 /// What is known of a stream's tokens before any exist.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,12 +26,16 @@ pub struct Definition {
     pub tables: Vec<TablePort>,
     /// See [`crate::Stage::independent`].
     pub independent: Vec<String>,
+    pub fold: Option<Arc<dyn Fold>>,
+    /// See [`crate::Stage::is_held`].
+    pub is_held: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReadPort {
     pub pop: u64,
     pub peek: u64,
+    pub stride: Stride,
 }
 
 #[derive(Clone, Debug)]
@@ -56,12 +60,21 @@ pub struct TablePort {
 impl Definition {
     pub fn new(op: impl Op) -> Definition {
         let op = Arc::new(op);
-        Definition { op, reads: vec![], writes: vec![], state: None, tables: vec![], independent: vec![] }
+        Definition {
+            op,
+            reads: vec![],
+            writes: vec![],
+            state: None,
+            tables: vec![],
+            independent: vec![],
+            fold: None,
+            is_held: false,
+        }
     }
 
     /// Declares the next read.
     pub fn read(mut self, pop: u64, peek: u64) -> Definition {
-        self.reads.push(ReadPort { pop, peek });
+        self.reads.push(ReadPort { pop, peek, stride: Stride::Even });
         self
     }
 
@@ -97,6 +110,12 @@ impl Definition {
     /// Gives the last table contents for programs that name none.
     pub fn default_contents(mut self, generate: impl Fn() -> Vec<u8> + Send + Sync + 'static) -> Definition {
         self.tables.last_mut().expect("a table to fill").default = Some(Arc::new(generate));
+        self
+    }
+
+    /// Offers a way to do long firings in short steps.
+    pub fn folding(mut self, fold: impl Fold) -> Definition {
+        self.fold = Some(Arc::new(fold));
         self
     }
 

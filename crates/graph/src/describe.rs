@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Graph, Stage};
+use crate::{Graph, Stage, Stride};
 
 impl fmt::Display for Graph {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -28,7 +28,12 @@ impl Graph {
         stage.on_loop.iter().try_for_each(|&first| write!(f, ", on the loop of {}", self[first].name))?;
         writeln!(f)?;
         for read in &stage.reads {
-            let peek = if read.peek == read.pop { String::new() } else { format!(", peek {}", read.peek) };
+            let peek = match read.stride {
+                Stride::Even if read.peek == read.pop => String::new(),
+                Stride::Even => format!(", peek {}", read.peek),
+                Stride::Last => ", see the last".into(),
+                Stride::Parts(parts) => format!(" in {} parts of up to {}", parts.count(), parts.max_len()),
+            };
             let delay = if read.delay == 0 { String::new() } else { format!(", delay {}", read.delay) };
             writeln!(f, "    read  {}: pop {}{peek}{delay}", self[read.stream].name, read.pop)?;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Op, Shape};
+use crate::{Name, Op, Parts, Shape};
 
 macro_rules! index {
     ($id:ident, $item:ident, $field:ident) => {
@@ -36,6 +36,8 @@ pub struct Graph {
     pub outputs: Vec<Endpoint>,
     /// How many positions one block of input spans. It has no effect on the bits.
     pub frame: u64,
+    /// See [`Graph::as_written`].
+    pub original: Option<Arc<Graph>>,
 }
 
 /// An input or output of the program.
@@ -93,18 +95,33 @@ pub struct Stage {
     pub rate: Rate,
     /// The loop that this stage is on, named by its first stage.
     pub on_loop: Option<StageId>,
+    /// Whether its tokens are carried and saved like those of a stage with state, instead of being computed again.
+    pub is_held: bool,
 }
 
 /// Firing k sees items `k·pop .. k·pop + peek` of `delay` initial tokens followed by the stream.
-/// Always `1 <= pop <= peek`.
+/// Always `1 <= pop <= peek`. Only the stages that stand in for a long fold have another [`Stride`].
 #[derive(Clone, Debug)]
 pub struct Read {
     pub stream: StreamId,
     pub pop: u64,
+    /// The most items that one firing sees.
     pub peek: u64,
+    pub stride: Stride,
     pub delay: u64,
     /// One element, which fills every initial token.
     pub initial: Vec<u8>,
+}
+
+/// How firings move along a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stride {
+    /// Each moves on by `pop` items, and sees `peek`.
+    Even,
+    /// Each moves on by `pop` items, and sees only the last of them. Nothing keeps the others for it.
+    Last,
+    /// Each sees one part. The parts of one window have `pop` items between them.
+    Parts(Parts),
 }
 
 #[derive(Clone, Debug)]
@@ -121,13 +138,30 @@ pub struct Table {
 }
 
 impl Stage {
-    /// Whether a firing depends on all earlier ones, so that it cannot simply be done again.
+    /// Whether a firing is never simply done again: as a rule, because it depends on all earlier ones.
     pub fn is_sequential(&self) -> bool {
-        self.state.is_some() || self.on_loop.is_some()
+        self.state.is_some() || self.on_loop.is_some() || self.is_held
     }
 }
 
+/// A stream is thin if the input has at least this many bytes for each of its own.
+const THINNESS: f64 = 8.0;
+
 impl Graph {
+    /// The graph before its long stages were rewritten into short steps, which is what defines the bits. It has the
+    /// same inputs, outputs and tables. If a firing of that graph would not fit in memory, this is the graph itself.
+    pub fn as_written(&self) -> &Graph {
+        self.original.as_deref().unwrap_or(self)
+    }
+
+    /// Whether a stream is so much smaller than the input that sending or storing it is cheap.
+    pub fn is_thin(&self, stream: StreamId) -> bool {
+        let bytes = |id: StreamId| {
+            self[id].shape.bytes() as f64 * self[id].rate.count as f64 / self[id].rate.per as f64
+        };
+        bytes(stream) * THINNESS <= self.inputs.iter().map(|input| bytes(input.stream)).sum()
+    }
+
     /// The index of the input with this name.
     pub fn input(&self, name: &str) -> Option<usize> {
         self.inputs.iter().position(|input| input.name == name)

@@ -7,7 +7,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Graph, Name, Read, StageId, StreamId, Writer};
+use crate::{Graph, Name, Read, StageId, StreamId, Stride, Writer};
+
+/// A chunk of held tokens spans this many frames, or more if there would be too many.
+/// Each task copies the newest chunk, and names all the others.
+const CHUNK_FRAMES: u64 = 16;
+const MAX_CHUNKS: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -27,11 +32,25 @@ pub struct Front {
 impl Read {
     /// The items that these firings see: the initial tokens, and then the stream.
     pub fn items(&self, firings: &Range<u64>) -> Range<u64> {
-        let start = firings.start.saturating_mul(self.pop);
-        if firings.is_empty() {
-            return start..start;
+        let start = self.first_item(firings.start);
+        match self.stride {
+            _ if firings.is_empty() => start..start,
+            Stride::Parts(parts) => start..parts.start(firings.end),
+            Stride::Even | Stride::Last => start..self.first_item(firings.end - 1).saturating_add(self.peek),
         }
-        start..(firings.end - 1).saturating_mul(self.pop).saturating_add(self.peek)
+    }
+
+    pub fn first_item(&self, firing: u64) -> u64 {
+        match self.stride {
+            Stride::Even => firing.saturating_mul(self.pop),
+            Stride::Last => firing.saturating_mul(self.pop).saturating_add(self.pop - 1),
+            Stride::Parts(parts) => parts.start(firing),
+        }
+    }
+
+    /// How many firings it takes to move on by `pop` items.
+    pub fn firings_per_pop(&self) -> u64 {
+        if let Stride::Parts(parts) = self.stride { parts.count() } else { 1 }
     }
 
     /// The tokens of the stream that these firings see.
@@ -42,7 +61,12 @@ impl Read {
 
     /// How many firings this many tokens of the stream allow.
     pub fn firings_given(&self, tokens: u64) -> u64 {
-        tokens.saturating_add(self.delay).checked_sub(self.peek).map_or(0, |spare| spare / self.pop + 1)
+        let items = tokens.saturating_add(self.delay);
+        match self.stride {
+            Stride::Even => items.checked_sub(self.peek).map_or(0, |spare| spare / self.pop + 1),
+            Stride::Last => items / self.pop,
+            Stride::Parts(parts) => parts.complete(items),
+        }
     }
 }
 
@@ -51,6 +75,14 @@ impl Graph {
     pub fn input_before(&self, input: usize, position: Position) -> u64 {
         let rate = self[self.inputs[input].stream].rate;
         saturate(u128::from(position.0) * u128::from(rate.count) / u128::from(rate.per))
+    }
+
+    /// How many positions the tokens that one firing sees on `read` are spread over.
+    pub fn positions_seen(&self, read: &Read) -> u64 {
+        let rate = self[read.stream].rate;
+        let tokens = u128::from(read.peek) * u128::from(rate.per) / u128::from(rate.count);
+        // Those of one firing of their writer all come at once.
+        if read.peek <= self.push(read.stream) { 0 } else { saturate(tokens) }
     }
 
     /// Everything that can fire, given this many tokens of each input.
@@ -121,7 +153,7 @@ impl Graph {
                 continue;
             }
             for read in &stage.reads {
-                let token = firing.saturating_mul(read.pop).saturating_sub(read.delay);
+                let token = read.first_item(firing).saturating_sub(read.delay);
                 first[read.stream.0] = first[read.stream.0].min(token);
             }
         }
@@ -139,13 +171,37 @@ impl Graph {
                 Writer::Stage(stage) if self[stage].is_sequential() => first[index]..written,
                 _ => return None,
             };
-            (!tokens.is_empty()).then(|| Name {
-                stream: StreamId(index),
-                tokens,
-                region: stream.shape.whole(),
-            })
+            Some(Name { stream: StreamId(index), tokens, region: stream.shape.whole() })
         });
-        names.collect()
+        names.flat_map(|name| self.carry_chunks(name)).collect()
+    }
+
+    /// Cuts some of the carry where [`Graph::carry`] does. Held tokens are in chunks, so that a task can pass on the
+    /// full ones without copying them. All else is in one name for each stream.
+    pub fn carry_chunks(&self, mut rest: Name) -> impl Iterator<Item = Name> + use<> {
+        let chunk = self.writer(rest.stream).filter(|&stage| self[stage].is_held).map_or(u64::MAX, |stage| {
+            let tokens = self.first_firing_from(stage, Position(self.frame.saturating_mul(CHUNK_FRAMES)));
+            tokens.max(self.tokens_held(stage) / MAX_CHUNKS)
+        });
+        std::iter::from_fn(move || {
+            let Range { start, end } = rest.tokens;
+            rest.tokens.start = end.min((start / chunk + 1).saturating_mul(chunk));
+            (start < end).then(|| Name { tokens: start..rest.tokens.start, ..rest.clone() })
+        })
+    }
+
+    /// The most tokens of a held stage that are carried at once.
+    fn tokens_held(&self, stage: StageId) -> u64 {
+        let reads = self.stages.iter().flat_map(|reader| &reader.reads);
+        let ours = reads.filter(|read| self.writer(read.stream) == Some(stage));
+        ours.map(|read| read.peek.saturating_add(read.delay)).max().unwrap_or(0)
+    }
+
+    /// The most bytes that a stage adds to the carry by being held.
+    pub fn bytes_held(&self, id: StageId) -> u64 {
+        let token =
+            self[id].writes.iter().filter(|_| self[id].is_held).map(|it| self[it.stream].shape.bytes());
+        token.map(|bytes| self.tokens_held(id).saturating_mul(bytes as u64)).sum()
     }
 
     /// The latest position that has at most `tokens` tokens of `stream` before it, were no input to end.
@@ -160,7 +216,7 @@ impl Graph {
             for stage in self.stages.iter().rev() {
                 let for_writes = stage.writes.iter().map(|write| wanted[write.stream.0].div_ceil(write.push));
                 let firings = for_writes.chain(stage.state.map(|state| wanted[state.0])).max().unwrap_or(0);
-                for read in &stage.reads {
+                for read in stage.reads.iter().filter(|_| firings > 0) {
                     let end = read.tokens(&(0..firings)).end;
                     raised |= end > wanted[read.stream.0];
                     wanted[read.stream.0] = wanted[read.stream.0].max(end);

@@ -105,7 +105,9 @@ impl Checker<'_> {
         let job = &self.trial.job;
         let mut rng = dice(self.trial.seed, "plain reference");
         let last = self.frames.min(self.trial.frames()).max(1);
-        let sample = (0..SAMPLE).map(|_| rng.random_range(0..last));
+        // Each stands for the next frame that gives a consumer anything, as most frames of a long integration do not.
+        let sample = (0..SAMPLE).map(|_| rng.random_range(0..last)).zip(job.consumers.iter().cycle());
+        let sample = sample.map(|(frame, tap)| job.frame_of(tap, job.tokens_in(tap, frame).start));
         let cuts = self.record.iter().filter_map(|entry| match entry.event {
             Event::Epoch { cut, .. } | Event::Updated { from: cut, .. } => Some(cut),
             _ => None,

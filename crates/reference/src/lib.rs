@@ -14,13 +14,13 @@ use retune_graph::{
     Fault, Firing, Front, Graph, Part, Position, StageId, StreamId, TableVersion, Tokens, Writer,
 };
 
-/// Runs a graph over whole inputs, and returns each whole output. `tables` has the versions of each table.
+/// Runs a program as it was written over whole inputs, and returns each whole output. `tables` has the versions of each table.
 pub fn run(
     graph: &Graph,
     tables: &[Vec<TableVersion>],
     inputs: &[impl AsRef<[u8]>],
 ) -> Result<Vec<Vec<u8>>, Fault> {
-    let mut interpreter = Interpreter::new(graph, tables);
+    let mut interpreter = Interpreter::new(graph.as_written(), tables);
     inputs.iter().enumerate().for_each(|(input, bytes)| interpreter.feed(input, bytes.as_ref()));
     interpreter.run()?;
     Ok((0..graph.outputs.len()).map(|output| interpreter.take(output)).collect())
@@ -35,6 +35,7 @@ pub fn spot(
     tokens: Range<u64>,
     mut read: impl FnMut(usize, Range<u64>) -> Vec<u8>,
 ) -> Result<Vec<u8>, Fault> {
+    let graph = graph.as_written();
     assert!(!graph.is_sequential(), "state cannot be skipped");
     let (stream, open) = (graph.outputs[output].stream, graph.open_ends());
     let start = graph.front(graph.position_of(stream, tokens.start), &open);
@@ -161,15 +162,16 @@ impl<'a> Interpreter<'a> {
 
     fn can_fire(&self, stage: StageId) -> bool {
         let mut reads = self.graph[stage].reads.iter();
+        let firing = self.firings[stage.0];
         reads.all(|read| {
-            self.firings[stage.0] * read.pop + read.peek <= read.delay + self.queues[read.stream.0].end()
+            read.items(&(firing..firing + 1)).end <= read.delay + self.queues[read.stream.0].end()
         })
     }
 
     fn fire(&mut self, id: StageId, abandoned: &dyn Fn() -> bool) -> Result<(), Fault> {
         let (graph, stage, index) = (self.graph, &self.graph[id], self.firings[id.0]);
         let reads = stage.reads.iter().map(|read| {
-            let items = index * read.pop..index * read.pop + read.peek;
+            let items = read.items(&(index..index + 1));
             let initial = items.end.min(read.delay).saturating_sub(items.start) as usize;
             let initial = read.initial.repeat(initial * graph[read.stream].shape.elements());
             let tokens = items.start.saturating_sub(read.delay)..items.end.saturating_sub(read.delay);
@@ -220,7 +222,7 @@ impl<'a> Interpreter<'a> {
     fn forget(&mut self, stream: StreamId) {
         let reads = self.graph.stages.iter().zip(&self.firings).flat_map(|(stage, firing)| {
             let reads = stage.reads.iter().filter(|read| read.stream == stream);
-            reads.map(move |read| (firing * read.pop).saturating_sub(read.delay))
+            reads.map(move |read| read.first_item(*firing).saturating_sub(read.delay))
         });
         let outputs =
             self.graph.outputs.iter().zip(&self.taken).filter(|(output, _)| output.stream == stream);

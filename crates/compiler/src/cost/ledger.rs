@@ -196,8 +196,11 @@ impl<'a> Clerk<'a> {
                 .map(|&stream| bytes(stream, (ratio(graph[stream].rate) * piece.span as f64).ceil()));
             let states =
                 piece.stages.iter().filter_map(|&stage| graph[stage].state).map(|state| bytes(state, 2.0));
-            let memory =
-                plan.resident_bytes(index, slice) as f64 + needed.chain(made).chain(states).sum::<f64>();
+            let held = piece.stages.iter().map(|&stage| {
+                graph.bytes_held(stage) as f64 * fraction(graph, graph[stage].writes[0].stream, slice)
+            });
+            let memory = plan.resident_bytes(index, slice) as f64
+                + needed.chain(made).chain(states).chain(held).sum::<f64>();
             ShardCost { seconds: unit.seconds(plan, index, slice, self.machines), memory: memory as u64 }
         })
     }

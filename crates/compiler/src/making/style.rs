@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use retune_graph::{Axis, Graph, Shape, Slice, StageId, StreamId};
+use retune_graph::{Axis, Graph, Shape, Slice, Stage, StageId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::choices::on_one_node;
@@ -21,6 +21,9 @@ const TILE_BYTES: f64 = (384 << 10) as f64;
 
 /// A shard of a sequential piece gets no help when it falls behind, so it should fill only this much of a core.
 const SEQUENTIAL_LOAD: f64 = 0.25;
+
+/// The part of a node's memory that one shard's held tokens should fill. They are also in its tasks and snapshots.
+const HELD_MEMORY: f64 = 1.0 / 32.0;
 
 /// A loop is not cut at a span of less than this part of the usual one: its tasks would be mostly overhead.
 const SHORTEST_LOOP_SPAN: u64 = 16;
@@ -130,12 +133,13 @@ impl Style {
         let still_splits =
             |a: &[StageId], b: &[StageId], both: &[StageId]| splits(both) || !(splits(a) || splits(b));
         groups.merge(|a, b, both| match self.layout {
-            _ if is_sequential(graph, both) => false,
+            _ if is_sequential(graph, both) || repeats_frames(graph, both) => false,
             Layout::Dealt | Layout::Fetched => true,
             Layout::HeldTurn | Layout::CornerTurn => still_splits(a, b, both),
             Layout::Unfused => false,
         });
         groups.merge(|a, b, both| match self.sequential {
+            _ if repeats_frames(graph, both) || ties_to_held(graph, both) => false,
             Sequential::Followed => is_sequential(graph, a) && still_splits(a, b, both),
             Sequential::Surrounded => is_sequential(graph, both) && still_splits(a, b, both),
             Sequential::Apart => false,
@@ -163,6 +167,26 @@ impl Style {
             _ => Split::Whole,
         }
     }
+}
+
+/// Whether a task of these stages would compute several frames again, for thin tokens that are cheap to fetch.
+fn repeats_frames(graph: &Graph, stages: &[StageId]) -> bool {
+    stages.iter().flat_map(|&stage| &graph[stage].reads).any(|read| {
+        writer(graph, read.stream).is_some_and(|it| stages.contains(&it) && !graph[it].is_sequential())
+            && graph.is_thin(read.stream)
+            && graph.positions_seen(read) > graph.frame + graph.frame / 2
+    })
+}
+
+/// Whether these stages hold tokens for a long firing, and include others that would then have to wait for it.
+fn ties_to_held(graph: &Graph, stages: &[StageId]) -> bool {
+    stages.iter().filter(|&&stage| graph[stage].is_held).any(|&held| {
+        let gathers = |stage: &Stage| {
+            let mut reads = stage.reads.iter().filter(|read| writer(graph, read.stream) == Some(held));
+            reads.any(|read| graph.positions_seen(read) > 0)
+        };
+        graph.stages.iter().any(gathers) && stages.iter().any(|&it| it != held && !gathers(&graph[it]))
+    })
 }
 
 /// The streams that `stages` read from elsewhere.
@@ -200,7 +224,10 @@ fn sequential_team(graph: &Graph, stages: &[StageId], machines: &Machines) -> us
         * machines.prices.ingest;
     let total = seconds_per_position(graph, &all, machines) + moved * machines.prices.receive + ingest;
     let cores: usize = machines.nodes.iter().map(|node| node.cores).sum();
-    ((own / total * cores as f64 / SEQUENTIAL_LOAD).ceil() as usize).min(machines.nodes.len())
+    let held: u64 = stages.iter().map(|&stage| graph.bytes_held(stage)).sum();
+    let memory = machines.nodes.iter().map(|node| node.memory_bytes).min().unwrap_or(u64::MAX);
+    let for_memory = held as f64 / (memory as f64 * HELD_MEMORY);
+    ((own / total * cores as f64 / SEQUENTIAL_LOAD).max(for_memory).ceil() as usize).min(machines.nodes.len())
 }
 
 /// As many positions as stay in cache, unless a kernel needs more to reach its speed or nothing would fire.

@@ -10,7 +10,7 @@ use retune_compiler::{
 };
 use retune_exec::{Scratch, Stretch, Workshop};
 use retune_formats::Noise;
-use retune_graph::{Elem, Graph, Name, Packed, Position, Region, TableVersion, Worker};
+use retune_graph::{Elem, Graph, Name, Packed, Position, Program, Region, TableVersion, Worker};
 use retune_packing::{Packing, Strips, strip_rows};
 
 use crate::cluster::{Cluster, lengths};
@@ -36,7 +36,25 @@ impl Telescope {
         let loaded =
             retune_stages::load(path, sizes.map(|(name, size)| (name.into(), size.to_string()))).unwrap();
         let tables = loaded.table_versions().unwrap();
-        let graph = Graph { frame: 2 * CHANNELS * INTEGRATE, ..loaded.graph };
+        Telescope::observing(Graph { frame: 2 * CHANNELS * INTEGRATE, ..loaded.graph }, tables, frames)
+    }
+
+    /// With frames of `part` spectra, far fewer than it integrates.
+    fn integrating(program: &str, integrate: u64, part: u64) -> Telescope {
+        let text =
+            std::fs::read_to_string(format!("{}/../../programs/{program}.toml", env!("CARGO_MANIFEST_DIR")));
+        let sizes = [("antennas", 19), ("channels", 8), ("beams", 5), ("taps", 4), ("integrate", integrate)];
+        let program = Program {
+            text: format!("frame = {}\n{}", 8 * part, text.unwrap()),
+            defines: sizes.map(|(name, size)| (name.into(), size.to_string())).into(),
+            ..Program::default()
+        };
+        let loaded = retune_stages::load_complete(program).unwrap();
+        let tables = loaded.table_versions().unwrap();
+        Telescope::observing(loaded.graph, tables, 3 * integrate / part + 2)
+    }
+
+    fn observing(graph: Graph, tables: Vec<Vec<TableVersion>>, frames: u64) -> Telescope {
         let shape = &graph[graph.inputs[0].stream].shape;
         let samples = Noise::new(1, 0).make(shape, 0..frames * graph.frame + 171, &shape.whole());
         Telescope { graph: Arc::new(graph), inputs: vec![samples.into()], tables }
@@ -67,36 +85,7 @@ impl Telescope {
 #[test]
 fn every_layout_takes_over_from_another_and_matches_the_reference() {
     for program in ["kestrel", "search"] {
-        let mut telescope = Telescope::new(program, 22);
-        let frame = telescope.graph.frame;
-        // On an output's boundary, within an output, and within a spectrum.
-        for position in [3 * frame, 7 * frame + CHANNELS, 7 * frame + 2 * CHANNELS + 5, 17 * frame + 1] {
-            telescope.change_tables(position);
-        }
-        let Telescope { graph, inputs, tables } = &telescope;
-        let expected = retune_reference::run(graph, tables, inputs).unwrap();
-
-        let mut machines = Machines::alike(11);
-        machines.nodes[1].speed = 0.3;
-        let sensible = sensible_choices(graph, &machines);
-        let sensible =
-            sensible.iter().map(|(_, choices)| retune_compiler::compile(graph, choices, &machines).unwrap());
-        let plans: Vec<_> = sensible.chain((0..40).map(|seed| random_plan(graph, &NODES, seed))).collect();
-        plans.into_par_iter().enumerate().for_each(|(index, plan)| {
-            let log = [
-                (Position(0), telescope.plan(Layout::ALL[index % Layout::ALL.len()], &machines)),
-                (Position(index as u64 % 9 * frame), Compiled::new(graph.clone(), plan).unwrap()),
-            ];
-            let mut cluster = Cluster::new(&log, inputs, tables, index as u64);
-            let (floor, end) = (Position(SNAPSHOT_FRAMES * frame), telescope.whole().positions.end);
-            let early: Vec<_> =
-                (0..expected.len()).map(|output| cluster.read(output, Position(0)..floor)).collect();
-            cluster.raise_floor(floor);
-            for (output, early) in early.into_iter().enumerate() {
-                let all = [early, cluster.read(output, floor..end)].concat();
-                assert!(all == expected[output], "{program}: {}", log[1].1.summary());
-            }
-        });
+        match_the_reference(program, Telescope::new(program, 22));
     }
 }
 
@@ -141,4 +130,48 @@ fn input_that_is_packed_in_strips_gives_the_reference_bits() {
         let made: Vec<u8> = made.flat_map(|part| part.bytes).collect();
         assert!(!made.is_empty() && expected.starts_with(&made));
     }
+}
+
+#[test]
+fn a_long_integration_in_partial_sums_has_the_bits_of_one_sum() {
+    // Aligned with the frames; a prime; and with parts of several sweeps of the kernel.
+    for (program, integrate, part) in [("kestrel", 80, 4), ("search", 127, 6), ("kestrel", 1201, 70)] {
+        let telescope = Telescope::integrating(program, integrate, part);
+        let stages = telescope.graph.stages.iter().map(|stage| stage.name.as_str());
+        assert!(stages.skip(3).take(3).eq(["detect:partial", "detect:total", "detect"]));
+        assert!(telescope.graph.as_written().stages[3].reads[0].pop == integrate);
+        match_the_reference(program, telescope);
+    }
+}
+
+fn match_the_reference(program: &str, mut telescope: Telescope) {
+    let frame = telescope.graph.frame;
+    // On an output's boundary, within an output, and within a spectrum.
+    for position in [3 * frame, 7 * frame + CHANNELS, 7 * frame + 2 * CHANNELS + 5, 17 * frame + 1] {
+        telescope.change_tables(position);
+    }
+    let Telescope { graph, inputs, tables } = &telescope;
+    let expected = retune_reference::run(graph, tables, inputs).unwrap();
+
+    let mut machines = Machines::alike(11);
+    machines.nodes[1].speed = 0.3;
+    let sensible = sensible_choices(graph, &machines);
+    let sensible =
+        sensible.iter().map(|(_, choices)| retune_compiler::compile(graph, choices, &machines).unwrap());
+    let plans: Vec<_> = sensible.chain((0..40).map(|seed| random_plan(graph, &NODES, seed))).collect();
+    plans.into_par_iter().enumerate().for_each(|(index, plan)| {
+        let log = [
+            (Position(0), telescope.plan(Layout::ALL[index % Layout::ALL.len()], &machines)),
+            (Position(index as u64 % 9 * frame), Compiled::new(graph.clone(), plan).unwrap()),
+        ];
+        let mut cluster = Cluster::new(&log, inputs, tables, index as u64);
+        let (floor, end) = (Position(SNAPSHOT_FRAMES * frame), telescope.whole().positions.end);
+        let early: Vec<_> =
+            (0..expected.len()).map(|output| cluster.read(output, Position(0)..floor)).collect();
+        cluster.raise_floor(floor);
+        for (output, early) in early.into_iter().enumerate() {
+            let all = [early, cluster.read(output, floor..end)].concat();
+            assert!(all == expected[output], "{program}: {}", log[1].1.summary());
+        }
+    });
 }

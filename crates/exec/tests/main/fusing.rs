@@ -115,8 +115,9 @@ impl Fused {
         for (done, index) in firings.enumerate() {
             let reads =
                 stage.reads.iter().zip(&read_shapes).zip(&items).map(|((read, shape), (first, bytes))| {
-                    let start = (index * read.pop - first) as usize * shape.bytes();
-                    Tokens { shape, bytes: &bytes[start..][..read.peek as usize * shape.bytes()] }
+                    let items = read.items(&(index..index + 1));
+                    let offset = |item: u64| (item - first) as usize * shape.bytes();
+                    Tokens { shape, bytes: &bytes[offset(items.start)..offset(items.end)] }
                 });
             let writes = written.iter_mut().zip(&write_shapes).map(|(all, shape)| {
                 let size = all.len() / count;

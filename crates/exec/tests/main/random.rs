@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use retune_compiler::{Compiled, Machines, NodeId, SNAPSHOT_FRAMES, compile, random_plan, sensible_choices};
 use retune_exec::Stretch;
 use retune_graph::{Graph, Position, TableVersion};
-use retune_stages::random::Case;
+use retune_stages::random::{Case, LONG_SEEDS};
 
 use crate::cluster::{Cluster, lengths};
 use crate::fusing::offer_fused_kernels;
@@ -29,7 +29,8 @@ pub struct Trial {
 impl Trial {
     pub fn new(seed: u64) -> Trial {
         let (mut case, mut rng) = (Case::new(seed), ChaCha8Rng::seed_from_u64(seed));
-        let positions = rng.random_range(0..4 * SNAPSHOT_FRAMES * case.graph.frame);
+        let snapshots = if seed < LONG_SEEDS { 4 } else { 10 };
+        let positions = rng.random_range(0..snapshots * SNAPSHOT_FRAMES * case.graph.frame);
         let shorter = |index| {
             case.inputs(positions.saturating_sub(rng.random_range(0..case.graph.frame))).swap_remove(index)
         };
@@ -49,50 +50,61 @@ impl Trial {
 
 /// Runs `check` for each seed, and names the seed of a failure. `RETUNE_SEEDS=n` tries that many instead.
 pub fn for_seeds(count: u64, check: impl Fn(u64) + Sync) {
+    for_seeds_from(0, count, check);
+}
+
+fn for_seeds_from(first: u64, count: u64, check: impl Fn(u64) + Sync) {
     let count = std::env::var("RETUNE_SEEDS").map_or(count, |count| count.parse().unwrap());
     let fails = |&seed: &u64| std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| check(seed))).is_err();
-    if let Some(seed) = (0..count).into_par_iter().find_first(fails) {
+    if let Some(seed) = (first..first + count).into_par_iter().find_first(fails) {
         panic!("seed {seed} fails:\n{}", retune_stages::random::program(seed).text);
     }
 }
 
 #[test]
 fn random_graphs_cut_into_random_plans_match_the_reference() {
-    for_seeds(4000, |seed| {
-        let mut trial = Trial::new(seed);
-        let end = trial.whole().positions.end.0;
-        let (graph, rng) = (&trial.graph, &mut trial.rng);
+    for_seeds(4000, match_the_reference);
+}
 
-        let mut cuts: Vec<u64> =
-            (0..rng.random_range(0..4)).map(|_| rng.random_range(0..end)).chain([0]).collect();
-        cuts.sort_unstable();
-        let log = cuts.into_iter().map(|cut| {
-            let plan = if rng.random_ratio(1, 8) {
-                let machines = Machines::alike(rng.random_range(1..6));
-                compile(graph, &sensible_choices(graph, &machines).choose(rng).unwrap().1, &machines).unwrap()
-            } else {
-                random_plan(graph, &NODES, rng.random())
-            };
-            (Position(cut), Compiled::new(graph.clone(), plan).unwrap())
-        });
-        let log: Vec<_> = log.collect();
+#[test]
+fn long_firings_in_short_steps_match_the_program_as_written() {
+    for_seeds_from(LONG_SEEDS, 1000, match_the_reference);
+}
 
-        let mut cluster = Cluster::new(&log, &trial.inputs, &trial.tables, seed);
-        let mut outputs = vec![Vec::new(); graph.outputs.len()];
-        let grid = if graph.is_sequential() { SNAPSHOT_FRAMES * graph.frame } else { 1 };
-        let mut read = 0;
-        while read < end {
-            let next = read + rng.random_range(1..=12 * graph.frame);
-            for (index, output) in outputs.iter_mut().enumerate() {
-                output.extend(cluster.read(index, Position(read)..Position(next)));
-            }
-            read = next;
-            if rng.random() && read >= grid {
-                cluster.raise_floor(Position(read - read % grid));
-            }
-        }
-        assert!(outputs == trial.expected);
+fn match_the_reference(seed: u64) {
+    let mut trial = Trial::new(seed);
+    let end = trial.whole().positions.end.0;
+    let (graph, rng) = (&trial.graph, &mut trial.rng);
+
+    let mut cuts: Vec<u64> =
+        (0..rng.random_range(0..4)).map(|_| rng.random_range(0..end)).chain([0]).collect();
+    cuts.sort_unstable();
+    let log = cuts.into_iter().map(|cut| {
+        let plan = if rng.random_ratio(1, 8) {
+            let machines = Machines::alike(rng.random_range(1..6));
+            compile(graph, &sensible_choices(graph, &machines).choose(rng).unwrap().1, &machines).unwrap()
+        } else {
+            random_plan(graph, &NODES, rng.random())
+        };
+        (Position(cut), Compiled::new(graph.clone(), plan).unwrap())
     });
+    let log: Vec<_> = log.collect();
+
+    let mut cluster = Cluster::new(&log, &trial.inputs, &trial.tables, seed);
+    let mut outputs = vec![Vec::new(); graph.outputs.len()];
+    let grid = if graph.is_sequential() { SNAPSHOT_FRAMES * graph.frame } else { 1 };
+    let mut read = 0;
+    while read < end {
+        let next = read + rng.random_range(1..=12 * graph.frame);
+        for (index, output) in outputs.iter_mut().enumerate() {
+            output.extend(cluster.read(index, Position(read)..Position(next)));
+        }
+        read = next;
+        if rng.random() && read >= grid {
+            cluster.raise_floor(Position(read - read % grid));
+        }
+    }
+    assert!(outputs == trial.expected);
 }
 
 /// Otherwise the test above could pass without ever meeting the hard cases.

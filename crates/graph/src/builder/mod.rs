@@ -2,19 +2,21 @@
 
 mod frame;
 mod liveness;
+mod lower;
 mod order;
 mod rates;
 mod sizes;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub(crate) use order::{ancestors, unreached};
 pub use sizes::MAX_BYTES;
 pub(crate) use sizes::{check_definition, check_size};
 
 use crate::{
-    Definition, Diagnostic, Endpoint, Graph, Rate, Read, Shape, Span, Stage, StageId, Stream, StreamId,
-    Table, TableId, Write, Writer, suggest,
+    Definition, Diagnostic, Endpoint, Graph, Rate, Read, ReadPort, Shape, Span, Stage, StageId, Stream,
+    StreamId, Table, TableId, Write, Writer, suggest,
 };
 
 /// What a stage reads on one port.
@@ -38,7 +40,7 @@ impl Edge {
 }
 
 /// Collects a program's items in any order. Streams are found by name at the end, so loops need no care.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Builder {
     inputs: Vec<(String, Shape, Span)>,
     /// For the inputs that state it, the positions from one token to the next.
@@ -50,6 +52,7 @@ pub struct Builder {
     span: Span,
 }
 
+#[derive(Clone)]
 struct Declared {
     name: String,
     definition: Definition,
@@ -111,12 +114,26 @@ impl Builder {
     }
 
     pub fn finish(&self) -> Result<Graph, Diagnostic> {
+        let (mut graph, order) = self.solve()?;
+        graph.frame = frame::choose(&graph, self)?;
+        let (fits, lowered) = (sizes::check_reads(&graph, self), lower::lower(self, &graph));
+        let written = fits.and_then(|()| {
+            liveness::check(&graph, &order, self)?;
+            Ok(order::apply(graph.clone(), &order))
+        });
+        let Some(lowered) = lowered else { return written };
+        let (short, order) = lowered.solve()?;
+        sizes::check_reads(&short, &lowered)?;
+        liveness::check(&short, &order, &lowered)?;
+        Ok(Graph { frame: graph.frame, original: written.ok().map(Arc::new), ..order::apply(short, &order) })
+    }
+
+    /// The graph with its rates, and the order that its stages are to be put in.
+    fn solve(&self) -> Result<(Graph, Vec<usize>), Diagnostic> {
         let mut graph = self.connect()?;
         let order = order::find(&mut graph, self)?;
         rates::solve(&mut graph, self)?;
-        liveness::check(&graph, &order, self)?;
-        graph.frame = frame::choose(&graph, self)?;
-        Ok(order::apply(graph, &order))
+        Ok((graph, order))
     }
 
     /// The graph with its stages still as they were declared, and no rates.
@@ -128,6 +145,7 @@ impl Builder {
             inputs: vec![],
             outputs: vec![],
             frame: 1,
+            original: None,
         };
         for (index, (name, shape, span)) in self.inputs.iter().enumerate() {
             check_size(shape, 1, "a token").map_err(|error| error.at(span.clone(), ""))?;
@@ -152,7 +170,8 @@ impl Builder {
                 let stream = find(&edge.stream, &edge.span)?;
                 let mut initial = edge.initial.clone();
                 initial.resize(graph.streams[stream.0].shape.elem.bytes(), 0);
-                stage.reads.push(Read { stream, pop: port.pop, peek: port.peek, delay: edge.delay, initial });
+                let ReadPort { pop, peek, stride } = *port;
+                stage.reads.push(Read { stream, pop, peek, stride, delay: edge.delay, initial });
             }
         }
         for (name, stream, span) in &self.outputs {
@@ -199,6 +218,7 @@ fn add_stage(graph: &mut Graph, declared: &Declared) -> Result<(), Diagnostic> {
         independent: definition.independent.clone(),
         rate: ONE,
         on_loop: None,
+        is_held: definition.is_held,
     });
     Ok(())
 }

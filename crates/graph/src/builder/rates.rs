@@ -2,7 +2,7 @@
 
 use num_integer::Integer;
 
-use super::{Builder, ONE, check_size};
+use super::{Builder, ONE};
 use crate::{Diagnostic, Graph, Rate, StreamId, Writer};
 
 /// Beyond these, counts would overflow 64 bits within the life of a run.
@@ -45,21 +45,16 @@ pub(super) fn solve(graph: &mut Graph, builder: &Builder) -> Result<(), Diagnost
                 .at(declared.span.clone(), "")
                 .help("resample by smaller factors, or carry more in each token")
         };
-        let ports: Vec<(StreamId, u64)> = ports(graph, index).collect();
+        let ports: Vec<(StreamId, Rate)> = ports(graph, index).collect();
+        let (stream, tokens) = ports[known];
         let rate =
-            streams[ports[known].0.0].and_then(|rate| scaled(rate, 1, ports[known].1)).ok_or_else(extreme)?;
+            streams[stream.0].and_then(|rate| scaled(rate, tokens.per, tokens.count)).ok_or_else(extreme)?;
         for (port, &(stream, tokens)) in ports.iter().enumerate() {
-            let needed = scaled(rate, tokens, 1).ok_or_else(extreme)?;
+            let needed = scaled(rate, tokens.count, tokens.per).ok_or_else(extreme)?;
             let given = *streams[stream.0].get_or_insert(needed);
             if given != needed {
                 return Err(inconsistent(graph, builder, index, (known, port), (needed, given)));
             }
-        }
-        for (read, edge) in stage.reads.iter().zip(&declared.edges) {
-            let size = check_size(&graph[read.stream].shape, read.peek, "a firing");
-            size.map_err(|error| {
-                error.at(edge.span.clone(), format!("it reads {} tokens of this", read.peek))
-            })?;
         }
         graph.stages[index].rate = rate;
     }
@@ -72,11 +67,12 @@ pub(super) fn solve(graph: &mut Graph, builder: &Builder) -> Result<(), Diagnost
     Ok(())
 }
 
-/// A stage's reads and then its writes, with the tokens that a firing moves on each.
-fn ports(graph: &Graph, stage: usize) -> impl Iterator<Item = (StreamId, u64)> {
+/// A stage's reads and then its writes, with the tokens that a firing moves on each, on average.
+fn ports(graph: &Graph, stage: usize) -> impl Iterator<Item = (StreamId, Rate)> {
     let stage = &graph.stages[stage];
-    let reads = stage.reads.iter().map(|read| (read.stream, read.pop));
-    reads.chain(stage.writes.iter().map(|write| (write.stream, write.push)))
+    let reads =
+        stage.reads.iter().map(|read| (read.stream, Rate { count: read.pop, per: read.firings_per_pop() }));
+    reads.chain(stage.writes.iter().map(|write| (write.stream, Rate { count: write.push, per: 1 })))
 }
 
 /// A stage with a port whose rate is known. Going downstream first lays the blame where branches meet.

@@ -1,6 +1,7 @@
 //! Limits on one stage, within which no size or count overflows anywhere else.
 
-use crate::{Definition, Diagnostic, Shape};
+use super::Builder;
+use crate::{Definition, Diagnostic, Graph, ReadPort, Shape, Stride};
 
 /// The most that a token, a table, or one firing's share of a stream may hold.
 pub const MAX_BYTES: u64 = 1 << 34;
@@ -28,7 +29,9 @@ pub(crate) fn check_size(shape: &Shape, tokens: u64, what: &str) -> Result<(), D
 }
 
 pub(crate) fn check_definition(definition: &Definition) -> Result<(), Diagnostic> {
-    if let Some(read) = definition.reads.iter().find(|read| read.pop == 0 || read.peek < read.pop) {
+    let is_unsound =
+        |read: &&ReadPort| read.pop == 0 || (read.stride == Stride::Even && read.peek < read.pop);
+    if let Some(read) = definition.reads.iter().find(is_unsound) {
         return Err(Diagnostic::new(format!("a stage cannot pop {} and peek at {}", read.pop, read.peek))
             .help("pop one token or more, and peek at no fewer"));
     }
@@ -44,4 +47,16 @@ pub(crate) fn check_definition(definition: &Definition) -> Result<(), Diagnostic
         }
     }
     Ok(())
+}
+
+/// Checks what one firing sees on each read. The stages of `graph` are still as `builder` declares them.
+pub(super) fn check_reads(graph: &Graph, builder: &Builder) -> Result<(), Diagnostic> {
+    let stages = graph.stages.iter().zip(&builder.stages);
+    stages.flat_map(|(stage, declared)| stage.reads.iter().zip(&declared.edges)).try_for_each(
+        |(read, edge)| {
+            check_size(&graph[read.stream].shape, read.peek, "a firing").map_err(|error| {
+                error.at(edge.span.clone(), format!("it reads {} tokens of this", read.peek))
+            })
+        },
+    )
 }

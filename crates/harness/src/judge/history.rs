@@ -162,10 +162,19 @@ impl<'a> History<'a> {
     pub(super) fn delivered_bytes(&self, during: &Range<f64>) -> f64 {
         let job = &self.trial.job;
         let reached = |time| {
-            let consumers = job.consumers.iter().zip(&self.received);
-            consumers
-                .map(|(tap, received)| received.at(time) / job.tokens_per_position(tap))
-                .fold(f64::MAX, f64::min)
+            let sources = job.sources.iter().zip(&self.acknowledged);
+            let acknowledged = sources
+                .map(|(tap, tokens)| tokens.at(time) / job.tokens_per_position(tap))
+                .fold(f64::MAX, f64::min);
+            let consumers = job.consumers.iter().zip(&self.received).map(|(tap, received)| {
+                let spacing = 1.0 / job.tokens_per_position(tap);
+                // Outputs that are many frames apart would make the rate depend on where the measured part ends.
+                // So the input since the last one counts too, until the next is overdue.
+                let unanswered = (spacing - job.graph().frame as f64).max(0.0);
+                let answered = received.at(time) * spacing;
+                acknowledged.clamp(answered, answered + unanswered)
+            });
+            consumers.fold(f64::MAX, f64::min)
         };
         (reached(during.end) - reached(during.start)) * job.bytes_per_position()
     }

@@ -30,7 +30,8 @@ fn snapshot_interval(graph: &Graph) -> u64 {
     let (least, open) = (SNAPSHOT_FRAMES * graph.frame, graph.open_ends());
     let bytes: usize =
         graph.carry(&graph.front(Position(least), &open)).iter().map(|name| graph.bytes(name)).sum();
-    let spans = bytes as f64 / (least as f64 * position_bytes(graph) * SNAPSHOT_COST);
+    let held = (0..graph.stages.len()).map(|stage| graph.bytes_held(StageId(stage)) as f64).sum::<f64>();
+    let spans = held.max(bytes as f64) / (least as f64 * position_bytes(graph) * SNAPSHOT_COST);
     least * (spans.ceil() as u64).clamp(1, 8).next_power_of_two()
 }
 
@@ -47,16 +48,26 @@ fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
     uses.min().unwrap_or(floor)
 }
 
+/// The oldest frame of input that anything after `position` needs.
+fn first_frame_needed(graph: &Graph, position: Position) -> u64 {
+    let first = graph.first_needed(&graph.front(position, &graph.open_ends()));
+    let inputs = graph.inputs.iter().enumerate();
+    inputs.map(|(input, endpoint)| frame_of(graph, input, first[endpoint.stream.0])).min().unwrap_or(0)
+}
+
 /// However small the disks, input must be let in as far as this, or the floor could never rise again.
 fn least_limit(run: &Running, floor: Position) -> u64 {
     let graph = &run.graph;
     let longest_span = run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span).max();
     let to_snapshot = if graph.is_sequential() { snapshot_interval(graph) } else { 0 };
-    let front = graph.front(Position(floor.0 + to_snapshot), &graph.open_ends());
-    let next_outputs = graph
-        .outputs
-        .iter()
-        .map(|output| graph.position_of(output.stream, graph.written(&front, output.stream)));
+    let (from, open) = (Position(floor.0 + to_snapshot), graph.open_ends());
+    let front = graph.front(from, &open);
+    let next_outputs = graph.outputs.iter().map(|output| {
+        let next = graph.position_of(output.stream, graph.written(&front, output.stream));
+        // Snapshots let the floor rise on the way to a distant output. Only the input that it still needs then must fit.
+        let freed = first_frame_needed(graph, next) * graph.frame;
+        Position(next.0 - freed.saturating_sub(from.0).min(next.0))
+    });
     next_outputs.max().unwrap_or_default().0 + 3 * longest_span.unwrap_or(0).max(graph.frame)
 }
 
@@ -108,7 +119,11 @@ impl Controller {
         self.flow.trail.record(self.now, &marks, lead, keep);
         let confirmed = self.confirmed(run).min(marks.ingested);
         if graph.is_sequential() {
-            self.move_snapshot(&mut marks, confirmed, snapshot_interval(&graph));
+            // Between rare outputs, `confirmed` runs ahead of the work. A snapshot that far on would free no input
+            // until the work had got there, so the floor follows in steps.
+            let interval = snapshot_interval(&graph);
+            let step = Position(marks.floor.0 + interval.max(marks.window / 2));
+            self.move_snapshot(&mut marks, confirmed, step.max(self.computed(run)), interval);
         } else {
             marks.floor = marks.floor.max(confirmed);
         }
@@ -174,8 +189,18 @@ impl Controller {
         positions.min().unwrap_or_default()
     }
 
+    /// How far the confirmed outputs show the work to have got.
+    fn computed(&self, run: &Running) -> Position {
+        let positions = self.view().subscriptions.iter().map(|subscription| {
+            let (stream, last) =
+                (run.graph.outputs[subscription.output].stream, subscription.confirmed.checked_sub(1)?);
+            Some(Position(run.graph.position_of(stream, last).0 + run.graph.frame))
+        });
+        positions.max().flatten().unwrap_or_default()
+    }
+
     /// State cannot run backwards, so the floor moves only to a snapshot that is whole on two nodes.
-    fn move_snapshot(&self, marks: &mut Marks, confirmed: Position, interval: u64) {
+    fn move_snapshot(&self, marks: &mut Marks, confirmed: Position, furthest: Position, interval: u64) {
         let roster = &self.view().roster;
         let holders = |position| -> Vec<NodeId> {
             roster
@@ -183,6 +208,9 @@ impl Controller {
                 .filter(|&node| self.report(node).is_some_and(|report| report.snapshots.contains(&position)))
                 .collect()
         };
+        let have = if marks.floor.0 > 0 { holders(marks.floor) } else { Vec::new() };
+        // Nodes are asked in this order, and one that has lost the snapshot would only keep the asker waiting.
+        marks.snapshot.sort_by_key(|node| !have.contains(node));
         if let Some((position, nodes)) = marks.saving.take() {
             let have = holders(position);
             let is_fit = |node: &NodeId| have.contains(node) || self.can_save(*node);
@@ -198,7 +226,6 @@ impl Controller {
                 return;
             }
         }
-        let have = if marks.floor.0 > 0 { holders(marks.floor) } else { Vec::new() };
         for &node in have.iter().filter(|node| !marks.snapshot.contains(node)).collect::<Vec<_>>() {
             marks.snapshot.insert(0, node);
         }
@@ -206,7 +233,7 @@ impl Controller {
             |node: NodeId| roster.serves(node) && (have.contains(&node) || self.report(node).is_none());
         let is_safe =
             marks.floor.0 == 0 || marks.snapshot.iter().filter(|&&node| is_sound(node)).count() >= 2;
-        let position = Position(confirmed.0 / interval * interval).max(marks.floor);
+        let position = Position(confirmed.min(furthest).0 / interval * interval).max(marks.floor);
         if position > marks.floor || !is_safe {
             let frame = position.0 / self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
             let kept = have.iter().copied().filter(|&node| position == marks.floor && roster.serves(node));
@@ -244,16 +271,9 @@ impl Controller {
         });
         let fits = fits.min().unwrap_or(0).min(1 << 50);
 
-        let first = graph.first_needed(&graph.front(marks.floor, &graph.open_ends()));
-        let needed = graph
-            .inputs
-            .iter()
-            .enumerate()
-            .map(|(input, endpoint)| frame_of(graph, input, first[endpoint.stream.0]))
-            .min();
         let wanted_from = self.flow.trail.kept_from(view.run.as_ref().map_or(Duration::ZERO, |run| run.keep));
         let kept_from = wanted_from.max(marks.ingested.0.saturating_sub(fits / 2)) / graph.frame;
-        marks.first_frame = marks.first_frame.max(needed.unwrap_or(0).min(kept_from));
+        marks.first_frame = marks.first_frame.max(first_frame_needed(graph, marks.floor).min(kept_from));
 
         let least = least_limit(run, marks.floor);
         marks.limit = marks.limit.max(Position(least.max(marks.first_frame * graph.frame + fits)));

@@ -182,7 +182,9 @@ impl Controller {
 
     fn commit_plan(&mut self) {
         let Switching { nodes, reason, .. } = self.switching.take().expect("a switch is under way");
-        let answered = self.consumers().map(|(consumer, _)| consumer.answered).max();
+        // A consumer tells where its next output lies, which after a long integration is far beyond any work.
+        let frontier = self.flow.frontier.position();
+        let answered = self.consumers().map(|(consumer, _)| consumer.answered.min(frontier)).max();
         let ramp = answered.and_then(|answered| self.ramp(answered));
         let top = ramp.map_or(Position(0), |(_, top)| top);
         let cut = answered.map_or(Position(0), |answered| self.cut(answered, top));
@@ -312,7 +314,10 @@ impl Controller {
         self.trailed = trailing;
         // A held plan waits for all before it, and those between may have no output by which to pass a cut.
         let is_holding = self.view().plans.log.iter().skip(1).any(|entry| entry.held);
+        // Outputs may be rare, but a snapshot beyond the cut shows just as well that the new plan is at work.
+        let has_saved = self.view().marks.floor > next.cut && !self.view().marks.snapshot.is_empty();
         let is_due = (all && is_unneeded)
+            || has_saved
             || (is_holding && trailing.is_none())
             || self.cut_passed.is_some_and(|since| self.now > since + RETIRE_PATIENCE);
         // No consumer can pass the cut of a held plan, so there it is enough that one is waiting at the cut.

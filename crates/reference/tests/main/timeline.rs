@@ -24,7 +24,9 @@ fn advance(interpreter: &mut Interpreter<'_>, graph: &Graph, inputs: &[impl AsRe
 #[test]
 fn random_programs_cover_what_they_promise() {
     let graphs: Vec<Graph> = SEEDS.map(|seed| Case::new(seed).graph).collect();
-    assert!(graphs.iter().zip(SEEDS).all(|(graph, seed)| graph.is_sequential() == (seed % 2 == 1)));
+    assert!(
+        graphs.iter().zip(SEEDS).all(|(graph, seed)| graph.as_written().is_sequential() == (seed % 2 == 1))
+    );
     let common = |has: &dyn Fn(&Graph) -> bool| graphs.iter().filter(|graph| has(graph)).count() > 100;
     assert!(common(&|graph| graph.inputs.len() > 1 && graph.outputs.len() > 1));
     assert!(common(&|graph| graph.stages.iter().any(|stage| stage.state.is_some())));
@@ -57,13 +59,14 @@ fn carry(case: &Case, tables: &[Vec<TableVersion>], front: &Front) -> Vec<Part> 
     graph.outputs = streams.map(|stream| retune_graph::Endpoint { name: String::new(), stream }).collect();
     let mut interpreter = Interpreter::new(&graph, tables);
     advance(&mut interpreter, &graph, &case.inputs(POSITIONS), front);
+    let written: Vec<Vec<u8>> = (0..graph.outputs.len()).map(|output| interpreter.take(output)).collect();
     let parts = graph.carry(front).into_iter().map(|name| {
         let bytes = match graph[name.stream].writer {
             Writer::State(stage) => interpreter.state(stage).to_vec(),
             _ => {
-                let all =
-                    interpreter.take(graph.outputs.iter().position(|it| it.stream == name.stream).unwrap());
-                all[all.len() - graph.bytes(&name)..].to_vec()
+                let all = &written[graph.outputs.iter().position(|it| it.stream == name.stream).unwrap()];
+                all[name.tokens.start as usize * graph[name.stream].shape.bytes()..][..graph.bytes(&name)]
+                    .to_vec()
             }
         };
         Part { name, bytes: bytes.into() }

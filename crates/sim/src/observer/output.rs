@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use retune_compiler::SNAPSHOT_FRAMES;
 use retune_graph::{Name, Part, TableVersion};
 use retune_protocol::view::View;
 use retune_protocol::{Delivery, Time};
@@ -9,6 +10,7 @@ use retune_protocol::{Delivery, Time};
 use super::{Observer, Promise};
 use crate::Tally;
 use crate::chance::ms;
+use crate::scenario::Workload;
 
 const LONGEST_STALL: Duration = ms(500);
 
@@ -86,7 +88,11 @@ impl Observer {
         let last = read.last.replace(now);
         if let Some(last) = last.filter(|&last| self.switching_until > Some(last)) {
             let due = |token| graph.position_of(stream, token).0;
-            let spacing = record.workload.period * due(end - 1).saturating_sub(due(first - 1)) as u32
+            // With a backlog, outputs that are dozens of frames apart are spaced by the work on those frames.
+            let (rate, Workload { period, cost, .. }) = (graph[stream].rate, &record.workload);
+            let is_rare = rate.per / rate.count > SNAPSHOT_FRAMES * graph.frame;
+            let spacing = *if is_rare { period.max(cost) } else { period }
+                * due(end - 1).saturating_sub(due(first - 1)) as u32
                 / graph.frame as u32;
             let stall = (now - last).saturating_sub(spacing);
             self.longest_stall = self.longest_stall.max(stall);

@@ -4,6 +4,7 @@ mod control;
 mod dealing;
 mod drawn;
 mod forgotten;
+mod long;
 mod peers;
 mod rogues;
 mod scripted;

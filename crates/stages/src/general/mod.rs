@@ -10,4 +10,5 @@ mod numeric;
 pub(crate) mod recursive;
 pub(crate) mod reduce;
 pub(crate) mod reshape;
+mod running;
 mod scalar;

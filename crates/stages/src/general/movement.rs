@@ -5,6 +5,7 @@ use retune_graph::{Axis, Definition, Diagnostic, Interval, Shape, Signal, Site};
 
 use super::axes::find_axis;
 use super::bulk::{Bulk, BulkOp, Work};
+use super::running::Picking;
 
 const MOST_WAYS: usize = 256;
 
@@ -64,7 +65,8 @@ pub(crate) fn decimate(site: &Site<'_>) -> Result<Definition, Diagnostic> {
         return Err(site.argument_error("phase", "`phase` must be less than `by`", "it counts from 0"));
     }
     let moves = vec![Move { from: (0, phase), ..FIRST_UNIT }];
-    Ok(define(site, Along::Time(vec![by]), moves, &[(by, by)]).write(1, read.clone()))
+    let fold = Picking { shape: read.shape.clone(), phase: phase as u64 };
+    Ok(define(site, Along::Time(vec![by]), moves, &[(by, by)]).write(1, read.clone()).folding(fold))
 }
 
 pub(crate) fn repeat(site: &Site<'_>) -> Result<Definition, Diagnostic> {

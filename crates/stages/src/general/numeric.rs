@@ -3,8 +3,9 @@
 
 use std::fmt::Debug;
 use std::marker::PhantomData;
+use std::sync::Arc;
 
-use retune_graph::{Axis, Definition, Diagnostic, Elem, Interval, Shape, Signal, Site, Tokens};
+use retune_graph::{Axis, Definition, Diagnostic, Elem, Fold, Interval, Shape, Signal, Site, Tokens};
 use smallvec::SmallVec;
 
 use super::bulk::{Bulk, BulkOp, Work};
@@ -30,6 +31,15 @@ pub(super) struct Numbers<'a, S> {
 /// Each result must come from the same sequence of operations, whatever the batch and the slice.
 pub(super) trait Arithmetic: Debug + Send + Sync + 'static {
     fn run<S: Scalar>(&self, numbers: Numbers<'_, S>);
+
+    /// A way to do one long firing in short steps, for a stage that writes `result` and computes in `S`.
+    fn fold<S: Scalar + Debug + Send + Sync>(
+        &self,
+        _: &Typing<'_>,
+        _result: &Shape,
+    ) -> Option<Arc<dyn Fold>> {
+        None
+    }
 }
 
 /// The numbers in one element.
@@ -113,20 +123,39 @@ impl<'a> Typing<'a> {
         let signal =
             Signal { shape: Shape { elem: self.elem, axes: axes.to_vec() }, bounds: self.bounds(exact)? };
         let steps = (steps + 2.0) * push as f64 * width(&signal.shape) as f64;
-        let saturate = self.float.is_some() || self.overflow == Some(Overflow::Saturate);
         let all = self.site.reads.iter().fold(exact, |all, read| all.union(read.bounds));
-        let op = match self.float {
-            Some(Elem::F32) => Converting::<_, f32>::op(arithmetic, saturate, steps),
-            Some(_) => Converting::<_, f64>::op(arithmetic, saturate, 2.0 * steps),
+        let definition = match self.float {
+            Some(Elem::F32) => self.define_in::<f32>(arithmetic, &signal.shape, steps),
+            Some(_) => self.define_in::<f64>(arithmetic, &signal.shape, 2.0 * steps),
             None if Interval::of(Elem::I32).contains(all) => {
-                Converting::<_, i32>::op(arithmetic, saturate, steps)
+                self.define_in::<i32>(arithmetic, &signal.shape, steps)
             }
             None if Interval::of(Elem::I64).contains(all) => {
-                Converting::<_, i64>::op(arithmetic, saturate, 2.0 * steps)
+                self.define_in::<i64>(arithmetic, &signal.shape, 2.0 * steps)
             }
-            None => Converting::<_, i128>::op(arithmetic, saturate, 8.0 * steps),
+            None => self.define_in::<i128>(arithmetic, &signal.shape, 8.0 * steps),
         };
-        Ok(Definition::new(op).write(push as u64, signal).independent(axes.iter().map(|axis| &axis.name)))
+        Ok(definition.write(push as u64, signal).independent(axes.iter().map(|axis| &axis.name)))
+    }
+
+    fn define_in<S: Scalar + Debug + Send + Sync>(
+        &self,
+        arithmetic: impl Arithmetic,
+        result: &Shape,
+        steps: f64,
+    ) -> Definition {
+        let fold = arithmetic.fold::<S>(self, result);
+        let converting = Converting { arithmetic, saturate: self.saturates(), computed_in: PhantomData::<S> };
+        Definition { fold, ..Definition::new(BulkOp::new(converting, steps)) }
+    }
+
+    pub fn read(&self, read: usize) -> &Shape {
+        &self.site.reads[read].shape
+    }
+
+    /// Whether results that do not fit are clamped as they are stored.
+    pub fn saturates(&self) -> bool {
+        self.float.is_some() || self.overflow == Some(Overflow::Saturate)
     }
 
     fn bounds(&self, exact: Interval) -> Result<Interval, Diagnostic> {
@@ -154,12 +183,6 @@ struct Converting<A, S> {
     arithmetic: A,
     saturate: bool,
     computed_in: PhantomData<S>,
-}
-
-impl<A: Arithmetic, S: Scalar + Debug + Send + Sync> Converting<A, S> {
-    fn op(arithmetic: A, saturate: bool, steps: f64) -> BulkOp {
-        BulkOp::new(Self { arithmetic, saturate, computed_in: PhantomData }, steps)
-    }
 }
 
 impl<A: Arithmetic, S: Scalar + Debug + Send + Sync> Bulk for Converting<A, S> {

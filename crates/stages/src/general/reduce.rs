@@ -1,9 +1,13 @@
 //! Many elements to one, over time or along axes or both: `sum`, `mean`, `max` and `min`.
 
-use retune_graph::{Definition, Diagnostic, Number, Site};
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use retune_graph::{Definition, Diagnostic, Fold, Number, Shape, Site};
 
 use super::axes::{Pairing, find_axis};
 use super::numeric::{Arithmetic, Array, Numbers, Typing, floating, parts, width};
+use super::running::Running;
 use super::scalar::Scalar;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,34 +41,70 @@ impl Reduce {
         let exact = if self == Reduce::Sum { read.bounds.times(terms) } else { read.bounds };
         Ok(typing.define(self, (1, &kept), exact, 2.0 * terms as f64)?.read(over as u64, over as u64))
     }
-}
 
-impl Arithmetic for Reduce {
-    fn run<S: Scalar>(&self, mut numbers: Numbers<'_, S>) {
+    /// The running value before any term.
+    pub(super) fn identity<S: Scalar>(self) -> S {
         match self {
-            Reduce::Sum | Reduce::Mean => fold(&mut numbers, S::ZERO, S::plus),
-            Reduce::Max => fold(&mut numbers, S::LOWEST, S::greater),
-            Reduce::Min => fold(&mut numbers, S::HIGHEST, S::lesser),
+            Reduce::Sum | Reduce::Mean => S::ZERO,
+            Reduce::Max => S::LOWEST,
+            Reduce::Min => S::HIGHEST,
         }
-        if *self == Reduce::Mean {
-            let terms = S::from_number(Number::Whole(
-                (numbers.reads[0].numbers.len() / numbers.result.len()) as i128,
-            ));
-            numbers.result.iter_mut().for_each(|sum| *sum = sum.over(terms));
+    }
+
+    /// Takes `terms` into the running values of one token of `shape`, in the order in which they lie in the stream.
+    pub(super) fn take_in<S: Scalar>(self, terms: &Array<'_, S>, shape: &Shape, values: &mut [S]) {
+        self.take_in_each(terms, 1, shape, values);
+    }
+
+    /// The same for `count` tokens, each of which has as many of the terms.
+    fn take_in_each<S: Scalar>(self, terms: &Array<'_, S>, count: usize, shape: &Shape, values: &mut [S]) {
+        match self {
+            Reduce::Sum | Reduce::Mean => fold(terms, count, shape, values, S::plus),
+            Reduce::Max => fold(terms, count, shape, values, S::greater),
+            Reduce::Min => fold(terms, count, shape, values, S::lesser),
+        }
+    }
+
+    /// Turns running values into results, once each has had all its `terms`.
+    pub(super) fn finish<S: Scalar>(self, values: &mut [S], terms: S) {
+        if self == Reduce::Mean {
+            values.iter_mut().for_each(|sum| *sum = sum.over(terms));
         }
     }
 }
 
-/// Takes in the terms of each result in the order in which they lie in the stream.
-fn fold<S: Scalar>(numbers: &mut Numbers<'_, S>, start: S, step: impl Fn(S, S) -> S) {
-    let Array { shape, numbers: read } = numbers.reads[0];
-    let (pairing, parts, token) = (Pairing::new(shape, numbers.shape), parts(shape.elem), width(shape));
-    let firings =
-        numbers.result.chunks_mut(width(numbers.shape)).zip(read.chunks(read.len() / numbers.count));
-    for (result, terms) in firings {
-        result.fill(start);
+impl Arithmetic for Reduce {
+    fn run<S: Scalar>(&self, Numbers { count, reads, shape, result, .. }: Numbers<'_, S>) {
+        result.fill(self.identity());
+        self.take_in_each(&reads[0], count, shape, result);
+        let terms = reads[0].numbers.len() / result.len();
+        self.finish(result, S::from_number(Number::Whole(terms as i128)));
+    }
+
+    fn fold<S: Scalar + Debug + Send + Sync>(
+        &self,
+        typing: &Typing<'_>,
+        result: &Shape,
+    ) -> Option<Arc<dyn Fold>> {
+        let (read, is_exact) = (typing.read(0).clone(), typing.float.is_none());
+        Some(Arc::new(Running::<S>::new(*self, read, result.clone(), typing.saturates(), is_exact)))
+    }
+}
+
+fn fold<S: Scalar>(
+    read: &Array<'_, S>,
+    count: usize,
+    shape: &Shape,
+    values: &mut [S],
+    step: impl Fn(S, S) -> S,
+) {
+    let (pairing, parts, token) =
+        (Pairing::new(read.shape, shape), parts(read.shape.elem), width(read.shape));
+    for (result, terms) in
+        values.chunks_mut(width(shape)).zip(read.numbers.chunks(read.numbers.len() / count))
+    {
         match result {
-            [only] => *only = terms.iter().fold(start, |y, &x| step(y, x)),
+            [only] => *only = terms.iter().fold(*only, |y, &x| step(y, x)),
             _ if result.len() == token => {
                 terms
                     .chunks(token)

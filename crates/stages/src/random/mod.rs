@@ -3,7 +3,9 @@
 //! They have several inputs and outputs, mismatched rates, peeking, delays, splits, joins, tables and up to
 //! two axes. Tokens are a few bytes and frames a few dozen positions, so a short run meets many boundaries.
 //! Those of even seeds are stateless; those of odd seeds have state, or feedback, or both.
+//! From [`LONG_SEEDS`] on, they also have stages whose firings reach over dozens of frames.
 
+mod long;
 mod scramble;
 mod sketch;
 
@@ -15,10 +17,20 @@ use retune_graph::{Graph, Position, Program, Shape, TableId, TableVersion};
 
 pub(crate) use scramble::scramble;
 
+/// The first seed whose program has long firings.
+pub const LONG_SEEDS: u64 = 10_000_000_000;
+
 /// Its tables have default contents, so it needs no other file.
 pub fn program(seed: u64) -> Program {
     let text = sketch::Sketch::draw(seed, !seed.is_multiple_of(2)).to_string();
-    Program { file: format!("random-{seed}.toml"), text, ..Program::default() }
+    let mut program = Program { file: format!("random-{seed}.toml"), text, ..Program::default() };
+    if seed >= LONG_SEEDS {
+        let (stages, outputs) =
+            long::draw(seed, crate::build(&program).expect("a sketch is valid").as_written());
+        // A sketch ends with its outputs.
+        program.text += &(outputs + &stages);
+    }
+    program
 }
 
 /// A random program with random input and tables to go with it.

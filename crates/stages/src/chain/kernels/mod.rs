@@ -32,4 +32,5 @@ mod voltages;
 mod weights;
 
 pub use costs::KernelCosts;
+pub(super) use pipeline::SWEEP;
 pub use variant::Variant;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe, Window};
 
 use super::beamformer::{BeamSink, Beamformer, TILE_CHANNELS};
-use super::beams::{BeamWriter, Detector, Powers};
+use super::beams::{BeamWriter, Detection, Detector, Power, Powers, Sum};
 use super::costs::KernelCosts;
 use super::filter_bank::{Filter, FilterBank, SpectraSink, SpectraWriter};
 use super::multipliers::Multiplies;
@@ -20,7 +20,7 @@ use crate::chain::channelize::Channelize;
 
 /// The spectra that go through a pipeline together. More would need more memory for their voltages, and
 /// fewer would not hide the time that the weights take to arrive from it.
-const SWEEP: usize = 64;
+pub const SWEEP: usize = 64;
 
 /// With fewer, a tile has so few samples that most of what it unpacked would be its neighbours'.
 const MIN_CHANNELS_FOR_STRIPS: usize = 64;
@@ -35,7 +35,7 @@ pub struct Pipeline<S> {
     pub channelize: Option<Arc<dyn Op>>,
     pub corrects: bool,
     pub beams: Option<usize>,
-    pub integrate: Option<usize>,
+    pub detection: Option<Detection>,
 }
 
 impl<S: Multiplies> Pipeline<S> {
@@ -47,8 +47,13 @@ impl<S: Multiplies> Pipeline<S> {
         self.beams.map(|beams| Geometry::new::<S>(self.antennas, beams))
     }
 
+    /// At most.
     fn spectra_per_firing(&self) -> u64 {
-        self.integrate.unwrap_or(1) as u64
+        self.detection.map_or(1, |detection| detection.parts().max_len())
+    }
+
+    fn first_spectrum(&self, firing: u64) -> u64 {
+        self.detection.map_or(firing, |detection| detection.parts().start(firing))
     }
 
     /// The spectra of a sweep, in a batch of this many firings.
@@ -70,7 +75,7 @@ impl<S: Multiplies> Pipeline<S> {
             0.4 + 0.014 * operations * self.costs.float + written
         });
         let beams = self.beams.map_or(0, |beams| beams.next_multiple_of(self.costs.beam_width)) as f64;
-        let after_beams = if self.integrate.is_some() { 0.3 } else { 3.5 };
+        let after_beams = if self.detection.is_some() { 0.3 } else { 3.5 };
         let back = beams * (0.0093 * self.costs.dot * voltages + after_beams * self.channels as f64);
         [front * voltages * 1e-9, back * 1e-9]
     }
@@ -88,7 +93,7 @@ impl<S: Multiplies> Pipeline<S> {
         spectra: usize,
         scratch: &mut Scratch<'a>,
     ) -> Option<Beamformer<'a, S, S::Multiplier<'a>>> {
-        Some(Beamformer::new(self.simd, self.geometry()?, spectra, self.integrate.is_none(), scratch))
+        Some(Beamformer::new(self.simd, self.geometry()?, spectra, self.detection.is_none(), scratch))
     }
 
     fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Appraisal>>> {
@@ -107,12 +112,14 @@ impl<S: Multiplies> Pipeline<S> {
 impl<S: Multiplies> Recipe for Pipeline<S> {
     fn stages(&self) -> usize {
         let stages =
-            [self.channelize.is_some(), self.corrects, self.beams.is_some(), self.integrate.is_some()];
+            [self.channelize.is_some(), self.corrects, self.beams.is_some(), self.detection.is_some()];
         stages.into_iter().filter(|&covered| covered).count()
     }
 
     fn seconds(&self) -> f64 {
-        self.phase_seconds().iter().sum::<f64>() * self.spectra_per_firing() as f64
+        let parts = self.detection.map(Detection::parts);
+        self.phase_seconds().iter().sum::<f64>()
+            * parts.map_or(1.0, |it| it.window() as f64 / it.count() as f64)
     }
 
     fn best_batch(&self) -> u64 {
@@ -184,12 +191,12 @@ struct Workspace<'a, S: Multiplies> {
 
 impl<'a, S: Multiplies> Workspace<'a, S> {
     fn new(pipeline: &Pipeline<S>, firings: u64, scratch: &mut Scratch<'a>) -> Self {
-        let Pipeline { antennas, channels, corrects, beams, integrate, .. } = *pipeline;
+        let Pipeline { antennas, channels, corrects, beams, detection, .. } = *pipeline;
         let spectra = if corrects || beams.is_some() { pipeline.sweep(firings) } else { 0 };
         let panels = pipeline.geometry().map_or(0, |geometry| geometry.panels);
         Workspace {
             voltages: Voltages::new(antennas, channels, spectra, scratch),
-            unfinished: scratch.take(if integrate.is_some() { channels * panels } else { 0 }),
+            unfinished: scratch.take(if detection.is_some() { channels * panels } else { 0 }),
         }
     }
 }
@@ -204,7 +211,7 @@ impl<S: Multiplies> Kernel for Built<S> {
 
 impl<S: Multiplies> Built<S> {
     fn sweep_through(&self, batch: Batch<'_>) -> Result<(), Abandoned> {
-        let Pipeline { simd, antennas, channels, beams, integrate, .. } = self.pipeline;
+        let Pipeline { simd, antennas, channels, beams, detection, .. } = self.pipeline;
         let (Range { start, end }, worker) = (batch.firings, batch.worker);
         let mut scratch = Scratch::new(batch.scratch);
         let Workspace { mut voltages, unfinished } =
@@ -212,7 +219,7 @@ impl<S: Multiplies> Built<S> {
         let cores = self.pipeline.cores(end - start, |seconds| worker.cores_for(seconds));
         let sharers = &mut Sharers { worker, cores, scratch: scratch.rest() };
         let (window, output) = (&batch.reads[0], &mut *batch.writes[0]);
-        let all = start * self.pipeline.spectra_per_firing()..end * self.pipeline.spectra_per_firing();
+        let all = self.pipeline.first_spectrum(start)..self.pipeline.first_spectrum(end);
 
         for first in all.clone().step_by(SWEEP) {
             let spectra = first..all.end.min(first + SWEEP as u64);
@@ -236,20 +243,15 @@ impl<S: Multiplies> Built<S> {
                 }
             }
 
-            match (beams, integrate) {
+            match (beams, detection) {
                 (None, _) => voltages.write(&mut cast_slice_mut(output)[span(antennas)], sharers)?,
-                (Some(beams), Some(integrate)) => {
-                    let mut tokens = matrix(cast_slice_mut(output), channels);
-                    let unfinished = unfinished.chunks_mut(unfinished.len() / channels * TILE_CHANNELS);
-                    let bands = tokens.axis_chunks_iter_mut(COLUMNS, TILE_CHANNELS).zip(unfinished);
-                    let sinks = bands.map(|(tokens, unfinished)| Detector {
-                        beams,
-                        integrate,
-                        done,
-                        unfinished,
-                        tokens,
-                    });
-                    self.beamform(&voltages, count, sinks, sharers)?;
+                (Some(_), Some(detection)) => {
+                    let sums = &detection.sums(start, first..first + count as u64);
+                    let detect = match detection {
+                        Detection::Whole(_) => Self::detect::<f32>,
+                        Detection::Partial(_) => Self::detect::<u64>,
+                    };
+                    detect(self, &voltages, sums, unfinished, output, sharers)?;
                 }
                 (Some(beams), None) => {
                     let mut tokens = matrix(&mut cast_slice_mut(output)[span(beams)], channels);
@@ -283,6 +285,24 @@ impl<S: Multiplies> Built<S> {
             }
             Ok(())
         })
+    }
+
+    /// Takes a sweep's voltages through the beamformer, and sums their powers into `output`.
+    fn detect<P: Power>(
+        &self,
+        voltages: &Voltages<'_, S>,
+        sums: &[Sum],
+        unfinished: &mut [Powers<S>],
+        output: &mut [u8],
+        sharers: &mut Sharers<'_>,
+    ) -> Result<(), Abandoned> {
+        let (beams, channels) =
+            (self.pipeline.beams.expect("only beams are detected"), self.pipeline.channels);
+        let mut tokens = matrix(cast_slice_mut::<u8, P>(output), channels);
+        let unfinished = unfinished.chunks_mut(unfinished.len() / channels * TILE_CHANNELS);
+        let bands = tokens.axis_chunks_iter_mut(COLUMNS, TILE_CHANNELS).zip(unfinished);
+        let sinks = bands.map(|(tokens, unfinished)| Detector { beams, sums, unfinished, tokens });
+        self.beamform(voltages, sums.iter().map(Sum::spectra).sum(), sinks, sharers)
     }
 
     /// The second phase, with a sink for each tile of channels.

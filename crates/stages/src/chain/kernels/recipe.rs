@@ -4,6 +4,7 @@ use std::any::Any;
 
 use retune_graph::{Chain, Op, Recipe, Shape, Stage};
 
+use super::beams::Detection;
 use super::costs::KernelCosts;
 use super::multipliers::Multiplies;
 use super::pipeline::Pipeline;
@@ -12,7 +13,7 @@ use crate::chain::baseline::Baseline;
 use crate::chain::beamform::Beamform;
 use crate::chain::channelize::Channelize;
 use crate::chain::correct::Correct;
-use crate::chain::detect::Detect;
+use crate::chain::detect::{Detect, PartialPowers, is_wide};
 use crate::chain::peak::Peak;
 
 pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Option<Box<dyn Recipe>> {
@@ -43,9 +44,12 @@ fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain, read: &Sh
     let channelize = stages.next_if(is::<Channelize>).map(|stage| stage.op.clone());
     let corrects = stages.next_if(is::<Correct>).is_some();
     let beams = stages.next_if(is::<Beamform>).map(|stage| written(stage).axes[0].len);
-    let detect = stages.next().filter(|_| beams.is_some()).and_then(|stage| downcast::<Detect>(&*stage.op));
-    let integrate =
-        detect.map(|detect| detect.integrate).filter(|&integrate| powers_fit(antennas, integrate));
+    let detection = stages.next().filter(|_| beams.is_some()).and_then(|stage| {
+        let whole = downcast::<Detect>(&*stage.op).map(|op| Detection::Whole(op.integrate as u64));
+        let partial = downcast::<PartialPowers>(&*stage.op).filter(|_| !is_wide(&written(stage)));
+        whole.or(partial.map(|op| Detection::Partial(op.parts)))
+    });
+    let detection = detection.filter(|detection| powers_fit(antennas, detection.parts().max_len()));
     (channelize.is_some() || beams.is_some()).then_some(Pipeline {
         simd,
         costs,
@@ -54,14 +58,14 @@ fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain, read: &Sh
         channelize,
         corrects,
         beams,
-        integrate,
+        detection,
     })
 }
 
 /// Whether detected powers always fit 64 bits. Those that might not are left to `detect`'s own kernel.
-fn powers_fit(antennas: usize, integrate: usize) -> bool {
+fn powers_fit(antennas: usize, spectra: u64) -> bool {
     let greatest_beam = antennas as u128 * 2 * 128 * 128;
-    greatest_beam.pow(2).saturating_mul(integrate as u128) <= u128::from(u64::MAX)
+    greatest_beam.pow(2).saturating_mul(spectra.into()) <= u128::from(u64::MAX)
 }
 
 fn is<T: Op>(stage: &&Stage) -> bool {

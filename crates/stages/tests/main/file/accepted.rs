@@ -115,6 +115,8 @@ fn the_default_frame_is_neither_tiny_nor_huge() {
     assert_eq!(frame("u8[a=1024]", 3), 3072, "the first doubling to hold 2 MiB");
     assert_eq!(frame("u8", 3), 49152, "small tokens stop at 65536 positions");
     assert_eq!(frame("u8", 100_003), 100_003, "unless one firing is longer");
-    assert_eq!(frame("u8[a=1024]", 1_000_003), 250_001, "but never more than 256 MiB");
+    assert_eq!(frame("u8[a=1024]", 1_000_003), 65_536, "a longer firing is done in parts of 64 MiB");
+    let stacked = one_stage("u8[a=1024]", "kind = 'stack', axis = 'time=1000003'");
+    assert_eq!(stacked.frame, 250_001, "if it cannot be, a frame still has no more than 256 MiB");
     assert_eq!(frame("u8[a=2**29]", 1), 1);
 }
