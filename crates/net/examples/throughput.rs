@@ -56,7 +56,13 @@ async fn receive(
     board.listen(listener, |number| number, |_| Right::Member);
     let before = usage();
     for _ in 0..count {
-        let Event::Message { link, message, body, .. } = board.next().await else { panic!("lost a link") };
+        let (link, message, body) = loop {
+            match board.next().await {
+                Event::Accepted { .. } => {}
+                Event::Message { link, message, body, .. } => break (link, message, body),
+                Event::Lost { why, .. } => panic!("lost a link: {why}"),
+            }
+        };
         assert_eq!(body[body.len() - 1], message as u8);
         board.send(link, &message, Default::default());
     }

@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::credentials::{right_of, subject};
+use crate::read_ahead::ReadAhead;
 use crate::transport::Transport;
 use crate::{LinkError, Right, Security};
 
@@ -38,7 +39,7 @@ pub async fn dial(address: &str, security: &Security, version: u32) -> Result<Tr
     }
     greet(&mut tcp, security, version).await?;
     let Some(tls) = &security.tls else { return Ok(Transport::plain(tcp)) };
-    let mut stream = tls.connector.connect(subject(Right::Member), tcp).await?;
+    let mut stream = tls.connector.connect(subject(Right::Member), ReadAhead::new(tcp)).await?;
     // If our certificate was refused this write may fail, but it is the read that will say why.
     let _ = stream.write_u8(security.plain_bulk.into()).await;
     let _ = stream.flush().await;
@@ -56,7 +57,7 @@ pub async fn answer(
     }
     greet(&mut tcp, security, version).await?;
     let Some(tls) = &security.tls else { return Ok((Transport::plain(tcp), Right::Member)) };
-    let mut stream = tls.acceptor.accept(tcp).await?;
+    let mut stream = tls.acceptor.accept(ReadAhead::new(tcp)).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let right = certificate.and_then(right_of).ok_or(LinkError::Malformed("a certificate with no right"))?;
     let plain = stream.read_u8().await? == 1 && security.plain_bulk;
@@ -65,10 +66,10 @@ pub async fn answer(
     Ok((carry_on(stream.into(), plain), right))
 }
 
-fn carry_on(stream: TlsStream<TcpStream>, plain: bool) -> Transport {
+fn carry_on(stream: TlsStream<ReadAhead<TcpStream>>, plain: bool) -> Transport {
     match stream {
-        TlsStream::Client(stream) if plain => Transport::plain(stream.into_inner().0),
-        TlsStream::Server(stream) if plain => Transport::plain(stream.into_inner().0),
+        TlsStream::Client(stream) if plain => Transport::plain(stream.into_inner().0.into_socket()),
+        TlsStream::Server(stream) if plain => Transport::plain(stream.into_inner().0.into_socket()),
         stream => Transport::encrypted(stream),
     }
 }

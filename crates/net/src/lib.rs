@@ -14,6 +14,7 @@ mod listener;
 mod meter;
 mod outbox;
 mod pools;
+mod read_ahead;
 mod reader;
 mod settings;
 mod switchboard;

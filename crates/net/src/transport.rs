@@ -14,17 +14,23 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::LinkError;
+use crate::read_ahead::ReadAhead;
 
 /// The most that gathers in a socket before its reader is woken.
 const BATCH_BYTES: usize = 4 << 20;
 /// More than rustls ever holds of a record that it has not decrypted yet.
 const RECORD_BYTES: usize = 64 << 10;
+/// How much is encrypted for one system call. A link whose socket is full holds up to this much.
+const SEALED_BYTES: usize = 256 << 10;
 
 sockopt_impl!(LowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {
     /// The socket, and how much of what is being waited for may already have left it.
     fn socket(&self) -> (&TcpStream, usize);
+
+    /// So many bytes are on their way, and will all be read.
+    fn expect(&mut self, _bytes: usize) {}
 }
 
 impl Stream for TcpStream {
@@ -33,9 +39,13 @@ impl Stream for TcpStream {
     }
 }
 
-impl Stream for TlsStream<TcpStream> {
+impl Stream for TlsStream<ReadAhead<TcpStream>> {
     fn socket(&self) -> (&TcpStream, usize) {
-        (self.get_ref().0, RECORD_BYTES)
+        (self.get_ref().0.socket(), RECORD_BYTES)
+    }
+
+    fn expect(&mut self, bytes: usize) {
+        self.get_mut().0.expect(bytes.saturating_sub(RECORD_BYTES));
     }
 }
 
@@ -52,7 +62,11 @@ impl Transport {
         Transport(Mutex::new(Inner { stream: Box::new(tcp), low_water: 1 }))
     }
 
-    pub fn encrypted(tls: TlsStream<TcpStream>) -> Transport {
+    pub fn encrypted(mut tls: TlsStream<ReadAhead<TcpStream>>) -> Transport {
+        match &mut tls {
+            TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(SEALED_BYTES)),
+            TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(SEALED_BYTES)),
+        }
         Transport(Mutex::new(Inner { stream: Box::new(tls), low_water: 1 }))
     }
 
@@ -68,6 +82,7 @@ impl Transport {
     pub async fn read(&self, into: &mut [u8], promised: usize) -> Result<usize, LinkError> {
         let mut into = ReadBuf::new(into);
         self.poll(|inner, context| {
+            inner.stream.expect(promised);
             let poll = Pin::new(&mut inner.stream).poll_read(context, &mut into);
             let (socket, held) = inner.stream.socket();
             let low_water = promised.saturating_sub(held).clamp(1, BATCH_BYTES);
