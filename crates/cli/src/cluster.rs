@@ -38,6 +38,17 @@ impl ClusterArgs {
         let file = self.file()?;
         runtime(async { work(Client::new(&file).into_diagnostic()?).await })
     }
+
+    /// The same for a client that sends input, whose links may need more than one core between them.
+    pub fn with_sender<T>(&self, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+        const MAX_THREADS: usize = 4;
+        start_logging("warn");
+        let file = self.file()?;
+        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MAX_THREADS));
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+        runtime.into_diagnostic()?.block_on(async { work(Client::new(&file).into_diagnostic()?).await })
+    }
 }
 
 /// Runs `work` and all its connections on this thread, so that a message wakes one thread at most.

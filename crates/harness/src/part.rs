@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use retune_client::{Client, ClusterFile};
+use tokio::runtime::{Builder, Runtime};
 
 use crate::clients::{consumer, source::Sender};
 use crate::conductor::{Conductor, submit};
@@ -19,6 +20,10 @@ use crate::scenario::Load;
 use crate::timetable::{Clock, sleep};
 use crate::trial::Trial;
 use crate::who::{Role, Who};
+
+/// The bytes a second that one thread can encrypt and send with half of its time to spare.
+const RATE_A_THREAD: f64 = 500e6;
+const MAX_THREADS: usize = 4;
 
 pub struct Part<'a> {
     pub trial: &'a Trial,
@@ -44,8 +49,19 @@ impl Part<'_> {
             }
             sender.run().await
         };
-        let outcome = crate::runtime()?.block_on(work);
+        let outcome = self.runtime_for(who)?.block_on(work);
         outcome.inspect_err(|error| log.note(Event::Rejected { client: who, why: format!("{error:#}") }))
+    }
+
+    /// A fast source sends on several links at once. A slow one is cheaper on one thread.
+    fn runtime_for(&self, who: Who) -> std::io::Result<Runtime> {
+        let tap = self.trial.job.sources.get(who.number).filter(|_| who.role == Role::Source);
+        match tap.map_or(0, |tap| (self.trial.rate_of(tap) / RATE_A_THREAD).ceil() as usize) {
+            0 | 1 => crate::runtime(),
+            threads => {
+                Builder::new_multi_thread().worker_threads(threads.min(MAX_THREADS)).enable_all().build()
+            }
+        }
     }
 
     /// Submits the program, asks for the switches and notes every new plan, until the run has ended.

@@ -32,6 +32,9 @@ pub enum Event {
     Sent {
         source: usize,
         upto: u64,
+        /// The processor seconds that it took to make these samples.
+        #[serde(default)]
+        making: f64,
     },
     Acknowledged {
         source: usize,

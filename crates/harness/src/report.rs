@@ -20,6 +20,7 @@ pub struct Report {
     pub max_p99: f64,
     pub disturbed: bool,
     pub in_memory: bool,
+    pub encrypted: bool,
     /// Whether the rate was held for too short a time to count as sustained.
     pub shortened: bool,
     /// Whether the rate is the outcome of a search, and not one that was asked for.
@@ -66,6 +67,7 @@ impl Report {
             max_p99: scenario.load.max_p99,
             disturbed: scenario.is_disturbed(),
             in_memory: scenario.cluster.in_memory,
+            encrypted: scenario.cluster.encrypted,
             shortened: scenario.load.hold < FULL_HOLD,
             searched: false,
             rate,
@@ -140,6 +142,14 @@ impl Report {
                     known(it.cpu_per_gb),
                     known(it.client_cpu_per_gb),
                     it.controller_load
+                ),
+            ),
+            (
+                "sources",
+                format!(
+                    "{} core-s a GB, and {} to make up the samples",
+                    known(it.source_cpu_per_gb),
+                    known(it.generator_cpu_per_gb)
                 ),
             ),
             ("network", format!("{} bytes for each input byte", known(it.network_per_byte))),

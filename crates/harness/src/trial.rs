@@ -62,6 +62,13 @@ impl Trial {
         self.frames() * self.job.graph().frame
     }
 
+    /// The bytes a second that one source offers.
+    pub fn rate_of(&self, tap: &Tap) -> f64 {
+        self.rate.0 / self.job.bytes_per_position()
+            * self.job.tokens_per_position(tap)
+            * tap.shape.bytes() as f64
+    }
+
     /// What the sources send for a name of an input.
     pub fn samples(&self, name: &Name) -> Bytes {
         let (stream, first) = (&self.job.graph()[name.stream], name.tokens.start);

@@ -68,6 +68,9 @@ struct Changes {
     /// Keep data folders in memory
     #[arg(long)]
     in_memory: bool,
+    /// Encrypt every link, as a cluster from `retune init` does
+    #[arg(long)]
+    encrypted: bool,
     /// Seconds to measure for. Under 60, a rate does not count as sustained
     #[arg(long, value_name = "SECONDS")]
     hold: Option<f64>,
@@ -216,6 +219,7 @@ impl Changes {
         cluster.nodes = self.nodes.unwrap_or(cluster.nodes);
         cluster.plan = self.plan.clone().or(cluster.plan.take());
         cluster.in_memory |= self.in_memory;
+        cluster.encrypted |= self.encrypted;
         cluster.tuner &= !self.no_tuner;
         cluster.hedging &= !self.no_hedging;
         cluster.dealing = self.dealing.unwrap_or(cluster.dealing);

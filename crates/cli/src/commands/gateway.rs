@@ -65,7 +65,7 @@ impl Gateway {
             let help = "to listen on one interface, give its address to --listen";
             miette::bail!(help = help, "--interface is only for an IPv4 multicast group");
         }
-        cluster.with_client(async |client| {
+        cluster.with_sender(async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let shape = find_input(&graph, &self.input).into_diagnostic()?.1;
             let usual_gap =

@@ -13,6 +13,7 @@ use super::gate::Gate;
 use super::{persist, recollect};
 use crate::job::Tap;
 use crate::judge::DEADLINE;
+use crate::outside::usage::timed;
 use crate::record::{Event, Log};
 use crate::trial::Trial;
 use crate::who::Role;
@@ -74,26 +75,27 @@ impl Sender<'_> {
         };
         let mut next = self.digitise(tokens(frames.start));
         for frame in frames {
-            let block = std::mem::replace(&mut next, self.digitise(tokens(frame + 1))).await?;
+            let (block, making) = std::mem::replace(&mut next, self.digitise(tokens(frame + 1))).await?;
             self.log.clock.until(timetable.due((frame + 1) * job.graph().frame)).await;
             gate.pass(frame).await;
             handle.send(block).await?;
-            self.log.note(Event::Sent { source: self.number, upto: tokens(frame).end });
+            self.log.note(Event::Sent { source: self.number, upto: tokens(frame).end, making });
         }
         Ok(())
     }
 
     /// A digitiser takes no time from the thread that sends, so a large block is begun at once on another.
-    fn digitise(&self, tokens: Range<u64>) -> impl Future<Output = Result<Bytes>> + '_ {
+    /// It comes with the processor time that it took.
+    fn digitise(&self, tokens: Range<u64>) -> impl Future<Output = Result<(Bytes, f64)>> + '_ {
         let is_large = (tokens.end - tokens.start) as usize * self.tap().shape.bytes() >= LARGE_BLOCK;
         let begun = is_large.then(|| {
             let (trial, tap, tokens) = (self.trial.clone(), self.tap().clone(), tokens.clone());
-            tokio::task::spawn_blocking(move || trial.block(&tap, tokens))
+            tokio::task::spawn_blocking(move || timed(|| trial.block(&tap, tokens)))
         });
         async move {
             match begun {
                 Some(block) => Ok(block.await?),
-                None => Ok(self.trial.block(self.tap(), tokens)),
+                None => Ok(timed(|| self.trial.block(self.tap(), tokens))),
             }
         }
     }
@@ -129,12 +131,10 @@ impl Sender<'_> {
     }
 
     async fn open(&self) -> Result<(Client, Source)> {
-        let Trial { job, scenario, rate, .. } = self.trial;
+        let Trial { job, scenario, .. } = self.trial;
         let tap = self.tap();
         // The library must not hold the source up before the deadline would count against it anyway.
-        let own_rate =
-            rate.0 / job.bytes_per_position() * job.tokens_per_position(tap) * tap.shape.bytes() as f64;
-        let room = (own_rate * DEADLINE).min(MOST_UNACKNOWLEDGED) as usize;
+        let room = (self.trial.rate_of(tap) * DEADLINE).min(MOST_UNACKNOWLEDGED) as usize;
         persist(self.log, scenario.load.window().end, async || {
             let client = Client::connect(self.cluster).await?;
             let options = SourceOptions {

@@ -38,6 +38,9 @@ pub struct Measures {
     /// Processor seconds for each GB delivered.
     pub cpu_per_gb: Option<f64>,
     pub client_cpu_per_gb: Option<f64>,
+    /// The sources' processor seconds for each GB acknowledged: in the library, and in making up the samples.
+    pub source_cpu_per_gb: Option<f64>,
+    pub generator_cpu_per_gb: Option<f64>,
     /// The cores that the busiest controller kept busy.
     pub controller_load: f64,
     /// The share of the cluster's cores that went to anything else.
@@ -73,6 +76,7 @@ impl Measures {
         };
         let cluster_cpu: f64 = cpu(|role| !role.is_client()).sum();
         let counters = Counters::of(history);
+        let (acknowledged, making) = (history.acknowledged_bytes(&seen), counters.making.rise(&seen));
         let switches = history.switches();
         let mut measures = Measures {
             offered_rate: history.trial.rate.0,
@@ -97,12 +101,17 @@ impl Measures {
             },
             cpu_per_gb: ratio(cluster_cpu, delivered / 1e9),
             client_cpu_per_gb: ratio(cpu(Role::is_client).sum(), delivered / 1e9),
+            source_cpu_per_gb: ratio(
+                cpu(|role| role == Role::Source).sum::<f64>() - making,
+                acknowledged / 1e9,
+            ),
+            generator_cpu_per_gb: ratio(making, acknowledged / 1e9),
             controller_load: highest(cpu(|role| role == Role::Controller)) / length,
             foreign_load: ratio(counters.busy.rise(&seen) - cluster_cpu, counters.cores as f64 * length)
                 .unwrap_or(0.0),
             network_per_byte: ratio(
                 counters.network.values().map(|bytes| bytes.rise(&seen)).sum(),
-                history.acknowledged_bytes(&seen),
+                acknowledged,
             ),
             repeated_work: ratio(1.0, counters.done.rise(&seen))
                 .map(|per| per * counters.repeated.rise(&seen)),
@@ -135,6 +144,7 @@ struct Counters<'a> {
     notes: Vec<String>,
     network: BTreeMap<&'a str, Series>,
     busy: Series,
+    making: Series,
     done: Series,
     repeated: Series,
 }
@@ -147,6 +157,7 @@ impl<'a> Counters<'a> {
                 Event::Network { machine, bytes } => {
                     counters.network.entry(machine).or_default().raise(at, *bytes as f64)
                 }
+                Event::Sent { making, .. } => counters.making.raise(at, counters.making.last() + making),
                 Event::Cores { busy } => counters.busy.raise(at, *busy),
                 Event::Work { done, repeated } => {
                     counters.done.raise(at, *done);

@@ -1,6 +1,9 @@
 //! What the kernel says that a process or a network has used.
 
 use std::fs::read_to_string;
+use std::time::Duration;
+
+use nix::time::ClockId;
 
 use super::cores::Cores;
 
@@ -48,4 +51,11 @@ pub fn available_memory() -> Option<usize> {
     let memory = std::fs::read_to_string("/proc/meminfo").ok()?;
     let line = memory.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
     Some(line.trim_end_matches("kB").trim().parse::<usize>().ok()? * 1024)
+}
+
+/// Does `work`, and says how many seconds of processor time it took this thread.
+pub fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
+    let now = || Duration::from(ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("every thread has a clock"));
+    let began = now();
+    (work(), (now() - began).as_secs_f64())
 }

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use retune_local::{Lineup, Process, Wish};
+use retune_net::{Authority, ClusterFile, Right};
 use tempfile::TempDir;
 
 pub use faults::Saboteur;
@@ -82,6 +83,10 @@ impl<'a> Rig<'a> {
         let (memory_bytes, disk_bytes) = (Some(cluster.memory.0), Some(cluster.disk.0));
         let wish = Wish { nodes, etcd: cluster.etcd, cores: Some(cluster.cores), memory_bytes, disk_bytes };
         let lineup = Lineup::create(folder.path(), &wish)?.launched_by(&machine.launcher);
+        if cluster.encrypted {
+            let (path, credentials) = (lineup.cluster_file(), Authority::generate()?.issue(Right::Member)?);
+            ClusterFile::read(&path)?.with_credentials(credentials).write(&path)?;
+        }
 
         let notes = [
             (

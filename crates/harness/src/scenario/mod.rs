@@ -71,6 +71,8 @@ pub struct Cluster {
     /// The part of each of its cores that a node may use, so that a large cluster fits a small machine.
     pub core_share: f64,
     pub in_memory: bool,
+    /// Whether links are encrypted, as those of a cluster from `retune init` are.
+    pub encrypted: bool,
     pub etcd: bool,
     pub tuner: bool,
     pub hedging: bool,
@@ -98,6 +100,7 @@ impl Default for Cluster {
             pinned: true,
             core_share: 1.0,
             in_memory: false,
+            encrypted: false,
             etcd: false,
             tuner: true,
             hedging: true,
