@@ -1,6 +1,12 @@
 //! What a block costs a node, which for a small block is many times its length.
 
+use retune_graph::{Graph, Position};
 use serde::{Deserialize, Serialize};
+
+use crate::frames::snapshot_names;
+
+/// A node may hold the snapshot at the floor and the next one.
+const SNAPSHOTS_HELD: u64 = 2;
 
 /// How a node spends disk and memory on blocks. By default a block costs only its length.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +28,13 @@ impl Footprint {
     /// The most disk that a block of `len` bytes takes.
     pub fn on_disk(self, len: usize) -> u64 {
         (self.in_memory(len) as u64).saturating_add(self.journal_bytes.into())
+    }
+
+    /// The most disk that snapshots take on one node, once the stream is well under way.
+    pub(crate) fn of_snapshots(self, graph: &Graph) -> u64 {
+        let position = Position(retune_compiler::SNAPSHOT_FRAMES * graph.frame);
+        let chunks = snapshot_names(graph, position, &graph.open_ends());
+        SNAPSHOTS_HELD * chunks.iter().map(|name| self.on_disk(graph.bytes(name))).sum::<u64>()
     }
 
     /// The larger of the two in every respect.

@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 
-use retune_graph::{Graph, Name, Position, Region};
+use retune_graph::{Graph, Name, Position, Region, StageId};
 
 use crate::view::SourceEntry;
+
+/// Snapshots are so far apart that they add at most this much to the traffic.
+const SNAPSHOT_COST: f64 = 1.0 / 32.0;
 
 const SNAPSHOT_CHUNK: usize = 16 << 20;
 
@@ -76,4 +79,21 @@ pub(crate) fn snapshot_names(graph: &Graph, position: Position, ends: &[u64]) ->
         }
     }
     chunks
+}
+
+/// The positions from one snapshot to the next. It depends on the graph alone, so every plan fits it.
+pub(crate) fn snapshot_interval(graph: &Graph) -> u64 {
+    let (least, open) = (retune_compiler::SNAPSHOT_FRAMES * graph.frame, graph.open_ends());
+    let bytes: usize =
+        graph.carry(&graph.front(Position(least), &open)).iter().map(|name| graph.bytes(name)).sum();
+    let held = (0..graph.stages.len()).map(|stage| graph.bytes_held(StageId(stage)) as f64).sum::<f64>();
+    let spans = held.max(bytes as f64) / (least as f64 * position_bytes(graph) * SNAPSHOT_COST);
+    least * (spans.ceil() as u64).clamp(1, 8).next_power_of_two()
+}
+
+/// The oldest frame of input that anything after `position` needs.
+pub(crate) fn first_frame_needed(graph: &Graph, position: Position) -> u64 {
+    let first = graph.first_needed(&graph.front(position, &graph.open_ends()));
+    let inputs = graph.inputs.iter().enumerate();
+    inputs.map(|(input, endpoint)| frame_of(graph, input, first[endpoint.stream.0])).min().unwrap_or(0)
 }

@@ -8,7 +8,7 @@ use retune_graph::{Front, Graph, Name, Position, Program, StreamId};
 
 use crate::Nodes;
 use crate::deals::DealLog;
-use crate::frames::snapshot_names;
+use crate::frames::{first_frame_needed, snapshot_interval, snapshot_names};
 use crate::limits::MAX_TOKEN;
 use crate::view::{RunId, View};
 
@@ -118,6 +118,23 @@ impl Running {
     /// How many tokens a stream can have at most, going by the ends that are known.
     pub fn length(&self, stream: StreamId) -> u64 {
         self.end.as_ref().map_or(u64::MAX, |end| self.graph.written(end, stream))
+    }
+
+    /// However small the disks, input must be let in as far as this, or the floor could never rise again.
+    pub(crate) fn least_limit(&self, floor: Position) -> u64 {
+        let graph = &self.graph;
+        let longest_span =
+            self.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span).max();
+        let to_snapshot = if graph.is_sequential() { snapshot_interval(graph) } else { 0 };
+        let (from, open) = (Position(floor.0 + to_snapshot), graph.open_ends());
+        let front = graph.front(from, &open);
+        let next_outputs = graph.outputs.iter().map(|output| {
+            let next = graph.position_of(output.stream, graph.written(&front, output.stream));
+            // Snapshots let the floor rise on the way to a distant output. Only the input that it still needs then must fit.
+            let freed = first_frame_needed(graph, next) * graph.frame;
+            Position(next.0 - freed.saturating_sub(from.0).min(next.0))
+        });
+        next_outputs.max().unwrap_or_default().0 + 3 * longest_span.unwrap_or(0).max(graph.frame)
     }
 
     /// Whether every input's end is known.

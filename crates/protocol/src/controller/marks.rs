@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_compiler::{NodeId, SNAPSHOT_FRAMES};
+use retune_compiler::NodeId;
 use retune_graph::{Fault, Graph, Position, StageId};
 
 use super::Controller;
@@ -10,7 +10,7 @@ use super::frontier::Frontier;
 use super::log::edit;
 use super::storage::{StorageNeeds, Unopened};
 use crate::block::SourceId;
-use crate::frames::{frame_of, input_position, input_width, position_bytes};
+use crate::frames::{first_frame_needed, input_position, input_width, snapshot_interval};
 use crate::limits::MAX_TEXT_BYTES;
 use crate::machine::ms;
 use crate::outlook::Running;
@@ -22,18 +22,6 @@ const WINDOW: Duration = ms(2500);
 const IDLE_UNITS: u64 = 256;
 /// A node holds two frames' worth for its share, and some more when a partner is slow or gone.
 const COPIES: f64 = 2.4;
-/// Snapshots are so far apart that they add at most this much to the traffic.
-const SNAPSHOT_COST: f64 = 1.0 / 32.0;
-
-/// The positions from one snapshot to the next. It depends on the graph alone, so every plan fits it.
-fn snapshot_interval(graph: &Graph) -> u64 {
-    let (least, open) = (SNAPSHOT_FRAMES * graph.frame, graph.open_ends());
-    let bytes: usize =
-        graph.carry(&graph.front(Position(least), &open)).iter().map(|name| graph.bytes(name)).sum();
-    let held = (0..graph.stages.len()).map(|stage| graph.bytes_held(StageId(stage)) as f64).sum::<f64>();
-    let spans = held.max(bytes as f64) / (least as f64 * position_bytes(graph) * SNAPSHOT_COST);
-    least * (spans.ceil() as u64).clamp(1, 8).next_power_of_two()
-}
 
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
 fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
@@ -46,29 +34,6 @@ fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
         },
     );
     uses.min().unwrap_or(floor)
-}
-
-/// The oldest frame of input that anything after `position` needs.
-fn first_frame_needed(graph: &Graph, position: Position) -> u64 {
-    let first = graph.first_needed(&graph.front(position, &graph.open_ends()));
-    let inputs = graph.inputs.iter().enumerate();
-    inputs.map(|(input, endpoint)| frame_of(graph, input, first[endpoint.stream.0])).min().unwrap_or(0)
-}
-
-/// However small the disks, input must be let in as far as this, or the floor could never rise again.
-fn least_limit(run: &Running, floor: Position) -> u64 {
-    let graph = &run.graph;
-    let longest_span = run.plans.values().flat_map(|plan| &plan.plan.pieces).map(|piece| piece.span).max();
-    let to_snapshot = if graph.is_sequential() { snapshot_interval(graph) } else { 0 };
-    let (from, open) = (Position(floor.0 + to_snapshot), graph.open_ends());
-    let front = graph.front(from, &open);
-    let next_outputs = graph.outputs.iter().map(|output| {
-        let next = graph.position_of(output.stream, graph.written(&front, output.stream));
-        // Snapshots let the floor rise on the way to a distant output. Only the input that it still needs then must fit.
-        let freed = first_frame_needed(graph, next) * graph.frame;
-        Position(next.0 - freed.saturating_sub(from.0).min(next.0))
-    });
-    next_outputs.max().unwrap_or_default().0 + 3 * longest_span.unwrap_or(0).max(graph.frame)
 }
 
 /// A fault's words come from the program, and the view has room for only so many.
@@ -85,7 +50,7 @@ impl Controller {
         let (view, run) = (self.view(), self.current(None)?);
         let nodes: Vec<_> = view.roster.serving().map(|node| &view.roster[node].profile).collect();
         StorageNeeds::new(&run.graph, view, self.source_widths(), Unopened::OneSource)
-            .check(least_limit(run, Position(0)), nodes.into_iter())
+            .check(run.least_limit(Position(0)), nodes.into_iter())
     }
 
     /// Turns down a new source whose blocks would do the same. Nodes that are down count, as they may return.
@@ -99,7 +64,7 @@ impl Controller {
             .map(|member| &member.profile);
         let check = |new: Option<(usize, usize)>| {
             StorageNeeds::new(&run.graph, view, self.source_widths().chain(new), Unopened::OneSource)
-                .check(least_limit(run, Position(0)), nodes.clone())
+                .check(run.least_limit(Position(0)), nodes.clone())
         };
         match (check(None), check(Some((input, width)))) {
             (Ok(()), Err(why)) => Err(format!("with so many sources {why}, or use fewer and wider sources")),
@@ -275,7 +240,7 @@ impl Controller {
         let kept_from = wanted_from.max(marks.ingested.0.saturating_sub(fits / 2)) / graph.frame;
         marks.first_frame = marks.first_frame.max(first_frame_needed(graph, marks.floor).min(kept_from));
 
-        let least = least_limit(run, marks.floor);
+        let least = run.least_limit(marks.floor);
         marks.limit = marks.limit.max(Position(least.max(marks.first_frame * graph.frame + fits)));
     }
 

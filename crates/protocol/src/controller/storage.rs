@@ -3,19 +3,17 @@
 //! Each source writes one block for each frame, and each block takes whole pages, a journal entry and an entry in
 //! memory. So the cost of input depends on how it is split among sources, which is known only once all have opened.
 
-use retune_graph::{Graph, Position};
+use retune_graph::Graph;
 
 use crate::Footprint;
 use crate::block::TABLE_CHUNK;
-use crate::frames::{input_width, snapshot_names};
+use crate::frames::input_width;
 use crate::view::{Profile, TableEntry, View};
 
 /// The part of each disk that input may fill. The rest is for repair, and for blocks that are being replaced.
 const DISK_SHARE: f64 = 0.75;
 /// The part of a node's memory that keeping track of its blocks may take. Plans leave twice this unused.
 const INDEX_SHARE: f64 = 0.125;
-/// A node may hold the snapshot at the floor and the next one.
-const SNAPSHOTS_HELD: u64 = 2;
 
 /// What to assume of the part of an input for which no source has opened yet.
 #[derive(Clone, Copy)]
@@ -69,7 +67,7 @@ impl StorageNeeds {
         StorageNeeds {
             disk_per_position: disk,
             memory_per_position: blocks * f64::from(footprint.index_bytes),
-            fixed_disk: tables + (SNAPSHOTS_HELD * snapshot_bytes(footprint, graph)) as f64,
+            fixed_disk: tables + footprint.of_snapshots(graph) as f64,
         }
     }
 
@@ -117,11 +115,4 @@ pub(super) fn table_bytes(footprint: Footprint, entry: &TableEntry) -> u64 {
     let (whole, rest) = (entry.bytes / TABLE_CHUNK, entry.bytes % TABLE_CHUNK);
     let last = if rest > 0 { footprint.on_disk(rest) } else { 0 };
     (whole as u64).saturating_mul(footprint.on_disk(TABLE_CHUNK)).saturating_add(last)
-}
-
-/// The disk that one snapshot takes, once the stream is well under way.
-fn snapshot_bytes(footprint: Footprint, graph: &Graph) -> u64 {
-    let position = Position(retune_compiler::SNAPSHOT_FRAMES * graph.frame);
-    let chunks = snapshot_names(graph, position, &graph.open_ends());
-    chunks.iter().map(|name| footprint.on_disk(graph.bytes(name))).sum()
 }

@@ -1,5 +1,6 @@
 //! What a node does when its view changes, or it loses a peer.
 
+use super::headroom::Headroom;
 use super::results::Results;
 use super::{Effect, Node};
 use crate::uplink::News;
@@ -40,6 +41,9 @@ impl Node {
         if is_new_run {
             (self.fences, self.repair) = Default::default();
             self.load.begin_run();
+        }
+        if let Some(run) = self.up.outlook.run.as_ref().filter(|_| is_new_run) {
+            self.headroom = Headroom::new(&self.profile, run);
         }
         self.trim(is_new_run);
         if is_new_run

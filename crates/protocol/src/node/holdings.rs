@@ -80,6 +80,14 @@ impl Holdings {
         writing.map(|write| &write.held).or(self.held.get(&key)).map(|held| held.item)
     }
 
+    /// How much disk would be in use with this block. `None` if it needs no more, as it is here already or
+    /// replaces an unreadable copy.
+    pub fn bytes_with(&self, label: Label) -> Option<u64> {
+        let mut known = self.latest(label.key).into_iter().chain(self.quarantine.under(label.key));
+        let total = self.held_bytes + self.writing_bytes as u64 + self.footprint.on_disk(label.len);
+        known.all(|old| label.supersedes(&old.label)).then_some(total)
+    }
+
     pub fn writing(&self) -> impl Iterator<Item = Item> + '_ {
         self.writing.values().flatten().map(|write| write.held.item)
     }

@@ -87,6 +87,9 @@ impl Node {
         {
             return Err(Refusal::NotNow);
         }
+        if self.holdings.bytes_with(label).is_some_and(|total| !self.headroom.admits(run, item, total)) {
+            return Err(Refusal::NotNow);
+        }
         // An old incarnation's block must not gain a second copy behind the back of the new one's survey.
         let fence = entry.incarnation.max(self.fences.get(&source).copied().unwrap_or(0));
         // A survey finds every settled block, unless it passes over nodes that are written off. Even then no

@@ -10,6 +10,7 @@ mod clients;
 mod disk_health;
 mod effect;
 mod follow;
+mod headroom;
 mod holdings;
 mod ingress;
 mod intake;
@@ -36,6 +37,7 @@ use retune_compiler::NodeId;
 use self::clients::Clients;
 use self::disk_health::DiskHealth;
 pub use self::effect::*;
+use self::headroom::Headroom;
 use self::holdings::Holdings;
 use self::intake::Intake;
 pub(crate) use self::intake::MAX_OFFERS;
@@ -63,6 +65,7 @@ pub struct Node {
     profile: Profile,
     boot: u64,
     holdings: Holdings,
+    headroom: Headroom,
     repair: Repair,
     intake: Intake,
     load: LoadMeter,
@@ -101,6 +104,7 @@ impl Node {
             clients: Clients::new(profile.memory_bytes),
             up,
             holdings: Holdings::new(profile.footprint),
+            headroom: Headroom::default(),
             repair: Repair::default(),
             intake: Intake::default(),
             load: LoadMeter::default(),

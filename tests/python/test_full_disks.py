@@ -1,0 +1,99 @@
+"""When a cluster shrinks behind a full backlog, the copies that it restores must leave room for the floor to rise."""
+
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import retune
+from retune.cluster import COMMAND
+from retune.language import Read, State, Write, i64, stage
+
+LANES = 4096
+TIMEOUT = 60
+
+
+@stage(independent="lane")
+def accumulate(x: Read(i64["lane"]), y: Write(i64["lane"]), total: State(i64["lane"])):
+    total += x[0]
+    y[0] = total
+
+
+@stage
+def negate(x: Read(i64[...]), y: Write(i64[...])):
+    y[0] = -x[0]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with retune.LocalCluster(6, tmp_path / "cluster", cores=1, memory="256MiB", disk="16MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def pool(cluster):
+    """Stopping the run frees any thread that is stuck in it."""
+    with ThreadPoolExecutor() as pool:
+        yield pool
+        cluster.stop(discard_unread=True)
+
+
+def submit(cluster, operation):
+    """Starts a program of one stage, and returns more input for it than the disks hold."""
+    program = retune.Program(frame=4)
+    program.output("y", operation(program.input("x", f"i64[lane={LANES}]")))
+    cluster.submit(program, tune=False)
+    return np.random.default_rng(0).integers(-(2**60), 2**60, (2000, LANES))
+
+
+def wait_until(what, condition):
+    deadline = time.monotonic() + TIMEOUT
+    while not condition():
+        assert time.monotonic() < deadline, f"waited in vain for {what}"
+        time.sleep(0.1)
+
+
+def shrink_to_two_full_nodes(cluster):
+    def is_held():
+        run = cluster.status()["run"]
+        return any(source["acknowledged"] >= run["limit"] > 0 for source in run["sources"])
+
+    def are_full():
+        nodes = [node for node in cluster.status()["nodes"] if node["state"] == "up"]
+        return len(nodes) == 2 and all(node["stored_bytes"] > 0.9 * 2**24 for node in nodes)
+
+    wait_until("a source to reach the limit", is_held)
+    # Draining nodes keep their blocks, so nothing is lost however far the copying gets.
+    command = [*COMMAND, "-c", cluster.file, "drain"]
+    drains = [subprocess.Popen([*command, f"node{index}"], stderr=subprocess.DEVNULL) for index in range(4)]
+    wait_until("the last two nodes to fill up", are_full)
+    time.sleep(1)
+    return drains
+
+
+def test_there_is_still_room_for_a_snapshot(cluster, pool):
+    x = submit(cluster, accumulate)
+    pool.submit(cluster.feed, "x", x, close=True)
+    drains = shrink_to_two_full_nodes(cluster)
+    output = pool.submit(cluster.read("y").all)
+    np.testing.assert_array_equal(output.result(TIMEOUT), x.cumsum(axis=0))
+    assert [drain.wait(TIMEOUT) for drain in drains] == [0] * 4
+
+
+def test_there_is_still_room_for_a_source_that_lags(cluster, pool):
+    def feed(source, lanes):
+        with source:
+            source.send(np.ascontiguousarray(x[:, lanes]))
+            source.close()
+
+    x = submit(cluster, negate)
+    wide, narrow = range(3072), range(3072, LANES)
+    late = cluster.source("x", narrow)
+    pool.submit(feed, cluster.source("x", wide), wide)
+    drains = shrink_to_two_full_nodes(cluster)
+    pool.submit(feed, late, narrow)
+    output = pool.submit(cluster.read("y").all)
+    np.testing.assert_array_equal(output.result(TIMEOUT), -x)
+    assert [drain.wait(TIMEOUT) for drain in drains] == [0] * 4
