@@ -162,3 +162,29 @@ def test_stop_refuses_to_discard_unread_output_or_to_end_another_run(cluster):
     source.flush()
     with pytest.raises(retune.ClusterError, match="2048 tokens"):
         cluster.stop()
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_a_switch_that_is_dropped_and_then_refused_leaves_no_node_out(cluster, changes_leader):
+    def shares():
+        return {node["name"]: node["share"] for node in cluster.status()["nodes"]}
+
+    cluster.submit(copying(), tune=False)
+    before = cluster.status()
+    *others, last = before["nodes"]
+    # The only node that the switch may use never gets ready, and in the end is marked down.
+    os.kill(last["pid"], signal.SIGSTOP)
+    try:
+        with ThreadPoolExecutor() as pool:
+            switch = pool.submit(cluster.switch, without=[node["name"] for node in others])
+            if changes_leader:
+                wait_until(lambda: cluster.status()["run"]["preparing"])
+                os.kill(before["controller_pid"], signal.SIGKILL)
+                pool.submit(cluster.restart)
+            error = switch.exception()
+            os.kill(last["pid"], signal.SIGCONT)
+    finally:
+        os.kill(last["pid"], signal.SIGCONT)
+    assert "leaves no node" in str(error)
+    wait_until(lambda: shares()[last["name"]] > 0)
+    assert all(shares().values())

@@ -39,7 +39,7 @@ use self::detector::FailureDetector;
 use self::flow::Flow;
 use self::log::{Log, edit};
 use self::requests::Outcome;
-use self::switch::Switching;
+use self::switch::{Order, Switching};
 use crate::deals::DealLog;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
@@ -86,6 +86,7 @@ pub struct Controller {
     owed: Vec<(u64, Link, u64, Result<Reply, String>)>,
     flow: Flow,
     switching: Option<Switching>,
+    order: Option<Order>,
     switched: Time,
     cut_passed: Option<Time>,
     /// What the consumers that are still before that cut had been delivered when we last looked.
@@ -154,6 +155,7 @@ impl Controller {
             owed: Vec::new(),
             flow: Flow::default(),
             switching: None,
+            order: None,
             switched: now,
             cut_passed: None,
             trailed: None,

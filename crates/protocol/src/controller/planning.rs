@@ -36,9 +36,11 @@ impl Controller {
     /// The nodes that may be given work.
     pub(super) fn eligible(&self) -> Vec<NodeId> {
         let view = self.view();
-        let wanted: Vec<NodeId> =
-            view.roster.serving().filter(|node| !view.plans.without.contains(node)).collect();
-        if wanted.is_empty() { view.roster.serving().collect() } else { wanted }
+        let order = self.order.as_ref().filter(|_| !view.plans.log.is_empty());
+        let without = order.map_or(&view.plans.without, |order| &order.without);
+        let wanted: Vec<NodeId> = view.roster.serving().filter(|node| !without.contains(node)).collect();
+        // The stream must go on somewhere, but a switch can be refused.
+        if wanted.is_empty() && order.is_none() { view.roster.serving().collect() } else { wanted }
     }
 
     /// As measured, unless the tuner is paused: then no plan depends on timing.

@@ -7,7 +7,7 @@ use retune_graph::{Position, Slice};
 
 use super::admission::check_room;
 use super::log::edit;
-use super::switch::{MOST_PLANS, Overlap};
+use super::switch::{MOST_PLANS, Order, Overlap};
 use super::{Controller, Pending};
 use crate::bounds::{check_axes, check_plan};
 use crate::machine::ms;
@@ -220,7 +220,7 @@ impl Controller {
         edit!(self, tables).clear();
         edit!(self, subscriptions).clear();
         self.reset_roster();
-        (self.flow, self.switching, self.tuner, self.decisions) = Default::default();
+        (self.flow, self.switching, self.order, self.tuner, self.decisions) = Default::default();
         self.log.draft.refresh();
         DONE
     }
@@ -251,13 +251,17 @@ impl Controller {
         // State catches up and old plans retire, but the present plan stays as large as it is.
         let may_pass = self.view().plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
         let overlap = if switch.stop_the_world { Overlap::Never } else { Overlap::Required };
-        let epoch = match self.propose(proposal, nodes.clone(), overlap, reason) {
-            Err(_) if can_wait && may_pass => return Ok(None),
-            outcome => outcome?,
-        };
-        let plans = edit!(self, plans);
-        (plans.without, plans.target) = (without, switch.to);
+        let order = Order { without, target: switch.to };
+        self.order = Some(order.clone());
+        let epoch =
+            match self.propose(proposal, nodes.clone(), overlap, reason).inspect_err(|_| self.order = None) {
+                Err(_) if can_wait && may_pass => return Ok(None),
+                outcome => outcome?,
+            };
         if self.view().placements.0.is_empty() {
+            // A submission has succeeded by now, so a new leader must make its first plan in the same way.
+            let plans = edit!(self, plans);
+            (plans.without, plans.target) = (order.without, order.target);
             self.place(&nodes);
         }
         Ok(Some(epoch))
@@ -276,8 +280,10 @@ impl Controller {
             }
             return Ok(None);
         };
-        let Some(entry) = self.view().plans.log.iter().find(|entry| entry.epoch >= epoch) else {
-            // If it was dropped, it is begun again.
+        let plans = &self.view().plans;
+        let Some(entry) = plans.log.iter().find(|entry| entry.epoch >= epoch && plans.last_ordered >= epoch)
+        else {
+            // If it was dropped, it is begun again, even if the controller has made a switch of its own since.
             pending.epoch.take_if(|_| self.switching.is_none());
             return Ok(None);
         };

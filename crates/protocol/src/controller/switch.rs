@@ -14,6 +14,7 @@ use crate::Time;
 use crate::bounds::check_plan;
 use crate::machine::ms;
 use crate::report::ConsumerReport;
+use crate::request::Target;
 use crate::view::{Placement, PlanEntry, Ramp};
 
 /// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
@@ -45,6 +46,14 @@ pub(super) enum Overlap {
     IfItFits,
     /// The new plan waits for the old one to finish.
     Never,
+}
+
+/// What an operator asked of the switch that is under way. It enters the view only with the plan, so a switch that
+/// is dropped leaves no trace.
+#[derive(Clone)]
+pub(super) struct Order {
+    pub without: Vec<NodeId>,
+    pub target: Target,
 }
 
 pub(super) struct Switching {
@@ -158,6 +167,9 @@ impl Controller {
         let may_wait = self.now < switching.proposed_at + STRAGGLER_TIMEOUT
             && switching.nodes.iter().all(|&node| self.log.draft.view.roster.serves(node));
         let (reason, overlap) = (switching.reason.clone(), self.needed_overlap());
+        if nodes.is_empty() {
+            return self.drop_switch("none of the nodes that it may use is in service");
+        }
         match self
             .place_again(epoch, &nodes)
             .and_then(|proposal| self.propose(proposal, nodes, overlap, reason))
@@ -171,7 +183,7 @@ impl Controller {
     }
 
     fn drop_switch(&mut self, why: &str) {
-        (self.switching, edit!(self, plans).proposed) = (None, None);
+        (self.switching, self.order, edit!(self, plans).proposed) = (None, None, None);
         self.log.draft.refresh();
         self.decide(None, format!("a switch was dropped, because {why}"));
     }
@@ -192,6 +204,9 @@ impl Controller {
         let plans = edit!(self, plans);
         let entry = PlanEntry { cut, ramp, ..plans.proposed.take().expect("a plan was proposed") };
         let epoch = entry.epoch;
+        if let Some(Order { without, target }) = self.order.take() {
+            (plans.without, plans.target, plans.last_ordered) = (without, target, epoch);
+        }
         plans.log.retain(|old| old.cut < cut);
         plans.log.push(entry);
         plans.log.drain(..plans.log.len().saturating_sub(MOST_PLANS));

@@ -84,6 +84,8 @@ pub struct Plans {
     pub without: Vec<NodeId>,
     /// What the operator last asked for.
     pub target: Target,
+    /// The newest epoch that was committed because the operator asked for it.
+    pub last_ordered: u64,
     /// The nodes that the newest plan and placement were made for, in order.
     pub basis: Vec<NodeId>,
 }
