@@ -42,6 +42,10 @@ pub enum Error {
     NothingToRead { output: String, subscription: String, tokens: u64 },
     #[error("these samples have been fed already, so this would append a second copy")]
     AlreadyFed,
+    #[error(
+        "the first {tokens} of these samples were given to an earlier feed, so this would append them again"
+    )]
+    PartlyFed { tokens: u64 },
     #[error(transparent)]
     Failed(#[from] Failure),
 }

@@ -74,18 +74,21 @@ impl Samples {
     /// Tells a file from others without reading all of a large one. The sky has none.
     pub(crate) fn digest(&self) -> Result<Option<String>> {
         let Origin::File { reader, .. } = &self.origin else { return Ok(None) };
-        let tokens = reader.tokens();
+        self.digest_of_first(reader.tokens()).map(Some)
+    }
+
+    /// The digest that a file of only the first `tokens` would have.
+    pub(crate) fn digest_of_first(&self, tokens: u64) -> Result<String> {
         let stretch = match tokens.saturating_mul(self.whole.bytes() as u64) {
             ..=MAX_FULLY_HASHED_BYTES => tokens.div_ceil(PROBES),
             _ => PROBE_BYTES.div_ceil(self.whole.bytes()) as u64,
         };
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&tokens.to_le_bytes());
         for probe in 0..=PROBES {
             let first = tokens.saturating_sub(stretch) * probe / PROBES;
             hasher.update(&self.read(first..tokens.min(first + stretch))?);
         }
-        Ok(Some(hasher.finalize().to_hex()[..12].into()))
+        Ok(format!("{tokens}:{}", &hasher.finalize().to_hex()[..12]))
     }
 
     pub(crate) fn read(&self, tokens: Range<u64>) -> Result<Bytes> {

@@ -13,6 +13,8 @@ use crate::units::rate;
 
 const ALREADY_FED_HELP: &str =
     "add --again if that is meant; to end the stream, leave out --from and give only --close";
+const PARTLY_FED_HELP: &str =
+    "to add only what is new, give --at with the sample where that feed began; to append it all, add --again";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("samples"))]
@@ -69,6 +71,7 @@ impl Feed {
             };
             let feeding = match Feeding::begin(source.into_diagnostic()?, samples, position).await {
                 Err(error @ Error::AlreadyFed) => bail!(help = ALREADY_FED_HELP, "{error}"),
+                Err(error @ Error::PartlyFed { .. }) => bail!(help = PARTLY_FED_HELP, "{error}"),
                 feeding => feeding.into_diagnostic()?,
             };
             if feeding.bytes_left() == Some(0) {

@@ -142,3 +142,38 @@ fn a_file_that_differs_in_one_byte_is_another_file() {
     local.retune("feed antennas --from other.npy");
     assert_eq!(acknowledged(&local), 800_000);
 }
+
+#[test]
+fn a_file_that_has_grown_since_it_was_fed_is_not_appended_from_its_start() {
+    let local = running("", 100_000);
+    excerpt(&local, "growing.npy", 0..40_001);
+    local.retune("feed antennas --from growing.npy");
+    excerpt(&local, "growing.npy", 0..100_000);
+    assert_refused(&local, "feed antennas --from growing.npy", "--at");
+    local.retune("feed antennas --from growing.npy --at 0 --close");
+    local.check(CHAIN, local.read(CHAIN), "run");
+}
+
+#[test]
+fn read_does_not_go_on_with_a_file_that_somebody_has_replaced() {
+    let local = running("", 400_000);
+    excerpt(&local, "a.npy", 0..200_000);
+    excerpt(&local, "b.npy", 200_000..400_000);
+    let confirmed = || local.status()["run"]["subscriptions"][0]["confirmed"].as_u64().unwrap();
+    local.retune("feed antennas --from a.npy");
+    let killed = local.start("read beams --to beams.npy");
+    wait_for("some output", || confirmed() > 0);
+    drop(killed);
+    let interrupted = bytes(&local, "beams.npy");
+    local.retune("feed antennas --from b.npy --close");
+
+    // Other output of the same shape. It is longer, so going on from its end would release what nobody has read.
+    let other = Local::laid_out(2, false);
+    other.make_input(7, 300_000);
+    other.retune(&format!("run {} --input antennas=in.npy --output beams=beams.npy", CHAIN.words()));
+    fs::write(local.path("beams.npy"), bytes(&other, "beams.npy")).unwrap();
+    assert_spares(&local, "read beams --to beams.npy", "beams.npy");
+
+    fs::write(local.path("beams.npy"), interrupted).unwrap();
+    local.check(CHAIN, vec![local.start("read beams --to beams.npy")], "run");
+}

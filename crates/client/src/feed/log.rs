@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-/// Keeps the note under 256 bytes.
+/// Keeps the note under 512 bytes.
 const MAX_FILES: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FeedLog {
-    /// The digests of the files that were begun, oldest first.
+    /// The digests of the files that were begun, oldest first. Each begins with its length and a colon.
     files: Vec<String>,
     /// If the feed of the newest file has not finished, the token of the stream at which that file begins.
     unfinished: Option<u64>,
@@ -23,6 +23,13 @@ impl FeedLog {
 
     pub fn contains(&self, digest: &str) -> bool {
         self.files.iter().any(|file| file == digest)
+    }
+
+    /// The length and the digest of each file.
+    pub fn files(&self) -> impl Iterator<Item = (u64, &str)> {
+        self.files
+            .iter()
+            .filter_map(|digest| Some((digest.split_once(':')?.0.parse().ok()?, digest.as_str())))
     }
 
     pub fn has_unfinished(&self) -> bool {
@@ -66,9 +73,9 @@ mod tests {
 
     #[test]
     fn a_long_log_stays_short_and_keeps_its_first_and_latest_files() {
-        let digest = |file: u64| format!("{file:012x}");
+        let digest = |file: u64| format!("{}:{file:012x}", 1u64 << 48);
         let log = (0..100).fold(FeedLog::default(), |log, file| log.with_begun(&digest(file), u64::MAX));
-        assert!(log.to_string().len() < 256);
+        assert!(log.to_string().len() < 512);
         assert!([0].into_iter().chain(85..100).all(|file| log.contains(&digest(file))));
         assert_eq!([98, 99].map(|file| log.unfinished_start(&digest(file))), [None, Some(u64::MAX)]);
         for log in [log.finished(), log, FeedLog::default()] {

@@ -49,7 +49,12 @@ impl Feed {
                 _ if position == FeedPosition::Append && found.contains(&digest) => {
                     return Err(Error::AlreadyFed);
                 }
-                _ => (at.unwrap_or(extent), found.with_begun(&digest, at.unwrap_or(extent))),
+                _ => {
+                    if position == FeedPosition::Append {
+                        check_not_grown(&samples, &found)?;
+                    }
+                    (at.unwrap_or(extent), found.with_begun(&digest, at.unwrap_or(extent)))
+                }
             },
         };
         source.seek(at.unwrap_or(extent))?;
@@ -100,4 +105,14 @@ impl Feed {
             None => self.source.mark(&self.log.finished().to_string()).await,
         }
     }
+}
+
+/// Refuses samples that begin with the whole of a file that was fed before, as one does that has grown since.
+fn check_not_grown(samples: &Samples, log: &FeedLog) -> Result<()> {
+    for (tokens, digest) in log.files().filter(|&(tokens, _)| tokens > 0 && Some(tokens) < samples.tokens()) {
+        if samples.digest_of_first(tokens)? == digest {
+            return Err(Error::PartlyFed { tokens });
+        }
+    }
+    Ok(())
 }

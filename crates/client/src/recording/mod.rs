@@ -4,13 +4,13 @@ mod provenance;
 mod sink;
 
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use retune_formats::{Observation, filterbank};
 use tokio::time::{Instant, timeout_at};
 
-use self::provenance::{Lock, Provenance};
+use self::provenance::{Fingerprint, Lock, Provenance};
 use self::sink::{Sink, Target};
 use crate::endpoint::{check_slice, find_output};
 use crate::{Client, Consumer, ConsumerOptions, Error, Result};
@@ -28,6 +28,8 @@ pub struct Recording {
     consumer: Consumer,
     sink: Sink,
     first: u64,
+    /// The provenance of a file that has no tokens yet, and so no fingerprint.
+    unfinished: Option<(PathBuf, Provenance)>,
     _lock: Option<Lock>,
 }
 
@@ -42,7 +44,13 @@ impl Recording {
         force: bool,
     ) -> Result<Recording> {
         let consumer = open_afresh(client, output, options, force).await?;
-        Ok(Recording { first: consumer.position(), consumer, sink: Sink::Pipe(Box::new(pipe)), _lock: None })
+        Ok(Recording {
+            first: consumer.position(),
+            consumer,
+            sink: Sink::Pipe(Box::new(pipe)),
+            unfinished: None,
+            _lock: None,
+        })
     }
 
     /// Goes on with the file if it is of this run, output and slice. Otherwise starts it afresh, but
@@ -67,13 +75,19 @@ impl Recording {
             }
         };
         let path = target.path();
-        let ours =
-            |first| Provenance { run: run.clone(), output: output.into(), first, slice: slice.clone() };
+        let ours = |first, fingerprint| Provenance {
+            run: run.clone(),
+            output: output.into(),
+            first,
+            slice: slice.clone(),
+            fingerprint,
+        };
 
         let lock = Lock::take(path)?;
-        let found = Provenance::read(path).filter(|_| !lock.is_file_empty());
+        let found = Provenance::read(path)
+            .filter(|found| !lock.is_file_empty() && target.matches(found.fingerprint.as_ref()));
         let (consumer, sink, first) = match found {
-            Some(found) if found == ours(found.first) => {
+            Some(found) if found == ours(found.first, found.fingerprint.clone()) => {
                 let subscriptions = client.view().subscriptions;
                 let own =
                     subscriptions.iter().find(|it| it.name == options.subscription && it.output == index);
@@ -94,14 +108,15 @@ impl Recording {
                 // In this order, no crash leaves a provenance that describes other contents.
                 Provenance::remove(path)?;
                 let sink = target.create(first)?;
-                ours(first).write(path)?;
+                ours(first, None).write(path)?;
                 (consumer, sink, first)
             }
         };
         if consumer.run().to_string() != run {
             return Err(retune_protocol::Failure::Stopped.into());
         }
-        Ok(Recording { consumer, sink, first, _lock: Some(lock) })
+        let unfinished = (consumer.position() == first).then(|| (path.into(), ours(first, None)));
+        Ok(Recording { consumer, sink, first, unfinished, _lock: Some(lock) })
     }
 
     /// The number of the first token in the file or pipe.
@@ -111,7 +126,7 @@ impl Recording {
 
     /// Returns at the end of the stream. `written` is told of each delivery's bytes.
     pub async fn run(self, mut written: impl FnMut(u64)) -> Result<()> {
-        let Recording { mut consumer, mut sink, _lock, .. } = self;
+        let Recording { mut consumer, mut sink, mut unfinished, _lock, .. } = self;
         consumer.confirm(consumer.position());
         let mut sync_at = None;
         let outcome = loop {
@@ -123,7 +138,15 @@ impl Recording {
             match next {
                 Some(Ok(Some(delivery))) => {
                     written(delivery.bytes.len() as u64);
-                    sink = sink.apart(move |sink| sink.append(&delivery.bytes)).await?;
+                    let unfinished = unfinished.take();
+                    let append = move |sink: &mut Sink| {
+                        if let Some((path, provenance)) = unfinished {
+                            let fingerprint = Some(Fingerprint::of(&delivery.bytes));
+                            Provenance { fingerprint, ..provenance }.write(&path)?;
+                        }
+                        sink.append(&delivery.bytes)
+                    };
+                    sink = sink.apart(append).await?;
                     sync_at.get_or_insert(Instant::now() + SYNC_EVERY);
                 }
                 Some(end) => break end.map(drop),

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::failed;
 use crate::{Error, Result};
 
+const MAX_FINGERPRINT_BYTES: usize = 1 << 20;
+
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct Provenance {
     pub run: String,
@@ -19,6 +21,22 @@ pub(super) struct Provenance {
     /// The number of the file's first token.
     pub first: u64,
     pub slice: Slice,
+    /// It is written just before the first token.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+/// A digest of a file's first tokens, which shows if somebody has put other contents under its name.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Fingerprint {
+    pub bytes: usize,
+    digest: String,
+}
+
+impl Fingerprint {
+    pub fn of(tokens: &[u8]) -> Fingerprint {
+        let bytes = tokens.len().min(MAX_FINGERPRINT_BYTES);
+        Fingerprint { bytes, digest: blake3::hash(&tokens[..bytes]).to_hex().to_string() }
+    }
 }
 
 impl Provenance {

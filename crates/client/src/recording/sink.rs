@@ -9,6 +9,7 @@ use retune_graph::Shape;
 use tokio::task::spawn_blocking;
 
 use super::failed;
+use super::provenance::Fingerprint;
 use crate::Result;
 
 /// Files that are yet to be opened.
@@ -37,6 +38,16 @@ impl Target {
         match self {
             Target::Npy(path, _) => holds_data(path).then_some(path),
             Target::Filterbank(file_set) => file_set.paths().find(|path| holds_data(path)),
+        }
+    }
+
+    /// Whether the file's tokens, if it has any, are those that a recording wrote.
+    pub fn matches(&self, fingerprint: Option<&Fingerprint>) -> bool {
+        match self {
+            Target::Npy(path, shape) => npy::Writer::peek(path, shape, fingerprint.map_or(1, |it| it.bytes))
+                .is_ok_and(|start| start.is_empty() || Some(&Fingerprint::of(&start)) == fingerprint),
+            // Resuming checks the headers, and keeps only what was confirmed.
+            Target::Filterbank(_) => true,
         }
     }
 

@@ -54,6 +54,18 @@ impl Writer {
         })
     }
 
+    /// Up to `max_bytes` from the start of a file's committed tokens. It leaves the file as it is.
+    pub fn peek(path: impl AsRef<Path>, shape: &Shape, max_bytes: usize) -> Result<Vec<u8>, Error> {
+        on_file(path.as_ref(), || {
+            let file = File::open(&path)?;
+            let (header, start) = Header::read(&file)?;
+            let committed = header.stream_of(shape)?.saturating_mul(shape.bytes() as u64);
+            let mut bytes = vec![0; committed.min(max_bytes as u64) as usize];
+            file.read_exact_at(&mut bytes, start)?;
+            Ok(bytes)
+        })
+    }
+
     /// How many tokens have been appended, committed or not.
     pub fn tokens(&self) -> u64 {
         self.tokens
