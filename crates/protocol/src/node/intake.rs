@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::block::{Key, Label};
+use crate::limits::max_standing_requests;
 use crate::machine::ms;
 use crate::{Link, Time};
 
@@ -22,7 +23,6 @@ const GRANT_TIMEOUT: Duration = ms(1000);
 /// A sender's pings queue behind its block, so while that arrives it is told this often that we are there.
 const KEEP_ALIVE_INTERVAL: Duration = ms(40);
 
-#[derive(Default)]
 pub(super) struct Intake {
     senders: BTreeMap<Link, Sender>,
     /// The oldest offer of each sender that has room in its window.
@@ -30,6 +30,9 @@ pub(super) struct Intake {
     /// Of all grants: what they take of the window, and their length.
     in_flight: usize,
     granted_bytes: usize,
+    /// The offers and grants of all senders, and how many of them the node's memory allows.
+    blocks: usize,
+    max_blocks: usize,
 }
 
 #[derive(Default)]
@@ -40,6 +43,10 @@ struct Sender {
 }
 
 impl Sender {
+    fn blocks(&self) -> usize {
+        self.offers.len() + self.grants.len()
+    }
+
     fn in_flight(&self) -> usize {
         self.grants.values().map(|(label, _)| label.len.min(SENDER_WINDOW)).sum()
     }
@@ -54,6 +61,17 @@ impl Sender {
 }
 
 impl Intake {
+    pub fn new(memory_bytes: u64) -> Intake {
+        Intake {
+            senders: BTreeMap::new(),
+            next: BTreeSet::new(),
+            in_flight: 0,
+            granted_bytes: 0,
+            blocks: 0,
+            max_blocks: max_standing_requests(memory_bytes),
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.senders.is_empty()
     }
@@ -69,7 +87,9 @@ impl Intake {
         sender.next().map(|key| self.next.remove(&(key, link)));
         self.in_flight -= sender.in_flight();
         self.granted_bytes -= sender.granted_bytes();
+        self.blocks -= sender.blocks();
         let result = change(sender);
+        self.blocks += sender.blocks();
         self.in_flight += sender.in_flight();
         self.granted_bytes += sender.granted_bytes();
         self.next.extend(sender.next().map(|key| (key, link)));
@@ -80,10 +100,13 @@ impl Intake {
     }
 
     /// Replaces any earlier offer under the same key. Returns false if the sender has too many.
+    ///
+    /// Once all senders together have used up the node's allowance, each may still have one.
     pub fn offer(&mut self, link: Link, label: Label) -> bool {
+        let max_blocks = if self.blocks < self.max_blocks { MAX_OFFERS } else { 1 };
         self.edit(link, |sender| {
             sender.grants.remove(&label.key);
-            let has_room = sender.offers.len() + sender.grants.len() < MAX_OFFERS;
+            let has_room = sender.blocks() < max_blocks;
             has_room.then(|| sender.offers.insert(label.key, label)).is_some()
         })
     }
@@ -145,13 +168,15 @@ mod tests {
     use super::*;
     use crate::view::RunId;
 
+    const MEMORY_BYTES: u64 = 64 << 20;
+
     fn block(frame: u64, source: usize, len: usize) -> (Link, Label) {
         let label = Label::new(RunId(1), Key::Input { frame, source }, 1, &[]);
         (Link::Caller(source as u64), Label { len, ..label })
     }
 
     fn offered(blocks: impl IntoIterator<Item = (Link, Label)>) -> Intake {
-        let mut intake = Intake::default();
+        let mut intake = Intake::new(MEMORY_BYTES);
         assert!(blocks.into_iter().all(|(link, label)| intake.offer(link, label)));
         intake
     }
@@ -176,6 +201,18 @@ mod tests {
         assert_eq!(grants(&mut intake, ms(0)).len(), 8);
         assert_eq!((intake.tick(ms(900)).len(), grants(&mut intake, ms(900)).len()), (8, 0));
         assert_eq!((intake.tick(ms(1000)).len(), grants(&mut intake, ms(1000)).len()), (0, 1));
+    }
+
+    #[test]
+    fn a_crowd_of_senders_cannot_fill_the_memory_with_offers_or_keep_another_out() {
+        let mut intake = Intake::new(MEMORY_BYTES);
+        let blocks = (0..100).flat_map(|source| (0..1000).map(move |frame| block(frame, source, 1)));
+        let taken = blocks.filter(|&(link, label)| intake.offer(link, label)).count();
+        assert!(taken <= max_standing_requests(MEMORY_BYTES) + 100, "it keeps {taken} offers");
+        let (link, label) = block(0, 100, 1);
+        assert!(intake.offer(link, label));
+        (0..=100).for_each(|source| intake.lost(Link::Caller(source)));
+        assert_eq!(intake.blocks, 0);
     }
 
     #[test]

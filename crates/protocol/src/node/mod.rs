@@ -106,7 +106,7 @@ impl Node {
             holdings: Holdings::new(profile.footprint),
             headroom: Headroom::default(),
             repair: Repair::default(),
-            intake: Intake::default(),
+            intake: Intake::new(profile.memory_bytes),
             load: LoadMeter::default(),
             fences: BTreeMap::new(),
             fetches: BTreeSet::new(),
