@@ -46,8 +46,8 @@ def test_every_process_can_be_restarted_and_nodes_added_replaced_and_retired(sit
     site.run("forget", "node0")
     wait_for("the cluster to be whole", is_whole)
 
+    assert source.poll() is None, "the feed was over before the maintenance was"
     source.kill()
-    # On a very slow machine the feed has finished, and repeating it would be refused.
-    site.run(*(feed[:2] if source.wait() == 0 else feed), "--close")
+    site.run(*feed, "--close")
     assert reader.wait(PATIENCE) == 0
     assert np.array_equal(np.load(site.folder / "beams.npy"), site.reference("kestrel.toml"))
