@@ -25,6 +25,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [One content for ever](one-content-for-ever.md): how a restarted source is kept from contradicting what was acknowledged.
 - [Forgotten nodes](forgotten-nodes.md): why forgetting a node does not let a source write without it, and what the waiver risks.
 - [The block store](block-store.md): direct I/O from recycled buffers, with one sync for each group of blocks.
+- [Headroom on a full disk](headroom.md): restored copies leave room for snapshots and the oldest input, or the floor could never rise.
 - [A failed read frees nothing](read-errors.md): an unreadable block is kept and read again, because the fault may pass.
 - [The limit of ingress counts pages](small-blocks.md): a small block costs many times its length.
 - [What a byte costs on the wire](network.md): no copies, few wake-ups, and the price of encryption.

@@ -1,4 +1,4 @@
-"""When a cluster shrinks behind a full backlog, the copies that it restores must leave room for the floor to rise."""
+"""When a cluster shrinks behind a full backlog, restored copies must leave room for the floor to rise."""
 
 import subprocess
 import time

@@ -166,8 +166,8 @@ def test_stop_refuses_to_discard_unread_output_or_to_end_another_run(cluster):
 
 @pytest.mark.parametrize("changes_leader", [False, True])
 def test_a_switch_that_is_dropped_and_then_refused_leaves_no_node_out(cluster, changes_leader):
-    def shares():
-        return {node["name"]: node["share"] for node in cluster.status()["nodes"]}
+    def reasons():
+        return "\n".join(decision["reason"] for decision in cluster.why())
 
     cluster.submit(copying(), tune=False)
     before = cluster.status()
@@ -186,5 +186,5 @@ def test_a_switch_that_is_dropped_and_then_refused_leaves_no_node_out(cluster, c
     finally:
         os.kill(last["pid"], signal.SIGCONT)
     assert "leaves no node" in str(error)
-    wait_until(lambda: shares()[last["name"]] > 0)
-    assert all(shares().values())
+    wait_until(lambda: "became available" in reasons())
+    assert not any(node["name"] in reasons() for node in others), reasons()

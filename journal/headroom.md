@@ -1,0 +1,31 @@
+# Headroom on a full disk
+
+2027-01-04. A node keeps the end of its disk for whatever lets the floor rise: snapshots, and input just above the floor.
+Other input, and above all restored copies, must leave room for two snapshots and a twentieth of the disk.
+So a cluster that shrinks behind a full backlog keeps some single copies for a while, where it used to stop for ever.
+
+## The problem
+
+The limit of ingress is set for the nodes that there are, with slack for the loss of one, and it never falls. When four
+of six nodes were drained or killed behind a full backlog, repair filled the last two disks to the last page. Then two
+things could not be written, and the floor needs each: a snapshot, and the oldest block of a source that lagged. With state,
+losing two of four was enough. The reader had confirmed all that there was, and ingress stayed held until a node was added.
+`tests/python/test_full_disks.py` stages both.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Lower the limit when nodes go | No. The input is acknowledged already. |
+| Free a far block to make room | No. It may be the last copy, and no copy above the floor is freed. |
+| Keep an eighth of each disk | No. Two nodes that are left of three need up to 94% for two copies, and must get them. |
+| Keep room for all input up to the next snapshot | No. With large frames that is more than a disk, though each node of a large cluster holds little of it. |
+| Keep two snapshots and a twentieth | Chosen. Further copies of input near the floor may use half of that twentieth, since a handover may wait for one. |
+
+Only the chosen one was built.
+
+## What remains
+
+With state, the floor moves a whole interval of snapshots at a time. If a lagging source's part of one interval is larger than the
+headroom, and the cluster has also shrunk too far, ingress still waits for a new node. `status` names the full disks.
+A file system that something else has filled is not helped either.
