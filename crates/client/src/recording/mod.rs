@@ -84,10 +84,11 @@ impl Recording {
         };
 
         let lock = Lock::take(path)?;
-        let found = Provenance::read(path)
-            .filter(|found| !lock.is_file_empty() && target.matches(found.fingerprint.as_ref()));
+        let is_ours = |found: &Provenance| *found == ours(found.first, found.fingerprint.clone());
+        let is_replaced = |found: &Provenance| is_ours(found) && !target.matches(found.fingerprint.as_ref());
+        let found = Provenance::read(path).filter(|found| !lock.is_file_empty() && !is_replaced(found));
         let (consumer, sink, first) = match found {
-            Some(found) if found == ours(found.first, found.fingerprint.clone()) => {
+            Some(found) if is_ours(&found) => {
                 let subscriptions = client.view().subscriptions;
                 let own =
                     subscriptions.iter().find(|it| it.name == options.subscription && it.output == index);
