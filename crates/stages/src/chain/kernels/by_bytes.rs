@@ -9,7 +9,7 @@
 use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::beamformer::{Multiplier, Sums, combine};
-use super::prefetch::Prefetch;
+use super::prefetch::{Prefetch, draw_near};
 use super::product::{Column, UNROLL, Wide, prefetch_steps, product};
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
@@ -53,6 +53,9 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
             || {
                 self.wrap_count = weights.0.then_some(0);
                 for tile in 0..tiles {
+                    if tile + 1 < tiles {
+                        voltages.records(tile + 1, channel).for_each(|record| draw_near(record));
+                    }
                     self.load_tile(voltages, channel, tile);
                 }
             },

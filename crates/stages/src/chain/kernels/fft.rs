@@ -117,8 +117,8 @@ impl<S: Simd> Pass<'_, S> {
                 for (j, cells) in cells.iter_mut().enumerate() {
                     *cells = &points[line.start + (first + j * half) * line.stride];
                 }
+                prefetch.step();
                 for spectrum in 0..TILE {
-                    prefetch.step();
                     let mut x = [zero; N];
                     for (x, cells) in x.iter_mut().zip(cells) {
                         *x = cells[spectrum].get();

@@ -60,7 +60,7 @@ impl Filter {
 }
 
 /// Roughly how often a tile's filter, FFT and sink let a prefetch take a step.
-const STEPS_PER_CHANNEL: usize = 5;
+const STEPS_PER_CHANNEL: f64 = 2.75;
 
 /// How many tiles of samples one tile of spectra reads.
 const fn depth(taps: usize) -> usize {
@@ -98,7 +98,8 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             );
             let Some(tile) = newest.checked_sub(depth - 1) else { continue };
             let next = start_of(newest + 1)..start_of(newest + 2);
-            prefetch.plan(STEPS_PER_CHANNEL * channels, |prefetch| samples.prefetch(next, prefetch));
+            let steps = (STEPS_PER_CHANNEL * channels as f64) as usize;
+            prefetch.plan(steps, |prefetch| samples.prefetch(next, prefetch));
             self.tile(filter, tile, sink, &mut prefetch);
         }
     }
