@@ -11,6 +11,7 @@
 //! The shell's thread never waits for anything but its next event. The queues between threads have no bound
 //! of their own, because all that is in them is charged to the state machine's memory budget.
 
+mod affinity;
 mod cores;
 mod meters;
 mod pool;

@@ -16,7 +16,7 @@ use retune_protocol::report::WorkerTime;
 use crate::cores::Cores;
 use crate::meters::thread_time;
 use crate::timesheet::{Purpose, Reading, Stint, Timesheet};
-use crate::{lock, spawn_yielding};
+use crate::{affinity, lock, spawn_yielding};
 
 /// On a shared core this leaves the network and the disk three quarters of the time, if they want it.
 const WORKER_NICENESS: i32 = 5;
@@ -252,10 +252,14 @@ impl<P: Ord + Clone + Send + Sync> Worker for TaskThread<'_, P> {
             return work(self);
         }
         let TaskThread { shared, task, .. } = *self;
+        let takes_all_cores = helpers + 1 == shared.core_count;
+        let processors =
+            if takes_all_cores { affinity::other_processors(shared.core_count) } else { Vec::new() };
         thread::scope(|scope| {
-            let recruit = |_| {
-                let (waker, grant) = bounded(1);
+            let recruit = |index: usize| {
+                let ((waker, grant), processor) = (bounded(1), processors.get(index).copied());
                 let help = move || {
+                    processor.into_iter().for_each(affinity::move_to);
                     let Ok(granted) = grant.recv() else { return };
                     let helper = TaskThread::new(shared, task, granted);
                     helper.is_sharing.set(true);
