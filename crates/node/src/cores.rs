@@ -11,11 +11,17 @@ pub type Claim<R> = (R, u64);
 /// `R` ranks tasks, the least first. `W` is what wakes a waiting thread.
 pub struct Cores<R, W> {
     count: usize,
-    free: usize,
+    /// Beyond `count` only while abandoned tasks unwind.
+    held: usize,
     waiting: BTreeMap<Claim<R>, Waiter<W>>,
     claims: u64,
-    /// How many cores each task can keep busy.
-    widths: BTreeMap<R, usize>,
+    tasks: BTreeMap<R, Task>,
+}
+
+struct Task {
+    /// How many cores it can keep busy.
+    width: usize,
+    is_abandoned: bool,
 }
 
 struct Waiter<W> {
@@ -25,13 +31,13 @@ struct Waiter<W> {
 
 impl<R: Ord + Clone, W> Cores<R, W> {
     pub fn new(count: usize) -> Self {
-        Cores { count, free: count, waiting: BTreeMap::new(), claims: 0, widths: BTreeMap::new() }
+        Cores { count, held: 0, waiting: BTreeMap::new(), claims: 0, tasks: BTreeMap::new() }
     }
 
     /// Queues a task's first thread. It begins only when more urgent tasks cannot use every core. If it slipped into
     /// the brief gaps between their phases, it would gain nothing and hold its buffers all the while.
     pub fn begin(&mut self, rank: R, width: usize, waker: W) {
-        self.set_width(rank.clone(), width);
+        self.tasks.insert(rank.clone(), Task { width, is_abandoned: false });
         self.queue(rank, Waiter { waker, begins_task: true });
     }
 
@@ -46,21 +52,31 @@ impl<R: Ord + Clone, W> Cores<R, W> {
     }
 
     pub fn release(&mut self) {
-        self.free += 1;
+        self.held -= 1;
     }
 
-    /// Zero is for a task that has ended, or that needs no core for now.
-    pub fn set_width(&mut self, rank: R, width: usize) {
-        match width {
-            0 => self.widths.remove(&rank),
-            _ => self.widths.insert(rank, width),
-        };
+    /// Zero is for a task that needs no core for now.
+    pub fn set_width(&mut self, rank: &R, width: usize) {
+        self.tasks.get_mut(rank).into_iter().for_each(|task| task.width = width);
+    }
+
+    /// Its threads only have to unwind, so they no longer queue. Its memory and its place are wanted for other work.
+    pub fn abandon(&mut self, rank: &R) {
+        self.tasks.get_mut(rank).into_iter().for_each(|task| task.is_abandoned = true);
+    }
+
+    /// Releases the core of a task's last thread.
+    pub fn end(&mut self, rank: &R) {
+        self.tasks.remove(rank);
+        self.release();
     }
 
     /// Gives a free core to the most urgent claim. Call it after every change, until it returns `None`.
     pub fn grant(&mut self) -> Option<W> {
-        let claim = self.first().filter(|_| self.free > 0)?.clone();
-        self.free -= 1;
+        let is_abandoned = |(rank, _): &&Claim<R>| self.tasks.get(rank).is_some_and(|task| task.is_abandoned);
+        let abandoned = self.waiting.keys().find(is_abandoned);
+        let claim = abandoned.or_else(|| self.first().filter(|_| self.held < self.count))?.clone();
+        self.held += 1;
         Some(self.waiting.remove(&claim)?.waker)
     }
 
@@ -69,7 +85,7 @@ impl<R: Ord + Clone, W> Cores<R, W> {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.widths.is_empty()
+        self.tasks.is_empty()
     }
 
     fn queue(&mut self, rank: R, waiter: Waiter<W>) -> Claim<R> {
@@ -80,7 +96,7 @@ impl<R: Ord + Clone, W> Cores<R, W> {
 
     fn first(&self) -> Option<&Claim<R>> {
         let has_room =
-            |rank: &R| self.widths.range(..rank).map(|(_, width)| width).sum::<usize>() < self.count;
+            |rank: &R| self.tasks.range(..rank).map(|(_, task)| task.width).sum::<usize>() < self.count;
         let mut waiting = self.waiting.iter();
         waiting.find(|((rank, _), waiter)| !waiter.begins_task || has_room(rank)).map(|(claim, _)| claim)
     }
@@ -102,8 +118,7 @@ mod tests {
         }
         assert_eq!(granted(&mut cores), ["first", "second"]);
         assert!(!cores.is_outranked(&2));
-        cores.set_width(1, 0);
-        cores.release();
+        cores.end(&1);
         assert_eq!(granted(&mut cores), ["third"]);
     }
 
@@ -117,9 +132,21 @@ mod tests {
         cores.release();
         cores.claim(5, "long");
         assert_eq!(granted(&mut cores), ["urgent"]);
-        cores.set_width(1, 0);
-        cores.release();
+        cores.end(&1);
         assert_eq!(granted(&mut cores), ["long"]);
+    }
+
+    #[test]
+    fn an_abandoned_task_does_not_wait_for_a_core() {
+        let mut cores = Cores::new(1);
+        for (rank, name) in [(1, "running"), (2, "next"), (3, "abandoned")] {
+            cores.begin(rank, 1, name);
+        }
+        assert_eq!(granted(&mut cores), ["running"]);
+        cores.abandon(&3);
+        assert_eq!(granted(&mut cores), ["abandoned"]);
+        cores.end(&3);
+        assert!(granted(&mut cores).is_empty());
     }
 
     #[test]
@@ -133,7 +160,7 @@ mod tests {
         claims.iter().for_each(|claim| cores.withdraw(claim));
         cores.release();
         assert!(granted(&mut cores).is_empty());
-        cores.set_width(1, 0);
+        cores.end(&1);
         assert_eq!(granted(&mut cores), ["next"]);
     }
 }

@@ -36,6 +36,12 @@ pub struct Pool<P> {
     started: u64,
 }
 
+/// Names a task that the pool was given.
+pub struct Handle<P> {
+    rank: Rank<P>,
+    abandoned: Arc<AtomicBool>,
+}
+
 /// What a task took, summed over its threads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Spent {
@@ -102,13 +108,13 @@ impl<P: Ord + Clone + Send + Sync + 'static> Pool<P> {
         &mut self,
         priority: P,
         width: usize,
-        abandoned: Arc<AtomicBool>,
         work: impl FnOnce(&dyn Worker) -> T + Send + 'static,
         answer: impl FnOnce(T, Spent) + Send + 'static,
-    ) {
+    ) -> Handle<P> {
         self.started += 1;
-        let task =
-            Task { rank: Rank::Task(priority, self.started), width, abandoned, spent: Mutex::default() };
+        let handle = Handle { rank: Rank::Task(priority, self.started), abandoned: Arc::default() };
+        let (rank, abandoned) = (handle.rank.clone(), handle.abandoned.clone());
+        let task = Task { rank, width, abandoned, spent: Mutex::default() };
         self.begin(task, move |thread| {
             let result = work(&thread);
             let (timesheet, task) = (&thread.shared.timesheet, thread.task);
@@ -116,6 +122,13 @@ impl<P: Ord + Clone + Send + Sync + 'static> Pool<P> {
             timesheet.returning();
             answer(result, *lock(&task.spent));
         });
+        handle
+    }
+
+    /// Asks a task to stop early. It is still answered.
+    pub fn abandon(&self, task: &Handle<P>) {
+        task.abandoned.store(true, Relaxed);
+        self.shared.change(|cores| cores.abandon(&task.rank));
     }
 
     pub fn answered(&self) {
@@ -225,10 +238,7 @@ impl<'a, P: Ord + Clone> TaskThread<'a, P> {
 
     fn end_task(self) {
         self.book();
-        self.shared.change(|cores| {
-            cores.set_width(self.task.rank.clone(), 0);
-            cores.release();
-        });
+        self.shared.change(|cores| cores.end(&self.task.rank));
     }
 }
 
@@ -286,12 +296,12 @@ impl<P: Ord + Clone + Send + Sync> Worker for TaskThread<'_, P> {
     fn stand_aside(&self, work: &mut dyn FnMut()) {
         let Task { rank, width, .. } = self.task;
         self.shared.change(|cores| {
-            cores.set_width(rank.clone(), 0);
+            cores.set_width(rank, 0);
             cores.release();
         });
         work();
         self.book();
-        self.claim(|cores| cores.set_width(rank.clone(), *width));
+        self.claim(|cores| cores.set_width(rank, *width));
     }
 }
 
@@ -312,7 +322,7 @@ mod tests {
         work: impl FnOnce(&dyn Worker) + Send + 'static,
     ) -> Receiver<Spent> {
         let (answer, answers) = bounded(1);
-        pool.run(priority, width, Arc::default(), work, move |(), spent| _ = answer.send(spent));
+        pool.run(priority, width, work, move |(), spent| _ = answer.send(spent));
         answers
     }
 

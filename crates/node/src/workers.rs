@@ -1,7 +1,6 @@
 //! Turns assignments into work for the [`Pool`], and builds kernels ahead of need on a thread of its own.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -15,7 +14,7 @@ use retune_protocol::report::WorkerTime;
 use retune_protocol::view::RunId;
 use retune_store::Reader;
 
-use crate::pool::{Pool, Spent};
+use crate::pool::{Handle, Pool, Spent};
 use crate::tables::StoredTables;
 use crate::{Events, lock, spawn_yielding};
 
@@ -39,7 +38,7 @@ pub struct Workers {
     run: Option<RunId>,
     workshop: Arc<Workshop>,
     /// By ticket, for each task that has not been answered.
-    abandoned: HashMap<u64, Arc<AtomicBool>>,
+    tasks: HashMap<u64, Handle<Priority>>,
     spare_scratch: Arc<SpareScratch>,
 }
 
@@ -69,7 +68,7 @@ impl Workers {
             events: events.clone(),
             run: None,
             workshop: Arc::default(),
-            abandoned: HashMap::new(),
+            tasks: HashMap::new(),
             spare_scratch: Arc::default(),
         }
     }
@@ -100,31 +99,30 @@ impl Workers {
     }
 
     pub fn run(&mut self, work: Assignment) {
-        let (workshop, abandoned) = (self.workshop(Some(work.run)), Arc::<AtomicBool>::default());
+        let workshop = self.workshop(Some(work.run));
         let (store, events, spares) = (self.store.clone(), self.events.clone(), self.spare_scratch.clone());
         let width = match self.pool.cores_for(f64::INFINITY) {
             1 => 1,
             _ => retune_exec::width(&work.plan, &work.task, |seconds| self.pool.cores_for(seconds)),
         };
         let ticket = work.ticket;
-        self.abandoned.insert(ticket, abandoned.clone());
-        self.pool.run(
+        let task = self.pool.run(
             work.priority,
             width,
-            abandoned,
             move |worker| spares.lend(|scratch| fulfil(work, &workshop, &store, scratch, worker)),
             move |outcome, Spent { elapsed, processor }| {
                 let _ = events.send(Event::Finished { ticket, outcome, elapsed, processor });
             },
         );
+        self.tasks.insert(ticket, task);
     }
 
     pub fn abandon(&self, ticket: u64) {
-        self.abandoned.get(&ticket).inspect(|abandoned| abandoned.store(true, Relaxed));
+        self.tasks.get(&ticket).inspect(|task| self.pool.abandon(task));
     }
 
     pub fn finished(&mut self, ticket: u64) {
-        self.abandoned.remove(&ticket);
+        self.tasks.remove(&ticket);
         self.pool.answered();
     }
 
