@@ -71,9 +71,8 @@ def drift(lab, program):
 def steady(lab, name, capacity, most):
     runs = seeded(lab, name, f"tuner/{name}.toml", load={"rate": speed(LOAD * capacity * undisturbed(lab))})
     switches = [run.switches(run.report["warm_up"]) for run in runs]
-    sharings = [run.sharings(run.report["warm_up"]) for run in runs]
     is_prompt, text = delays(runs)
-    return [(max(switches) <= most and is_prompt, f"switches {each(switches, '{}')}, new shares {each(sharings, '{}')}, {text}")]
+    return [(max(switches) <= most and is_prompt, f"switches {each(switches, '{}')}, {text}")]
 
 
 def slow_node(lab):

@@ -128,10 +128,6 @@ class Run:
     def switches(self, start=0, end=1e9):
         return sum(start <= at < end for at, _ in self.events("epoch"))
 
-    def sharings(self, start=0, end=1e9):
-        counts = [status["run"]["sharings"] for at, status in self.statuses if start <= at < end]
-        return counts[-1] - counts[0]
-
     def rate(self, start, end):
         """Bytes of input a second, along the line that best fits what was delivered in these seconds."""
         total, points = 0, []

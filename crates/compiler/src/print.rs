@@ -169,11 +169,9 @@ impl Display for Proposal {
             prediction.seconds_per_byte * 1e9
         )?;
         writeln!(f, "\nnode   input  processor  link  disk     memory")?;
-        let total: f64 = self.shares.iter().map(|&(_, share)| f64::from(share)).sum();
-        for (node, &(_, share)) in prediction.nodes.iter().zip(&self.shares).take(LISTED) {
-            let NodeLoad { id, processor, link, disk, memory_bytes } = node;
-            let [input, processor, link, disk] =
-                [f64::from(share) / total, *processor, *link, *disk].map(|part| 100.0 * part);
+        for node in prediction.nodes.iter().take(LISTED) {
+            let NodeLoad { id, input, processor, link, disk, memory_bytes } = node;
+            let [input, processor, link, disk] = [input, processor, link, disk].map(|part| 100.0 * part);
             let memory = bytes_text(*memory_bytes);
             writeln!(
                 f,

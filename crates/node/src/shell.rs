@@ -174,7 +174,6 @@ impl Shell {
             resident_bytes: meters::resident_bytes(),
             received_bytes: traffic.received_bytes,
             sent_bytes: traffic.sent_bytes,
-            send_blocked: traffic.blocked,
             disk_busy: self.writer.busy(),
         });
     }

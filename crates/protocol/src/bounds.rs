@@ -181,12 +181,7 @@ fn check_node_report(report: &NodeReport) -> Checked {
 
 fn check_source_report(report: &SourceReport) -> Checked {
     check_token(report.acknowledged)?;
-    check_frame(report.next_frame)?;
-    at_most("the number of nodes that a source reports on", report.puts.len(), MAX_NODES)?;
-    report.puts.iter().try_for_each(|puts| {
-        at_most("the number of blocks in a report", puts.blocks.max(puts.diverted), u32::MAX.into())?;
-        check_duration(puts.elapsed)
-    })
+    check_frame(report.next_frame)
 }
 
 fn check_consumer_report(report: &ConsumerReport) -> Checked {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use retune_compiler::NodeId;
 use retune_graph::{Fault, Position};
-pub use retune_tuner::{Meters, PieceUsage, PutUsage, Usage, WorkerTime};
+pub use retune_tuner::{Meters, PieceUsage, Service, Usage, WorkerTime};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Hash, SourceId};
@@ -108,8 +108,6 @@ pub struct SourceReport {
     pub acknowledged: u64,
     /// The first frame that it has not begun to send.
     pub next_frame: u64,
-    /// Since its last report.
-    pub puts: Vec<PutUsage>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -66,8 +66,6 @@ pub struct RunStatus {
     /// Bytes of input a second that the newest plan can carry by the tuner's model: now, and as forecast when it began.
     pub capacity: Option<f64>,
     pub forecast: Option<f64>,
-    /// How many times the tuner has changed the shares of input without a switch, under this leader.
-    pub sharings: u64,
     pub plans: Vec<PlanStatus>,
     /// The epoch that nodes are preparing, if a switch is under way.
     pub preparing: Option<u64>,
@@ -123,7 +121,7 @@ pub struct NodeStatus {
     pub cores: usize,
     /// Whether others are still checking that it lacks nothing that it once had.
     pub catching_up: bool,
-    /// Its fraction of new input.
+    /// Its part of the frames that were dealt in the last few seconds.
     pub share: f64,
     /// As measured, where a median node with a core to itself has 1.
     pub speed: Option<f64>,
@@ -152,8 +150,8 @@ pub struct Decision {
 pub enum DecisionKind {
     /// A new plan.
     Switch,
-    /// The tuner changed the shares of new input, and the plan stayed.
-    Shares,
+    /// A node that is slow now, and how much input it is dealt. It is listed for as long as it is slow.
+    Slow,
     /// Why the tuner last left the plan alone.
     Stay,
     /// Anything else, such as how a switch turned out.

@@ -1,4 +1,4 @@
-//! How fast the stream comes and goes, and whether the cluster is what holds it back.
+//! How fast the stream comes and goes, and whether the plan is what holds it back.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -6,14 +6,21 @@ use std::time::Duration;
 use crate::Situation;
 use crate::numbers::since;
 
-const WINDOW: Duration = Duration::from_secs(4);
-/// Output that trails input by this many seconds beyond what its work takes, for a whole window, shows the cluster's limit.
+/// Rates are taken over at least this long, which is longer than nearly any pause.
+pub(crate) const WINDOW: Duration = Duration::from_secs(4);
+/// A long integration delivers in rare steps, so the window grows until it holds this many of them.
+const MIN_STEPS: u64 = 4;
+/// It grows no further than this, or a stream that has stopped would never be seen to.
+const MAX_WINDOW: Duration = Duration::from_secs(60);
+/// Output is behind when it trails input by this many seconds beyond what its work takes.
 const BEHIND_SECONDS: f64 = 0.8;
 
-/// Rates are positions a second.
+/// A sliding window over the stream's progress. Rates are positions a second.
 #[derive(Default)]
 pub(crate) struct Flow {
     marks: VecDeque<Mark>,
+    /// By how much delivery last moved.
+    step: u64,
 }
 
 struct Mark {
@@ -23,43 +30,43 @@ struct Mark {
     wanted: bool,
 }
 
-impl Mark {
-    fn backlog(&self) -> f64 {
-        self.ingested.saturating_sub(self.delivered) as f64
-    }
-}
-
 impl Flow {
     pub fn record(&mut self, at: &Situation) {
-        self.marks.push_back(Mark {
-            time: at.now,
-            ingested: at.ingested,
-            delivered: at.delivered,
-            wanted: at.wanted,
-        });
-        while self.marks.get(1).is_some_and(|second| second.time + WINDOW <= at.now) {
+        let Situation { now, ingested, delivered, wanted, .. } = *at;
+        if let Some(last) = self.marks.back().filter(|last| delivered > last.delivered) {
+            self.step = delivered - last.delivered;
+        }
+        self.marks.push_back(Mark { time: now, ingested, delivered, wanted });
+        let is_enough = |from: &Mark| {
+            let has_steps = delivered.saturating_sub(from.delivered) / MIN_STEPS >= self.step;
+            now >= from.time + if has_steps { WINDOW } else { MAX_WINDOW }
+        };
+        while self.marks.get(1).is_some_and(is_enough) {
             self.marks.pop_front();
         }
+    }
+
+    pub fn ingest(&self) -> f64 {
+        self.rate(|mark| mark.ingested)
     }
 
     pub fn delivery(&self) -> f64 {
         self.rate(|mark| mark.delivered)
     }
 
+    /// While a backlog is cleared, more goes out than comes in.
     pub fn demand(&self) -> f64 {
-        self.rate(|mark| mark.ingested).max(self.delivery())
+        self.ingest().max(self.delivery())
     }
 
-    /// Seconds by which output trails input just now.
-    pub fn lag(&self) -> f64 {
-        self.marks.back().map_or(0.0, Mark::backlog) / self.demand().max(1.0)
-    }
-
-    /// Whether [`Flow::delivery`] is the most that the present plan can do.
-    pub fn is_flat_out(&self, transit: f64) -> bool {
-        let least = self.demand() * (BEHIND_SECONDS + transit);
-        let is_behind = |mark: &Mark| mark.wanted && mark.backlog() > least;
-        self.delivery() > 0.0 && self.marks.iter().all(is_behind)
+    /// Whether consumers have waited behind a backlog throughout, so that [`Flow::delivery`] is all that the plan can
+    /// do. `transit` is the seconds that a unit takes to pass through the plan.
+    pub fn is_behind(&self, transit: f64) -> bool {
+        let (usual, Some(newest)) = (self.demand() * (BEHIND_SECONDS + transit), self.marks.back()) else {
+            return false;
+        };
+        let mut recent = self.marks.iter().filter(|mark| mark.time + WINDOW >= newest.time);
+        recent.all(|mark| mark.wanted && mark.ingested.saturating_sub(mark.delivered) as f64 > usual)
     }
 
     fn rate(&self, position: impl Fn(&Mark) -> u64) -> f64 {

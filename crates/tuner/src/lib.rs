@@ -1,25 +1,21 @@
-//! From measurements to decisions. It does no I/O, knows no message, and never runs a plan in order to time it.
+//! Chooses the structure of the plan: what is fused, how it is split, and where state lives.
 //!
-//! - `watch` turns each node's counters ([`Usage`]) into levels of its processor, link and disk.
-//! - `model` puts them together, and corrects the compiler's costs. `flow` says what load they bear.
-//! - `sharing` is the cheap move: new *shares* of the input, which follow what a node can do now.
-//! - `switching` is the dear one. A *switch* of plan costs kernels and an overlap, so it goes by what a node can be
-//!   depended on for, and must repay its cost.
+//! It does no I/O, times no node itself, and never runs a plan in order to time it. Balancing input over the nodes is
+//! the dealer's job.
 //!
-//! The [`Tuner`] takes these in turn. Each move says what it should gain, and a *check* later says what it did.
+//! - `model` gathers the rates that nodes report ([`Service`]), names the slow ones, and corrects the compiler's costs.
+//! - `flow` says how fast the stream comes and goes, and whether the plan holds it back.
+//! - `switching` searches for a better plan, switches once that has proved its worth, and undoes a switch that fails.
 
 mod flow;
-mod gain;
 mod model;
 mod numbers;
-mod sharing;
 mod situation;
 mod switching;
 mod tuner;
 mod usage;
-mod watch;
-mod words;
 
+pub use model::{Cause, Slowness};
 pub use situation::*;
 pub use tuner::Tuner;
 pub use usage::*;

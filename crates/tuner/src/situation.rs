@@ -2,21 +2,16 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Compiled, Machines, NodeId, Proposal, Shares};
+use retune_compiler::{Compiled, Machines, NodeId, Proposal};
 
 pub struct Situation<'a> {
     pub now: Duration,
     /// The nodes that may be given work, with what is known of them without measuring.
     pub machines: Machines,
     pub name: &'a dyn Fn(NodeId) -> String,
-    /// The newest plan, and the shares of new input.
+    /// The newest plan.
     pub epoch: u64,
     pub plan: &'a Compiled,
-    pub shares: &'a [(NodeId, u32)],
-    /// How many earlier shares still govern stored input. Everyone is sent them all with each change.
-    pub placements: usize,
-    /// Whether an older plan is still draining.
-    pub overlapping: bool,
     /// Positions: all input before the first is acknowledged, and all output before the second is delivered.
     pub ingested: u64,
     pub delivered: u64,
@@ -46,9 +41,5 @@ pub enum Action {
     Stay,
     /// Nothing changes, but the reason tells how the last switch turned out.
     SwitchSeen,
-    /// The same for the last new shares. Each gets one, before the next.
-    SharesSeen,
-    /// The plan stays, and new input is shared out like this.
-    Share(Shares),
     Switch(Box<Proposal>),
 }

@@ -1,8 +1,7 @@
-//! What nodes and sources measure. A node's counters only ever rise, so a lost report loses nothing.
+//! What nodes measure. Their counters only ever rise, so a lost report loses nothing.
 
 use std::time::Duration;
 
-use retune_compiler::NodeId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,9 +16,20 @@ pub struct Usage {
     pub busy: Duration,
     pub wasted: Duration,
     pub disk_bytes: u64,
-    /// Bytes that wait to be written, just now.
-    pub disk_queue: u64,
+    pub service: Service,
     pub meters: Meters,
+}
+
+/// How quick a node is, by its own estimate. The dealer goes by the same one. A rate is `None` until it is measured.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Service {
+    /// The part of its cores that it gets while it wants them.
+    pub speed: Option<f64>,
+    /// The part of the last few seconds in which the whole process stood still.
+    pub stopped: f64,
+    /// Bytes a second while they are busy. Packed input counts at its full size, as it does in the cost model.
+    pub link_rate: Option<f64>,
+    pub disk_rate: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,6 +41,8 @@ pub struct PieceUsage {
     pub work: f64,
     pub elapsed: Duration,
     pub processor: Duration,
+    /// The node's estimate of the processor seconds that one unit of `work` takes it now.
+    pub cost: f64,
 }
 
 /// What only a node's shell can measure.
@@ -42,8 +54,6 @@ pub struct Meters {
     pub resident_bytes: u64,
     pub received_bytes: u64,
     pub sent_bytes: u64,
-    /// Time during which a send could not go on.
-    pub send_blocked: Duration,
     /// Time in writes and syncs.
     pub disk_busy: Duration,
 }
@@ -56,15 +66,4 @@ pub struct WorkerTime {
     /// What the machine gave the process on a worker's core: the task's own time, and that of the node's
     /// other threads. A node that is busy receiving is not a slow node.
     pub granted: Duration,
-}
-
-/// One source's dealings with one node, since its last report.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PutUsage {
-    pub node: NodeId,
-    pub blocks: u64,
-    /// From sending to the receipt, summed over the blocks.
-    pub elapsed: Duration,
-    /// Blocks that went to another node because this one was late.
-    pub diverted: u64,
 }

@@ -2,7 +2,7 @@
 
 import { $, duration, html, pill } from "./common.js";
 
-const TONES = { switch: "violet", shares: "blue", note: "" };
+const TONES = { switch: "violet", slow: "blue", note: "" };
 
 function placed(element, fraction) {
   element.style.left = `${100 * fraction}%`;
@@ -17,9 +17,7 @@ export function showTimeline(why) {
   const ticks = [0.25, 0.5, 0.75, 1].map(at => placed(html("span", {}, at < 1 ? `${duration(span * (1 - at))} ago` : "now"), at));
   const marks = moves.map(it => placed(html("i", { class: TONES[it.kind], title: it.reason }), 1 - it.seconds_ago / span));
   $("#track").replaceChildren(...ticks, ...marks);
-  // The shares move so often that they would bury the switches.
-  const newestShares = moves.find(it => it.kind === "shares");
-  $("#decisions").replaceChildren(...moves.filter(it => it.kind !== "shares" || it === newestShares).map(it => html("li", {},
+  $("#decisions").replaceChildren(...moves.map(it => html("li", {},
     html("time", {}, new Date(Date.now() - 1000 * it.seconds_ago).toLocaleTimeString("en-GB")),
     pill(TONES[it.kind], it.epoch ? `epoch ${it.epoch}` : it.kind),
     html("p", { title: it.reason }, it.reason))));

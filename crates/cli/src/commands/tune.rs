@@ -17,7 +17,7 @@ pub struct Tune {
 
 #[derive(clap::Subcommand)]
 enum Order {
-    /// Keep the present plan and shares. Nodes that fail are still routed round
+    /// Keep the present plan. Input is still dealt by speed, and nodes that fail are still routed round
     #[command(alias = "off")]
     Pause,
     /// Pause, and switch to exactly this plan

@@ -16,7 +16,7 @@ impl Why {
             let lines = decisions.into_iter().map(|decision| {
                 let label = match (decision.epoch, decision.kind) {
                     (Some(epoch), _) => format!("epoch {epoch}: "),
-                    (None, DecisionKind::Shares) => "new shares: ".into(),
+                    (None, DecisionKind::Slow) => "slow: ".into(),
                     (None, DecisionKind::Stay) => "no switch: ".into(),
                     (None, _) => String::new(),
                 };

@@ -1,25 +1,12 @@
-//! From a plan's costs to its rate, its bottleneck, and the share of the input that each node should hold.
-
-use std::collections::BTreeMap;
+//! From a plan's costs to its rate, its bottleneck, and the part of the input that each node would be dealt.
 
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Load, bytes_per_position};
 use crate::{Compiled, Machine, Machines, NodeId, PlanError, bytes_text, waits};
 
-/// For how many frames, relative to the others, each node is the first holder.
-pub type Shares = Vec<(NodeId, u32)>;
-
-/// The share of the node that holds most.
-const LARGEST_SHARE: f64 = 1000.0;
-/// Shares that are more even are worth this much of the rate.
+/// Where a team is the limit, input is spread as evenly as this part of the team's rate allows.
 const NEARLY: f64 = 0.99;
-
-/// Whether a share is so small that it only tries the node out. Nothing relies on such a node: whatever it is
-/// sent goes to two others as well.
-pub fn is_trickle(share: u32, largest: u32) -> bool {
-    f64::from(share) * LARGEST_SHARE <= f64::from(largest)
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prediction {
@@ -60,6 +47,8 @@ pub enum Resource {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeLoad {
     pub id: NodeId,
+    /// Its part of the input.
+    pub input: f64,
     pub processor: f64,
     /// In the busier direction.
     pub link: f64,
@@ -68,15 +57,9 @@ pub struct NodeLoad {
     pub memory_bytes: u64,
 }
 
-/// How a plan would run with the input held in these shares. A shard whose first node is not among the
-/// machines falls to its next.
-pub fn predict(plan: &Compiled, shares: &[(NodeId, u32)], machines: &Machines) -> Prediction {
-    Ledger::new(plan, machines).predict(plan, shares, machines)
-}
-
-/// The shares of the input under which a plan runs fastest: holding fills what its teams leave free.
-pub fn input_shares(plan: &Compiled, machines: &Machines) -> Shares {
-    Ledger::new(plan, machines).shares(machines)
+/// How a plan would run. A shard whose first node is not among the machines falls to its next.
+pub fn predict(plan: &Compiled, machines: &Machines) -> Prediction {
+    Ledger::new(plan, machines).predict(plan, machines)
 }
 
 /// What of a node's memory its plans may use. The rest is for bytes on their way in and out, and for idle buffers.
@@ -103,7 +86,8 @@ impl Prediction {
 }
 
 impl Ledger {
-    pub fn shares(&self, machines: &Machines) -> Shares {
+    /// Each node's part of the input. The dealer fills whatever room a node's work in teams leaves it.
+    fn dealt(&self, machines: &Machines) -> Vec<f64> {
         let capacities: Vec<Load> = machines.nodes.iter().map(Machine::capacity).collect();
         let spare = |rate: f64| {
             let nodes = capacities.iter().zip(&self.nodes);
@@ -119,20 +103,22 @@ impl Ledger {
             true => bisect(most.min(rate), |level| spare(rate).map(|it| it.min(level)).sum::<f64>() < rate),
             false => (0.0, most),
         };
-        let shares = spare(rate).map(|spare| (spare.min(level) / level * LARGEST_SHARE).round() as u32);
-        machines.nodes.iter().map(|node| node.id).zip(shares).collect()
+        let total: f64 = spare(rate).map(|spare| spare.min(level)).sum();
+        let even = 1.0 / machines.nodes.len() as f64;
+        spare(rate).map(|spare| if total.is_normal() { spare.min(level) / total } else { even }).collect()
     }
 
-    pub fn predict(&self, plan: &Compiled, shares: &[(NodeId, u32)], machines: &Machines) -> Prediction {
-        let held = held_fractions(shares, machines);
+    fn predict(&self, plan: &Compiled, machines: &Machines) -> Prediction {
+        let dealt = self.dealt(machines);
         let loads: Vec<Load> =
-            self.nodes.iter().zip(held).map(|(&load, held)| load + self.holding * held).collect();
+            self.nodes.iter().zip(&dealt).map(|(&load, &part)| load + self.holding * part).collect();
 
         // From here on, everything is in seconds of the clock for one position.
-        let times = machines.nodes.iter().zip(&loads).map(|(node, load)| {
+        let times = machines.nodes.iter().zip(&loads).zip(dealt).map(|((node, load), input)| {
             let capacity = node.capacity();
             NodeLoad {
                 id: node.id,
+                input,
                 processor: load.processor / capacity.processor,
                 link: load.received.max(load.sent) / capacity.sent,
                 disk: load.disk / capacity.disk,
@@ -160,12 +146,13 @@ impl Ledger {
         });
         let absent = |node| (f64::INFINITY, Bottleneck { node, resource: Resource::Absent });
         let limits = limits.chain(sequences).chain(self.missing.map(absent));
+        // Dealing makes many nodes equally busy. Of those the first is named, whatever the rounding.
         let (time, bottleneck) =
-            limits.reduce(|a, b| if b.0 > a.0 { b } else { a }).unwrap_or(absent(NodeId(0)));
+            limits.reduce(|a, b| if b.0 > a.0 * (1.0 + 1e-6) { b } else { a }).unwrap_or(absent(NodeId(0)));
 
         for (node, &memory_bytes) in nodes.iter_mut().zip(&self.memory) {
             let (processor, link, disk) = (node.processor / time, node.link / time, node.disk / time);
-            *node = NodeLoad { id: node.id, processor, link, disk, memory_bytes };
+            *node = NodeLoad { processor, link, disk, memory_bytes, ..*node };
         }
         let input: f64 =
             plan.graph.inputs.iter().map(|input| bytes_per_position(&plan.graph, input.stream)).sum();
@@ -191,15 +178,4 @@ fn bisect(mut high: f64, is_below: impl Fn(f64) -> bool) -> (f64, f64) {
         (low, high) = if is_below(middle) { (middle, high) } else { (low, middle) };
     }
     (low, high)
-}
-
-/// The shares of nodes that are gone fall on the rest. If no node has a share, all are equal.
-fn held_fractions(shares: &[(NodeId, u32)], machines: &Machines) -> Vec<f64> {
-    let largest = shares.iter().map(|&(_, share)| share).max().unwrap_or(0);
-    let shares: BTreeMap<NodeId, u32> =
-        shares.iter().copied().filter(|it| !is_trickle(it.1, largest)).collect();
-    let held =
-        || machines.nodes.iter().map(|node| shares.get(&node.id).map_or(0.0, |&share| f64::from(share)));
-    let total: f64 = held().sum();
-    held().map(|share| if total > 0.0 { share / total } else { 1.0 / machines.nodes.len() as f64 }).collect()
 }

@@ -6,23 +6,24 @@ use std::sync::Arc;
 use retune_graph::Graph;
 
 use super::place::place;
-use crate::cost::Ledger;
 use crate::{
-    Choices, Compiled, Layout, Machines, Plan, PlanError, Prediction, Sequential, Shares, Style, USUAL_TEAM,
+    Choices, Compiled, Layout, Machines, Plan, PlanError, Prediction, Sequential, Style, USUAL_TEAM, predict,
 };
 
-/// The model is not good to better than this, so a plainer plan yields only to one that is this much faster.
+/// The model is not good to better than this, so a layout's plainer setting yields only to one that is this much faster.
 const WORTHWHILE: f64 = 1.03;
+
+/// Layouts whose rates are closer than this factor are equal but for rounding, and the plainer is taken.
+const TIE: f64 = 1.001;
 
 /// A span longer than a frame adds delay, so it is taken only while a unit takes less than this, to
 /// compute and to arrive.
 const LONGEST_UNIT_SECONDS: f64 = 0.1;
 
-/// A plan, with the shares of input that go with it and how it should run.
+/// A plan, and how it should run.
 #[derive(Debug)]
 pub struct Proposal {
     pub compiled: Compiled,
-    pub shares: Shares,
     pub prediction: Prediction,
 }
 
@@ -39,14 +40,18 @@ impl Proposal {
     }
 
     fn whatever_the_memory(compiled: Compiled, machines: &Machines) -> Proposal {
-        let ledger = Ledger::new(&compiled, machines);
-        let shares = ledger.shares(machines);
-        let prediction = ledger.predict(&compiled, &shares, machines);
-        Proposal { compiled, shares, prediction }
+        Proposal { prediction: predict(&compiled, machines), compiled }
     }
 
     pub fn plan(&self) -> &Plan {
         &self.compiled.plan
+    }
+
+    /// Whether every node that the plan names is among the machines.
+    pub fn runs_on(&self, machines: &Machines) -> bool {
+        let known: HashSet<_> = machines.nodes.iter().map(|node| node.id).collect();
+        let teams = self.plan().pieces.iter().flat_map(|piece| piece.crew.teams());
+        teams.flat_map(|team| &team.shards).flat_map(|shard| &shard.nodes).all(|node| known.contains(node))
     }
 
     fn is_prompt(&self, machines: &Machines) -> bool {
@@ -79,19 +84,37 @@ pub fn best(graph: &Arc<Graph>, machines: &Machines) -> Result<(Style, Proposal)
     best_where(graph, machines, &Layout::ALL, |_| true)
 }
 
-/// The fastest plan in one of `layouts` that `acceptable` agrees to. It finds the best layout, and then the
-/// best of each of its settings in turn.
+/// The fastest plan in one of `layouts` that `acceptable` agrees to. Each layout is searched by itself, because one
+/// that starts behind may gain most from its settings.
 pub fn best_where(
     graph: &Arc<Graph>,
     machines: &Machines,
     layouts: &[Layout],
     acceptable: impl Fn(&Proposal) -> bool,
 ) -> Result<(Style, Proposal), PlanError> {
+    let mut refusals = Vec::new();
+    let found =
+        layouts.iter().filter_map(|&layout| best_in(graph, machines, layout, &acceptable, &mut refusals));
+    let best =
+        found.reduce(|old, new| if new.1.prediction.rate > old.1.prediction.rate * TIE { new } else { old });
+    best.ok_or_else(|| match refusals.into_iter().min_by_key(|(memory, _)| *memory) {
+        Some((_, refusal)) => refusal,
+        None => PlanError("there is no other plan for these nodes".into()),
+    })
+}
+
+/// Coordinate descent: takes the best of each of a layout's settings in turn. Each refusal comes with the most memory
+/// that its plan asks of a node, so that the mildest can be reported.
+fn best_in(
+    graph: &Arc<Graph>,
+    machines: &Machines,
+    layout: Layout,
+    acceptable: impl Fn(&Proposal) -> bool,
+    refusals: &mut Vec<(Option<u64>, PlanError)>,
+) -> Option<(Style, Proposal)> {
     let mut seen = HashSet::new();
     let mut best: Option<(Style, Proposal)> = None;
-    // Each with the most memory that it asks of a node, so that the mildest can be reported.
-    let mut refusals = Vec::new();
-    let mut styles: Vec<Style> = layouts.iter().map(|&layout| layout.into()).collect();
+    let mut styles = vec![Style::from(layout)];
     let unchanged: Variation = |style| vec![style];
     for vary in [unchanged].into_iter().chain(VARIATIONS) {
         // Until some plan will do, every combination so far stays in the running.
@@ -117,10 +140,7 @@ pub fn best_where(
             }
         }
     }
-    best.ok_or_else(|| match refusals.into_iter().min_by_key(|(memory, _)| *memory) {
-        Some((_, refusal)) => refusal,
-        None => PlanError("there is no other plan for these nodes".into()),
-    })
+    best
 }
 
 /// The styles that differ from a given one in one setting.

@@ -50,21 +50,23 @@ fn unequal_nodes_are_all_kept_busy() {
 }
 
 #[test]
-fn the_bottleneck_is_named_and_then_relieved() {
+fn a_slow_node_is_dealt_less_but_holds_up_a_team() {
     for resource in [Resource::Processor, Resource::Link, Resource::Disk] {
         let mut machines = Machines::alike(12);
-        let before = propose(&sonar(None), Layout::Dealt, &machines);
+        let [dealt, turn] =
+            [Layout::Dealt, Layout::CornerTurn].map(|it| propose(&sonar(None), it, &machines));
         match resource {
             Resource::Processor => machines.nodes[5].speed /= 5.0,
             Resource::Link => machines.nodes[5].link_rate /= 5.0,
             _ => machines.nodes[5].disk_rate /= 5.0,
         }
-        let slowed = predict(&before.compiled, &before.shares, &machines);
-        assert_eq!((slowed.bottleneck.node, slowed.bottleneck.resource), (NodeId(5), resource));
-        assert!(slowed.rate < 0.5 * before.prediction.rate);
-        assert!(
-            propose(&sonar(None), Layout::Dealt, &machines).prediction.rate > 0.92 * before.prediction.rate
-        );
+        let slowed = predict(&dealt.compiled, &machines);
+        assert!(slowed.rate > 0.92 * dealt.prediction.rate && slowed.nodes[5].input < 0.5 / 12.0);
+        if resource != Resource::Disk {
+            let slowed = predict(&turn.compiled, &machines);
+            assert_eq!((slowed.bottleneck.node, slowed.bottleneck.resource), (NodeId(5), resource));
+            assert!(slowed.rate < 0.8 * turn.prediction.rate);
+        }
     }
 }
 
@@ -88,11 +90,11 @@ fn corrections_scale_a_stage() {
 #[test]
 fn work_of_absent_nodes_falls_to_their_seconds() {
     let mut machines = Machines::alike(4);
-    let Proposal { compiled, shares, prediction } = propose(&sonar(None), Layout::CornerTurn, &machines);
+    let Proposal { compiled, prediction } = propose(&sonar(None), Layout::CornerTurn, &machines);
     machines.nodes.pop();
-    assert!((0.3..0.9).contains(&(predict(&compiled, &shares, &machines).rate / prediction.rate)));
+    assert!((0.3..0.9).contains(&(predict(&compiled, &machines).rate / prediction.rate)));
     machines.nodes.truncate(1);
-    let hopeless = predict(&compiled, &shares, &machines);
+    let hopeless = predict(&compiled, &machines);
     assert_eq!((hopeless.rate, hopeless.bottleneck.resource), (0.0, Resource::Absent));
 }
 
@@ -111,9 +113,9 @@ fn any_graph_can_be_planned_for_any_machines() {
         let proposals =
             sensible.iter().step_by(5).map(|(_, choices)| Proposal::new(&graph, choices, &machines));
         for proposal in proposals.chain([Proposal::of(random, &machines)]) {
-            let Proposal { prediction, shares, .. } = proposal.unwrap();
+            let Proposal { prediction, .. } = proposal.unwrap();
             assert!(prediction.rate > 0.0 && prediction.rate.is_finite(), "seed {seed}: {prediction:?}");
-            assert!(shares.iter().any(|&(_, share)| share > 0), "seed {seed}");
+            assert_near(prediction.nodes.iter().map(|node| node.input).sum(), 1.0, 1e-9);
         }
     }
 }

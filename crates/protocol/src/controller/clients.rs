@@ -65,7 +65,6 @@ impl Controller {
                 let frame = self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
                 let next_frame = source.next_frame.min(self.flow.frontier.position().0 / frame);
                 self.flow.next_frame = self.flow.next_frame.max(next_frame);
-                self.measure_source(source);
             }
             ClientReport::Consumer(consumer) if self.view().run_id() == Some(consumer.run) => {
                 self.confirm(&consumer.subscription, consumer.output, consumer.confirmed, version);

@@ -53,7 +53,7 @@ impl Controller {
         let (old, new) = (run.plans.get(&epoch)?, run.plans.get(&plans.proposed.as_ref()?.epoch)?);
         let nodes: Vec<_> = self.view().roster.iter().map(|(node, _)| node).collect();
         let machines = self.known_machines(&nodes);
-        let [old_seconds, new_seconds] = [old, new].map(|plan| predict(plan, &[], &machines).piece_seconds);
+        let [old_seconds, new_seconds] = [old, new].map(|plan| predict(plan, &machines).piece_seconds);
 
         let usages = nodes.iter().filter_map(|&node| self.report(node)).flat_map(|it| &it.usage.pieces);
         let (mut measured, mut modelled) = (0.0, 0.0);

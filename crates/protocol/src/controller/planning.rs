@@ -152,7 +152,7 @@ impl Controller {
         storable(same.filter(fits).map_or_else(other, Ok))
     }
 
-    /// The present plan with new shares, if that makes as good use of new nodes as a switch would.
+    /// The present plan, if that makes as good use of new nodes as a switch would.
     fn unless_needless(&self, new: Proposal, present: &Plan, nodes: &[NodeId]) -> Proposal {
         let kept = Compiled::new(self.running().graph.clone(), present.clone())
             .and_then(|plan| Proposal::of(plan, &self.machines(nodes)));

@@ -132,7 +132,6 @@ impl Controller {
             tuning: view.plans.tune,
             capacity: self.estimate().map(|estimate| estimate.present),
             forecast: self.estimate().map(|estimate| estimate.forecast),
-            sharings: self.decisions.sharings,
             plans: plans.collect(),
             preparing: view.plans.proposed.as_ref().map(|entry| entry.epoch),
             sources: sources.collect(),

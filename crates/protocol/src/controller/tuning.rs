@@ -1,16 +1,17 @@
-//! Tells the tuner what nodes and clients report, and carries out what it decides.
+//! Tells the tuner what nodes report, and carries out what it decides.
 
-use std::collections::BTreeSet;
+use retune_compiler::NodeId;
+use retune_tuner::{Action, Decision, Estimate, Situation, Slowness, Tuner};
 
-use retune_compiler::{NodeId, Resource};
-use retune_tuner::{Action, Decision, Estimate, Situation, Tuner};
-
-use super::Controller;
+use super::decisions::MAX_DECISIONS;
 use super::log::edit;
 use super::switch::Overlap;
-use crate::report::{NodeReport, SourceReport};
+use super::{Controller, Dealer};
+use crate::Time;
+use crate::report::NodeReport;
 use crate::request::Target;
-use crate::status::DecisionKind;
+use crate::status::{self, DecisionKind};
+use crate::view::Standing;
 
 impl Controller {
     /// A tuner for the run in the view, if there is one.
@@ -21,18 +22,6 @@ impl Controller {
     pub(super) fn measure_node(&mut self, node: NodeId, report: &NodeReport) {
         if let Some(tuner) = self.tuner.as_mut().filter(|_| report.run == self.log.draft.view.run_id()) {
             tuner.observe(self.now, node, &report.usage);
-        }
-    }
-
-    pub(super) fn measure_source(&mut self, report: &SourceReport) {
-        if let Some(tuner) = &mut self.tuner {
-            // The tuner takes the median of the sources' times, which one source must not win by repeating itself.
-            let mut seen = BTreeSet::new();
-            report
-                .puts
-                .iter()
-                .filter(|puts| seen.insert(puts.node))
-                .for_each(|puts| tuner.observe_puts(puts));
         }
     }
 
@@ -51,12 +40,26 @@ impl Controller {
     }
 
     pub(super) fn blame(&self, node: NodeId) -> Option<String> {
-        let resource = match self.tuner.as_ref()?.blame(node)? {
-            Resource::Link => "link",
-            Resource::Disk => "disk",
-            _ => "processor",
-        };
-        Some(resource.into())
+        Some(self.tuner.as_ref()?.slowness(node)?.cause.resource().into())
+    }
+
+    /// An entry of `retune why` for each node that is slow now, with when it became so.
+    pub(super) fn slow_nodes(&self) -> impl Iterator<Item = (Time, status::Decision)> {
+        let (roster, shares) =
+            (&self.view().roster, self.dealer.as_ref().map(Dealer::shares).unwrap_or_default());
+        let even = 100.0 / roster.serving().count().max(1) as f64;
+        let members = roster.iter().filter(|(_, member)| member.standing == Standing::Member);
+        let slow = members.filter_map(move |(node, _)| {
+            let Slowness { since, cause } = self.tuner.as_ref()?.slowness(node)?;
+            let (cause, share) = (cause.text(roster.name(node)), 100.0 * shares.get(&node).unwrap_or(&0.0));
+            let reason =
+                format!("{cause}. It is dealt {share:.1}% of the input, where an even part is {even:.1}%");
+            Some((
+                since,
+                status::Decision { seconds_ago: 0.0, kind: DecisionKind::Slow, epoch: None, reason },
+            ))
+        });
+        slow.take(MAX_DECISIONS)
     }
 
     pub(super) fn tune(&mut self) {
@@ -66,11 +69,10 @@ impl Controller {
             return;
         }
         let basis = self.view().plans.basis.clone();
-        for Decision { action, reason } in self.ask_tuner(&basis).unwrap_or_default() {
+        if let Some(Decision { action, reason }) = self.ask_tuner(&basis) {
             match action {
                 Action::Stay => self.note(DecisionKind::Stay, None, reason),
                 Action::SwitchSeen => self.decide(None, reason),
-                Action::Share(_) | Action::SharesSeen => {}
                 Action::Switch(proposal) => {
                     match self.propose(*proposal, basis.clone(), Overlap::Required, reason.clone()) {
                         Ok(_) => edit!(self, plans).target = Target::Best,
@@ -81,7 +83,7 @@ impl Controller {
         }
     }
 
-    fn ask_tuner(&mut self, nodes: &[NodeId]) -> Option<Vec<Decision>> {
+    fn ask_tuner(&mut self, nodes: &[NodeId]) -> Option<Decision> {
         let wanted = self.consumers().any(|(consumer, _)| consumer.waiting.is_some());
         let machines = self.known_machines(nodes);
         let (view, run) = (&self.log.draft.view, self.log.draft.run.as_ref()?);
@@ -92,14 +94,11 @@ impl Controller {
             name: &|node| view.roster.name(node).to_string(),
             epoch,
             plan: run.plans.get(&epoch)?,
-            shares: &view.placements.0.last()?.shares,
-            placements: view.placements.0.len(),
-            overlapping: view.plans.log.len() > 1,
             ingested: view.marks.ingested.0,
             delivered: self.flow.delivery.position().0,
             wanted,
             paused: !view.plans.tune,
         };
-        Some(self.tuner.as_mut()?.decide(&situation))
+        self.tuner.as_mut()?.decide(&situation)
     }
 }

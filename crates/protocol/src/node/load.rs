@@ -8,7 +8,7 @@ use crate::block::{Key, Label};
 use crate::frames::position_bytes;
 use crate::limits::MAX_DURATION;
 use crate::machine::ms;
-use crate::report::{Load, Station, deal_interval};
+use crate::report::{Load, Service, Station, deal_interval};
 use crate::{Link, Message, Time};
 
 /// Sources go by the clock, so once one has offered its part of a frame, the rest are expected for this long.
@@ -68,6 +68,15 @@ impl LoadMeter {
 
     pub fn received(&mut self, now: Time, bytes: usize, frame_bytes: usize) {
         self.link.moved(now, bytes, frame_bytes);
+    }
+
+    pub fn received_answer(&mut self, bytes: usize) {
+        self.link.moved_besides(bytes);
+    }
+
+    /// `processor`, with the rates of the link and the disk.
+    pub fn service(&self, processor: Service) -> Service {
+        Service { link_rate: self.link.rate(), disk_rate: self.disk.rate(), ..processor }
     }
 
     pub fn written(&mut self, now: Time, bytes: usize, frame_bytes: usize) {

@@ -171,6 +171,9 @@ impl Node {
             (Message::Want(want), _) => self.want(link, want),
             (Message::Cancel { id }, _) => self.cancel((link, id)),
             (Message::Answer { id, crc, .. }, Link::Node(from)) => {
+                if self.up.me != Some(from) {
+                    self.load.received_answer(body.len());
+                }
                 match self.work.puller.answer(&mut self.up, from, id, is_intact(crc), body) {
                     Some((Tag::Snapshot(key), parcel)) => self.snapshots.arrived(
                         &self.up,
@@ -324,6 +327,7 @@ impl StateMachine for Node {
     }
 
     fn tick(&mut self, now: Time) {
+        self.work.processor.tick(now, self.up.next_tick());
         self.up.tick(now);
         self.digest();
         self.work.tick(&mut self.up, &self.holdings, &self.demand);

@@ -85,7 +85,7 @@ impl Node {
                 busy: tally.busy,
                 wasted: tally.wasted,
                 disk_bytes: self.disk.written_bytes,
-                disk_queue: self.holdings.writing_bytes as u64,
+                service: self.load.service(self.work.processor.service()),
                 meters: self.meters.clone(),
             },
         }

@@ -1,6 +1,6 @@
 //! The one estimate of how quick a node is: its link, its disk and its processor, measured while they are busy.
 //!
-//! The dealer goes by it, and so do the holders of a frame when they decide who computes it.
+//! The dealer goes by it, and so do the holders of a frame when they decide who computes it, the tuner, and `status`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use retune_graph::StageId;
 use crate::Time;
 use crate::estimate::{Average, SILENCE_FACTOR};
 use crate::machine::ms;
-use crate::report::{Meters, Station};
+use crate::report::{Meters, Service, Station};
 
 /// A node can slow down at a stroke, so its speed is taken over only this much busy time.
 const SPEED_MEMORY: Duration = ms(200);
@@ -22,6 +22,9 @@ const SLOW: f64 = 0.8;
 const MIN_SPEED: f64 = 0.02;
 /// In tasks, and in frames.
 const COST_MEMORY: f64 = 8.0;
+/// Stops are averaged over this long. None counts for longer than `MAX_STOP`, so it takes several to make a node slow.
+const STOP_MEMORY: Duration = ms(5000);
+const MAX_STOP: Duration = ms(1500);
 
 /// Tasks that take about the same time for each position, under whichever plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +45,9 @@ pub(super) struct Throughput {
     seconds_per_byte: Average,
     /// Since when it has been busy without finishing anything.
     busy_since: Option<Time>,
+    /// The other bytes that it has moved meanwhile, and how many there usually are for each byte that is timed.
+    other_bytes: usize,
+    others_per_byte: Average,
 }
 
 impl Throughput {
@@ -56,6 +62,22 @@ impl Throughput {
         let longest = self.time_for(8 * bytes).map_or(Duration::MAX, |time| time.max(MAX_SAMPLE));
         let (seconds, bytes) = ((now - since).min(longest).as_secs_f64(), bytes.max(1) as f64);
         self.seconds_per_byte.record(seconds / bytes, bytes, memory as f64);
+        self.others_per_byte.record(
+            std::mem::take(&mut self.other_bytes) as f64 / bytes,
+            bytes,
+            memory as f64,
+        );
+    }
+
+    /// Bytes that are not timed have come, such as answers from other nodes. They take their part of a busy link.
+    pub fn moved_besides(&mut self, bytes: usize) {
+        self.other_bytes += self.busy_since.map_or(0, |_| bytes);
+    }
+
+    /// Bytes a second, of both kinds.
+    pub fn rate(&self) -> Option<f64> {
+        Some((1.0 + self.others_per_byte.get()?) / self.seconds_per_byte.get()?)
+            .filter(|rate| rate.is_finite())
     }
 
     fn time_for(&self, bytes: usize) -> Option<Duration> {
@@ -81,6 +103,9 @@ pub(super) struct Processor {
     cores: f64,
     /// The part of its cores that the node gets while it wants them.
     speed: Average,
+    /// The part of the time in which the process stands still, and its last tick.
+    stopped: Average,
+    ticked: Option<Time>,
     /// For each position of a whole piece.
     costs: BTreeMap<Kind, Average>,
     /// For each byte that is stored: all the time that is not spent on tasks.
@@ -94,8 +119,23 @@ pub(super) struct Processor {
 
 impl Processor {
     pub fn new(cores: usize) -> Processor {
-        let (speed, costs, overhead, meters, overhead_from) = Default::default();
-        Processor { cores: cores.max(1) as f64, speed, costs, overhead, progress: 0.0, meters, overhead_from }
+        let (speed, stopped, ticked, costs, overhead, progress, meters, overhead_from) = Default::default();
+        let cores = cores.max(1) as f64;
+        Processor { cores, speed, stopped, ticked, costs, overhead, progress, meters, overhead_from }
+    }
+
+    /// A tick that was `due` has come. If it is very late, the process has stood still since the last one. Nothing else
+    /// shows that on a node with little to do, whose few tasks fit between its stops.
+    pub fn tick(&mut self, now: Time, due: Time) {
+        let Some(last) = self.ticked.replace(now) else { return };
+        let weight = now.saturating_sub(last).min(MAX_STOP).as_secs_f64();
+        self.stopped.record(f64::from(now > due + MAX_SAMPLE), weight, STOP_MEMORY.as_secs_f64());
+    }
+
+    /// Its part of what the node tells the tuner.
+    pub fn service(&self) -> Service {
+        let speed = self.speed.get().map(|_| self.speed());
+        Service { speed, stopped: self.stopped.get().unwrap_or(0.0), ..Service::default() }
     }
 
     pub fn meter(&mut self, meters: &Meters, stored_bytes: u64, frame_bytes: usize) {
@@ -178,6 +218,31 @@ mod tests {
         assert!(processor.speed() > 0.7);
         (0..10).for_each(|_| book(&mut processor, 50, 15));
         assert!(processor.speed() < 0.4 && processor.is_slow());
+    }
+
+    #[test]
+    fn a_process_that_is_mostly_stopped_knows_it_and_one_that_paused_once_does_not() {
+        let run = |processor: &mut Processor, stop: u64, ticks: u64| {
+            let from = processor.ticked.unwrap_or_default();
+            processor.tick(from + ms(stop), from + ms(10));
+            (1..=ticks).map(|tick| from + ms(stop + 10 * tick)).for_each(|now| processor.tick(now, now));
+            processor.service().stopped
+        };
+        let mut processor = Processor::new(1);
+        run(&mut processor, 0, 3000);
+        assert!(run(&mut processor, 3000, 0) < 0.3);
+        let stopped = (0..30).map(|_| run(&mut processor, 950, 5)).last().unwrap();
+        assert!((0.9..0.97).contains(&stopped), "{stopped}");
+    }
+
+    #[test]
+    fn answers_count_towards_the_rate_of_a_link_only_while_it_is_timed() {
+        let mut link = Throughput::default();
+        link.moved_besides(1_000_000);
+        link.set_busy(ms(0), true);
+        link.moved_besides(3000);
+        link.moved(ms(1000), 1000, 4000);
+        assert_eq!((link.rate(), link.time_for(1000)), (Some(4000.0), Some(ms(1000))));
     }
 
     #[test]

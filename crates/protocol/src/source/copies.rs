@@ -14,7 +14,6 @@ use crate::block::{Holder, Item, Key, Label, Receipt};
 use crate::estimate::Lateness;
 use crate::machine::ms;
 use crate::node::MAX_OFFERS;
-use crate::report::PutUsage;
 use crate::uplink::Uplink;
 use crate::view::{CANDIDATES, Dealing};
 use crate::{Link, Message, Nodes, Time};
@@ -46,7 +45,6 @@ pub(super) struct Copies {
     /// The frame after the last that was offered, and the last that is on two nodes.
     next_frame: u64,
     newest_stored: u64,
-    usage: BTreeMap<NodeId, PutUsage>,
 }
 
 struct Block {
@@ -68,7 +66,7 @@ struct Copy {
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Offered,
-    Sent(Time),
+    Sent,
     Stored(Receipt),
 }
 
@@ -116,14 +114,6 @@ impl Copies {
         }
     }
 
-    fn usage(&mut self, node: NodeId) -> &mut PutUsage {
-        self.usage.entry(node).or_insert(PutUsage { node, blocks: 0, elapsed: Duration::ZERO, diverted: 0 })
-    }
-
-    pub fn take_usage(&mut self) -> Vec<PutUsage> {
-        std::mem::take(&mut self.usage).into_values().collect()
-    }
-
     /// The block with exactly this label, if it still waits.
     fn find(&mut self, label: Label) -> Option<(u64, &mut Block)> {
         let Key::Input { frame, .. } = label.key else { return None };
@@ -133,23 +123,18 @@ impl Copies {
     pub fn granted(&mut self, up: &mut Uplink, node: NodeId, label: Label) {
         let Some((_, Block { copies, body, .. })) = self.find(label) else { return };
         if let Some(copy) = copies.iter_mut().find(|copy| copy.node == node && copy.state == State::Offered) {
-            copy.state = State::Sent(up.now);
+            copy.state = State::Sent;
             up.send_with(Link::Node(node), Message::Put(Item { label, settled: 0 }), body.clone());
         }
     }
 
     pub fn stored(&mut self, now: Time, node: NodeId, label: Label, receipt: Receipt) {
         let Some((frame, block)) = self.find(label) else { return };
-        let old =
-            block.copies.iter().position(|copy| copy.node == node).map(|index| block.copies.remove(index));
+        block.copies.retain(|copy| copy.node != node);
         block.copies.push(Copy { node, state: State::Stored(receipt) });
         let trailed = now - *block.overtaken.get_or_insert(now);
         self.lateness.record(trailed);
         self.dirty.insert(frame);
-        if let Some(Copy { state: State::Sent(sent), .. }) = old {
-            let usage = self.usage(node);
-            (usage.blocks, usage.elapsed) = (usage.blocks + 1, usage.elapsed + (now - sent));
-        }
     }
 
     pub fn refused(&mut self, now: Time, node: NodeId, label: Label) {
@@ -270,9 +255,6 @@ impl Copies {
                 break;
             }
         }
-        let is_diverted = under_way >= 2 && !chosen.is_empty();
-        let late: Nodes =
-            block.copies.iter().filter(|it| is_diverted && !is_stored(it)).map(|it| it.node).collect();
         let (label, is_pushed) =
             (block.label, up.view().run.as_ref().is_some_and(|run| run.dealing == Dealing::Push));
         for &node in &chosen {
@@ -283,6 +265,5 @@ impl Copies {
             }
         }
         chosen.into_iter().filter(|_| is_pushed).for_each(|node| self.granted(up, node, label));
-        late.into_iter().for_each(|node| self.usage(node).diverted += 1);
     }
 }

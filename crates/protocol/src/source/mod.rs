@@ -254,7 +254,6 @@ impl Client for Source {
             incarnation: writer.id.incarnation,
             acknowledged: writer.settled,
             next_frame: writer.copies.next_frame(),
-            puts: writer.copies.take_usage(),
         })
     }
 

@@ -206,8 +206,7 @@ impl Aim<'_> {
             (self.node, Message::Put(Item { label, settled: 0 }))
         };
         let (incarnation, next_frame) = (entry.incarnation, 1 << 43);
-        let report =
-            SourceReport { run, source: 0, incarnation, acknowledged: 0, next_frame, puts: Vec::new() };
+        let report = SourceReport { run, source: 0, incarnation, acknowledged: 0, next_frame };
         let mut messages = vec![
             (
                 Link::Controller,

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use retune_compiler::{Compiled, Machines, Prediction, Prices};
 use retune_graph::StageId;
 
-/// No measurement is believed beyond these factors. A cluster that is nearly idle spends most on heartbeats.
+/// A stage's claim may be wrong by nearly any factor. This bound only keeps the arithmetic finite.
 const STAGE_RANGE: f64 = 1e6;
+/// Prices stay within this factor of the guesses, because a cluster that is nearly idle spends most on heartbeats.
 const PRICE_RANGE: f64 = 5.0;
-/// How much of the prices' error one second of measurements mends.
-const MENDED: f64 = 0.5;
+/// The part of the prices' error that one measurement corrects.
+const LEARNING_RATE: f64 = 0.25;
 
 /// Each is the measured time over the guess.
 #[derive(Clone, Debug)]
@@ -80,8 +81,8 @@ impl Costs {
         if guess > 0.0 && measured.seconds > 0.0 {
             let error = (measured.seconds / guess - 1.0).min(1.0);
             for (scale, part) in [(&mut self.traffic, ingest), (&mut self.exchange, exchange)] {
-                *scale =
-                    (*scale * (1.0 + MENDED * error * part / guess)).clamp(PRICE_RANGE.recip(), PRICE_RANGE);
+                *scale = (*scale * (1.0 + LEARNING_RATE * error * part / guess))
+                    .clamp(PRICE_RANGE.recip(), PRICE_RANGE);
             }
         }
     }

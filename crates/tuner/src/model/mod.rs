@@ -1,34 +1,35 @@
-//! All that has been measured: of each node, of what they have in common, and of what work costs.
+//! The cluster as the compiler should see it: the rates that nodes report, and what work really costs on them.
 
 mod costs;
-mod machines;
+mod level;
+mod node;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_compiler::{NodeId, Resource, predict};
+use retune_compiler::{Machine, Machines, NodeId, predict, rate_text};
 use retune_graph::Graph;
 
 pub(crate) use self::costs::Costs;
 use self::costs::Overhead;
-pub(crate) use self::machines::{Purpose, SAME_RATE, SAME_SPEED, at_its_best, capacity};
-use crate::numbers::{median, quantile, since};
-use crate::watch::{AMPLE, GOOD, Level, Norms, Watch};
-use crate::{PutUsage, Situation, Usage};
+use self::level::Level;
+pub(crate) use self::level::NOISE;
+pub use self::node::{Cause, Slowness};
+use self::node::{NodeModel, Norms, Rates};
+use crate::numbers::{apart, median, since};
+use crate::{Situation, Usage};
+
+/// A link or a disk is ample if it has this many times the rate that a usual processor can keep up with.
+const AMPLE: f64 = 2.0;
 
 pub(crate) struct Model {
-    pub nodes: BTreeMap<NodeId, Watch>,
-    pub costs: Costs,
+    nodes: BTreeMap<NodeId, NodeModel>,
+    norms: Norms,
+    costs: Costs,
     /// Bytes of input in one position.
-    pub position_bytes: f64,
-    pub norms: Norms,
-    /// What limits the link or the disk of most nodes, in bytes a second.
-    pub common: [(Resource, Level); 2],
-    /// Seconds for a unit to pass through every piece of the plan, with no waiting.
-    pub transit: f64,
-    /// Whether the nodes would barely keep up at what they can be depended on for. Only then is it worth
-    /// following every swing of a restless one.
-    pub is_tight: bool,
+    position_bytes: f64,
+    transit: f64,
+    /// What has been spent outside tasks since delivery stood at `delivered`.
     overhead: Overhead,
     delivered: u64,
 }
@@ -39,86 +40,118 @@ impl Model {
         let position_bytes: f64 = inputs
             .map(|input| input.shape.bytes() as f64 * input.rate.count as f64 / input.rate.per as f64)
             .sum();
-        Model {
-            nodes: BTreeMap::new(),
-            costs: Costs::default(),
-            position_bytes,
-            norms: Norms::new(position_bytes * graph.frame as f64),
-            transit: 0.0,
-            common: [Resource::Link, Resource::Disk].map(|resource| (resource, Level::new(AMPLE))),
-            is_tight: false,
-            overhead: Overhead::default(),
-            delivered: 0,
-        }
+        let (nodes, norms, costs, overhead) = Default::default();
+        Model { nodes, norms, costs, position_bytes, transit: 0.0, overhead, delivered: 0 }
     }
 
-    pub fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage) {
+    pub fn observe(&mut self, now: Duration, id: NodeId, usage: &Usage) {
         let is_same_process = |old: &Usage| old.clock <= usage.clock && old.busy <= usage.busy;
-        let Some(watch) = self.nodes.get_mut(&node).filter(|watch| is_same_process(&watch.latest)) else {
-            self.nodes.insert(node, Watch::new(usage));
+        let Some(node) = self.nodes.get_mut(&id).filter(|node| is_same_process(node.latest())) else {
+            self.nodes.insert(id, NodeModel::new(usage));
             return;
         };
-        let (new, old) = (&usage.meters, &watch.latest.meters);
+        let (new, old) = (&usage.meters, &node.latest().meters);
         self.overhead.seconds +=
             since(new.processor, old.processor) - since(new.workers.processor, old.workers.processor);
-        self.overhead.stored_bytes += usage.disk_bytes.saturating_sub(watch.latest.disk_bytes) as f64;
-        watch.observe(now, usage, &self.norms);
+        self.overhead.stored_bytes += usage.disk_bytes.saturating_sub(node.latest().disk_bytes) as f64;
+        node.observe(now, usage, &self.norms);
     }
 
-    pub fn observe_puts(&mut self, puts: &PutUsage) {
-        if let Some(watch) = self.nodes.get_mut(&puts.node) {
-            watch.next_window.observe_puts(puts);
-        }
-    }
-
-    /// Prices and common limits are learnt only while `is_settled`: no kernels are being built.
+    /// Prices are learnt only while `is_settled`, since building kernels is no cost of traffic.
     pub fn learn(&mut self, at: &Situation, is_settled: bool) {
-        let watches = Vec::from_iter(at.machines.nodes.iter().filter_map(|node| self.nodes.get(&node.id)));
-        self.norms.learn(&watches);
-        if is_settled {
-            learn_common(&mut self.common, at.now, &watches);
-        }
-        let delivered = at.delivered.saturating_sub(std::mem::replace(&mut self.delivered, at.delivered));
-        let overhead =
-            Overhead { delivered_positions: delivered as f64, ..std::mem::take(&mut self.overhead) };
-        let predicted = predict(at.plan, at.shares, &self.costs.apply(at.machines.clone()));
-        let speed = self.norms.speed.unwrap_or(1.0);
+        let nodes = || at.machines.nodes.iter().filter_map(|node| self.nodes.get(&node.id));
+        let mut costs: BTreeMap<_, Vec<f64>> = BTreeMap::new();
+        // Negated, so that of two nodes the faster is the norm.
+        nodes()
+            .flat_map(NodeModel::costs)
+            .for_each(|(piece, cost)| costs.entry(piece).or_default().push(-cost));
+        let costs = costs.into_iter().filter_map(|(piece, all)| Some((piece, -median(all)?))).collect();
+        let rates = medians(&Vec::from_iter(nodes().map(|node| node.rates(Level::present))));
+
+        let predicted = predict(at.plan, &self.costs.apply(at.machines.clone()));
+        let speed = rates.speed.unwrap_or(1.0);
         let cores = median(at.machines.nodes.iter().map(|node| node.cores as f64)).unwrap_or(1.0);
-        self.norms.traffic.intake = 2.0 * speed * cores / predicted.seconds_per_byte;
+        // A node stores two frames for each that it computes.
+        self.norms = Norms { rates, costs, ample: AMPLE * 2.0 * speed * cores / predicted.seconds_per_byte };
         let units = at.plan.plan.pieces.iter().zip(&predicted.piece_seconds).map(|(piece, seconds)| {
-            seconds * piece.span as f64
-                / piece.crew.teams().first().map_or(1, |team| team.shards.len()) as f64
+            let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
+            seconds * piece.span as f64 / shards as f64
         });
         self.transit = units.sum::<f64>() / speed;
-        if is_settled && delivered > 0 {
-            self.costs.learn_prices(&predicted, self.position_bytes, &overhead);
-        }
         self.costs
-            .learn_stages(at.plan, &predicted, |piece| self.norms.pieces.get(&(at.epoch, piece)).copied());
-        if delivered > 0 {
-            self.nodes.values_mut().for_each(|watch| watch.presume_mended(at.now, &self.norms));
+            .learn_stages(at.plan, &predicted, |piece| self.norms.costs.get(&(at.epoch, piece)).copied());
+        // From one delivery to the next, however long an integration takes.
+        if at.delivered > self.delivered {
+            let positions = at.delivered - std::mem::replace(&mut self.delivered, at.delivered);
+            let overhead =
+                Overhead { delivered_positions: positions as f64, ..std::mem::take(&mut self.overhead) };
+            if is_settled {
+                self.costs.learn_prices(&predicted, self.position_bytes, &overhead);
+            }
         }
+    }
+
+    /// `known` with the rates that its nodes have now.
+    pub fn present(&self, known: &Machines) -> Machines {
+        self.machines(known, Level::present)
+    }
+
+    /// `known` with the rates that its nodes can be depended on for. Plans are made for these.
+    pub fn dependable(&self, known: &Machines) -> Machines {
+        self.machines(known, Level::dependable)
+    }
+
+    fn machines(&self, known: &Machines, level: fn(&Level) -> Option<f64>) -> Machines {
+        let of = |node: &Machine| self.nodes.get(&node.id).map(|it| it.rates(level)).unwrap_or_default();
+        let rates: Vec<Rates> = known.nodes.iter().map(of).collect();
+        let usual = medians(&rates);
+        // A node that is near the median counts as equal to it, so that noise can never show a gain.
+        let even = |own: Option<f64>, usual: Option<f64>, noise: f64| {
+            own.filter(|&own| usual.is_some_and(|usual| apart(own, usual) >= noise)).or(usual)
+        };
+        let nodes = known.nodes.iter().zip(rates).map(|(node, own)| Machine {
+            speed: even(own.speed, usual.speed, NOISE).unwrap_or(node.speed),
+            // A transfer is timed with the noise of both its ends.
+            link_rate: even(own.link, usual.link, NOISE * NOISE).unwrap_or(node.link_rate),
+            disk_rate: even(own.disk, usual.disk, NOISE * NOISE).unwrap_or(node.disk_rate),
+            ..node.clone()
+        });
+        self.costs.apply(Machines { nodes: nodes.collect(), ..known.clone() })
+    }
+
+    pub fn costs(&self) -> &Costs {
+        &self.costs
+    }
+
+    /// The seconds that a unit takes to pass through every piece of the plan, with no waiting.
+    pub fn transit(&self) -> f64 {
+        self.transit
+    }
+
+    pub fn has_timed_any(&self) -> bool {
+        !self.norms.costs.is_empty()
     }
 
     /// Whether every piece of the newest plan has been timed.
-    pub fn knows(&self, at: &Situation) -> bool {
-        (0..at.plan.plan.pieces.len()).all(|piece| self.norms.pieces.contains_key(&(at.epoch, piece)))
+    pub fn has_timed(&self, at: &Situation) -> bool {
+        (0..at.plan.plan.pieces.len()).all(|piece| self.norms.costs.contains_key(&(at.epoch, piece)))
     }
 
-    pub fn blame(&self, node: NodeId) -> Option<Resource> {
-        self.nodes.get(&node)?.blame(&self.norms)
+    pub fn speed(&self, node: NodeId) -> Option<f64> {
+        self.nodes.get(&node)?.rates(Level::present).speed
+    }
+
+    pub fn slowness(&self, node: NodeId) -> Option<Slowness> {
+        self.nodes.get(&node)?.slowness()
+    }
+
+    /// As bytes of input.
+    pub fn rate_text(&self, positions_per_second: f64) -> String {
+        rate_text(positions_per_second * self.position_bytes)
     }
 }
 
-fn learn_common(common: &mut [(Resource, Level)], now: Duration, watches: &[&Watch]) {
-    let traffic = || watches.iter().map(|watch| &watch.traffic);
-    let carried = median(traffic().map(|it| it.carried)).unwrap_or(0.0);
-    for (resource, level) in common {
-        let rates = traffic().map(|it| it.bound.filter(|it| it.0 == *resource).map_or(AMPLE, |it| it.1));
-        // Of nearly all: a few good nodes are reason enough to treat the others as the odd ones.
-        quantile(rates, GOOD).into_iter().for_each(|rate| level.record(now, rate.max(1.0)));
-        if *resource == Resource::Link && carried > SAME_SPEED * level.dependable() {
-            *level = Level::new(AMPLE);
-        }
-    }
+fn medians(all: &[Rates]) -> Rates {
+    let of = |rate: fn(&Rates) -> Option<f64>| median(all.iter().filter_map(rate));
+    Rates { speed: of(|it| it.speed), link: of(|it| it.link), disk: of(|it| it.disk) }
 }

@@ -10,13 +10,14 @@ use crate::model::Costs;
 const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 
 /// The structures that have run, each with the costs that were measured under it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Lessons(Vec<Lesson>);
 
+#[derive(Clone)]
 struct Lesson {
     structure: Choices,
     costs: Costs,
-    /// The part of the expected rate that it delivered, if it failed.
+    /// The part of its modelled rate that it delivered if it failed, and otherwise 1.
     delivered: f64,
     until: Duration,
 }
@@ -38,8 +39,8 @@ impl Lessons {
         let structure = structure(&proposal.compiled);
         let lesson = self.0.iter().find(|lesson| lesson.structure == structure);
         lesson.map_or(1.0, |lesson| {
-            let then = predict(&proposal.compiled, &proposal.shares, &lesson.costs.apply(machines.clone()));
-            (then.rate / proposal.prediction.rate).min(lesson.delivered)
+            let then = predict(&proposal.compiled, &lesson.costs.apply(machines.clone()));
+            (then.rate / proposal.prediction.rate).min(1.0) * lesson.delivered
         })
     }
 }

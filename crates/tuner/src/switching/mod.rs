@@ -1,104 +1,123 @@
-//! The dear move: another plan. The least that it should gain must last, and must repay the cost of a switch.
+//! When to switch plans. The rule is that of ski rental: switch once staying has lost as much as a switch costs.
+//!
+//! So a large gain is taken within seconds, a small one only if it lasts, and one that comes and goes is never taken.
 
-mod check;
 mod lessons;
+mod probation;
 mod search;
-mod standing;
 
 use std::time::Duration;
 
-use retune_compiler::{Choices, Machines, Proposal, input_shares};
+use retune_compiler::{Machines, Prediction, Proposal, predict};
 
-use self::check::SwitchCheck;
-use self::lessons::{Lessons, structure};
+use self::lessons::Lessons;
+use self::probation::Probation;
 use self::search::{Candidate, change, search};
-use self::standing::Standing;
-use crate::flow::Flow;
-use crate::model::{Model, Purpose, at_its_best, capacity};
-use crate::numbers::{apart, since};
-use crate::sharing::with_trickles;
+use crate::flow::{Flow, WINDOW};
+use crate::model::{Model, NOISE};
+use crate::numbers::{apart, percent, since};
 use crate::{Action, Decision, Situation};
 
-/// The least gain that is worth a switch.
-const WORTHWHILE: f64 = 1.04;
-/// A switch must repay its cost within this many seconds.
-const PAYBACK_SECONDS: f64 = 60.0;
-/// Seconds: the cost of a switch until one has been timed, and what the overlap adds to the preparation.
-const FIRST_COST: f64 = 1.5;
-const OVERLAP_COST: f64 = 0.5;
-/// How long a gain must last if a backlog is growing, and if not.
-const WHEN_BEHIND: Duration = Duration::from_secs(1);
-const WHEN_KEEPING_UP: Duration = Duration::from_secs(5);
-/// A new plan runs this long before anything is concluded from it, or longer if a piece is still untimed.
-const SETTLING: Duration = Duration::from_secs(2);
-const CHECK_AFTER: Duration = Duration::from_secs(7);
-const UNTIMED_PATIENCE: Duration = Duration::from_secs(15);
+/// A switch must repay its cost within this time. A new plan is on probation for as long.
+const HORIZON: Duration = Duration::from_secs(30);
+/// The seconds that a switch costs until one has been timed. None is taken to cost less than half of that.
+const FIRST_COST: f64 = 1.0;
+/// A new plan runs this long before anything is concluded from it.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// If one of its pieces has not been timed, it runs for up to this long.
+const TIMING_TIMEOUT: Duration = Duration::from_secs(15);
+/// A plan that the operator asked for is left alone for this long.
 const OPERATOR_HOLD: Duration = Duration::from_secs(30);
-/// Output that is behind at less than this load was held up by something that has passed.
-const NEAR_THE_LIMIT: f64 = 0.9;
-/// Plans are searched again when a node has changed by this factor, and now and then anyway.
-const CHANGED: f64 = 1.05;
-const SEARCH_EVERY: Duration = Duration::from_secs(10);
+/// While there is reason to search but no gain in sight, plans are searched this often.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+/// The most slow nodes that one reason names.
+const MAX_NAMED: usize = 3;
 
+#[derive(Default)]
 pub(crate) struct Switching {
     epoch: u64,
-    /// When this epoch was first seen at work.
+    /// When this epoch was first seen with input to work on.
     began: Option<Duration>,
-    asked: Option<Duration>,
     held_until: Duration,
-    cost: f64,
-    searched: Option<(Duration, Machines)>,
-    gaining_since: Option<Duration>,
-    check: Option<SwitchCheck>,
+    /// In seconds, once a switch has been timed.
+    cost: Option<f64>,
+    /// The last change in the nodes or the load: when it was, and what they became.
+    news: Option<(Duration, Machines, f64)>,
+    /// When plans were last searched, and why the present one stayed.
+    verdict: Option<(Duration, String)>,
+    /// The seconds of the cluster's work that a better plan would have saved since it came in sight.
+    regret: Option<f64>,
+    /// A switch that has been asked for, and one that has come and whose gain is yet to be told.
+    asked: Option<Asked>,
+    untold: Option<Asked>,
+    probation: Option<Probation>,
     lessons: Lessons,
 }
 
-impl Switching {
-    pub fn new() -> Switching {
-        Switching {
-            epoch: 0,
-            began: None,
-            asked: None,
-            held_until: Duration::ZERO,
-            cost: FIRST_COST,
-            searched: None,
-            gaining_since: None,
-            check: None,
-            lessons: Lessons::default(),
-        }
-    }
+struct Asked {
+    time: Duration,
+    /// Positions a second, of the old plan and of the new.
+    before: f64,
+    expected: f64,
+    probation: Option<Probation>,
+}
 
+/// How the present plan is doing. Rates are positions a second.
+#[derive(Clone, Copy)]
+struct Standing {
+    modelled: f64,
+    ingest: f64,
+    delivery: f64,
+    is_behind: bool,
+}
+
+impl Standing {
+    /// The best figure that there is for what the plan can carry.
+    fn limit(&self) -> f64 {
+        if self.is_behind { self.delivery } else { self.modelled }
+    }
+}
+
+impl Switching {
     pub fn hold(&mut self, now: Duration) {
         self.held_until = now + OPERATOR_HOLD;
     }
 
-    /// Keeps track of plans, whoever chose them. If that ends the check of a switch, it says so.
+    /// Keeps track of plans, whoever chose them. If the gain of a switch can no longer be seen, it says so.
     pub fn follow(&mut self, at: &Situation, flow: &Flow) -> Option<Decision> {
         let (epoch, mut interruption) = (self.epoch, None);
+        // The tuner is not consulted while a switch is prepared, so one that has not come by now was refused.
+        let asked = self.asked.take();
         if at.epoch != self.epoch {
-            match self.asked.take() {
-                Some(asked) => self.cost = f64::midpoint(self.cost, since(at.now, asked) + OVERLAP_COST),
-                None => interruption = Some("another plan came"),
+            (self.epoch, self.began, self.news, self.verdict, self.regret) =
+                (at.epoch, None, None, None, None);
+            interruption = self.untold.take().map(|_| "another plan came");
+            self.probation = None;
+            if let Some(mut asked) = asked {
+                self.cost = Some(f64::midpoint(self.cost(), since(at.now, asked.time)).max(FIRST_COST / 2.0));
+                (self.probation, self.untold) = (asked.probation.take(), Some(asked));
             }
-            (self.epoch, self.began, self.searched, self.gaining_since) = (at.epoch, None, None, None);
         }
-        if !at.overlapping && flow.delivery() > 0.0 {
+        if flow.demand() > 0.0 {
             self.began.get_or_insert(at.now);
         }
-        if at.paused || at.now < self.held_until {
-            interruption = Some("the operator took over");
-        }
         if at.paused {
-            (self.gaining_since, self.held_until) = (None, Duration::ZERO);
+            (self.news, self.regret, self.held_until) = (None, None, Duration::ZERO);
         }
-        let interruption = interruption?;
-        self.check.take().filter(|check| check.from_epoch != epoch)?;
-        let reason = format!("{interruption} before the gain of epoch {epoch} could be seen");
+        if at.paused || at.now < self.held_until {
+            self.probation = None;
+            interruption = self.untold.take().map(|_| "the operator took over").or(interruption);
+        }
+        let reason = format!("{} before the gain of epoch {epoch} could be seen", interruption?);
         Some(Decision { action: Action::SwitchSeen, reason })
     }
 
+    fn cost(&self) -> f64 {
+        self.cost.unwrap_or(FIRST_COST)
+    }
+
     pub fn is_settled(&self, now: Duration) -> bool {
-        self.has_run_for(now, SETTLING)
+        self.has_run_for(now, SETTLING_TIME)
     }
 
     fn has_run_for(&self, now: Duration, time: Duration) -> bool {
@@ -106,114 +125,169 @@ impl Switching {
     }
 
     pub fn decide(&mut self, at: &Situation, model: &Model, flow: &Flow) -> Option<Decision> {
-        let is_timed = model.knows(at) || self.has_run_for(at.now, UNTIMED_PATIENCE);
-        let wait = if self.check.is_some() { CHECK_AFTER } else { SETTLING };
-        if !is_timed || !self.has_run_for(at.now, wait) || flow.demand() == 0.0 {
+        if !self.is_settled(at.now) {
             return None;
         }
-        let machines = model.machines(&at.machines, Purpose::Plan);
-        if self.check.is_none() && self.gaining_since.is_none() && !self.has_news(at.now, &machines) {
-            return None;
-        }
-        self.searched = Some((at.now, machines.clone()));
-        let present = at_its_best(at.plan, &machines);
+        let present = model.present(&at.machines);
+        let prediction = predict(at.plan, &present);
         let standing = Standing {
-            modelled: present.positions_per_second,
+            modelled: prediction.positions_per_second,
+            ingest: flow.ingest(),
             delivery: flow.delivery(),
-            is_flat_out: flow.is_flat_out(model.transit),
-            capacity: capacity(&machines),
+            is_behind: flow.is_behind(model.transit()),
         };
-        // A switch that was asked for and has still not come was refused, and the next must not be timed from it.
-        self.asked = None;
-        if let Some(check) = self.check.take().filter(|check| check.from_epoch != at.epoch) {
-            return Some(self.conclude(at, model, &machines, &check, standing));
+        if let Some(decision) = self.review(at, model, &present, standing) {
+            return Some(decision);
         }
-
-        let state = standing.text(at, model, &present, flow.demand());
-        let stay = |why: String| Some(Decision { action: Action::Stay, reason: format!("{state}. {why}") });
-        let (load, gaining_since) = (flow.demand() / standing.modelled, self.gaining_since.take());
-        if at.now < self.held_until {
-            return stay("The operator has just chosen it".into());
-        } else if load * PAYBACK_SECONDS < self.cost {
-            return stay("At so light a load no switch could repay its cost".into());
+        let is_timed = model.has_timed(at) || self.has_run_for(at.now, TIMING_TIMEOUT);
+        if self.untold.is_some() || !is_timed || flow.demand() == 0.0 {
+            return None;
         }
-        if standing.is_flat_out && load > NEAR_THE_LIMIT {
-            self.lessons.forget_old(at.now);
-        }
-        let Some(candidate) = search(at, model, &machines, &present, &self.lessons) else {
-            return stay("No other plan is predicted to be faster".into());
-        };
-        let Candidate { proposal, gain } = candidate;
-        let offer = format!(
-            "{} should gain {gain}, and a switch costs {:.1} s",
-            change(at.plan, &proposal.compiled),
-            self.cost
-        );
-        if gain.least < WORTHWHILE || load * (1.0 - gain.least.recip()) * PAYBACK_SECONDS < self.cost {
-            return stay(format!("{offer}, which is too little to be sure of repaying it"));
-        }
-        let since = *self.gaining_since.insert(gaining_since.unwrap_or(at.now));
-        if at.now < since + if standing.is_flat_out { WHEN_BEHIND } else { WHEN_KEEPING_UP } {
-            return stay(format!("{offer}; waiting to see whether that lasts"));
-        }
-        self.lessons.learn(at.now, at.plan, &model.costs, 1.0);
-        Some(self.switch(at, model, proposal, standing, false, format!("{state}. {offer}")))
-    }
-
-    fn has_news(&self, now: Duration, machines: &Machines) -> bool {
-        self.searched.as_ref().is_none_or(|(then, old)| {
-            now >= *then + SEARCH_EVERY
-                || old.nodes.len() != machines.nodes.len()
-                || old.nodes.iter().zip(&machines.nodes).any(|(a, b)| {
-                    let pairs = [(a.speed, b.speed), (a.link_rate, b.link_rate), (a.disk_rate, b.disk_rate)];
-                    a.id != b.id || pairs.into_iter().any(|(a, b)| apart(a, b) > CHANGED)
-                })
+        let state = describe(at, model, &prediction, standing);
+        Some(match self.weigh(at, model, &present, standing) {
+            Err(why) => Decision { action: Action::Stay, reason: format!("{state}. {why}") },
+            Ok((proposal, offer)) => {
+                self.lessons.learn(at.now, at.plan, model.costs(), 1.0);
+                let expected = predict(&proposal.compiled, &present).positions_per_second;
+                let probation = Some(Probation::new(at.plan, model.costs(), standing));
+                let before = standing.limit().min(standing.modelled);
+                self.asked = Some(Asked { time: at.now, before, expected, probation });
+                Decision { action: Action::Switch(Box::new(proposal)), reason: format!("{state}. {offer}") }
+            }
         })
     }
 
-    fn conclude(
+    /// Tells how the last switch turned out, and undoes it if it has failed.
+    fn review(
         &mut self,
         at: &Situation,
         model: &Model,
-        machines: &Machines,
-        check: &SwitchCheck,
+        present: &Machines,
         after: Standing,
-    ) -> Decision {
-        let outcome = check.outcome(at, model, &after);
-        let way_back = (check.is_new_structure && !check.is_return && check.has_failed(&after))
-            .then(|| Proposal::new(&at.plan.graph, &check.from, machines).ok());
-        let Some(proposal) = way_back.flatten() else {
-            return Decision { action: Action::SwitchSeen, reason: outcome };
-        };
-        self.lessons.learn(at.now, at.plan, &model.costs, (after.limit() / check.expected).min(1.0));
-        let reason = format!("{outcome}. That is worse than before, so the earlier plan returns");
-        self.switch(at, model, proposal, after, true, reason)
+    ) -> Option<Decision> {
+        let how = if after.is_behind { "flat out it delivers" } else { "by its own timings it can carry" };
+        let outcome = format!("{how} {}", model.rate_text(after.limit()));
+        let earlier = self.probation.as_mut().and_then(|probation| probation.judge(at.now, &after, present));
+        if let Some(earlier) = earlier
+            && let Some(proposal) = self.probation.take()?.way_back(&model.dependable(&at.machines))
+        {
+            let reason = format!(
+                "epoch {} has failed: {} comes in, and {outcome}. The earlier plan should carry {}, so it returns",
+                at.epoch,
+                model.rate_text(after.ingest),
+                model.rate_text(earlier)
+            );
+            self.lessons.learn(at.now, at.plan, model.costs(), (after.limit() / after.modelled).min(1.0));
+            // The way back is not itself on probation, or the two plans could take turns for ever.
+            self.asked =
+                Some(Asked { time: at.now, before: after.limit(), expected: earlier, probation: None });
+            self.untold = None;
+            return Some(Decision { action: Action::Switch(Box::new(proposal)), reason });
+        }
+        if self.probation.as_ref().is_some_and(Probation::is_failing) {
+            return None;
+        }
+        if self.has_run_for(at.now, HORIZON) {
+            self.probation = None;
+        }
+        let is_due = self
+            .has_run_for(at.now, if model.has_timed(at) { SETTLING_TIME + WINDOW } else { TIMING_TIMEOUT });
+        let Asked { before, expected, .. } = self.untold.take_if(|_| is_due)?;
+        let reason = format!(
+            "epoch {} was to carry {} where the last carried {}; {outcome}, a gain of {}",
+            at.epoch,
+            model.rate_text(expected),
+            model.rate_text(before),
+            percent(after.limit() / before)
+        );
+        Some(Decision { action: Action::SwitchSeen, reason })
     }
 
-    fn switch(
+    /// Returns the plan to switch to and what it offers, or else the reason for staying.
+    fn weigh(
         &mut self,
         at: &Situation,
         model: &Model,
-        proposal: Proposal,
-        before: Standing,
-        is_return: bool,
-        reason: String,
-    ) -> Decision {
-        let expected = proposal.prediction.positions_per_second;
-        let is_new_structure = structure(at.plan) != structure(&proposal.compiled);
-        self.check = Some(SwitchCheck {
-            from_epoch: at.epoch,
-            from: Choices::of(at.plan),
-            is_new_structure,
-            before,
-            expected,
-            is_return,
-        });
-        (self.asked, self.began, self.gaining_since) = (Some(at.now), None, None);
-        let shares = input_shares(&proposal.compiled, &model.machines(&at.machines, Purpose::Shares));
-        Decision {
-            action: Action::Switch(Box::new(Proposal { shares: with_trickles(shares), ..proposal })),
-            reason,
+        present: &Machines,
+        standing: Standing,
+    ) -> Result<(Proposal, String), String> {
+        let demand = standing.ingest.max(standing.delivery);
+        let load = if standing.is_behind { 1.0 } else { (demand / standing.modelled).min(1.0) };
+        let (cost, regret) = (self.cost(), self.regret.take());
+        if at.now < self.held_until {
+            return Err("The operator has just chosen it".into());
+        } else if load * HORIZON.as_secs_f64() < cost {
+            return Err("At so light a load no switch could repay its cost".into());
         }
+        let dependable = model.dependable(&at.machines);
+        let changed = self.last_change(at.now, &dependable, demand);
+        // Under steady conditions the only thing that could change the verdict is noise in the costs.
+        let is_open = at.now < changed + HORIZON || standing.is_behind;
+        let searched = self.verdict.as_ref().map_or(at.now, |(then, _)| *then);
+        let is_due =
+            regret.is_some() || changed == at.now || (is_open && at.now >= searched + SEARCH_INTERVAL);
+        if let Some((_, why)) = self.verdict.as_ref().filter(|_| !is_due) {
+            return Err(why.clone());
+        }
+        if standing.is_behind && demand * NOISE > standing.modelled {
+            self.lessons.forget_old(at.now);
+        }
+        let why = match search(at.plan, &dependable, present, &self.lessons) {
+            None => "No other plan is predicted to be faster".into(),
+            Some(Candidate { proposal, gain }) => {
+                let change = change(at.plan, &proposal.compiled);
+                let offer = format!("{change} should gain {gain}, and a switch costs {cost:.1} s");
+                let saving = load * (1.0 - gain.least.recip());
+                let regret = regret.map_or(0.0, |regret| regret + saving * since(at.now, searched));
+                if saving * HORIZON.as_secs_f64() < cost {
+                    format!("{offer}, which is too little to be sure of repaying it")
+                } else if regret < cost {
+                    self.regret = Some(regret);
+                    format!("{offer}; waiting to see whether that lasts")
+                } else {
+                    return Ok((proposal, offer));
+                }
+            }
+        };
+        self.verdict = Some((at.now, why.clone()));
+        Err(why)
     }
+
+    /// When a node or the load last changed by more than noise.
+    fn last_change(&mut self, now: Duration, machines: &Machines, demand: f64) -> Duration {
+        let is_same = |(_, old, old_demand): &(Duration, Machines, f64)| {
+            let mut nodes = old.nodes.iter().zip(&machines.nodes);
+            demand < old_demand * NOISE
+                && old.nodes.len() == machines.nodes.len()
+                && nodes.all(|(a, b)| {
+                    let pairs = [(a.speed, b.speed), (a.link_rate, b.link_rate), (a.disk_rate, b.disk_rate)];
+                    a.id == b.id && pairs.into_iter().all(|(a, b)| apart(a, b) < NOISE)
+                })
+        };
+        self.news = self.news.take().filter(is_same);
+        self.news.get_or_insert_with(|| (now, machines.clone(), demand)).0
+    }
+}
+
+/// What the present plan can do, what limits it, and who is slow. Every reason begins with this.
+fn describe(at: &Situation, model: &Model, prediction: &Prediction, standing: Standing) -> String {
+    let mut text = format!(
+        "{} comes in, and the plan can carry {}, limited by {}",
+        model.rate_text(standing.ingest),
+        model.rate_text(standing.modelled),
+        prediction.bottleneck.text(at.plan, &(at.name)(prediction.bottleneck.node))
+    );
+    if standing.is_behind {
+        text += &format!("; it is behind, and delivers {}", model.rate_text(standing.delivery));
+    } else if standing.ingest > standing.modelled * (1.0 - 1.0 / at.machines.nodes.len() as f64) {
+        text += "; that is too little slack to lose a node";
+    }
+    let mut slow = at.machines.nodes.iter().filter_map(|node| Some((node.id, model.slowness(node.id)?)));
+    for (node, slowness) in slow.by_ref().take(MAX_NAMED) {
+        text += &format!("; {}", slowness.cause.text((at.name)(node)));
+    }
+    if let more @ 1.. = slow.count() {
+        text += &format!("; and {more} more are slow");
+    }
+    text
 }

@@ -1,60 +1,65 @@
 //! Looks for a plan that the model puts above the present one.
 
-use retune_compiler::{Choices, Compiled, Layout, Machines, Prediction, Proposal, best_where};
+use std::fmt;
+
+use retune_compiler::{Choices, Compiled, Layout, Machines, Proposal, best_where, predict};
 
 use super::lessons::{Lessons, structure};
-use crate::Situation;
-use crate::gain::Gain;
-use crate::model::{Model, Purpose, at_its_best};
+use crate::numbers::percent;
 
-/// How far the model may err about a structure that is not running, and about the one that is.
-const MODEL_ERROR: f64 = 1.04;
-const PLACEMENT_ERROR: f64 = 1.03;
+/// The factor by which the model may err about one plan against another.
+pub(super) const MODEL_ERROR: f64 = 1.08;
 
 pub(super) struct Candidate {
     pub proposal: Proposal,
     pub gain: Gain,
 }
 
-/// The better of the present structure placed again, and the best of all. Each is weighed both for what
-/// the nodes can be depended on for and for what they do now, which gives the bounds.
+/// What a switch should gain. Each figure is the new rate over the old.
+#[derive(Clone, Copy)]
+pub(super) struct Gain {
+    expected: f64,
+    pub least: f64,
+    most: f64,
+}
+
+impl fmt::Display for Gain {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} (between {} and {})", percent(self.expected), percent(self.least), percent(self.most))
+    }
+}
+
+/// The best plan for what the nodes can be depended on for, if that is better than `plan`. The bounds of its gain also
+/// cover what the nodes do at `present`. The result depends on the arguments alone.
 pub(super) fn search(
-    at: &Situation,
-    model: &Model,
-    machines: &Machines,
-    present: &Prediction,
+    plan: &Compiled,
+    dependable: &Machines,
+    present: &Machines,
     lessons: &Lessons,
 ) -> Option<Candidate> {
-    let (graph, choices) = (&at.plan.graph, Choices::of(at.plan));
-    let own = structure(at.plan);
-    let is_alike = |proposal: &Proposal| structure(&proposal.compiled) == own;
-    let trust = |proposal: &Proposal| match is_alike(proposal) {
-        true => 1.0,
-        false => lessons.trust(proposal, machines),
-    };
-    let is_faster = |proposal: &Proposal| proposal.prediction.rate * trust(proposal) > present.rate;
+    let (own, to_beat) = (structure(plan), predict(plan, dependable).rate);
+    let trust =
+        |new: &Proposal| if structure(&new.compiled) == own { 1.0 } else { lessons.trust(new, dependable) };
+    let gain = |new: &Proposal| trust(new) * new.prediction.rate / to_beat;
     // To insist on a faster plan would make the search try every combination whenever there is none.
-    let is_sound = |proposal: &Proposal| trust(proposal) == 1.0 || is_faster(proposal);
+    let is_sound = |new: &Proposal| trust(new) == 1.0 || gain(new) > 1.0;
+    // Of equals the last wins, which is the present structure placed again.
     let proposals = [
-        best_where(graph, machines, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
-        Proposal::new(graph, &choices, machines),
+        best_where(&plan.graph, dependable, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
+        Proposal::new(&plan.graph, &Choices::of(plan), dependable),
     ];
-    let expected = model.machines(&at.machines, Purpose::Estimate);
-    let others = proposals.into_iter().flatten().filter(|new| *new.plan() != at.plan.plan && is_faster(new));
-    let candidates = others.map(|proposal| {
-        let gain = trust(&proposal) * proposal.prediction.rate / present.rate;
-        let gain_now = trust(&proposal) * at_its_best(&proposal.compiled, &expected).rate
-            / at_its_best(at.plan, &expected).rate;
-        let error = if is_alike(&proposal) { PLACEMENT_ERROR } else { MODEL_ERROR };
-        Candidate { proposal, gain: Gain::new(gain, gain_now, error) }
-    });
-    candidates.max_by(|a, b| a.gain.least.total_cmp(&b.gain.least))
+    let others = proposals.into_iter().flatten().filter(|new| *new.plan() != plan.plan);
+    let (expected, proposal) = others.map(|new| (gain(&new), new)).max_by(|a, b| a.0.total_cmp(&b.0))?;
+    let now = trust(&proposal) * predict(&proposal.compiled, present).rate / predict(plan, present).rate;
+    let gain =
+        Gain { expected, least: expected.min(now) / MODEL_ERROR, most: expected.max(now) * MODEL_ERROR };
+    (expected > 1.0).then_some(Candidate { proposal, gain })
 }
 
 /// In words.
 pub(super) fn change(old: &Compiled, new: &Compiled) -> String {
     let tiles = |plan: &Compiled| plan.plan.pieces.iter().map(|piece| piece.tile).collect::<Vec<_>>();
-    if structure(old) != structure(new) {
+    if structure(old) != structure(new) || old.summary() != new.summary() {
         format!("Changing to [{}]", new.summary())
     } else if tiles(old) != tiles(new) {
         format!("Changing the pieces' tiles from {:?} to {:?} positions", tiles(old), tiles(new))

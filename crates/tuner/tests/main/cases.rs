@@ -7,7 +7,7 @@ use retune_tuner::Tuner;
 
 use crate::plant::{Condition, Plant, SOUND, program, truth};
 
-const NODES: usize = 12;
+pub const NODES: usize = 12;
 pub const SLOW: Condition = Condition { granted: 0.3, ..SOUND };
 
 pub fn start(name: &str, layout: Layout, load: f64) -> (Plant, Tuner) {
@@ -36,43 +36,7 @@ fn noise_alone_changes_nothing() {
         let (mut plant, mut tuner) = start(name, Layout::Dealt, 0.8);
         plant.run(&mut tuner, 600.0, noisy(|_, _| SOUND));
         assert_eq!(plant.switches, []);
-        assert!(plant.sharings.len() <= 2, "{:#?}", plant.sharings);
         assert!(plant.last_stay.contains("the plan can carry"), "{}", plant.last_stay);
-    }
-}
-
-#[test]
-fn a_slow_node_is_named_relieved_and_used_again() {
-    for name in ["kestrel", "search"] {
-        let (mut plant, mut tuner) = start(name, Layout::Dealt, 0.75);
-        plant.run(&mut tuner, 20.0, one(0, SOUND));
-        plant.run(&mut tuner, 10.0, one(0, SLOW));
-        assert!(plant.share(0) < 0.45 && plant.limit > plant.demand, "{:#?}", plant.sharings);
-        assert!(plant.sharings[0].1.contains("the processor of node0"), "{:#?}", plant.sharings);
-        plant.run(&mut tuner, 30.0, one(0, SLOW));
-        assert!(plant.switches.len() <= 2, "{:#?}", plant.switches);
-        plant.run(&mut tuner, 30.0, one(0, SOUND));
-        assert!(plant.share(0) > 0.8, "{:#?}", plant.sharings);
-    }
-}
-
-#[test]
-fn a_slow_link_or_disk_is_told_apart_and_stays_relieved() {
-    let troubles = [
-        (Condition { link: 80e6, ..SOUND }, "the link of node3"),
-        (Condition { disk: 80e6, ..SOUND }, "the disk of node3"),
-    ];
-    for (trouble, words) in troubles {
-        let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 0.7);
-        plant.run(&mut tuner, 20.0, one(3, SOUND));
-        plant.run(&mut tuner, 10.0, one(3, trouble));
-        assert!(plant.sharings[0].1.contains(words), "{:#?}", plant.sharings);
-        for _ in 0..120 {
-            plant.run(&mut tuner, 1.0, |node, _| if node == 3 { trouble } else { SOUND });
-            assert!(plant.limit > plant.demand, "at {}: {:#?}", plant.now, plant.sharings);
-        }
-        plant.run(&mut tuner, 30.0, one(3, SOUND));
-        assert!(plant.share(3) > 0.8, "{:#?}", plant.sharings);
     }
 }
 
@@ -83,7 +47,6 @@ fn a_node_that_flaps_is_not_chased() {
         let flaps = move |node, now: f64| if node == 0 && now % period < period / 2.0 { SLOW } else { SOUND };
         plant.run(&mut tuner, 300.0, noisy(flaps));
         assert!(plant.switches.len() <= 3, "{:#?}", plant.switches);
-        assert!(plant.sharings.len() <= 10, "{:#?}", plant.sharings);
     }
 }
 
@@ -155,7 +118,7 @@ fn a_switch_that_disappoints_is_undone_and_not_repeated() {
     let before = plant.present.compiled.summary();
     plant.hidden_loss = 4.0;
     plant.run(&mut tuner, 300.0, scarce_disks);
-    let is_undone = plant.switches.get(1).is_some_and(|it| it.1.contains("the earlier plan returns"));
+    let is_undone = plant.switches.get(1).is_some_and(|it| it.1.contains("so it returns"));
     assert!(is_undone, "{:#?} {:#?}", plant.switches, plant.notes);
     assert_eq!(plant.present.compiled.summary(), before);
     assert!(plant.switches.last().unwrap().0 < 150.0, "{:#?}", plant.switches);
@@ -166,7 +129,7 @@ fn a_paused_tuner_only_measures() {
     let (mut plant, mut tuner) = start("kestrel", Layout::Unfused, 1.0);
     plant.paused = true;
     plant.run(&mut tuner, 60.0, one(0, SLOW));
-    assert_eq!((plant.switches.len(), plant.sharings.len()), (0, 0));
+    assert_eq!(plant.switches, []);
     plant.paused = false;
     plant.run(&mut tuner, 10.0, one(0, SLOW));
     assert_eq!(plant.switches.len(), 1);
@@ -178,6 +141,6 @@ fn a_thousand_nodes() {
     let graph = program("search");
     let (mut plant, mut tuner) = (Plant::new(&graph, 1000, Layout::Unfused, 2.0), Tuner::new(&graph));
     plant.run(&mut tuner, 40.0, noisy(|node, _| if node % 3 == 0 { SLOW } else { SOUND }));
-    assert!(!plant.switches.is_empty() && plant.share(3) < 0.5, "{}", plant.last_stay);
+    assert!(!plant.switches.is_empty(), "{}", plant.last_stay);
     println!("the longest decision for 1,000 nodes took {:.0?}", plant.longest_decision);
 }

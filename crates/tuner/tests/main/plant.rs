@@ -1,5 +1,5 @@
 //! A cluster as a fluid: it runs at the rate that the cost model gives for its true condition, and reports the
-//! counters that real nodes would. Nobody takes work from anybody, so a wrong share costs more than it really does.
+//! figures that real nodes would. Its dealer is perfect.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,27 +7,31 @@ use std::time::{Duration, Instant};
 use retune_compiler::{Crew, Layout, Machine, Machines, NodeId, Piece, Proposal, Style, predict};
 use retune_graph::{Graph, StageId};
 use retune_stages::chain::KernelCosts;
-use retune_tuner::{Action, Decision, PieceUsage, PutUsage, Situation, Tuner, Usage};
+use retune_tuner::{Action, Decision, PieceUsage, Service, Situation, Tuner, Usage};
 
 const STEP: f64 = 0.25;
 /// Seconds from a decision to its commit.
 const PREPARATION: f64 = 1.0;
 /// How much dearer every stage is than it claims, for the tuner to find out.
 const DEARER: f64 = 1.3;
+/// As in a node's own estimate of a task's cost.
+const TASKS_REMEMBERED: f64 = 8.0;
+
+/// The search chain with many beams of few antennas, so that a fifth of the work has state.
+pub const HEAVY_SEARCH: &str = "search antennas=16 channels=4096 integrate=16";
 
 pub trait Rule {
-    fn observe(&mut self, now: Duration, usage: &Usage, puts: &PutUsage);
-    fn decide(&mut self, at: &Situation) -> Vec<Decision>;
+    fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage);
+    fn decide(&mut self, at: &Situation) -> Option<Decision>;
 }
 
 impl Rule for Tuner {
-    fn observe(&mut self, now: Duration, usage: &Usage, puts: &PutUsage) {
-        self.observe_puts(puts);
-        Tuner::observe(self, now, puts.node, usage);
+    fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage) {
+        Tuner::observe(self, now, node, usage);
     }
 
-    fn decide(&mut self, at: &Situation) -> Vec<Decision> {
-        if self.is_due(at.now) { Tuner::decide(self, at) } else { Vec::new() }
+    fn decide(&mut self, at: &Situation) -> Option<Decision> {
+        if self.is_due(at.now) { Tuner::decide(self, at) } else { None }
     }
 }
 
@@ -51,10 +55,9 @@ pub struct Plant {
     pub now: f64,
     /// Every decision but those to stay, with its time.
     pub switches: Vec<(f64, String)>,
-    pub sharings: Vec<(f64, String)>,
     pub notes: Vec<(f64, String)>,
     pub last_stay: String,
-    /// What the plan and the shares could carry at the last step, in bytes a second.
+    /// What the plan could carry at the last step, in bytes a second.
     pub limit: f64,
     pub longest_decision: Duration,
     /// It runs so much slower than its costs say whenever it is not dealt.
@@ -63,7 +66,8 @@ pub struct Plant {
     preparing: Option<(f64, Proposal)>,
     usages: Vec<Usage>,
     ingested: f64,
-    delivered: f64,
+    /// Bytes.
+    pub delivered: f64,
 }
 
 /// With the costs of the fastest kernels, whichever this processor has. The cases choose their links and disks
@@ -72,9 +76,13 @@ pub fn program(name: &str) -> Arc<Graph> {
     program_with(name, KernelCosts::all()[0].1)
 }
 
-pub fn program_with(name: &str, costs: KernelCosts) -> Arc<Graph> {
+/// `words` are a shipped program's name, and any parameters, as in `search beams=8`.
+pub fn program_with(words: &str, costs: KernelCosts) -> Arc<Graph> {
+    let name = words.split(' ').next().unwrap();
+    let defines = words.split(' ').filter_map(|word| word.split_once('='));
+    let defines = defines.map(|(name, value)| (name.to_string(), value.to_string()));
     let path = format!("{}/../../programs/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    Arc::new(costs.pin(retune_stages::load(&path, []).unwrap().graph))
+    Arc::new(costs.pin(retune_stages::load(&path, defines).unwrap().graph))
 }
 
 impl Plant {
@@ -90,7 +98,6 @@ impl Plant {
             paused: false,
             now: 0.0,
             switches: Vec::new(),
-            sharings: Vec::new(),
             notes: Vec::new(),
             last_stay: String::new(),
             longest_decision: Duration::ZERO,
@@ -101,13 +108,6 @@ impl Plant {
             ingested: 0.0,
             delivered: 0.0,
         }
-    }
-
-    /// A node's share of the input, where the mean is 1.
-    pub fn share(&self, node: usize) -> f64 {
-        let shares = &self.present.shares;
-        let total: f64 = shares.iter().map(|&(_, share)| f64::from(share)).sum();
-        f64::from(shares[node].1) / total * shares.len() as f64
     }
 
     /// `weather` gives the condition of a node at a time.
@@ -133,9 +133,9 @@ impl Plant {
     }
 
     fn flow(&mut self, rule: &mut dyn Rule, conditions: &[Condition]) {
-        let (plan, count) = (&self.present.compiled, conditions.len());
+        let plan = &self.present.compiled;
         let machines = truth(&plan.graph, conditions);
-        let predicted = predict(plan, &self.present.shares, &machines);
+        let predicted = predict(plan, &machines);
         let position_bytes = predicted.rate / predicted.positions_per_second;
         let is_dealt = plan.plan.pieces[0].crew == Crew::Holders && plan.plan.pieces[0].stages.len() > 2;
         self.limit = predicted.rate / if is_dealt { 1.0 } else { self.hidden_loss };
@@ -145,34 +145,29 @@ impl Plant {
         self.delivered += bytes;
 
         let seconds = Duration::from_secs_f64;
-        let held: Vec<f64> = (0..count).map(|node| self.share(node) / count as f64).collect();
+        let held: Vec<f64> = predicted.nodes.iter().map(|node| node.input).collect();
         let parts: Vec<_> = plan.plan.pieces.iter().map(|piece| parts(&plan.graph, piece, &held)).collect();
         for (node, (usage, it)) in self.usages.iter_mut().zip(conditions).enumerate() {
             usage.pieces.resize_with(parts.len(), PieceUsage::default);
             for (index, piece) in usage.pieces.iter_mut().enumerate() {
                 let positions = bytes / position_bytes * parts[index][node];
                 let processor = seconds(positions * predicted.piece_seconds[index] / it.efficiency);
-                let work = positions * predicted.piece_busy[index];
-                let elapsed = processor.div_f64(it.granted);
+                let (work, busy) = (positions * predicted.piece_busy[index], predicted.piece_busy[index]);
                 (piece.epoch, piece.piece, piece.work) = (self.epoch, index, piece.work + work);
-                (piece.processor, piece.elapsed) = (piece.processor + processor, piece.elapsed + elapsed);
-                let workers = &mut usage.meters.workers;
-                (workers.processor, workers.granted) =
-                    (workers.processor + processor, workers.granted + processor);
-                workers.elapsed += elapsed;
+                if work > 0.0 {
+                    let cost = predicted.piece_seconds[index] / busy / it.efficiency;
+                    piece.cost += (cost - piece.cost) / if piece.cost > 0.0 { TASKS_REMEMBERED } else { 1.0 };
+                }
+                usage.meters.workers.processor += processor;
             }
             let (load, time) = (&predicted.nodes[node], bytes / predicted.rate);
             usage.clock = seconds(self.now);
-            // The model leaves out the trickle that a node on trial is sent.
-            let writing = (load.disk * time).max(1e6 / it.disk);
-            usage.disk_bytes += (writing * it.disk) as u64;
-            usage.meters.disk_busy += seconds(writing);
-            usage.meters.received_bytes += (load.link * time * it.link) as u64;
+            // The dealer tries even the slowest node now and then.
+            usage.disk_bytes += 1 + (load.disk * time * it.disk) as u64;
             usage.meters.processor += seconds(load.processor * time * it.granted);
-            let frame_seconds = position_bytes * plan.graph.frame as f64 / it.link.min(it.disk);
-            let wait = frame_seconds / 2.0 / (1.0 - load.link.max(load.disk) * time / STEP).max(0.3);
-            let puts = PutUsage { node: NodeId(node as u32), blocks: 1, elapsed: seconds(wait), diverted: 0 };
-            rule.observe(usage.clock, usage, &puts);
+            let (link_rate, disk_rate) = (Some(it.link), Some(it.disk));
+            usage.service = Service { speed: Some(it.granted), stopped: 0.0, link_rate, disk_rate };
+            rule.observe(usage.clock, NodeId(node as u32), usage);
         }
     }
 
@@ -185,26 +180,18 @@ impl Plant {
             name: &|node| format!("node{}", node.0),
             epoch: self.epoch,
             plan: &self.present.compiled,
-            shares: &self.present.shares,
-            placements: 1,
-            overlapping: false,
             ingested: position(self.ingested),
             delivered: position(self.delivered),
             wanted: true,
             paused: self.paused,
         };
         let start = Instant::now();
-        let decisions = rule.decide(&situation);
+        let decision = rule.decide(&situation);
         self.longest_decision = self.longest_decision.max(start.elapsed());
-        for Decision { action, reason } in decisions {
+        if let Some(Decision { action, reason }) = decision {
             match action {
                 Action::Stay => self.last_stay = reason,
                 Action::SwitchSeen => self.notes.push((self.now, reason)),
-                Action::SharesSeen => self.sharings.last_mut().unwrap().1 += &format!(". {reason}"),
-                Action::Share(shares) => {
-                    self.present.shares = shares;
-                    self.sharings.push((self.now, reason));
-                }
                 Action::Switch(proposal) => {
                     self.preparing = Some((self.now + PREPARATION, *proposal));
                     self.switches.push((self.now, reason));

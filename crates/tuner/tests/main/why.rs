@@ -1,62 +1,49 @@
-//! Each decision tells what was measured, the gain expected and its bounds, the cost, and the gain then seen.
+//! What the tuner tells an operator: who is slow and why, and how a switch turned out.
 
-use retune_compiler::Layout;
+use retune_compiler::{Layout, NodeId};
+use retune_tuner::Tuner;
 
-use crate::cases::{SLOW, noisy, one, start};
+use crate::cases::{NODES, SLOW, noisy, one, start};
 use crate::plant::{Condition, SOUND};
 
-/// The gain expected, its least and its most, and the gain seen, each as the new rate over the old.
-fn gains(reason: &str) -> [f64; 4] {
-    let signed = reason.split([' ', '%']).filter(|word| word.starts_with(['+', '-']));
-    let ratios: Vec<f64> = signed.map(|word| 1.0 + word.parse::<f64>().unwrap() / 100.0).collect();
-    ratios.try_into().unwrap_or_else(|_| panic!("{reason}"))
+fn named(tuner: &Tuner) -> Vec<(u32, &'static str)> {
+    (0..NODES as u32)
+        .filter_map(|node| Some((node, tuner.slowness(NodeId(node))?.cause.resource())))
+        .collect()
 }
 
 #[test]
-fn new_shares_tell_a_gain_that_is_near_the_truth() {
+fn a_slow_processor_link_or_disk_is_named_for_as_long_as_it_lasts() {
     let troubles = [
-        (SLOW, "the processor of node3"),
-        (Condition { link: 80e6, ..SOUND }, "the link of node3"),
-        (Condition { disk: 80e6, ..SOUND }, "the disk of node3"),
+        // A slow processor receives and writes slowly too.
+        (Condition { link: 0.3 * SOUND.link, disk: 0.3 * SOUND.disk, ..SLOW }, "processor"),
+        (Condition { efficiency: 0.4, ..SOUND }, "processor"),
+        (Condition { link: 80e6, ..SOUND }, "link"),
+        (Condition { disk: 80e6, ..SOUND }, "disk"),
     ];
-    for (trouble, cause) in troubles {
-        let weather = |node, _| if node == 3 { trouble } else { SOUND };
+    for (trouble, resource) in troubles {
         let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 0.7);
-        plant.run(&mut tuner, 20.0, |_, _| SOUND);
-        plant.run(&mut tuner, 0.25, weather);
-        let before = plant.limit;
-        plant.run(&mut tuner, 15.0, weather);
-        let reason = &plant.sharings[0].1;
-        assert!([cause, "It costs", "Seen 5.0 s later"].iter().all(|it| reason.contains(it)), "{reason}");
-        let ([expected, least, most, seen], truth) = (gains(reason), plant.limit / before);
-        assert!([expected, truth].iter().all(|gain| (least..most).contains(gain)), "{truth}: {reason}");
-        assert!((seen / truth - 1.0).abs() < 0.15, "{truth}: {reason}");
+        plant.run(&mut tuner, 20.0, one(3, SOUND));
+        plant.run(&mut tuner, 5.0, one(3, trouble));
+        let mut weather = one(3, trouble);
+        for _ in 0..60 {
+            plant.run(&mut tuner, 1.0, &mut weather);
+            assert_eq!(named(&tuner), [(3, resource)]);
+        }
+        assert!(plant.last_stay.contains(&format!("the {resource} of node3")), "{}", plant.last_stay);
+        plant.run(&mut tuner, 10.0, one(3, SOUND));
+        assert_eq!((named(&tuner), plant.switches), (vec![], vec![]));
     }
 }
 
 #[test]
-fn shares_for_a_trouble_that_passes_are_seen_to_lose() {
-    let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 0.75);
-    plant.run(&mut tuner, 20.0, |_, _| SOUND);
-    while plant.sharings.is_empty() {
-        plant.run(&mut tuner, 0.25, |node, _| if node == 3 { SLOW } else { SOUND });
-    }
-    plant.run(&mut tuner, 10.0, |_, _| SOUND);
-    let [expected, least, _, seen] = gains(&plant.sharings[0].1);
-    assert!(expected > 2.0 && least < seen && seen < 1.0, "{:#?}", plant.sharings);
-}
-
-#[test]
-fn every_change_of_shares_gets_one_outcome_however_soon_the_next_comes() {
-    let (mut plant, mut tuner) = start("kestrel", Layout::Unfused, 3.0);
-    plant.run(&mut tuner, 60.0, noisy(|node, now| if node == now as usize / 2 % 12 { SLOW } else { SOUND }));
-    plant.paused = true;
-    plant.run(&mut tuner, 6.0, one(0, SOUND));
-    assert!(plant.sharings.len() > 10 && !plant.switches.is_empty(), "{:#?}", plant.sharings);
-    for (_, reason) in &plant.sharings {
-        let outcomes = reason.matches("Seen ").count() + reason.matches("could be seen").count();
-        assert!(outcomes == 1 && reason.contains("(between "), "{reason}");
-    }
+fn links_that_are_all_scarce_are_known_and_only_the_worse_ones_are_blamed() {
+    let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 0.3);
+    let link = |node| [50e6, 90e6].get(node).copied().unwrap_or(250e6);
+    plant.run(&mut tuner, 30.0, noisy(|node, _| Condition { link: link(node), ..SOUND }));
+    assert_eq!(named(&tuner), [(0, "link"), (1, "link")]);
+    assert!((tuner.estimate(1).unwrap().present / plant.limit - 1.0).abs() < 0.1, "{}", plant.last_stay);
+    assert!(plant.last_stay.contains("limited by the link"), "{}", plant.last_stay);
 }
 
 #[test]

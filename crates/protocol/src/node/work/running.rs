@@ -161,7 +161,7 @@ impl Work {
         let is_replay_waiting = self.ready_replay().next().is_some();
         self.deficit.book(priority.class, processor, is_replay_waiting);
         self.tally.busy += processor;
-        let Some(work) = entry.map(|entry| entry.work) else {
+        let Some((kind, work)) = entry.map(|entry| (entry.kind, entry.work)) else {
             self.tally.wasted += processor;
             return None;
         };
@@ -175,6 +175,7 @@ impl Work {
                 });
                 (usage.tasks, usage.work) = (usage.tasks + 1, usage.work + work);
                 (usage.elapsed, usage.processor) = (usage.elapsed + elapsed, usage.processor + processor);
+                usage.cost = self.processor.cost(kind, 1.0).unwrap_or(0.0);
                 self.announce(up, job);
                 let entry = self.remove(up, job);
                 return Some(Made {

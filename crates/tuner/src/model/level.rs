@@ -1,0 +1,104 @@
+//! One rate of one node, followed through noise: what it is now, and what a plan can depend on.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::numbers::{apart, median};
+
+/// The samples of this long are kept. A fall counts against a plan only once all of them show it.
+const MEMORY: Duration = Duration::from_millis(2500);
+/// No fewer samples are kept, however old. A pause spoils only one or two, so it cannot move their median.
+const MIN_SAMPLES: usize = 5;
+/// Rates that are closer than this factor differ only by noise.
+pub(crate) const NOISE: f64 = 1.25;
+/// How far each sample moves the dependable level while the two agree.
+const SMOOTHING: f64 = 0.05;
+/// A node that slows down again within this time of recovering is flapping.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(50);
+
+/// A sliding median, and behind it a level with hysteresis.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Level {
+    samples: VecDeque<(Duration, f64)>,
+    present: Option<f64>,
+    dependable: Option<f64>,
+    /// When the present level was last no better than the dependable one.
+    last_low: Duration,
+    /// When the last recovery began, until the next fall.
+    recovered: Option<Duration>,
+    /// After a relapse, a recovery is believed only once it has lasted this long: twice as long as the last one did.
+    hold_down: Duration,
+}
+
+impl Level {
+    pub fn present(&self) -> Option<f64> {
+        self.present
+    }
+
+    pub fn dependable(&self) -> Option<f64> {
+        self.dependable
+    }
+
+    pub fn record(&mut self, now: Duration, sample: f64) {
+        if !sample.is_normal() || sample < 0.0 {
+            return;
+        }
+        self.samples.push_back((now, sample));
+        while self.samples.len() > MIN_SAMPLES && self.samples[0].0 + MEMORY < now {
+            self.samples.pop_front();
+        }
+        let values = || self.samples.iter().map(|&(_, sample)| sample);
+        let Some(present) = median(values()).filter(|_| self.samples.len() >= MIN_SAMPLES) else { return };
+        let (best, old) = (values().fold(0.0, f64::max), self.dependable.unwrap_or(present));
+        let dependable = if best * NOISE < old {
+            if let Some(spell) = self.recovered.take().map(|then| now - then) {
+                self.hold_down = if spell < RELAPSE_WITHIN { 2 * spell } else { Duration::ZERO };
+            }
+            present
+        } else if apart(present, old) < NOISE {
+            old + SMOOTHING * (present - old)
+        } else if present > old && now >= self.last_low + self.hold_down.max(MEMORY / 2) {
+            self.recovered = Some(self.last_low);
+            present
+        } else {
+            old
+        };
+        if present < dependable * NOISE {
+            self.last_low = now;
+        }
+        (self.present, self.dependable) = (Some(present), Some(dependable));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Feeds it ten samples a second for so long, and returns the dependable level.
+    fn feed(level: &mut Level, seconds: u32, sample: f64) -> f64 {
+        let start = level.samples.back().map_or(Duration::ZERO, |&(time, _)| time);
+        (1..=10 * seconds).for_each(|tenth| level.record(start + Duration::from_millis(100) * tenth, sample));
+        level.dependable().unwrap()
+    }
+
+    #[test]
+    fn a_short_fall_is_ignored_and_a_lasting_one_is_followed_both_ways() {
+        let mut level = Level::default();
+        feed(&mut level, 10, 1.0);
+        assert_eq!((feed(&mut level, 2, 0.3), level.present()), (1.0, Some(0.3)));
+        assert_eq!(feed(&mut level, 1, 0.3), 0.3);
+        assert_eq!(feed(&mut level, 3, 1.0), 1.0);
+    }
+
+    #[test]
+    fn a_node_that_flaps_is_not_depended_on_until_it_has_long_been_sound() {
+        let mut level = Level::default();
+        for sample in [1.0, 0.3, 1.0] {
+            feed(&mut level, 15, sample);
+        }
+        for sample in [0.3, 1.0, 0.3, 1.0] {
+            assert_eq!(feed(&mut level, 15, sample), 0.3);
+        }
+        assert_eq!(feed(&mut level, 30, 1.0), 1.0);
+    }
+}
