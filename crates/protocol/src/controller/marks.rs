@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use retune_compiler::NodeId;
-use retune_graph::{Fault, Graph, Position, StageId};
+use retune_compiler::{NodeId, SNAPSHOT_FRAMES};
+use retune_graph::{Fault, Graph, Position, StageId, StreamId};
 
 use super::Controller;
 use super::frontier::Frontier;
@@ -34,6 +34,14 @@ fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
         },
     );
     uses.min().unwrap_or(floor)
+}
+
+/// How far the work is known to have got, once `tokens` of an output exist. As a rule that is where the next one lies.
+/// But if that is many frames on, only the floor shows how much of the way has been done.
+fn progress(graph: &Graph, output: StreamId, tokens: u64, floor: Position) -> Position {
+    let last = tokens.checked_sub(1).map_or(Position(0), |token| graph.position_of(output, token));
+    let near = Position(last.0.saturating_add(SNAPSHOT_FRAMES * graph.frame));
+    graph.position_of(output, tokens).min(near.max(floor))
 }
 
 /// A fault's words come from the program, and the view has room for only so many.
@@ -88,7 +96,16 @@ impl Controller {
             // until the work had got there, so the floor follows in steps.
             let interval = snapshot_interval(&graph);
             let step = Position(marks.floor.0 + interval.max(marks.window / 2));
-            self.move_snapshot(&mut marks, confirmed, step.max(self.computed(run)), interval);
+            let confirmations = self.view().subscriptions.iter().map(|subscription| {
+                progress(
+                    &graph,
+                    graph.outputs[subscription.output].stream,
+                    subscription.confirmed,
+                    marks.floor,
+                )
+            });
+            let furthest = confirmations.fold(step, Position::max);
+            self.move_snapshot(&mut marks, confirmed, furthest, interval);
         } else {
             marks.floor = marks.floor.max(confirmed);
         }
@@ -101,8 +118,10 @@ impl Controller {
 
         let stored = Position((self.newest_frame(run) + 1) * graph.frame).max(marks.ingested);
         self.flow.frontier = Frontier::new(&graph, stored, &self.flow.ingress);
-        let delivered =
-            self.consumers().map(|(consumer, stream)| graph.position_of(stream, consumer.delivered)).max();
+        let delivered = self
+            .consumers()
+            .map(|(consumer, stream)| progress(&graph, stream, consumer.delivered, marks.floor));
+        let delivered = delivered.max();
         self.flow.ingress.record(self.now, marks.ingested);
         self.flow.arrivals.record(self.now, marks.ingested, marks.floor);
         self.flow.delivery.record(self.now, delivered.unwrap_or(marks.floor).min(marks.ingested));
@@ -152,16 +171,6 @@ impl Controller {
             }
         });
         positions.min().unwrap_or_default()
-    }
-
-    /// How far the confirmed outputs show the work to have got.
-    fn computed(&self, run: &Running) -> Position {
-        let positions = self.view().subscriptions.iter().map(|subscription| {
-            let (stream, last) =
-                (run.graph.outputs[subscription.output].stream, subscription.confirmed.checked_sub(1)?);
-            Some(Position(run.graph.position_of(stream, last).0 + run.graph.frame))
-        });
-        positions.max().flatten().unwrap_or_default()
     }
 
     /// State cannot run backwards, so the floor moves only to a snapshot that is whole on two nodes.

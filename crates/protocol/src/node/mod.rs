@@ -16,6 +16,7 @@ mod ingress;
 mod intake;
 mod kernels;
 mod load;
+mod lookahead;
 mod memory;
 mod partners;
 mod quarantine;
@@ -44,6 +45,7 @@ pub(crate) use self::intake::MAX_OFFERS;
 use self::kernels::Kernels;
 pub(crate) use self::kernels::kernels_on;
 use self::load::LoadMeter;
+use self::lookahead::Lookahead;
 use self::repair::Repair;
 pub(crate) use self::report::beat_interval;
 use self::results::Results;
@@ -82,6 +84,7 @@ pub struct Node {
     tables: Tables,
     kernels: Kernels,
     snapshots: Snapshots,
+    lookahead: Lookahead,
     /// Blocks that have changed since the last `settle`, and whether anything has.
     stirred: BTreeSet<Key>,
     is_unsettled: bool,
@@ -116,6 +119,7 @@ impl Node {
             tables: Tables::default(),
             kernels: Kernels::default(),
             snapshots: Snapshots::default(),
+            lookahead: Lookahead::default(),
             stirred: BTreeSet::new(),
             is_unsettled: false,
             rounds: Rounds::default(),

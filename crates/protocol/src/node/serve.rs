@@ -38,6 +38,12 @@ impl Demand {
     }
 }
 
+impl Demand {
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+}
+
 impl Node {
     pub(super) fn want(&mut self, link: Link, want: Want) {
         let asker = (link, want.id);

@@ -39,13 +39,21 @@ const REROUTES_PER_TICK: usize = 1024;
 pub(crate) struct Puller<T> {
     asks: BTreeMap<u64, Ask<T>>,
     by_tag: BTreeSet<(T, u64)>,
-    queues: BTreeMap<StreamId, Queue>,
+    queues: BTreeMap<QueueId, Queue>,
     /// Those whose routes may have changed, the oldest last.
     stale: Vec<u64>,
     /// Those whose routes depend on a frame that has not been dealt, by frame.
     undealt: BTreeSet<(u64, u64)>,
     next_id: u64,
     hedges: f64,
+}
+
+/// A stream, and whether the asks are for its snapshot. Those have a queue of their own, since a task that is
+/// asked for earlier tokens may be waiting for them.
+type QueueId = (StreamId, bool);
+
+fn queue_of(route: &Route) -> QueueId {
+    (route.name.stream, matches!(route.via, Some(Via::Block(Key::Snapshot { .. }))))
 }
 
 /// The asks for one stream, which are each other's peers.
@@ -102,7 +110,7 @@ impl<T: Copy + Ord> Puller<T> {
         let mut ask = Ask::new(self.next_id, tag, origin, route);
         ask.send(up);
         self.queues
-            .entry(ask.route.name.stream)
+            .entry(queue_of(&ask.route))
             .or_default()
             .order
             .insert((ask.route.name.tokens.start, ask.id));
@@ -115,11 +123,7 @@ impl<T: Copy + Ord> Puller<T> {
         let ask = self.asks.remove(&id).expect("only asks that exist are removed");
         self.by_tag.remove(&(ask.tag, id));
         ask.route.undealt.map(|frame| self.undealt.remove(&(frame, id)));
-        self.queues
-            .entry(ask.route.name.stream)
-            .or_default()
-            .order
-            .remove(&(ask.route.name.tokens.start, id));
+        self.queues.entry(queue_of(&ask.route)).or_default().order.remove(&(ask.route.name.tokens.start, id));
         ask
     }
 
@@ -155,7 +159,7 @@ impl<T: Copy + Ord> Puller<T> {
         let ask = self.remove(id);
         ask.cancel(up);
         let (first, queue) =
-            (ask.route.name.tokens.start, self.queues.entry(ask.route.name.stream).or_default());
+            (ask.route.name.tokens.start, self.queues.entry(queue_of(&ask.route)).or_default());
         queue.newest = queue.newest.max(first);
         queue.just_answered = queue.just_answered.max(Some(first));
         queue.lateness.record(ask.overtaken.map_or(Duration::ZERO, |since| up.now - since));

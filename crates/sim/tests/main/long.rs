@@ -1,7 +1,10 @@
 //! Programs with stages whose firings reach over dozens of frames.
 
+use std::time::Duration;
+
+use retune_graph::Position;
 use retune_sim::Scenario;
-use retune_stages::random::{Case, LONG_SEEDS};
+use retune_stages::random::{Case, LONG_SEEDS, VERY_LONG_SEEDS};
 
 use crate::holds;
 
@@ -15,4 +18,24 @@ fn long_firings_keep_every_promise() {
     assert!([":partial", ":total", ":held"].map(count).iter().all(|&programs| programs > 30));
     let tally = holds(seeds, |seed| Scenario::draw(seed, None));
     assert!(tally.seeds_with_a_fault_in_a_switch > tally.seeds / 3 && tally.table_updates > 0);
+}
+
+#[test]
+fn input_is_freed_within_an_integration_that_the_disks_could_not_hold() {
+    let tally = holds(VERY_LONG_SEEDS..VERY_LONG_SEEDS + 12, |seed| {
+        let (mut scenario, graph) = (Scenario::without_faults(seed, Some(3), true), Case::new(seed).graph);
+        scenario.programs.truncate(1);
+        let workload = &mut scenario.programs[0];
+        workload.lengthen(1500, Duration::from_millis(40));
+        workload.readings.truncate(1);
+        let reading = &mut workload.readings[0];
+        (reading.output, reading.slice) = (graph.output("long0").unwrap(), Default::default());
+        // An integration is 500 frames or more, each of which has two copies, and the three disks hold 900 in all.
+        let inputs = graph.inputs.iter().enumerate();
+        let bytes = inputs.map(|(index, input)| {
+            graph.input_before(index, Position(300 * graph.frame)) * graph[input.stream].shape.bytes() as u64
+        });
+        Scenario { disk_bytes: bytes.sum(), ..scenario }
+    });
+    assert!(tally.outputs >= 2 * tally.seeds);
 }

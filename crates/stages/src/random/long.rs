@@ -5,6 +5,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use retune_graph::{Graph, Stream};
 
+use super::VERY_LONG_SEEDS;
+
 /// The TOML of a few such stages, each of which reads a stream of `graph`, and that of their outputs.
 pub(super) fn draw(seed: u64, graph: &Graph) -> (String, String) {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
@@ -13,9 +15,10 @@ pub(super) fn draw(seed: u64, graph: &Graph) -> (String, String) {
     let (mut stages, mut outputs) = (String::new(), String::new());
     for index in 0..rng.random_range(1..=3) {
         let (name, stream) = (format!("long{index}"), &graph[*streams.choose(rng).expect("a stream")]);
-        let positions = rng.random_range(17 * graph.frame..40 * graph.frame);
+        let frames = if seed < VERY_LONG_SEEDS { 17..40 } else { 500..700 };
+        let positions = rng.random_range(frames.start * graph.frame..frames.end * graph.frame);
         let tokens = (positions * stream.rate.count).div_ceil(stream.rate.per);
-        stages += &match rng.random_ratio(1, 3) {
+        stages += &match rng.random_ratio(1, 3) && seed < VERY_LONG_SEEDS {
             true => gathering(&name, stream, tokens, rng),
             false => fold(&name, stream, tokens, rng),
         };

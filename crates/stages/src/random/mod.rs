@@ -20,6 +20,9 @@ pub(crate) use scramble::scramble;
 /// The first seed whose program has long firings.
 pub const LONG_SEEDS: u64 = 10_000_000_000;
 
+/// From this seed on, they are all folds, over hundreds of frames.
+pub const VERY_LONG_SEEDS: u64 = 2 * LONG_SEEDS;
+
 /// Its tables have default contents, so it needs no other file.
 pub fn program(seed: u64) -> Program {
     let text = sketch::Sketch::draw(seed, !seed.is_multiple_of(2)).to_string();

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use retune_compiler::Compiled;
+
 use super::{Class, Lane, Phase, Work};
 use crate::Job;
 use crate::machine::ms;
@@ -35,7 +37,10 @@ impl Work {
                 && let Some(&task) = lane.waiting.first()
             {
                 let entry = &self.entries[&Job { epoch, task }];
-                let ahead = if entry.contest.is_some() { HOLDER_READ_AHEAD } else { MOST_AHEAD };
+                let ahead = match entry.contest {
+                    Some(_) => HOLDER_READ_AHEAD,
+                    None => MOST_AHEAD.max(units_in_window(up, &entry.plan, task.piece)),
+                };
                 let is_deep = lane.admitted.len() >= self.cores + ahead;
                 let fits = lane.bytes + lane.carry_bytes + entry.bytes <= share && !is_deep;
                 // State that lags must catch up, and only what it has asked for is being computed meanwhile.
@@ -86,4 +91,14 @@ impl Work {
         gathering.clone().count() >= LEAST_GATHERING
             && gathering.map(|entry| entry.bytes).sum::<usize>() >= GATHERING_BYTES_PER_CORE * self.cores
     }
+}
+
+/// For a piece that keeps a running total, how many of its units consumers ask ahead. Otherwise zero.
+///
+/// Its requests are the only ones for the partial sums. If it asked less far ahead than a consumer does, one late frame
+/// or a pause of this node would leave the other nodes idle.
+fn units_in_window(up: &Uplink, plan: &Compiled, piece: usize) -> usize {
+    let piece = &plan.plan.pieces[piece];
+    let has_total = piece.stages.iter().any(|&stage| plan.graph.is_total(stage));
+    if has_total { (up.view().marks.window / piece.span) as usize } else { 0 }
 }

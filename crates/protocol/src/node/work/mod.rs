@@ -35,6 +35,7 @@ pub(super) enum Tag {
     Needs(Job),
     Carry(Job),
     Snapshot(Key),
+    Lookahead(Position),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
