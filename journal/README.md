@@ -40,6 +40,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [State by name](state-by-name.md): one definition, the carry, serves switches, crashes and the floor.
 - [The switch](switch.md): four reasons for a stall that have nothing to do with the handover.
 - [Switches with hundreds of nodes](hundreds-of-nodes.md): standing requests were the load, and not handshakes.
+- [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
 - [The tuner](tuner.md): shares follow the present, and switches go by what a node can be depended on for.

@@ -5,7 +5,7 @@ own are functions marked with `stage`; `retune.language` has what they may use.
 """
 
 from retune.cluster import Cluster, LocalCluster
-from retune.errors import ClusterError, Error, OutcomeUnknown, ProgramError, StageFault, Unreachable
+from retune.errors import Blocked, ClusterError, Error, OutcomeUnknown, ProgramError, StageFault, Unreachable
 from retune.language import stage
 from retune.program import Program, Stream
 from retune.sky import Sky
@@ -14,6 +14,7 @@ from retune.tokens import Token
 from retune.written import Stage
 
 __all__ = [
+    "Blocked",
     "Cluster",
     "ClusterError",
     "Consumer",

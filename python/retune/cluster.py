@@ -30,7 +30,7 @@ COMMAND = [sys.executable, "-P", "-m", "retune"]
 class Cluster:
     """A connection to a cluster, which runs one program at a time.
 
-    Threads may share it, though each needs its own `Source` or `Consumer`. Every call lets other threads run,
+    Threads may share it, and any may watch a `Source` that another sends to. Every call lets other threads run,
     and obeys Ctrl-C; a request that is interrupted may still be carried out.
 
     Args:
@@ -60,6 +60,7 @@ class Cluster:
             tune: Whether the cluster changes the plan when it sees a better one.
             layout: The first plan's, such as "corner-turn"; by default the best.
             subscriptions: Every output is held for each of these until it has been read.
+                One that is written "NAME=OUTPUT" holds only that output.
         """
         if fixed_tables and lead is not None:
             raise ValueError("fixed tables have no lead; give one or the other")
@@ -68,7 +69,7 @@ class Cluster:
 
     def source(self, input: str, part: range | None = None) -> Source:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it."""
-        return Source(input, self._client.source(input, None if part is None else _ends(part)))
+        return Source(input, self._client.source(input, None if part is None else _ends(part)), self._client)
 
     def feed(self, input: str, tokens: ArrayLike, *, close: bool = False) -> None:
         """Appends an array to an input, and returns when it is acknowledged. `close` ends the stream.
@@ -81,17 +82,24 @@ class Cluster:
                 source.close()
 
     def read(
-        self, output: str, *, subscription: str = "default", start: int | None = None, **axes: range
+        self,
+        output: str,
+        *,
+        subscription: str = "default",
+        start: int | None = None,
+        best_effort: bool = False,
+        **axes: range,
     ) -> Consumer:
         """Opens an output, to iterate over.
 
         Args:
             subscription: Remembers how far it has been read. Consumers side by side need one each.
             start: The first token; by default the first that the subscription has not confirmed.
+            best_effort: The subscription holds no input back, and `Consumer.missed` lists what it skipped.
             axes: Only a part of each token, as in `beam=range(4, 8)`.
         """
         ranges = {axis: _ends(part) for axis, part in axes.items()}
-        return Consumer(self._client.consumer(output, subscription, start, ranges))
+        return Consumer(self._client.consumer(output, subscription, start, ranges, best_effort))
 
     def set_table(self, name: str, values: ArrayLike, *, at: int | None = None) -> int:
         """Replaces a table from position `at`, or as soon as possible, and returns that position."""
@@ -101,6 +109,14 @@ class Cluster:
     def switch(self, layout: str | None = None, *, without: str | Sequence[str] = ()) -> int:
         """Moves to another plan, which leaves out the nodes `without`. Returns its epoch once it has taken over."""
         return self._client.switch(layout, _listed(without))
+
+    def pause_tuner(self) -> None:
+        """Keeps the plan as it is until `release_tuner`. Dead nodes are still routed round."""
+        self._client.tune(False)
+
+    def release_tuner(self) -> None:
+        """Lets the cluster change the plan again when it sees a better one."""
+        self._client.tune(True)
 
     def status(self) -> dict[str, Any]:
         """What `retune status --json` prints: `state`, `epoch`, `run`, `nodes` and more."""

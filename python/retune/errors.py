@@ -35,3 +35,7 @@ class Unreachable(ClusterError, ConnectionError):
 
 class OutcomeUnknown(Unreachable):
     """A request was sent, and no answer came. It may have acted, or may yet, but only once and on its own run."""
+
+
+class Blocked(ClusterError, TimeoutError):
+    """A source's wait timed out. The message says what the cluster is waiting for, and the source can go on."""

@@ -2,6 +2,11 @@
 
 from __future__ import annotations
 
+import logging
+import math
+import time
+from collections.abc import Callable
+from datetime import timedelta
 from types import TracebackType
 from typing import Self
 
@@ -9,24 +14,30 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from retune import _native
-from retune.errors import ClusterError
+from retune.errors import Blocked, ClusterError
 from retune.tokens import Array, as_bytes, as_stream, conform, token_of
+
+STALL_SECONDS = 2.0
+"""A source that has got nowhere for this long logs a warning that says why."""
+
+STATUS_TIMEOUT = timedelta(seconds=0.5)
 
 
 class Source:
     """Feeds an input, from where earlier sources left off. It waits out any outage.
 
     A `with` block flushes at its end, and tells the controller how far it got. Only `close` ends the stream.
+    While one thread sends, others may read its properties and call `wait`.
     """
 
-    def __init__(self, name: str, native: _native.Source) -> None:
-        self._name, self._native = name, native
+    def __init__(self, name: str, native: _native.Source, client: _native.Client) -> None:
+        self._name, self._native, self._client = name, native, client
         self.token = token_of(native.token())
         """What it takes."""
 
     @property
     def position(self) -> int:
-        """The number of the next token. After Ctrl-C, it tells how far `send` got."""
+        """The number of the next token. After Ctrl-C or a timeout, it tells how far `send` got."""
         return self._native.position()
 
     @property
@@ -42,13 +53,55 @@ class Source:
         """How many tokens are synced to disk on two nodes."""
         return self._native.acknowledged()
 
-    def send(self, tokens: ArrayLike) -> None:
-        """Sends an array whose first axis is time. It waits only for room; the array may then be reused."""
-        self._native.send(as_bytes(conform(tokens, self.token, self._name, stream=True)))
+    def send(self, tokens: ArrayLike, *, timeout: float | None = None) -> None:
+        """Sends an array whose first axis is time. It waits only for room; the array may then be reused.
 
-    def flush(self) -> None:
-        """Waits until all that was sent is acknowledged."""
-        self._native.flush()
+        Tokens leave when their frame is full, or else after a second.
+
+        Args:
+            timeout: Raises `Blocked` if there is still no room after so many seconds. The tokens before
+                `position` have been taken, so go on from there.
+        """
+        rest = conform(tokens, self.token, self._name, stream=True)
+
+        def offer(patience: timedelta) -> bool:
+            nonlocal rest
+            rest = rest[self._native.send(as_bytes(rest), patience) :]
+            return len(rest) == 0
+
+        self._persist(offer, timeout, "room")
+
+    def flush(self, *, timeout: float | None = None) -> None:
+        """Sends the frame that has been begun, and waits until all is acknowledged, or raises `Blocked`."""
+        end = self.position
+
+        def reach_end(patience: timedelta) -> bool:
+            return self._native.dispatch(patience) and self._native.reach(end, patience)
+
+        self._persist(reach_end, timeout, "an acknowledgement")
+
+    def wait(self, count: int, *, timeout: float | None = None) -> int:
+        """Waits until `count` tokens are acknowledged, or raises `Blocked`. Returns how many are."""
+        self._persist(lambda patience: self._native.reach(count, patience), timeout, "an acknowledgement")
+        return self.acknowledged
+
+    def _persist(self, attempt: Callable[[timedelta], bool], timeout: float | None, what: str) -> None:
+        """Repeats `attempt` until it succeeds. Warns once of each spell in which nothing is acknowledged."""
+        deadline, warned_at = time.monotonic() + (math.inf if timeout is None else timeout), None
+        while True:
+            before = self.acknowledged
+            if attempt(timedelta(seconds=max(0, min(deadline - time.monotonic(), STALL_SECONDS)))):
+                return
+            if time.monotonic() >= deadline:
+                raise Blocked(self._explain(what))
+            if self.position > self.acknowledged == before != warned_at:
+                logging.getLogger("retune").warning(self._explain(what))
+                warned_at = before
+
+    def _explain(self, what: str) -> str:
+        reasons = "".join(f"; waiting for {reason}" for reason in self._client.waiting_for(STATUS_TIMEOUT))
+        progress = f"{self.acknowledged} of {self.position} tokens acknowledged"
+        return f"the source of {self._name!r} needs {what}, with {progress}{reasons}"
 
     def close(self) -> None:
         """Flushes, and ends the stream for good."""
@@ -72,14 +125,17 @@ class Consumer:
     """
 
     def __init__(self, native: _native.Consumer) -> None:
-        self._native, self._first = native, native.position()
+        self._native = native
+        self._first = self._position = native.position()
+        self.missed: list[range] = []
+        """The tokens that a best-effort subscription has skipped so far. You may clear it."""
         self.token = token_of(native.token())
         """What it gives."""
 
     @property
     def position(self) -> int:
         """The number of the next token."""
-        return self._native.position()
+        return self._position
 
     def __iter__(self) -> Consumer:
         return self
@@ -87,6 +143,9 @@ class Consumer:
     def __next__(self) -> Array:
         self._native.confirm(self.position)
         data = self._native.next()
+        self._position = self._native.position()
+        if missed := self._native.missed():
+            self.missed.append(range(*missed))
         if data is None:
             self._native.commit()
             raise StopIteration

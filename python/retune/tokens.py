@@ -1,5 +1,6 @@
 """How streams and tables look as NumPy arrays."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -65,7 +66,10 @@ def conform(values: ArrayLike, token: Token, name: str, *, stream: bool) -> Arra
     array = np.asarray(values)
     if array.shape[stream:] != token.shape or array.ndim < stream:
         wanted = ", ".join(["time"] * stream + [str(length) for length in token.shape])
-        raise ValueError(f"{name!r} is {token}, so its array has the shape ({wanted}), not {array.shape}")
+        problem = f"{name!r} is {token}, so its array has the shape ({wanted}), not {array.shape}"
+        if array.ndim == len(token.shape) + stream and Counter(token.shape) <= Counter(array.shape):
+            problem += "; if its axes are in another order, use np.transpose, since reshape would scramble it"
+        raise ValueError(problem)
     if not np.can_cast(array.dtype, token.dtype):
         if array.dtype.kind in "iu" and token.dtype.kind in "iu":
             limits = np.iinfo(token.dtype)

@@ -12,8 +12,9 @@ use retune_client::{ConsumerOptions, SourceOptions, SubmitOptions, Switch, Targe
 use retune_graph::{Position, Slice};
 
 use crate::arrays::{Lent, Token};
+use crate::consumer::Consumer;
 use crate::program::{Loaded, table_tokens};
-use crate::streams::{Consumer, Source};
+use crate::source::Source;
 use crate::waiting::wait;
 
 #[pyclass(frozen)]
@@ -64,9 +65,11 @@ impl Client {
         subscription: String,
         from: Option<u64>,
         ranges: BTreeMap<String, (usize, usize)>,
+        best_effort: bool,
     ) -> PyResult<Consumer> {
         let slice = Slice(ranges.into_iter().map(|(axis, (start, end))| (axis, start..end)).collect());
-        let options = ConsumerOptions { subscription, slice, from, ..ConsumerOptions::default() };
+        let options =
+            ConsumerOptions { subscription, slice, from, best_effort, ..ConsumerOptions::default() };
         wait(py, self.0.consumer(output, options)).map(Consumer)
     }
 
@@ -81,6 +84,19 @@ impl Client {
 
     fn switch(&self, py: Python<'_>, layout: Option<String>, without: Vec<String>) -> PyResult<u64> {
         wait(py, self.0.switch(switch_to(layout, without))).map(|(epoch, _)| epoch)
+    }
+
+    fn tune(&self, py: Python<'_>, on: bool) -> PyResult<()> {
+        wait(py, self.0.tune(on))
+    }
+
+    fn waiting_for(&self, py: Python<'_>, timeout: Duration) -> PyResult<Vec<String>> {
+        wait(py, async {
+            Ok(match tokio::time::timeout(timeout, self.0.status()).await {
+                Ok(Ok(status)) => status.waiting_for,
+                _ => vec!["a controller to answer".into()],
+            })
+        })
     }
 
     fn status(&self, py: Python<'_>) -> PyResult<String> {

@@ -2,10 +2,11 @@
 
 mod arrays;
 mod client;
+mod consumer;
 mod errors;
 mod offline;
 mod program;
-mod streams;
+mod source;
 mod waiting;
 
 #[pyo3::pymodule]
@@ -15,11 +16,7 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::{
-        client::Client,
-        program::Loaded,
-        streams::{Consumer, Source},
-    };
+    use crate::{client::Client, consumer::Consumer, program::Loaded, source::Source};
 
     /// The `retune` command. `launcher` is how it starts more of itself.
     #[pyfunction]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::AbortHandle;
 
 const SIGNAL_POLL: Duration = Duration::from_millis(50);
 
@@ -38,6 +39,11 @@ pub fn wait<T: Send>(
             }
         })
     })
+}
+
+/// Runs a task in the background until it is aborted.
+pub fn spawn(task: impl Future<Output: Send + 'static> + Send + 'static) -> AbortHandle {
+    RUNTIME.spawn(task).abort_handle()
 }
 
 /// Computes on another thread, which should return soon after its flag says that the result is unwanted.

@@ -70,6 +70,7 @@ def test_privileged_it_follows_a_run_through_a_switch_and_a_crash(site, visit):
     expect(watcher.locator("#decisions")).to_contain_text(f"epoch {epoch}")
     os.kill(site.pid("node2"), signal.SIGKILL)
     expect(watcher.locator("#troubles")).to_contain_text("downnode2")
+    expect(watcher.locator("#waiting.warn")).to_contain_text("1 node down: node2")
     site.readers[0].kill()
     expect(watcher.locator("#waiting")).to_contain_text("Waiting for a consumer to connect")
     watcher.screenshot(path=site.folder / "dashboard.png", full_page=True)

@@ -150,6 +150,11 @@ def test_without_credentials_only_loopback_is_served_and_no_web_page_gets_in(sit
     assert site.http("GET", "api/status", headers={"Host": "rebound.example"}).status_code == 403
     for origin in ["http://elsewhere.example", "null"]:
         assert site.http("POST", "api/stop", headers={"Origin": origin}).status_code == 403
+    # A plain GET, such as an image's, has no Origin. Another port of the same host counts as `same-site`.
+    for kind, code in {"cross-site": 403, "same-site": 403, "same-origin": 200, "none": 200}.items():
+        assert site.http("GET", "api/status", headers={"Sec-Fetch-Site": kind}).status_code == code
+    link = {"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Dest": "document"}
+    assert site.http("GET", "", headers=link).ok and not site.http("GET", "api/status", headers=link).ok
     words = ["controller", "--dir", "exposed", "--listen", "127.0.0.1:0", "--http", "0.0.0.0:0"]
     complaint = site.start(*words, stderr=subprocess.PIPE).communicate(timeout=PATIENCE)[1]
     assert "without credentials" in json.loads(complaint)["message"]

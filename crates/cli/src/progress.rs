@@ -1,5 +1,6 @@
-//! What a person sees while a command waits for the cluster. None of it appears unless on a terminal.
+//! What a person sees while a command waits for the cluster. Progress appears only on a terminal.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -38,6 +39,33 @@ pub async fn explaining<T>(client: &Client, bar: &ProgressBar, work: impl Future
     let result = tokio::select! { result = work => result, never = explain => never };
     bar.finish_and_clear();
     result
+}
+
+/// The same for work that should never stand still. If it does, a log too is told why, once for each reason.
+pub async fn explaining_stalls<T>(client: &Client, bar: &ProgressBar, work: impl Future<Output = T>) -> T {
+    let note_stalls = async {
+        let mut told = BTreeSet::new();
+        while bar.is_hidden() {
+            let before = bar.position();
+            tokio::time::sleep(LOOK_EVERY).await;
+            if bar.position() > before {
+                told.clear();
+                continue;
+            }
+            let reasons = match client.status().await {
+                Ok(status) => status.waiting_for,
+                Err(error) => vec![format!("a controller: {error}")],
+            };
+            for reason in reasons {
+                // A reason is the same one when only its figures have changed.
+                if told.insert(reason.replace(|it: char| it.is_ascii_digit(), "")) {
+                    eprintln!("waiting for {reason}");
+                }
+            }
+        }
+        std::future::pending().await
+    };
+    tokio::select! { result = explaining(client, bar, work) => result, never = note_stalls => never }
 }
 
 fn styled(bar: ProgressBar, template: &str) -> ProgressBar {

@@ -1,5 +1,7 @@
 //! Reading one slice of one output, in order and once.
 
+use std::ops::Range;
+
 use retune_graph::{Shape, Slice};
 use retune_protocol::view::RunId;
 use retune_protocol::{Consumer as StateMachine, Delivery};
@@ -18,12 +20,20 @@ pub struct ConsumerOptions {
     pub from: Option<u64>,
     /// How much may be fetched ahead of [`Consumer::next`].
     pub buffered_bytes: usize,
+    /// The subscription holds no input back from now on. See [`Consumer::missed`].
+    pub best_effort: bool,
 }
 
 impl Default for ConsumerOptions {
     fn default() -> ConsumerOptions {
         let subscription = DEFAULT_SUBSCRIPTION.into();
-        ConsumerOptions { subscription, slice: Slice::default(), from: None, buffered_bytes: 256 << 20 }
+        ConsumerOptions {
+            subscription,
+            slice: Slice::default(),
+            from: None,
+            buffered_bytes: 256 << 20,
+            best_effort: false,
+        }
     }
 }
 
@@ -34,26 +44,28 @@ pub struct Consumer {
     shape: Shape,
     position: u64,
     confirmed: u64,
+    missed: Option<Range<u64>>,
 }
 
 impl Client {
     /// Returns once the subscription is durable.
     pub async fn consumer(&self, output: &str, options: ConsumerOptions) -> Result<Consumer> {
-        let ConsumerOptions { subscription, slice, from, buffered_bytes } = options;
+        let ConsumerOptions { subscription, slice, from, buffered_bytes, best_effort } = options;
         let (run, graph) = self.run().await?;
         let whole = find_output(&graph, output)?.1;
         check_slice(whole, &slice)?;
         let shape = whole.sliced(&slice);
         let machine =
-            StateMachine::new(&subscription, output, slice, from, buffered_bytes, build, rand::random());
+            StateMachine::new(&subscription, output, slice, from, buffered_bytes, build, rand::random())
+                .with_best_effort(best_effort);
         let driver = Driver::start(&self.access, machine);
-        let position = driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.position())).await;
+        let position = driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.start())).await;
         let position =
             position.map_err(|error| error.giving_up(driver.act(StateMachine::withdraw_requests)))?;
         if driver.look(|consumer| consumer.outlook().view.run_id()) != Some(run) {
             return Err(Error::Rejected("another program was submitted meanwhile; try again".into()));
         }
-        Ok(Consumer { driver, run, shape, position, confirmed: 0 })
+        Ok(Consumer { driver, run, shape, position, confirmed: 0, missed: None })
     }
 }
 
@@ -74,14 +86,24 @@ impl Consumer {
 
     /// Whether the stream is known to have ended at [`Consumer::position`].
     pub fn is_at_end(&self) -> bool {
-        self.driver.look(StateMachine::ended)
+        self.driver.look(|consumer| consumer.ended() && consumer.position() == Some(self.position))
     }
 
     /// The next tokens, or nothing at the end of the stream. Loses nothing if cancelled.
     pub async fn next(&mut self) -> Result<Option<Delivery>> {
         let delivery = self.driver.until(take).await?;
-        self.position += delivery.as_ref().map_or(0, |delivery| delivery.count);
+        let (first, count) = match &delivery {
+            Some(delivery) => (delivery.first, delivery.count),
+            None => (self.driver.look(StateMachine::position).unwrap_or(self.position), 0),
+        };
+        self.missed = Some(self.position..first).filter(|missed| !missed.is_empty());
+        self.position = first + count;
         Ok(delivery)
+    }
+
+    /// The tokens that the last call of [`Consumer::next`] passed over. Only a best-effort consumer misses any.
+    pub fn missed(&self) -> Option<Range<u64>> {
+        self.missed.clone()
     }
 
     /// Lets the cluster forget the tokens before `index`, so make them safe first. It goes no further than

@@ -215,12 +215,18 @@ impl Receipts {
         self.0.look(StateMachine::acknowledged)
     }
 
+    /// Waits until the source can take another frame.
+    pub async fn room(&self) -> Result<()> {
+        self.0.until(|source| Ok(sound(source)?.has_room().then_some(()))).await
+    }
+
     /// Waits until token number `token` is acknowledged, and returns how many are.
     pub async fn beyond(&self, token: u64) -> Result<u64> {
         self.reach(token.saturating_add(1)).await
     }
 
-    async fn reach(&self, count: u64) -> Result<u64> {
+    /// Waits until `count` tokens are acknowledged, and returns how many are.
+    pub async fn reach(&self, count: u64) -> Result<u64> {
         self.0
             .until(|source| match source.acknowledged() {
                 acknowledged if acknowledged >= count => Ok(Some(acknowledged)),

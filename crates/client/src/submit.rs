@@ -4,13 +4,14 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_graph::{Position, TableId};
+use retune_graph::{Graph, Position, TableId};
 use retune_protocol::Failure;
 use retune_protocol::request::{Reply, Request, Submission, Switch};
 use retune_protocol::view::{Dealing, Run, RunId, TableEntry};
 use retune_stages::{Loaded, check_table};
 
 use crate::client::unexpected;
+use crate::endpoint::find_output;
 use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 
 /// The program is one value in the control store, and etcd takes 1.5 MiB in a commit.
@@ -28,7 +29,7 @@ pub struct SubmitOptions {
     pub dealing: Dealing,
     pub tune: bool,
     pub first_plan: Switch,
-    /// Every output is held for each of these from the start.
+    /// Output is held for each of these from the start: every output for `NAME`, and only one for `NAME=OUTPUT`.
     pub subscriptions: Vec<String>,
     /// How long input is kept after it is needed, as far as the disks allow.
     pub keep: Duration,
@@ -65,20 +66,12 @@ impl Client {
             entry(table, bytes, file.map_or(FROM_THE_PROGRAM.into(), |file| file.display().to_string()))
         });
         let tables: Vec<_> = tables.collect();
-        let outputs = 0..loaded.graph.outputs.len();
-        let subscriptions =
-            subscriptions.iter().flat_map(|name| outputs.clone().map(|output| (name.clone(), output)));
+        let subscriptions = held_outputs(&loaded.graph, &subscriptions)?;
 
         let id = RunId(rand::random());
         let lead = (!fixed_tables && !tables.is_empty()).then_some(lead);
         let run = Run { id, program, lead, hedging, keep, dealing };
-        let submission = Submission {
-            run,
-            tables: tables.clone(),
-            subscriptions: subscriptions.collect(),
-            first_plan,
-            tune,
-        };
+        let submission = Submission { run, tables: tables.clone(), subscriptions, first_plan, tune };
         self.order(Request::Submit(submission)).await?;
         for (entry, bytes) in tables.iter().zip(contents) {
             self.operator.act(|operator| operator.upload(id, entry.hash, bytes));
@@ -141,6 +134,23 @@ impl Client {
             earliest.map(|at| format!("; once that is mended, the earliest position that will do is {at}"));
         Error::Invalid(format!("{problem}{}", advice.unwrap_or_default()))
     }
+}
+
+/// Each subscription's name, paired with every output that is held for it.
+fn held_outputs(graph: &Graph, subscriptions: &[String]) -> Result<Vec<(String, usize)>> {
+    let mut pairs = Vec::new();
+    for subscription in subscriptions {
+        let (name, outputs) = match subscription.split_once('=') {
+            Some((name, output)) => (name, find_output(graph, output).map(|(index, _)| index..index + 1)?),
+            None => (subscription.as_str(), 0..graph.outputs.len()),
+        };
+        for pair in outputs.map(|output| (name.to_owned(), output)) {
+            if !pairs.contains(&pair) {
+                pairs.push(pair);
+            }
+        }
+    }
+    Ok(pairs)
 }
 
 fn entry(table: usize, bytes: &[u8], origin: String) -> TableEntry {

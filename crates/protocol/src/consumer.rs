@@ -51,6 +51,8 @@ pub struct Consumer {
     up: Uplink,
     /// A viewer has none.
     subscription: Option<String>,
+    /// Whether it skips ahead, instead of failing, when outputs that it has yet to get are released.
+    is_best_effort: bool,
     output_name: String,
     slice: Slice,
     from: Option<u64>,
@@ -70,6 +72,7 @@ struct Reading {
     region: Region,
     /// How many tokens the caller lets us buffer.
     fits: u64,
+    start: u64,
     taken: u64,
     delivered: u64,
     asked: u64,
@@ -97,7 +100,12 @@ impl Consumer {
         seed: u64,
     ) -> Consumer {
         let viewer = Consumer::viewer(output, slice, from, most_bytes, build, seed);
-        Consumer { subscription: Some(subscription.into()), ..viewer }
+        Consumer { subscription: Some(subscription.into()), is_best_effort: false, ..viewer }
+    }
+
+    /// A best-effort subscription holds no input back. Its deliveries have gaps wherever its consumer was too slow.
+    pub fn with_best_effort(self, is_best_effort: bool) -> Consumer {
+        Consumer { is_best_effort, ..self }
     }
 
     /// One that only looks, from `from` or else from the newest input on. The controller never hears of it, so it
@@ -113,6 +121,7 @@ impl Consumer {
         Consumer {
             up: Uplink::new(build, seed),
             subscription: None,
+            is_best_effort: true,
             output_name: output.into(),
             slice,
             from,
@@ -132,6 +141,11 @@ impl Consumer {
 
     pub fn failure(&self) -> Option<&Failure> {
         self.failure.as_ref()
+    }
+
+    /// The index at which it began, once the subscription is there. A best-effort consumer may have skipped since.
+    pub fn start(&self) -> Option<u64> {
+        self.reading.as_ref().map(|reading| reading.start)
     }
 
     /// The index of the next token to be taken, once the subscription is there.
@@ -203,7 +217,7 @@ impl Consumer {
         let (view, running) = (self.up.view(), self.up.outlook.run.as_ref().expect("the run was checked"));
         let (graph, stream) = (&running.graph, reading.stream);
         if reading.delivered < graph.written(&running.floor, stream) {
-            if let Some(name) = &self.subscription {
+            if let Some(name) = self.subscription.as_ref().filter(|_| !self.is_best_effort) {
                 let why =
                     "was removed, or is confirmed by another consumer, so the outputs it needs are gone";
                 return Err(Failure::Refused(format!("the subscription `{name}` {why}")));
@@ -275,6 +289,7 @@ impl Consumer {
             stream,
             region,
             fits,
+            start: from,
             taken: from,
             delivered: from,
             asked: from,
@@ -300,6 +315,7 @@ impl Consumer {
             output,
             slice: self.slice.clone(),
             from: self.from,
+            is_best_effort: self.is_best_effort,
         };
         let id = *self.subscribing.get_or_insert_with(|| self.up.request(request()));
         match granted(&mut self.up, id)? {

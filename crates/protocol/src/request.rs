@@ -86,12 +86,14 @@ pub enum Request {
     },
 
     /// Creates a subscription or takes one up, from `from` or else from its confirmed position.
+    /// The subscription becomes best-effort, or stops being so, as the request says.
     Subscribe {
         run: RunId,
         name: String,
         output: usize,
         slice: Slice,
         from: Option<u64>,
+        is_best_effort: bool,
     },
     Confirm {
         run: RunId,

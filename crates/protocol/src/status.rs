@@ -60,7 +60,9 @@ pub struct RunStatus {
     pub output_rate: f64,
     /// Bytes of input whose output has not reached the foremost consumer.
     pub backlog_bytes: u64,
-    /// The longest delay of any subscription.
+    /// Bytes of input that cannot be freed yet, because some subscription has not confirmed their output.
+    pub held_bytes: u64,
+    /// The longest delay of any subscription that is not best-effort.
     pub delay_seconds: f64,
     pub tuning: bool,
     /// Bytes of input a second that the newest plan can carry by the tuner's model: now, and as forecast when it began.
@@ -107,6 +109,8 @@ pub struct SubscriptionStatus {
     /// How long ago the input of the oldest output that it lacks was acknowledged, or this leader's term began.
     pub delay_seconds: f64,
     pub connected: bool,
+    /// Whether it holds no input back, and so may miss outputs.
+    pub best_effort: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -119,7 +123,9 @@ pub struct NodeStatus {
     pub address: String,
     pub host: String,
     pub cores: usize,
-    /// Whether others are still checking that it lacks nothing that it once had.
+    /// Whether it went down or restarted, and the blocks that it had are not yet known to be on two nodes.
+    pub in_doubt: bool,
+    /// Whether it is in doubt and running again.
     pub catching_up: bool,
     /// Its part of the frames that were dealt in the last few seconds.
     pub share: f64,

@@ -120,6 +120,7 @@ pub struct Reading {
     pub buffered_bytes: usize,
     /// Whether it reads and confirms late.
     pub is_uneven: bool,
+    pub is_best_effort: bool,
 }
 
 pub(crate) const AMPLE: u64 = 1 << 30;
@@ -306,7 +307,13 @@ impl Reading {
         let is_small = !is_calm && chance.odds(0.2);
         let buffered_bytes =
             if is_small { working_bytes(graph) / chance.within(1..8) } else { AMPLE } as usize;
-        Reading { output, slice, buffered_bytes, is_uneven: !is_calm && chance.odds(0.4) }
+        Reading {
+            output,
+            slice,
+            buffered_bytes,
+            is_uneven: !is_calm && chance.odds(0.4),
+            is_best_effort: false,
+        }
     }
 }
 

@@ -59,6 +59,8 @@ pub struct Tally {
     pub stood_in: u64,
     /// Tokens that consumers took, each of which was checked.
     pub outputs: u64,
+    /// Tokens that best-effort consumers passed over.
+    pub missed: u64,
     /// During a switch in a calm scenario.
     pub longest_stall: Duration,
     /// The most nodes that one node had links to at once, counting those that it dialled.
@@ -151,6 +153,7 @@ impl Tally {
         self.replays_in_a_later_run += other.replays_in_a_later_run;
         self.stood_in += other.stood_in;
         self.outputs += other.outputs;
+        self.missed += other.missed;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.most_peers = self.most_peers.max(other.most_peers);
         self.largest_message = self.largest_message.max(other.largest_message);

@@ -1,8 +1,8 @@
 //! A file of pages. Tests put a disk that loses and tears writes in its place.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -35,14 +35,19 @@ pub trait Disk: Send + Sync {
     fn wait(&self, delay: Duration);
 }
 
+/// Blocks are the users' data, and other accounts on the machine have no right to them.
+const OWNER_ONLY: u32 = 0o600;
+
 /// Opens for direct I/O where the file system has it: that saves a copy, and keeps a backlog out of memory.
 pub fn open(path: &Path) -> io::Result<File> {
     let mut options = File::options();
-    options.read(true).write(true).create(true).truncate(false);
+    options.read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY);
     let file = match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(path) {
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => options.open(path)?,
         other => other?,
     };
+    // An earlier release may have made the file. If another account owns it, that one chose its permissions.
+    let _ = file.set_permissions(Permissions::from_mode(OWNER_ONLY));
     // The process before us may have died between a write and its sync. Or its sync failed, and then the
     // kernel shows cached pages that the disk never got.
     file.sync_data()?;

@@ -23,13 +23,13 @@ function chart(history, key, top) {
 // Nobody counts the blocks of a node that has only just gone, or those whose two holders have both gone.
 function copies({ single_copies, nodes, run }) {
   if (single_copies) return { tone: "warn", value: counted(single_copies, "block"), note: "on only one node" };
-  const doubted = run ? nodes.filter(node => node.catching_up || node.state === "silent").length : 0;
+  const doubted = run ? nodes.filter(node => node.in_doubt || node.state === "silent").length : 0;
   if (doubted) return { tone: "warn", value: "in doubt", note: `checking what ${counted(doubted, "node")} held` };
   return { tone: "good", value: "2 of each", note: "acknowledged block" };
 }
 
 export function showFigures(status, history) {
-  const run = status.run ?? { ingest_rate: 0, output_rate: 0, delay_seconds: 0, backlog_bytes: 0, ingested: 0, floor: 0, limit: 0 };
+  const run = status.run ?? { ingest_rate: 0, output_rate: 0, delay_seconds: 0, backlog_bytes: 0, held_bytes: 0, ingested: 0, floor: 0, limit: 0 };
   const figure = ({ title, key, words, value, note, tone, least }) => {
     const peak = Math.max(0, ...history.map(moment => moment[key]));
     return html("div", { class: `figure ${tone}`, id: title.toLowerCase() },
@@ -43,7 +43,8 @@ export function showFigures(status, history) {
     { title: "Rate", key: "ingest_rate", words: rate, note: `in; ${rate(run.output_rate)} through`, tone: "good", least: 1 },
     { title: "Delay", key: "delay_seconds", words: delay, note: "from disk to consumer", least: 1,
       tone: run.delay_seconds > LATE_SECONDS ? "warn" : "blue" },
-    { title: "Backlog", key: "backlog_bytes", words: bytes, note: `store ${percent(Math.max(0, used))} full`, least: 1,
+    { title: "Backlog", key: "backlog_bytes", words: bytes, least: 1,
+      note: `to compute; ${bytes(run.held_bytes)} held for readers, store ${percent(Math.max(0, used))} full`,
       tone: used > 0.8 ? "warn" : "violet" },
     { title: "Copies", key: "single_copies", words: count => `${count} single`, least: 1, ...copies(status) },
   ].map(figure));

@@ -8,6 +8,7 @@ import { showTimeline } from "./timeline.js";
 import { showWaterfall } from "./waterfall.js";
 
 const STATE_TONES = { running: "good", loading: "blue", halted: "bad" };
+const MAX_NAMED = 8;
 const AT_EASE = {
   idle: "No program is running. Start one with retune submit.",
   ended: "The stream has ended.",
@@ -23,6 +24,16 @@ function showState(tone, state) {
   document.title = `${state} · retune`;
 }
 
+// What is down needs a person's attention, even while nothing waits for it.
+function absences({ nodes, store_members }) {
+  const line = (all, state, what) => {
+    const names = all.filter(it => it.state === state).map(it => it.name);
+    const listed = names.slice(0, MAX_NAMED).join(", ") + (names.length > MAX_NAMED ? ", …" : "");
+    return names.length ? [`${counted(names.length, what)} ${state}: ${listed}`] : [];
+  };
+  return [...line(nodes, "down", "node"), ...line(nodes, "silent", "node"), ...line(store_members, "down", "etcd member")];
+}
+
 function showHeader(status, mayControl) {
   const { run, state, waiting_for } = status;
   showState(STATE_TONES[state] ?? "", state);
@@ -34,7 +45,8 @@ function showHeader(status, mayControl) {
   $("#tune").textContent = run?.tuning ? "Pause tuner" : "Release tuner";
   $("#tune").onclick = () => order($("#tune"), run.tuning ? "tune/pause" : "tune/release");
   $("#switch").onclick = () => order($("#switch"), "switch", "Move to the best plan that differs from this one?");
-  if (waiting_for.length) showWaiting(state === "halted" ? "bad" : "warn", waiting_for.map(what => `Waiting for ${what}`));
+  const troubles = [...waiting_for.map(what => `Waiting for ${what}`), ...absences(status)];
+  if (troubles.length) showWaiting(state === "halted" ? "bad" : "warn", troubles);
   else showWaiting(state === "running" ? "good" : "", [AT_EASE[state] ?? "On time. Nothing is being waited for."]);
 }
 
@@ -42,7 +54,7 @@ function showClients(run) {
   const row = (state, name, note) => html("li", {}, html("span", {}, name), html("small", {}, note), state);
   const presence = it => (it.connected ? pill("good", "connected") : pill("warn", "away"));
   const subscriptions = (run?.subscriptions ?? []).map(it =>
-    row(presence(it), `${it.output} to ${it.name}`, `${delay(it.delay_seconds)} behind`));
+    row(presence(it), `${it.output} to ${it.name}`, it.best_effort ? "best effort" : `${delay(it.delay_seconds)} behind`));
   const sources = (run?.sources ?? []).toSorted((a, b) => a.acknowledged - b.acknowledged || a.range[0] - b.range[0]).map(it =>
     row(it.end === null ? presence(it) : pill("", "closed"), `${it.input} ${it.range.join("..")}`, counted(it.acknowledged, "token")));
   $("#clients ul").replaceChildren(...subscriptions, ...sources);

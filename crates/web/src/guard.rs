@@ -67,7 +67,7 @@ impl Guard {
         };
         // A browser shows the password, and reaches loopback, on behalf of any page.
         let origin = text(headers, ORIGIN).map(|origin| origin.split_once("://").unwrap_or_default().1);
-        if origin.is_some_and(|origin| origin != host) {
+        if origin.is_some_and(|origin| origin != host) || is_from_another_site(request) {
             return Err(forbidden("pages of other sites may not use this"));
         }
         if !only_looks && !right.allows(Right::Control) {
@@ -122,6 +122,16 @@ fn token(headers: &HeaderMap) -> Option<String> {
         return Some(pair.split_once(':')?.1.trim().into());
     }
     scheme.eq_ignore_ascii_case("bearer").then(|| value.trim().into())
+}
+
+/// Browsers send no `Origin` with a plain GET, such as an image's, but say in `Sec-Fetch-Site` who caused it.
+/// A person may still follow a link to the dashboard's page, which holds no data itself.
+fn is_from_another_site(request: &Request) -> bool {
+    let header = |name| text(request.headers(), HeaderName::from_static(name));
+    let opens_dashboard = request.method().is_safe()
+        && request.uri().path() == "/"
+        && header("sec-fetch-dest") == Some("document");
+    header("sec-fetch-site").is_some_and(|site| !["same-origin", "none"].contains(&site)) && !opens_dashboard
 }
 
 fn is_loopback(host: &str) -> bool {

@@ -7,7 +7,7 @@ use retune_client::{Error, Feed as Feeding, FeedPosition, Samples, SourceOptions
 
 use crate::cluster::ClusterArgs;
 use crate::observation::Stated;
-use crate::progress::{byte_counter, explaining, waiting};
+use crate::progress::{byte_counter, explaining_stalls, waiting};
 use crate::slice::SliceArgs;
 use crate::units::rate;
 
@@ -86,7 +86,7 @@ impl Feed {
             }
             let bar = byte_counter(feeding.bytes_left());
             let feed = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
-            explaining(&client, &bar, feed).await.into_diagnostic()
+            explaining_stalls(&client, &bar, feed).await.into_diagnostic()
         })
     }
 }

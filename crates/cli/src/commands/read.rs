@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Report, Result, miette};
-use retune_client::{ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording};
+use retune_client::{ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording, RecordingEvent};
 use retune_formats::has_extension;
 
 use crate::cluster::ClusterArgs;
@@ -19,9 +19,12 @@ pub struct Read {
     /// run; or `-` for raw tokens on standard output
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
-    /// Created if it is new. Readers that run side by side need one each
+    /// Created if it is new. Readers of the same output that run side by side need one each
     #[arg(long, value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscription: String,
+    /// Hold no input back: skip the tokens that are gone when this falls behind, and name them on standard error
+    #[arg(long)]
+    best_effort: bool,
     /// Overwrite a file that is not an earlier part of this recording, and accept a stream with nothing left to read
     #[arg(long)]
     force: bool,
@@ -42,6 +45,7 @@ impl Read {
         let options = ConsumerOptions {
             subscription: self.subscription,
             slice: self.slice.slice()?,
+            best_effort: self.best_effort,
             ..ConsumerOptions::default()
         };
         cluster.with_client(async |client| {
@@ -62,7 +66,13 @@ impl Read {
                 eprintln!("note: this begins at token {} of `{}`", recording.first(), self.output);
             }
             let bar = byte_counter(None);
-            explaining(&client, &bar, recording.run(|bytes| bar.inc(bytes))).await.into_diagnostic()
+            let report = |event| match event {
+                RecordingEvent::Written { bytes } => bar.inc(bytes),
+                RecordingEvent::Missed(tokens) => {
+                    bar.suspend(|| eprintln!("missed tokens {tokens:?} of `{}`", self.output))
+                }
+            };
+            explaining(&client, &bar, recording.run(report)).await.into_diagnostic()
         })
     }
 }

@@ -63,10 +63,11 @@ fn summary(run: &RunStatus) -> Vec<String> {
     let mut lines = vec![
         format!("run {} of {}; the tuner is {}", run.id, run.program, if run.tuning { "on" } else { "off" }),
         format!(
-            "in {}/s, out {}/s, backlog {}, delay {:.1} s",
+            "in {}/s, out {}/s, backlog {}, held {}, delay {:.1} s",
             bytes(run.ingest_rate as u64),
             bytes(run.output_rate as u64),
             bytes(run.backlog_bytes),
+            bytes(run.held_bytes),
             run.delay_seconds
         ),
         format!("positions: confirmed {}, acknowledged {}, admitted {}", run.floor, run.ingested, run.limit),
@@ -91,10 +92,10 @@ fn clients(run: &RunStatus) -> Vec<String> {
             state,
         ]
     });
-    let subscriptions = run
-        .subscriptions
-        .iter()
-        .map(|it| [it.name.clone(), it.output.clone(), it.confirmed.to_string(), presence(it.connected)]);
+    let subscriptions = run.subscriptions.iter().map(|it| {
+        let state = presence(it.connected) + if it.best_effort { ", best effort" } else { "" };
+        [it.name.clone(), it.output.clone(), it.confirmed.to_string(), state]
+    });
     let tables = [
         (!run.sources.is_empty()).then(|| columns(["SOURCE", "ACKNOWLEDGED", "STATE"], sources)),
         (!run.subscriptions.is_empty())

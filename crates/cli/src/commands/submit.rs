@@ -22,7 +22,7 @@ pub struct Submit {
     /// How soon a new table can take effect, and so how long output goes on with no controller [default: 10]
     #[arg(long, value_name = "SECONDS", value_parser = seconds, conflicts_with = "fixed_tables")]
     lead: Option<Duration>,
-    /// Hold every output for this subscription; may be repeated
+    /// Hold every output for this subscription, or with NAME=OUTPUT only that one; may be repeated
     #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscriptions: Vec<String>,
     /// Keep input for this long after it is needed, as far as the disks allow

@@ -4,6 +4,7 @@ mod provenance;
 mod sink;
 
 use std::io::Write;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -22,6 +23,16 @@ pub enum Format {
     Npy,
     /// SIGPROC's, with a file for each beam.
     Filterbank(Observation),
+}
+
+/// What a recording reports as it goes.
+#[derive(Clone, Debug)]
+pub enum RecordingEvent {
+    Written {
+        bytes: u64,
+    },
+    /// A best-effort subscription did not get these tokens.
+    Missed(Range<u64>),
 }
 
 pub struct Recording {
@@ -63,6 +74,12 @@ impl Recording {
         format: Format,
         force: bool,
     ) -> Result<Recording> {
+        if options.best_effort {
+            return Err(Error::Invalid(
+                "a file cannot show where tokens were missed, so read a best-effort subscription to a pipe"
+                    .into(),
+            ));
+        }
         let (run, graph) = client.run().await?;
         let (index, whole) = find_output(&graph, output)?;
         check_slice(whole, &options.slice)?;
@@ -125,8 +142,8 @@ impl Recording {
         self.first
     }
 
-    /// Returns at the end of the stream. `written` is told of each delivery's bytes.
-    pub async fn run(self, mut written: impl FnMut(u64)) -> Result<()> {
+    /// Returns at the end of the stream.
+    pub async fn run(self, mut report: impl FnMut(RecordingEvent)) -> Result<()> {
         let Recording { mut consumer, mut sink, mut unfinished, _lock, .. } = self;
         consumer.confirm(consumer.position());
         let mut sync_at = None;
@@ -136,9 +153,12 @@ impl Recording {
                 Some(deadline) => timeout_at(deadline, consumer.next()).await.ok(),
                 None => Some(consumer.next().await),
             };
+            if let (Some(Ok(_)), Some(missed)) = (&next, consumer.missed()) {
+                report(RecordingEvent::Missed(missed));
+            }
             match next {
                 Some(Ok(Some(delivery))) => {
-                    written(delivery.bytes.len() as u64);
+                    report(RecordingEvent::Written { bytes: delivery.bytes.len() as u64 });
                     let unfinished = unfinished.take();
                     let append = move |sink: &mut Sink| {
                         if let Some((path, provenance)) = unfinished {

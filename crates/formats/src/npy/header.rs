@@ -19,6 +19,21 @@ pub struct Header {
     dims: Vec<u64>,
 }
 
+/// How to mend an array whose header is not the one wanted. `reshape` keeps the order of the elements, so it would
+/// scramble an array whose axes are in another order, and is never advised.
+fn advice(found: &[u64], wanted: &[u64], timed: bool) -> &'static str {
+    // The length of time is free, so it may be whichever axis is left over.
+    let fixed = wanted.get(usize::from(timed)..).unwrap_or_default();
+    let count = |dims: &[u64], len| dims.iter().filter(|&it| it == len).count();
+    if found == wanted {
+        "convert it with astype"
+    } else if found.len() == wanted.len() && fixed.iter().all(|len| count(found, len) >= count(fixed, len)) {
+        "its axes seem to be in another order; put them in this one with np.transpose, and save it in C order"
+    } else {
+        "give it these axes in this order, or set the program's sizes with -D"
+    }
+}
+
 impl Header {
     /// The header of a stream of so many `tokens`, or of a table.
     pub fn describing(shape: &Shape, tokens: Option<u64>) -> Header {
@@ -95,11 +110,7 @@ impl Header {
         Err(Problem::Mismatch {
             found: format!("{} {:?}", type_name(&self.code), self.dims),
             expected: format!("{} [{}]", type_name(&wanted.code), axes.join(", ")),
-            advice: if self.dims == wanted.dims {
-                "convert it with astype"
-            } else {
-                "reshape it, or set the program's sizes with -D"
-            },
+            advice: advice(&self.dims, &wanted.dims, timed),
         })
     }
 

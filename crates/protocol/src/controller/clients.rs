@@ -216,6 +216,7 @@ impl Controller {
         output: usize,
         slice: Slice,
         from: Option<u64>,
+        is_best_effort: bool,
     ) -> Outcome {
         let run = self.current(Some(run))?;
         let oldest =
@@ -223,19 +224,21 @@ impl Controller {
         let old = self.view().subscriptions.iter().position(|old| old.name == name && old.output == output);
         let confirmed = old.map_or(oldest, |old| self.view().subscriptions[old].confirmed);
         let from = from.unwrap_or(confirmed);
-        if from < oldest {
-            return Err(format!(
-                "output {from} is gone: all before {oldest} were confirmed, and their input was released"
-            ));
+        // A best-effort consumer skips what is gone by itself, and so knows exactly what it missed.
+        if from < oldest && !is_best_effort {
+            let why = match old.is_some_and(|old| self.view().subscriptions[old].is_best_effort) {
+                true => format!("`{name}` is best-effort, so nothing was held for it; read it as such"),
+                false => format!("all before {oldest} were confirmed, and their input was released"),
+            };
+            return Err(format!("output {from} is gone: {why}"));
         }
         let since = self.log.next();
+        let confirmed = if old.is_some() { confirmed.min(from) } else { from };
+        let subscription = Subscription { name, output, slice, since, confirmed, is_best_effort };
         let subscriptions = edit!(self, subscriptions);
         match old {
-            Some(old) => {
-                subscriptions[old] =
-                    Subscription { name, output, slice, since, confirmed: confirmed.min(from) }
-            }
-            None => subscriptions.push(Subscription { name, output, slice, since, confirmed: from }),
+            Some(old) => subscriptions[old] = subscription,
+            None => subscriptions.push(subscription),
         }
         Ok(Some(Reply::Subscribed { from }))
     }

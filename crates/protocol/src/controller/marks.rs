@@ -14,10 +14,12 @@ use crate::frames::{first_frame_needed, input_position, input_width, snapshot_in
 use crate::limits::MAX_TEXT_BYTES;
 use crate::machine::ms;
 use crate::outlook::Running;
-use crate::view::{Marks, Standing};
+use crate::view::{Marks, Standing, Subscription};
 
 /// Consumers ask this far ahead, which is also how long a straggler can trail without idling the rest.
 const WINDOW: Duration = ms(2500);
+/// A best-effort consumer may trail the other subscriptions by so many windows before it misses outputs.
+const BEST_EFFORT_WINDOWS: u64 = 2;
 /// So many units may be asked for whether or not their input is near.
 const IDLE_UNITS: u64 = 256;
 /// A node holds two frames' worth for its share, and some more when a partner is slow or gone.
@@ -90,7 +92,7 @@ impl Controller {
         let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
         marks.ingested = marks.ingested.max(self.ingested(run));
         self.flow.trail.record(self.now, &marks, lead, keep);
-        let confirmed = self.confirmed(run).min(marks.ingested);
+        let confirmed = self.confirmed(run, &marks);
         if graph.is_sequential() {
             // Between rare outputs, `confirmed` runs ahead of the work. A snapshot that far on would free no input
             // until the work had got there, so the floor follows in steps.
@@ -159,9 +161,13 @@ impl Controller {
         open.unwrap_or(ended)
     }
 
-    /// With no subscription nothing is confirmed, so that input waits for the first.
-    fn confirmed(&self, run: &Running) -> Position {
-        let positions = self.view().subscriptions.iter().map(|subscription| {
+    /// How far the floor may rise. With no subscription at all it stays, so that input waits for the first.
+    fn confirmed(&self, run: &Running, marks: &Marks) -> Position {
+        let view = self.view();
+        if view.subscriptions.is_empty() {
+            return Position(0);
+        }
+        let position = |subscription: &Subscription| {
             let stream = run.graph.outputs[subscription.output].stream;
             let is_finished = subscription.confirmed >= run.length(stream);
             if is_finished {
@@ -169,8 +175,15 @@ impl Controller {
             } else {
                 run.graph.position_of(stream, subscription.confirmed)
             }
-        });
-        positions.min().unwrap_or_default()
+        };
+        let held = view.holding_subscriptions().map(position).fold(marks.ingested, Position::min);
+        // A best-effort consumer that is a moment behind the others should miss nothing. It is lent only room that
+        // the run can spare, so it can never keep the floor from rising.
+        let spare = marks.limit.0.saturating_sub(run.least_limit(marks.floor));
+        let grace = (BEST_EFFORT_WINDOWS * marks.window).min(spare / 4);
+        let connected =
+            view.subscriptions.iter().filter(|it| it.is_best_effort && self.consumer_of(it).is_some());
+        connected.map(position).fold(held, Position::min).max(Position(held.0.saturating_sub(grace)))
     }
 
     /// State cannot run backwards, so the floor moves only to a snapshot that is whole on two nodes.

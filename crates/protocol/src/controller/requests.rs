@@ -80,8 +80,8 @@ impl Controller {
             Request::Mark { run, source, incarnation, acknowledged, note, end } => {
                 self.mark(pending.id, run, (source, incarnation), acknowledged, note, end)
             }
-            Request::Subscribe { run, name, output, slice, from } => {
-                self.subscribe(run, name, output, slice, from)
+            Request::Subscribe { run, name, output, slice, from, is_best_effort } => {
+                self.subscribe(run, name, output, slice, from, is_best_effort)
             }
             Request::Confirm { run, name, output, confirmed } => {
                 self.current(Some(run))?;
@@ -125,7 +125,7 @@ impl Controller {
         let halted = view.marks.fault.as_ref().map(|fault| fault.position);
         let front = run.graph.front(halted.map_or(stored, |halted| halted.min(stored)), &run.bounds.ends);
         let finished = |output: usize| run.graph.written(&front, run.graph.outputs[output].stream);
-        let unread = view.subscriptions.iter().map(|subscription| {
+        let unread = view.holding_subscriptions().map(|subscription| {
             let Subscription { name, output, confirmed, .. } = subscription;
             let end = self.consumer_of(subscription).map_or(finished(*output), |consumer| consumer.delivered);
             (*output, end.saturating_sub(*confirmed), format!("subscription `{name}`"))
@@ -167,7 +167,16 @@ impl Controller {
         let Submission { run, tables, subscriptions, first_plan, tune } = submission;
         match &*self.view().run {
             Some(old) if old.id == run.id => return DONE,
-            Some(old) => return Err(format!("{} is running; `retune stop` ends it", old.program.file)),
+            Some(old) => {
+                let file = &old.program.file;
+                return Err(match self.state() {
+                    "ended" => format!("{file} has ended, but its run stays until `retune stop` discards it"),
+                    "halted" => {
+                        format!("{file} has halted, but its run stays until `retune stop` discards it")
+                    }
+                    state => format!("{file} is {state}; `retune stop` ends it"),
+                });
+            }
             None => {}
         }
         let graph = (self.log.draft.build)(&run.program)?;
@@ -196,6 +205,7 @@ impl Controller {
                 slice: Slice::default(),
                 since: 0,
                 confirmed: 0,
+                is_best_effort: false,
             })
             .collect();
         edit!(self, plans).tune = tune;

@@ -27,6 +27,17 @@ impl Controller {
         status
     }
 
+    /// The word for the run's state, which every message to people uses.
+    pub(super) fn state(&self) -> &'static str {
+        match &self.log.draft.run {
+            None => "idle",
+            Some(_) if self.view().marks.fault.is_some() => "halted",
+            Some(_) if self.view().plans.log.is_empty() => "loading",
+            Some(run) if run.has_ended() => "ended",
+            Some(_) => "running",
+        }
+    }
+
     fn describe(&self) -> Status {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
         let shares = self.dealer.as_ref().map(Dealer::shares).unwrap_or_default();
@@ -36,16 +47,9 @@ impl Controller {
             );
         let nodes: Vec<NodeStatus> = nodes.collect();
         let figures = run.map(|run| self.run_status(run));
-        let state = match run {
-            None => "idle",
-            Some(_) if view.marks.fault.is_some() => "halted",
-            Some(_) if view.plans.log.is_empty() => "loading",
-            Some(run) if run.has_ended() => "ended",
-            Some(_) => "running",
-        };
         Status {
             epoch: view.plans.log.last().map_or(0, |entry| entry.epoch),
-            state: state.into(),
+            state: self.state().into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
                 + self.scarce(view.roster.alive()),
             unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
@@ -76,7 +80,8 @@ impl Controller {
             address: member.profile.address.clone(),
             host: member.profile.host.clone(),
             cores: member.profile.cores,
-            catching_up: member.doubt.is_some(),
+            catching_up: member.doubt.is_some() && member.state != State::Down,
+            in_doubt: member.doubt.is_some(),
             share,
             speed: self.speed(node),
             blame: self.blame(node),
@@ -113,8 +118,10 @@ impl Controller {
             confirmed: subscription.confirmed,
             delay_seconds: self.delay(run, subscription).as_secs_f64(),
             connected: self.consumer_of(subscription).is_some(),
+            best_effort: subscription.is_best_effort,
         });
         let subscriptions: Vec<SubscriptionStatus> = subscriptions.collect();
+        let held_for = subscriptions.iter().filter(|it| !it.best_effort);
         RunStatus {
             id: run.id.to_string(),
             program: settings.program.file.clone(),
@@ -128,7 +135,8 @@ impl Controller {
             output_rate: self.flow.delivery.rate() * bytes,
             backlog_bytes: (view.marks.ingested.0.saturating_sub(self.flow.delivery.position().0) as f64
                 * bytes) as u64,
-            delay_seconds: subscriptions.iter().map(|it| it.delay_seconds).fold(0.0, f64::max),
+            held_bytes: (view.marks.ingested.0.saturating_sub(view.marks.floor.0) as f64 * bytes) as u64,
+            delay_seconds: held_for.map(|it| it.delay_seconds).fold(0.0, f64::max),
             tuning: view.plans.tune,
             capacity: self.estimate().map(|estimate| estimate.present),
             forecast: self.estimate().map(|estimate| estimate.forecast),

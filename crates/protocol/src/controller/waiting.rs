@@ -51,7 +51,7 @@ impl Controller {
         }
         lines.extend(self.waiting_for_tasks(run));
         lines.extend(self.waiting_for_values());
-        let late = self.view().subscriptions.iter().filter_map(|it| self.waiting_for_consumer(run, it));
+        let late = self.view().holding_subscriptions().filter_map(|it| self.waiting_for_consumer(run, it));
         lines.extend(late.take(MOST_MENTIONED));
         lines
     }
@@ -150,14 +150,15 @@ impl Controller {
             return None;
         }
         let position = |it: &&Subscription| graph.position_of(graph.outputs[it.output].stream, it.confirmed);
-        let whom = match view.subscriptions.iter().min_by_key(position) {
+        let whom = match view.holding_subscriptions().min_by_key(position) {
             Some(Subscription { name, output, confirmed, .. }) => {
                 format!(
                     "the subscription `{name}` to confirm `{}` beyond {confirmed}",
                     graph.outputs[*output].name
                 )
             }
-            None => "a first subscription".into(),
+            None if view.subscriptions.is_empty() => "a first subscription".into(),
+            None => "the floor to rise".into(),
         };
         Some(format!("{whom}: the disks are full, so ingress is held"))
     }

@@ -29,7 +29,7 @@ impl SourceEntry {
 
 impl Subscription {
     pub(crate) fn max_bytes(name: &str, slice: &retune_graph::Slice) -> usize {
-        encoded_bytes(&(name, slice)) + 3 * NUMBER
+        encoded_bytes(&(name, slice)) + 3 * NUMBER + 1
     }
 }
 

@@ -139,6 +139,11 @@ impl View {
         sources.filter_map(|source| source.end).min().unwrap_or(u64::MAX)
     }
 
+    /// The subscriptions for which input is held until they confirm its output.
+    pub(crate) fn holding_subscriptions(&self) -> impl Iterator<Item = &Subscription> {
+        self.subscriptions.iter().filter(|subscription| !subscription.is_best_effort)
+    }
+
     /// What to send to someone who has `have`.
     pub(crate) fn update_for(&self, have: Head) -> Update {
         let mut update = self.update_since(have.version);

@@ -185,6 +185,8 @@ pub struct Subscription {
     pub since: u64,
     /// Every token before this is safe with its consumer.
     pub confirmed: u64,
+    /// Input is not held for it, so its consumer may miss outputs.
+    pub is_best_effort: bool,
 }
 
 /// The positions that move all the time. All but `window` only rise.

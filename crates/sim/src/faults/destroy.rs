@@ -96,7 +96,7 @@ impl World {
         self.tally.sources_at_limit += u64::from(self.is_a_source_at_the_limit(&status));
         self.tally.unreadable_in_status +=
             u64::from(status.unreadable_copies > 0 && status.single_copies > 0);
-        let is_settled = |node: &retune_protocol::status::NodeStatus| !node.catching_up;
+        let is_settled = |node: &retune_protocol::status::NodeStatus| !node.in_doubt;
         if status.single_copies == 0
             && status.nodes.iter().all(is_settled)
             && self.is_informed(&status)
@@ -108,7 +108,7 @@ impl World {
         }
         // With two nodes in doubt, only a person can know that one of them will never be back.
         let is_asked = status.waiting_for.iter().any(|line| line.contains("retune forget"));
-        let are_two_in_doubt = status.nodes.iter().filter(|node| node.catching_up).count() > 1;
+        let are_two_in_doubt = status.nodes.iter().filter(|node| node.in_doubt).count() > 1;
         if is_asked && (are_two_in_doubt || self.has_input_with_no_sound_copy()) {
             for node in self.mischief.gone.clone() {
                 self.send_operator(Duration::ZERO, Errand::Forget { node, accept_loss: true });

@@ -93,7 +93,7 @@ impl Record {
     /// The first of a source's tokens that some unconfirmed output may depend on.
     fn first_needed(&self, feed: usize) -> u64 {
         let (graph, readings) = (&self.graph, self.workload.readings.iter().zip(&self.readings));
-        let readings = readings.filter(|(_, read)| read.confirmed < read.tokens);
+        let readings = readings.filter(|(plan, read)| !plan.is_best_effort && read.confirmed < read.tokens);
         let positions =
             readings.map(|(plan, read)| graph.position_of(graph.outputs[plan.output].stream, read.confirmed));
         let Some(position) = positions.min() else { return u64::MAX };

@@ -26,6 +26,8 @@ pub struct Read {
     pub is_complete: bool,
     /// What its present consumer must get next.
     next: u64,
+    /// Tokens that a best-effort consumer passed over.
+    missed: u64,
     /// When its last delivery came.
     last: Option<Time>,
     deliveries: Vec<Delivery>,
@@ -34,6 +36,11 @@ pub struct Read {
 impl Read {
     pub(super) fn new(tokens: u64) -> Read {
         Read { tokens, ..Read::default() }
+    }
+
+    fn skip_to(&mut self, token: u64) {
+        self.missed += token.saturating_sub(self.next);
+        self.next = self.next.max(token);
     }
 }
 
@@ -72,6 +79,9 @@ impl Observer {
         let record = &mut self.runs[run];
         let (read, graph) = (&mut record.readings[reading], &record.graph);
         let (first, end) = (delivery.first, delivery.first + delivery.count);
+        if record.workload.readings[reading].is_best_effort {
+            read.skip_to(first);
+        }
         if first != read.next || end > read.tokens || end == first {
             let what = format!(
                 "consumer {reading} got {first}..{end} when {} of {} was next",
@@ -105,8 +115,14 @@ impl Observer {
         }
     }
 
-    pub fn ended(&mut self, run: usize, reading: usize) {
-        let read = &mut self.runs[run].readings[reading];
+    /// `position` is where the consumer believes that the stream ends.
+    pub fn ended(&mut self, run: usize, reading: usize, position: u64) {
+        let record = &mut self.runs[run];
+        let read = &mut record.readings[reading];
+        if record.workload.readings[reading].is_best_effort {
+            read.skip_to(position);
+            read.taken = read.taken.max(position);
+        }
         (read.is_complete, read.confirmed) = (true, read.taken);
         if read.next != read.tokens {
             let what = format!(
@@ -121,6 +137,7 @@ impl Observer {
     pub fn check_outputs(&mut self, tally: &mut Tally) {
         let mut wrong = None;
         (tally.outputs, tally.longest_stall) = (0, self.longest_stall);
+        tally.missed = self.runs.iter().flat_map(|record| &record.readings).map(|read| read.missed).sum();
         for record in &self.runs {
             let graph = &record.graph;
             let outputs = retune_reference::run(graph, &record.tables, &record.accepted())

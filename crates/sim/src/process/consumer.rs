@@ -36,7 +36,8 @@ impl ConsumerShell {
             plan.buffered_bytes,
             build,
             chance.number(),
-        );
+        )
+        .with_best_effort(plan.is_best_effort);
         ConsumerShell {
             consumer,
             run,
@@ -58,7 +59,7 @@ impl ConsumerShell {
         let confirmed = if self.is_uneven { taken.saturating_sub(chance.within(0..3)) } else { taken };
         self.consumer.confirm(confirmed);
         let read = &mut observer.runs[self.run].readings[self.reading];
-        read.confirmed = read.confirmed.max(confirmed);
+        (read.confirmed, read.taken) = (read.confirmed.max(confirmed), read.taken.max(taken));
         if self.is_uneven {
             self.next_read = turn.now + chance.heavy(ms(20), 50);
             if chance.odds(0.2) {
@@ -105,7 +106,7 @@ impl Shell for ConsumerShell {
             }
             return self.give_way(turn);
         }
-        let Some(position) = self.consumer.position() else { return Some(self.consumer.next_tick()) };
+        let Some(position) = self.consumer.start() else { return Some(self.consumer.next_tick()) };
         if !std::mem::replace(&mut self.has_begun, true) {
             observer.subscribed(self.run, self.reading, self.from, position);
         }
@@ -118,7 +119,7 @@ impl Shell for ConsumerShell {
         if self.consumer.ended() {
             // It stays, as one would that follows the stream, so that its confirmations reach the controller.
             self.consumer.confirm(read.taken);
-            turn.world.observer.ended(self.run, self.reading);
+            turn.world.observer.ended(self.run, self.reading, self.consumer.position().unwrap_or(0));
         }
         Some(self.consumer.next_tick())
     }

@@ -138,7 +138,7 @@ impl Aim<'_> {
     }
 
     fn subscription(&self, name: String, slice: Slice) -> Request {
-        Request::Subscribe { run: self.run, name, output: 0, slice, from: None }
+        Request::Subscribe { run: self.run, name, output: 0, slice, from: None, is_best_effort: false }
     }
 
     /// One for every right. Those that the rogue has no right to are never sent.
