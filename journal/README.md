@@ -12,6 +12,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Written stages](written-stages.md): a function is written for one lane, so its independence cannot be false.
 - [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.
+- [A cheaper byte on nodes](cheaper-bytes.md): blocks in strips that the filter bank unpacks, and huge pages for a store in memory.
 - [The Python package](python-package.md): flat bytes cross the boundary, and one checker serves files and scripts.
 
 ## Plans
@@ -54,6 +55,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Requests](requests.md): each names its run, and its answer is committed with its effect, so it acts at most once.
 - [The failure detector](failure-detector.md): only nodes judge nodes, and a client's position counts only where input can exist.
 - [The node and the local cluster](node-and-local-cluster.md): which threads a node has, and how a cluster runs on one machine.
+- [All cores share the most urgent task](tiles.md): cores are permits, and a task that is passed keeps its place on its own stack.
 - [Watching](watching.md): the web server is an ordinary client.
 
 ## How we know

@@ -2,7 +2,7 @@
 
 ## Threads
 
-One thread runs the sockets and the state machine, one writes, one reads, one builds kernels, and one for each core runs tasks.
+One thread runs the sockets and the state machine, one writes, one reads, one builds kernels, and [a pool](tiles.md) runs tasks.
 A message wakes one thread, and a block two. Workers run five steps nicer, so that on a shared core the network gets the larger part
 when it wants it. That figure is reasoned, and has not been measured against others.
 

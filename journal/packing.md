@@ -47,7 +47,7 @@ would add a fifth to the nodes' work. A reserved code in place of the list of pa
 
 Prefetching, and storing past the caches, took unpacking from 0.17-0.19 to 0.14 core-seconds a GB. That is 1% of a node's time, and not worth the `unsafe`.
 Unpacking inside the filter bank, a tile at a time, would save most of the rest, about 6% of a node's time. It needs blocks in strips of antennas
-and kernels that take packed parts, and is the next thing to try where processors are the limit.
+and kernels that take packed parts, and [has since been built](cheaper-bytes.md).
 
 ## What it costs
 
