@@ -32,7 +32,7 @@ The last two were thought through and not built. The rules that came with the fi
 
 On a Zen 5 machine whose load was 40 to 105 on 32 cores, so times by the clock are poor.
 
-Sharing a standard frame among four cores costs 3 to 7% more processor time than running four frames side by side. The aim was 3%.
+Sharing a standard frame among four cores costs about 6% more processor time than running four side by side (0 to 10% in 18 runs). The aim was 3%.
 The rise is in the filter bank, and we put it down to each core starting with cold buffers. A task's processor time is 87 to 100 ms.
 
 `retune bench scenarios/main-wide.toml --in-memory --rate 1.5GB/s --warm-up 5 --hold 20`, while other processes took 73 to 85% of
