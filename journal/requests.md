@@ -51,6 +51,8 @@ The ledger replaced the nonce in a source's record, and the search for waiting d
 Output is computed only when it is asked for, so "finished" needs a definition. For a subscription with no consumer it is all
 that the stored input yields. For one with a consumer it is what has been delivered. Counting stored input there too would
 demand the flag to stop a stage that hangs, although that run has no output to lose.
+That alone let `feed --close; stop` cut off a reader that was keeping up, six times in six. So on a stream that has ended,
+`stop` also refuses while output flows, and waits three seconds to see whether it does.
 
 Our first check missed input that had only just been acknowledged, because sources report with their next beat, and Python's
 `feed` had gone by then. Now `stop` waits for one more report from each client, and a `with` block ends with a mark.

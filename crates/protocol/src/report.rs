@@ -100,6 +100,13 @@ pub enum ClientReport {
     Consumer(ConsumerReport),
 }
 
+impl ClientReport {
+    /// `None` unless it is a consumer's.
+    pub(crate) fn answered(&self) -> Option<Position> {
+        if let ClientReport::Consumer(consumer) = self { Some(consumer.answered) } else { None }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SourceReport {
     pub run: RunId,

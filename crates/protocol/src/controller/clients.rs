@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use retune_graph::{Slice, StreamId, overlap};
+use retune_graph::{Position, Slice, StreamId, overlap};
 
-use super::Controller;
 use super::log::edit;
 use super::requests::{DONE, Outcome};
+use super::{Client, Controller};
+use crate::Link;
 use crate::block::SourceId;
 use crate::frames::{frame_tokens, input_width};
 use crate::machine::ms;
@@ -36,7 +37,24 @@ impl Controller {
 
     /// The consumers that the stream has reached. Only these bear on cuts, rates and the retiring of plans.
     pub(super) fn consumers(&self) -> impl Iterator<Item = (&ConsumerReport, StreamId)> {
-        self.connected_consumers().filter(|(consumer, _)| self.flow.frontier.admits(consumer))
+        // With state, one that starts beyond the others gets nothing until the work has got there.
+        let is_sequential = self.log.draft.run.as_ref().is_some_and(|run| run.graph.is_sequential());
+        let reached = self.foremost_answer().filter(|_| is_sequential).unwrap_or(Position(u64::MAX));
+        let is_reached = move |it: &ConsumerReport| it.waiting.is_none() || it.answered <= reached;
+        self.connected_consumers().filter(move |(it, _)| self.flow.frontier.admits(it) && is_reached(it))
+    }
+
+    /// How far the consumers have got that we have seen being answered.
+    fn foremost_answer(&self) -> Option<Position> {
+        let is_live = |client: &&Client| client.has_advanced && self.now < client.heard + CLIENT_SILENT;
+        self.clients.values().filter(is_live).filter_map(|client| client.report.answered()).max()
+    }
+
+    pub(super) fn keep_report(&mut self, link: Link, version: u64, report: ClientReport) {
+        let has_advanced = self.clients.get(&link).is_some_and(|old| {
+            old.has_advanced || old.report.answered().is_some_and(|it| Some(it) < report.answered())
+        });
+        self.clients.insert(link, Client { heard: self.now, version, report, has_advanced });
     }
 
     /// Also those that wait for output far in the future.

@@ -115,6 +115,8 @@ struct Client {
     /// Of the view that it had then.
     version: u64,
     report: ClientReport,
+    /// Whether it is a consumer whose reports have shown it getting answers.
+    has_advanced: bool,
 }
 
 struct Pending {
@@ -309,7 +311,7 @@ impl StateMachine for Controller {
             Message::Watch { have, report } => {
                 self.greet(link, have);
                 self.watch(&report, have.version);
-                self.clients.insert(link, Client { heard: self.now, version: have.version, report });
+                self.keep_report(link, have.version, report);
                 self.tell(link);
             }
             Message::Follow { run, have, sent } => self.follow(link, run, have, sent),

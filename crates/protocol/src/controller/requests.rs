@@ -9,6 +9,7 @@ use super::admission::check_room;
 use super::log::edit;
 use super::switch::{MOST_PLANS, Order, Overlap};
 use super::{Controller, Pending};
+use crate::Time;
 use crate::bounds::{check_axes, check_plan};
 use crate::machine::ms;
 use crate::outlook::Running;
@@ -20,6 +21,8 @@ const TAKEOVER_PATIENCE: Duration = ms(1000);
 const FLOWING_TAKEOVER_PATIENCE: Duration = ms(10_000);
 /// A switch that would stall output waits this long for a better moment, and is then refused.
 const STALL_PATIENCE: Duration = ms(15_000);
+/// `stop` gives a reader of an ended stream this long to get some output, before it takes a stage to be hung.
+const HUNG_OUTPUT_TIMEOUT: Duration = ms(3000);
 
 /// `Ok(None)` means not yet.
 pub(super) type Outcome = Result<Option<Reply>, String>;
@@ -35,10 +38,10 @@ impl Controller {
             Request::Stop { discard_unread } => {
                 if !discard_unread && self.view().run.is_some() {
                     // A source may have been acknowledged, or a consumer may have confirmed, since its last report.
-                    if !self.clients_have_reported_since(*pending.since.get_or_insert(self.now)) {
+                    let since = *pending.since.get_or_insert(self.now);
+                    if !self.clients_have_reported_since(since) || !self.may_stop(since)? {
                         return Ok(None);
                     }
-                    self.check_all_is_read()?;
                 }
                 self.stop()
             }
@@ -117,9 +120,23 @@ impl Controller {
         }
     }
 
-    /// Refuses if finished output has yet to be confirmed. Output counts as finished once its input is stored,
-    /// unless a consumer is there and still waiting for it.
-    fn check_all_is_read(&self) -> Result<(), String> {
+    /// Whether a `stop` that was asked for at `since` would lose no output. False if it is too early to tell.
+    fn may_stop(&self, since: Time) -> Result<bool, String> {
+        self.check_all_is_read(false)?;
+        if !self.current(None)?.has_ended() {
+            return Ok(true);
+        }
+        // A reader will soon have all of a stream that has ended, unless a stage hangs.
+        match self.check_all_is_read(true) {
+            Ok(()) => Ok(true),
+            Err(why) if self.flow.delivery.rate() > 0.0 => Err(why),
+            Err(_) => Ok(self.now > since + HUNG_OUTPUT_TIMEOUT),
+        }
+    }
+
+    /// Refuses if finished output has yet to be confirmed. Output counts as finished once its input is stored.
+    /// What a consumer is still waiting for counts only with `counts_awaited`.
+    fn check_all_is_read(&self, counts_awaited: bool) -> Result<(), String> {
         let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return Ok(()) };
         let stored = view.marks.ingested.max(self.ingested(run));
         let halted = view.marks.fault.as_ref().map(|fault| fault.position);
@@ -127,7 +144,8 @@ impl Controller {
         let finished = |output: usize| run.graph.written(&front, run.graph.outputs[output].stream);
         let unread = view.holding_subscriptions().map(|subscription| {
             let Subscription { name, output, confirmed, .. } = subscription;
-            let end = self.consumer_of(subscription).map_or(finished(*output), |consumer| consumer.delivered);
+            let consumer = self.consumer_of(subscription).filter(|_| !counts_awaited);
+            let end = consumer.map_or(finished(*output), |consumer| consumer.delivered);
             (*output, end.saturating_sub(*confirmed), format!("subscription `{name}`"))
         });
         // With no subscription, all output above the floor is held for the first.
