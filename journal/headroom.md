@@ -24,6 +24,13 @@ losing two of four was enough. The reader had confirmed all that there was, and 
 
 Only the chosen one was built.
 
+## Disks that are only just large enough
+
+Three nodes with room for 15 frames each were given a program that needs 19 on two nodes. It stopped for ever in each of three
+runs. Two disks were full, so the controller trusted neither with a snapshot, and the third node alone could not acknowledge a block.
+Now nodes in trouble take turns at saving when no others are left. And a program is accepted only if two nodes still have
+room however unevenly its blocks fall.
+
 ## What remains
 
 With state, the floor moves a whole interval of snapshots at a time. If a lagging source's part of one interval is larger than the

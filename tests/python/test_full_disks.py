@@ -97,3 +97,26 @@ def test_there_is_still_room_for_a_source_that_lags(cluster, pool):
     output = pool.submit(cluster.read("y").all)
     np.testing.assert_array_equal(output.result(TIMEOUT), -x)
     assert [drain.wait(TIMEOUT) for drain in drains] == [0] * 4
+
+
+def test_the_smallest_disks_that_are_accepted_are_enough(tmp_path):
+    program = retune.Program(frame=32)
+    program.output("y", accumulate(program.input("x", f"i64[lane={LANES}]")))
+    x = np.random.default_rng(0).integers(-(2**60), 2**60, (32 * 100, LANES))
+    # A frame takes 1 MiB, and the floor moves by 16 frames.
+    for mebibytes in range(14, 32, 2):
+        disk = f"{mebibytes}MiB"
+        with retune.LocalCluster(3, tmp_path / disk, cores=1, memory="256MiB", disk=disk) as cluster:
+            try:
+                cluster.submit(program)
+            except retune.ClusterError as error:
+                assert "disks are too small" in str(error)
+                continue
+            with ThreadPoolExecutor() as pool:
+                pool.submit(cluster.feed, "x", x, close=True)
+                try:
+                    y = pool.submit(cluster.read("y").all).result(TIMEOUT)
+                finally:
+                    cluster.stop(discard_unread=True)
+            return np.testing.assert_array_equal(y, x.cumsum(axis=0))
+    pytest.fail("no size was accepted")

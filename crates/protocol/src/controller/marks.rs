@@ -24,6 +24,8 @@ const BEST_EFFORT_WINDOWS: u64 = 2;
 const IDLE_UNITS: u64 = 256;
 /// A node holds two frames' worth for its share, and some more when a partner is slow or gone.
 const COPIES: f64 = 2.4;
+/// Nodes with failing disks take turns of this length at saving a snapshot, when no others are left.
+const TROUBLED_SAVER_TIMEOUT: Duration = ms(2000);
 
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
 fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
@@ -231,8 +233,15 @@ impl Controller {
                 .into_iter()
                 .chain(roster.serving())
                 .filter(|&node| self.can_save(node));
+            // A disk that is too full for a block may still take a snapshot, and only a snapshot can empty it.
+            let mut troubled: Vec<_> = roster
+                .serving()
+                .filter(|&node| !self.is_quiet(node) && self.report(node).is_some())
+                .collect();
+            let turn = self.now.div_duration_f64(TROUBLED_SAVER_TIMEOUT) as usize % troubled.len().max(1);
+            troubled.rotate_left(turn);
             let mut nodes: Vec<NodeId> = Vec::new();
-            for node in kept.chain(others) {
+            for node in kept.chain(others).chain(troubled) {
                 if nodes.len() < 2 && !nodes.contains(&node) {
                     nodes.push(node);
                 }

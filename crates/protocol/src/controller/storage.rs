@@ -76,15 +76,20 @@ impl StorageNeeds {
         self.on_disk(profile.disk_bytes as f64 * DISK_SHARE).min(self.in_memory(profile))
     }
 
-    /// Fails with advice if `nodes` cannot hold two copies of so many positions even with no slack.
+    /// Fails with advice if `nodes` cannot hold two copies of so many positions even with no slack, or only
+    /// if those are spread evenly.
     pub fn check<'a>(
         &self,
         positions: u64,
         nodes: impl Iterator<Item = &'a Profile> + Clone,
     ) -> Result<(), String> {
         let needed = 2.0 * positions as f64;
-        let each = needed / nodes.clone().count() as f64;
-        if nodes.clone().map(|profile| self.on_disk(profile.disk_bytes as f64)).sum::<f64>() < needed {
+        let mut rooms: Vec<f64> = nodes.clone().map(|it| self.on_disk(it.disk_bytes as f64)).collect();
+        rooms.sort_by(|a, b| b.total_cmp(a));
+        // A block needs two nodes, so ingress is stuck once all but one are full, however empty that one is.
+        let two_hold_all = rooms.get(1).is_some_and(|&second| second >= positions as f64);
+        if !two_hold_all && rooms.iter().skip(1).sum::<f64>() < needed {
+            let each = needed / rooms.len().saturating_sub(1).max(2) as f64;
             let megabytes = ((each * self.disk_per_position + self.fixed_disk) / DISK_SHARE / 1e6).ceil();
             return Err(format!(
                 "the nodes' disks are too small for this program; give each --disk {megabytes}MB or more"
