@@ -105,7 +105,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "stop waiting for any forgotten node",
-        breaks: "OneContent",
+        breaks: "TwoCopies",
         file: "controller/membership.rs",
         sound: "let (name, member) = (roster.name(node), &roster[node]);",
         broken: "let (name, member, accept_loss) = (roster.name(node), &roster[node], accept_loss | true);",
