@@ -23,9 +23,15 @@ pub struct Tap {
     pub slice: Slice,
     /// Of the slice.
     pub shape: Shape,
+    /// Seconds by which a consumer trails on purpose.
+    pub behind: f64,
 }
 
 impl Tap {
+    pub fn is_punctual(&self) -> bool {
+        self.behind == 0.0
+    }
+
     /// Its stretch of the axis that it shares with others, if it does.
     pub fn range(&self) -> Option<Range<usize>> {
         self.slice.0.values().next().cloned()
@@ -38,6 +44,7 @@ impl Job {
         let graph = &loaded.graph;
         let sources = taps(graph, &graph.inputs, &scenario.sources).context("in `sources`")?;
         let consumers = taps(graph, &graph.outputs, &scenario.consumers).context("in `consumers`")?;
+        ensure!(consumers.iter().any(Tap::is_punctual), "at least one consumer must not be `behind`");
         for (index, input) in graph.inputs.iter().enumerate() {
             let whole = &graph[input.stream].shape;
             let own = || sources.iter().filter(|tap| tap.endpoint == index);
@@ -111,12 +118,24 @@ fn taps(graph: &Graph, endpoints: &[Endpoint], groups: &[Group]) -> Result<Vec<T
         })?;
         let stream = endpoints[endpoint].stream;
         for slice in slices(&graph[stream].shape, group).with_context(|| format!("cannot share `{name}`"))? {
-            taps.push(Tap { endpoint, stream, shape: graph[stream].shape.sliced(&slice), slice });
+            taps.push(Tap {
+                endpoint,
+                stream,
+                shape: graph[stream].shape.sliced(&slice),
+                slice,
+                behind: group.behind,
+            });
         }
     }
     for (endpoint, &Endpoint { stream, .. }) in endpoints.iter().enumerate() {
         if taps.iter().all(|tap| tap.endpoint != endpoint) {
-            taps.push(Tap { endpoint, stream, slice: Slice::default(), shape: graph[stream].shape.clone() });
+            taps.push(Tap {
+                endpoint,
+                stream,
+                slice: Slice::default(),
+                shape: graph[stream].shape.clone(),
+                behind: 0.0,
+            });
         }
     }
     Ok(taps)

@@ -102,6 +102,10 @@ pub enum Event {
         epoch: u64,
         cut: u64,
     },
+    /// A plan was first seen to have left the view.
+    Retired {
+        epoch: u64,
+    },
     FaultBegan {
         fault: usize,
         kind: Kind,

@@ -108,17 +108,15 @@ impl Report {
         let mut switches = format!("{}", it.switches.len());
         if !it.switches.is_empty() {
             switches += &format!(
-                ", {} on request; at worst: stall {}, rise in delay {}, commit to first output {}",
+                ", {} on request; commit to first output at worst {}",
                 it.switches.iter().filter(|switch| switch.requested).count(),
-                worst(|switch| switch.stall),
-                worst(|switch| switch.delay_rise),
                 worst(|switch| switch.takeover),
             );
         }
         let folders =
             if self.in_memory { "in memory, so they would not survive a power cut" } else { "on disk" };
         let calm = if self.disturbed { "disturbed" } else { "undisturbed" };
-        vec![
+        let mut figures = vec![
             ("cluster", format!("{} nodes, {calm}; data folders {folders}; seed {}", self.nodes, self.seed)),
             ("rate", self.headline()),
             ("delivered", speed(it.delivered_rate)),
@@ -127,6 +125,12 @@ impl Report {
             ("longest stall", milliseconds(it.longest_stall)),
             ("refused", format!("{} ({} in warm-up)", size(it.refused_bytes), size(it.refused_in_warm_up))),
             ("switches", switches),
+        ];
+        let in_switches = summary(it.switches.iter().map(|switch| switch.smoothness).collect());
+        let without = summary(it.switches.iter().filter_map(|switch| switch.without_switch).collect());
+        figures.extend(in_switches.map(|text| ("  in them", text)));
+        figures.extend(without.map(|text| ("  without any", text)));
+        figures.extend([
             (
                 "peak memory",
                 format!(
@@ -157,8 +161,22 @@ impl Report {
                 "repeated work",
                 it.repeated_work.map_or("unknown".into(), |share| format!("{:.1}%", share * 100.0)),
             ),
-        ]
+        ]);
+        figures
     }
+}
+
+/// The median and the worst of each figure.
+fn summary(stretches: Vec<Smoothness>) -> Option<String> {
+    let spread = |mut values: Vec<f64>, is_more_worse: bool, text: fn(f64) -> String| {
+        values.sort_by(|a, b| if is_more_worse { a.total_cmp(b) } else { b.total_cmp(a) });
+        let spread = |&worst| format!("{} (at worst {})", text(values[values.len() / 2]), text(worst));
+        values.last().map_or("unknown".into(), spread)
+    };
+    let stall = spread(stretches.iter().map(|it| it.stall).collect(), true, milliseconds);
+    let slip = spread(stretches.iter().filter_map(|it| it.slip).collect(), true, milliseconds);
+    let rate = spread(stretches.iter().filter_map(|it| it.least_rate).collect(), false, percent);
+    (!stretches.is_empty()).then(|| format!("stall {stall}, slip {slip}, least rate {rate}"))
 }
 
 impl Display for Report {
@@ -171,6 +189,9 @@ impl Display for Report {
         let mut row = |label: &str, text: &dyn Display| writeln!(f, "{label:<16} {text}");
         self.trials.iter().filter(|_| self.trials.len() > 1).try_for_each(|trial| row("trial", trial))?;
         self.figures().iter().try_for_each(|(label, text)| row(label, text))?;
+        if !self.timeline.is_empty() {
+            self.measures.switches.iter().try_for_each(|switch| row("switch", switch))?;
+        }
         self.measures.updates.iter().try_for_each(|update| row("update", update))?;
         self.measures.faults.iter().try_for_each(|fault| row("fault", fault))?;
         self.measures.notes.iter().try_for_each(|note| row("note", note))?;
@@ -210,6 +231,21 @@ impl Display for Spread {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let [p50, p99, max] = [self.p50, self.p99, self.max].map(milliseconds);
         write!(f, "p50 {p50}, p99 {p99}, max {max}")
+    }
+}
+
+impl Display for Smoothness {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "stall {}", milliseconds(self.stall))?;
+        self.slip.iter().try_for_each(|&slip| write!(f, ", slip {}", milliseconds(slip)))?;
+        self.least_rate.iter().try_for_each(|&rate| write!(f, ", least rate {}", percent(rate)))
+    }
+}
+
+impl Display for SwitchMeasure {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "at {:.1} s to plan {}: {}", self.during.start, self.epoch, self.smoothness)?;
+        self.without_switch.iter().try_for_each(|calm| write!(f, "; without a switch: {calm}"))
     }
 }
 
@@ -256,6 +292,10 @@ pub fn speed(rate: f64) -> String {
 
 fn size(bytes: f64) -> String {
     format!("{:.1} MB", bytes / 1e6)
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.0}%", share * 100.0)
 }
 
 fn milliseconds(seconds: f64) -> String {

@@ -22,7 +22,6 @@ pub mod node;
 mod operator;
 mod outlook;
 mod parcel;
-mod playout;
 mod pull;
 pub mod report;
 pub mod request;

@@ -43,6 +43,8 @@ pub struct Want {
     pub via: Via,
     /// The nodes that were asked first. Leave the work to one of them if it can be seen to be in hand.
     pub ahead: Nodes,
+    /// From a node: whether live output waits for the value, however far back that lies. If not, it is replay.
+    pub is_live: bool,
 }
 
 /// What a holder of a frame tells the others of the frame's task, while it means to run it.

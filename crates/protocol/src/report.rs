@@ -127,5 +127,7 @@ pub struct ConsumerReport {
     pub delivered: u64,
     /// The end of the newest answer, in or out of order.
     pub answered: Position,
+    /// Of the plan that made the last token to arrive in order, or zero.
+    pub epoch: u64,
     pub waiting: Option<Waiting>,
 }

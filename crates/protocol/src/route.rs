@@ -14,10 +14,17 @@ use crate::{Job, Nodes, Via};
 pub(crate) enum Origin {
     /// By a consumer: the log's cuts decide.
     Output,
-    /// By a task of this epoch.
-    Need { epoch: u64 },
+    /// By a task of this epoch, or by a consumer that falls back on it.
+    Need { epoch: u64, is_live: bool },
     /// As part of the carry at `position`: by the next task of `epoch`, or else for a snapshot.
-    Carry { position: Position, epoch: Option<u64> },
+    Carry { position: Position, epoch: Option<u64>, is_live: bool },
+}
+
+impl Origin {
+    /// Whether a live task is asking. Whatever it waits for inherits its priority.
+    pub fn is_live(self) -> bool {
+        matches!(self, Origin::Need { is_live: true, .. } | Origin::Carry { is_live: true, .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -54,8 +61,8 @@ impl Router<'_> {
         let routes = match (origin, self.run.graph[name.stream].writer) {
             (_, Writer::Input(input)) => self.input(input, name),
             (Origin::Output, _) => self.output(name),
-            (Origin::Need { epoch }, _) => self.written(epoch, name),
-            (Origin::Carry { position, epoch }, _) => self.carry(position, epoch, name),
+            (Origin::Need { epoch, .. }, _) => self.written(epoch, name),
+            (Origin::Carry { position, epoch, .. }, _) => self.carry(position, epoch, name),
         };
         routes.unwrap_or_else(|| vec![Route::unknown(name.clone(), None)])
     }

@@ -18,7 +18,7 @@ mod sweep;
 mod world;
 
 pub use faults::{Absence, Fault, Return, Target};
-pub use observer::{Promise, Violation};
+pub use observer::{Promise, Smoothness, Violation};
 pub use process::{Abuse, build, make_body};
 pub use scenario::Scenario;
 pub use sweep::{Sweep, Tally, sweep};

@@ -97,6 +97,8 @@ pub struct Workload {
     pub switches: Vec<Duration>,
     /// What the switches go to, in turn. With none they go to any plan at all.
     pub layouts: Vec<Layout>,
+    /// The nodes that the switches to those layouts leave out.
+    pub left_out: Vec<usize>,
     pub table_updates: Vec<Duration>,
 }
 
@@ -121,6 +123,8 @@ pub struct Reading {
     /// Whether it reads and confirms late.
     pub is_uneven: bool,
     pub is_best_effort: bool,
+    /// It takes no output until so long after that fell due.
+    pub behind: Duration,
 }
 
 pub(crate) const AMPLE: u64 = 1 << 30;
@@ -248,6 +252,7 @@ impl Workload {
             readings: (0..chance.within(1..=3)).map(|_| Reading::draw(graph, is_calm, chance)).collect(),
             switches,
             layouts: Vec::new(),
+            left_out: Vec::new(),
             table_updates,
         }
     }
@@ -313,6 +318,7 @@ impl Reading {
             buffered_bytes,
             is_uneven: !is_calm && chance.odds(0.4),
             is_best_effort: false,
+            behind: Duration::ZERO,
         }
     }
 }

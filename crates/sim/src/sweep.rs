@@ -8,7 +8,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use retune_protocol::block::Key;
 
-use crate::{Scenario, Violation};
+use crate::{Scenario, Smoothness, Violation};
 
 /// What happened in some simulations, to show that they were worth running.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -42,6 +42,10 @@ pub struct Tally {
     pub most_planned_bytes: u64,
     /// Switches whose new plan waited for the old one to finish.
     pub held_switches: u64,
+    /// Plans that were retired while an older one stayed.
+    pub retired_out_of_turn: u64,
+    /// Deliveries from an old plan, of tokens that the consumer knew to be a newer plan's.
+    pub served_beyond_the_cut: u64,
     /// The times that `status` showed a source that had sent all that the limit allows.
     pub sources_at_limit: u64,
     pub switches: u64,
@@ -61,8 +65,8 @@ pub struct Tally {
     pub outputs: u64,
     /// Tokens that best-effort consumers passed over.
     pub missed: u64,
-    /// During a switch in a calm scenario.
-    pub longest_stall: Duration,
+    /// Of the switches in calm scenarios.
+    pub smoothness: Smoothness,
     /// The most nodes that one node had links to at once, counting those that it dialled.
     pub most_peers: usize,
     /// In bytes, of the messages that list blocks or nodes.
@@ -142,6 +146,8 @@ impl Tally {
         self.longest_lead = self.longest_lead.max(other.longest_lead);
         self.most_planned_bytes = self.most_planned_bytes.max(other.most_planned_bytes);
         self.held_switches += other.held_switches;
+        self.retired_out_of_turn += other.retired_out_of_turn;
+        self.served_beyond_the_cut += other.served_beyond_the_cut;
         self.sources_at_limit += other.sources_at_limit;
         self.switches += other.switches;
         self.deals += other.deals;
@@ -154,7 +160,7 @@ impl Tally {
         self.stood_in += other.stood_in;
         self.outputs += other.outputs;
         self.missed += other.missed;
-        self.longest_stall = self.longest_stall.max(other.longest_stall);
+        self.smoothness = self.smoothness.worst(other.smoothness);
         self.most_peers = self.most_peers.max(other.most_peers);
         self.largest_message = self.largest_message.max(other.largest_message);
         self.later_pages += other.later_pages;
@@ -183,7 +189,10 @@ impl fmt::Display for Sweep {
             "switches         {}; {} seeds had a fault inside one",
             tally.switches, tally.seeds_with_a_fault_in_a_switch
         )?;
-        writeln!(f, "longest stall    {:.0?} in a switch without faults", tally.longest_stall)?;
+        let Smoothness { stall, slip, least_rate } = tally.smoothness;
+        writeln!(f, "longest stall    {stall:.0?} in a switch without faults")?;
+        writeln!(f, "worst slip       {slip:.0?}, whatever the load")?;
+        least_rate.iter().try_for_each(|rate| writeln!(f, "least rate       {:.0}%", 100.0 * rate))?;
         writeln!(f, "most peers       {} dialled by one node", tally.most_peers)?;
         writeln!(f, "largest message  {} bytes", tally.largest_message)?;
         let Tally { deals, deals_to_the_ring, stale_deals, .. } = tally;

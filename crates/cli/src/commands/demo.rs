@@ -42,7 +42,7 @@ impl Demo {
         let milliseconds = |seconds: f64| format!("{:.0} ms", seconds * 1e3);
         println!();
         for switch in measures.switches.iter().filter(|switch| switch.requested) {
-            println!("The switch held output up for {}.", milliseconds(switch.stall));
+            println!("The switch held output up for {}.", milliseconds(switch.smoothness.stall));
         }
         for fault in &measures.faults {
             println!("The crash of {} held it up for {}.", fault.on[0], milliseconds(fault.stall));

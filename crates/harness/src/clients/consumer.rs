@@ -49,6 +49,10 @@ pub async fn run(
             log.note(Event::Got(digest));
             handle.confirm(end);
         }
+        if !tap.is_punctual() {
+            let due = trial.timetable.due(job.position_of(tap, first + count));
+            log.clock.until((due + tap.behind).min(trial.scenario.load.window().end)).await;
+        }
     }
     kept.map(npy::Writer::finish).transpose()?;
     log.note(Event::Ended { consumer });

@@ -57,11 +57,12 @@ impl<'a> Follower<'a> {
         self.tokens.keys().all(|who| self.finished.contains(who))
     }
 
-    /// The position that the hindmost source or consumer waits for.
+    /// The position that the hindmost source or punctual consumer waits for.
     pub fn position(&self, role: Role) -> u64 {
         let job = &self.trial.job;
         let taps = if role == Role::Source { &job.sources } else { &job.consumers };
-        let clients = self.tokens.iter().filter(|(who, _)| who.role == role);
+        let clients =
+            self.tokens.iter().filter(|(who, _)| who.role == role && taps[who.number].is_punctual());
         clients.map(|(who, &tokens)| job.position_of(&taps[who.number], tokens)).min().unwrap_or(0)
     }
 

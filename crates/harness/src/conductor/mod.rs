@@ -4,7 +4,7 @@ mod follower;
 mod local;
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::time::Duration;
 
@@ -83,14 +83,19 @@ impl<'a> Conductor<'a> {
     /// The view is pushed to every client, so looking often costs the cluster nothing.
     async fn watch_plans(&self) {
         let mut seen = self.client.view().plans.log.last().map_or(0, |plan| plan.epoch);
+        let mut in_force = BTreeSet::from([seen]);
         loop {
-            for plan in &self.client.view().plans.log {
+            let view = self.client.view();
+            for plan in &view.plans.log {
                 if plan.epoch > seen {
                     seen = plan.epoch;
+                    in_force.insert(seen);
                     self.log.note(Event::Epoch { epoch: plan.epoch, cut: plan.cut.0 });
                     self.advance(SwitchStep::Prepare, SwitchStep::Commit);
                 }
             }
+            let is_gone = |&epoch: &u64| view.plans.log.iter().all(|plan| plan.epoch != epoch);
+            in_force.extract_if(.., is_gone).for_each(|epoch| self.log.note(Event::Retired { epoch }));
             sleep(0.003).await;
         }
     }

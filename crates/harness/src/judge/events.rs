@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::series::{highest, quantile};
-use super::{DEADLINE, History};
+use super::{DEADLINE, History, Smoothness};
 use crate::record::Event;
 use crate::scenario::{Kind, SwitchStep};
 use crate::who::Who;
@@ -14,6 +14,8 @@ use crate::who::Who;
 const AFTERMATH: f64 = 10.0;
 /// Seconds for which the old plan is taken to be retiring, once output has passed the cut.
 const RETIRING: f64 = 0.25;
+/// Seconds for which a switch is still judged once the old plan has gone.
+const SETTLING: f64 = 2.0;
 /// How long before its commit a switch is taken to begin, if nobody asked for it.
 const UNSEEN_PREPARATION: f64 = 1.0;
 
@@ -26,7 +28,12 @@ pub struct SwitchMeasure {
     pub during: Range<f64>,
     /// From the commit until every consumer has an output of the new plan.
     pub takeover: f64,
-    pub stall: f64,
+    /// From the request until 2 s after the old plan has gone, or until something else disturbed the cluster.
+    pub judged: Range<f64>,
+    #[serde(flatten)]
+    pub smoothness: Smoothness,
+    /// The same figures for a stretch of equal length with no switch or disturbance, if the trial has one.
+    pub without_switch: Option<Smoothness>,
     /// The worst delay in it, over the median of the second before.
     pub delay_rise: f64,
     /// Bytes of input that were acknowledged, and whose output had not come, when it began.
@@ -93,20 +100,39 @@ impl History<'_> {
             // Retiring the old plan, and the first units of the new, may still stall what comes next.
             let felt = during.start..during.end + super::SWITCH_STALL;
             let before = quantile(self.delays(&(felt.start - 1.0..felt.start)), 0.5);
-            let so_far = f64::MIN..during.start;
+            let later = disturbances.iter().map(|times| times.start).filter(|&start| start >= felt.end);
+            let end = later.fold(self.retired_before(epoch).unwrap_or(during.end) + SETTLING, f64::min);
+            let judged = felt.start..end.max(felt.end);
             SwitchMeasure {
                 epoch,
                 cut,
                 requested: asked.is_some(),
                 takeover: during.end - committed,
-                stall: self.stall(&felt),
+                smoothness: self.smoothness(&judged, Some(cut)),
+                without_switch: None,
+                judged,
                 delay_rise: (highest(self.delays(&felt)) - before).max(0.0),
-                backlog: self.acknowledged_bytes(&so_far) - self.delivered_bytes(&so_far),
+                backlog: self.backlog(during.start),
                 disturbed: disturbances.iter().any(|times| times.start < felt.end && times.end > felt.start),
                 during,
             }
         };
-        switches.map(measure).collect()
+        let mut switches: Vec<_> = switches.map(measure).collect();
+        let lengths: Vec<f64> = switches.iter().map(|it| it.judged.end - it.judged.start).collect();
+        let busy: Vec<_> = switches.iter().map(|it| it.judged.clone()).chain(disturbances).collect();
+        for (switch, stretch) in switches.iter_mut().zip(self.calm_stretches(&lengths, &busy)) {
+            switch.without_switch = stretch.map(|stretch| self.smoothness(&stretch, None));
+        }
+        switches
+    }
+
+    /// When the plan that `epoch` took over from left the view.
+    fn retired_before(&self, epoch: u64) -> Option<f64> {
+        let retired = self.events().filter_map(|(at, event)| match *event {
+            Event::Retired { epoch: old } if old < epoch => Some((old, at)),
+            _ => None,
+        });
+        retired.max_by_key(|&(old, _)| old).map(|(_, at)| at)
     }
 
     /// Every time at which something done from outside could stall output.

@@ -36,6 +36,8 @@ pub fn expectations(history: &History, measures: &Measures) -> Vec<Expectation> 
     let unexplained = on_nodes.filter(|fault| fault.explanation.is_none());
     let least_backlog = expect.backlog.map_or(0.0, |bytes| bytes.0 as f64);
     let shallow = measures.switches.iter().filter(|switch| switch.backlog < least_backlog);
+    let rates = measures.switches.iter().filter_map(|switch| switch.smoothness.least_rate);
+    let slow = rates.filter(|&rate| Some(rate) < expect.least_rate);
     let cases = [
         (
             "updates that did not take effect",
@@ -57,8 +59,10 @@ pub fn expectations(history: &History, measures: &Measures) -> Vec<Expectation> 
         (
             "longest stall in a switch",
             expect.switch_stall,
-            highest(measures.switches.iter().map(|it| it.stall)),
+            highest(measures.switches.iter().map(|it| it.smoothness.stall)),
         ),
+        ("worst slip", expect.slip, highest(measures.switches.iter().filter_map(|it| it.smoothness.slip))),
+        ("switches with too low a rate", zero_if(expect.least_rate.is_some()), slow.count() as f64),
         ("slowest takeover", expect.takeover, highest(measures.switches.iter().map(|it| it.takeover))),
         ("slowest recovery", expect.recovery, highest(measures.faults.iter().map(|it| it.recovery))),
         (

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use super::DEADLINE;
 use super::series::{Series, highest};
+use crate::job::Tap;
 use crate::record::{Entry, Event};
 use crate::scenario::BOUNDLESS;
 use crate::trial::Trial;
@@ -20,7 +21,7 @@ pub struct History<'a> {
     /// Tokens so far, for each source and for each consumer.
     pub(super) acknowledged: Vec<Series>,
     pub(super) received: Vec<Series>,
-    /// For each consumer, in order.
+    /// For each consumer, in order. Empty for those that trail on purpose.
     arrivals: OnceCell<Vec<Vec<Arrival>>>,
     pub(super) cpu: BTreeMap<Who, Series>,
     /// When clients stopped watching.
@@ -31,6 +32,8 @@ pub struct History<'a> {
 /// One output. If it never came, it is taken to arrive when the record ends.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Arrival {
+    /// Of the last sample that it needs.
+    pub position: u64,
     pub due: f64,
     pub at: f64,
 }
@@ -90,15 +93,27 @@ impl<'a> History<'a> {
         let step = (job.tokens_per_position(tap) * job.graph().frame as f64 / TIMED_PER_FRAME).max(1.0);
         // In a probe everything is due at once, without end.
         let end = match self.trial.rate == BOUNDLESS {
+            _ if !tap.is_punctual() => 0,
             true => self.received[consumer].at(self.end) as u64,
             false => job.tokens_before(tap, self.trial.end()),
         };
         let tokens = (0..end).step_by(step as usize);
-        let arrivals = tokens.map(|token| Arrival {
-            due: self.trial.timetable.due(job.position_of(tap, token) + 1),
-            at: self.received[consumer].passed(token as f64).unwrap_or(self.end),
+        let arrivals = tokens.map(|token| {
+            let position = job.position_of(tap, token);
+            let at = self.received[consumer].passed(token as f64).unwrap_or(self.end);
+            Arrival { position, due: self.trial.timetable.due(position + 1), at }
         });
         arrivals.take_while(|arrival| arrival.due <= self.end).collect()
+    }
+
+    /// The consumers whose timing counts, with their numbers.
+    pub(super) fn punctual(&self) -> impl Iterator<Item = (usize, &'a Tap)> + use<'a> {
+        self.trial.job.consumers.iter().enumerate().filter(|(_, tap)| tap.is_punctual())
+    }
+
+    /// Bytes of input that had been acknowledged, and whose output had not come.
+    pub(super) fn backlog(&self, time: f64) -> f64 {
+        self.acknowledged_bytes(&(f64::MIN..time)) - self.delivered_bytes(&(f64::MIN..time))
     }
 
     pub(super) fn events(&self) -> impl Iterator<Item = (f64, &'a Event)> + use<'a> {
@@ -158,7 +173,7 @@ impl<'a> History<'a> {
         sources.map(|(tap, acknowledged)| acknowledged.rise(during) * tap.shape.bytes() as f64).sum()
     }
 
-    /// Bytes of input whose output reached the last of the consumers at these times.
+    /// Bytes of input whose output reached the last of the punctual consumers at these times.
     pub(super) fn delivered_bytes(&self, during: &Range<f64>) -> f64 {
         let job = &self.trial.job;
         let reached = |time| {
@@ -166,12 +181,12 @@ impl<'a> History<'a> {
             let acknowledged = sources
                 .map(|(tap, tokens)| tokens.at(time) / job.tokens_per_position(tap))
                 .fold(f64::MAX, f64::min);
-            let consumers = job.consumers.iter().zip(&self.received).map(|(tap, received)| {
+            let consumers = self.punctual().map(|(consumer, tap)| {
                 let spacing = 1.0 / job.tokens_per_position(tap);
                 // Outputs that are many frames apart would make the rate depend on where the measured part ends.
                 // So the input since the last one counts too, until the next is overdue.
                 let unanswered = (spacing - job.graph().frame as f64).max(0.0);
-                let answered = received.at(time) * spacing;
+                let answered = self.received[consumer].at(time) * spacing;
                 acknowledged.clamp(answered, answered + unanswered)
             });
             consumers.fold(f64::MAX, f64::min)
@@ -179,11 +194,11 @@ impl<'a> History<'a> {
         (reached(during.end) - reached(during.start)) * job.bytes_per_position()
     }
 
-    /// When each consumer had an output from `position` or later.
+    /// When each punctual consumer had an output from `position` or later.
     pub(super) fn passed(&self, position: u64) -> impl Iterator<Item = f64> {
         let job = &self.trial.job;
-        let consumers = job.consumers.iter().zip(&self.received);
-        consumers
-            .map(move |(tap, got)| got.passed(job.tokens_before(tap, position) as f64).unwrap_or(self.end))
+        self.punctual().map(move |(consumer, tap)| {
+            self.received[consumer].passed(job.tokens_before(tap, position) as f64).unwrap_or(self.end)
+        })
     }
 }

@@ -6,12 +6,14 @@ mod history;
 mod measures;
 mod promises;
 mod series;
+mod smoothness;
 
 pub use events::{FaultMeasure, SwitchMeasure, UpdateMeasure};
 pub use expectations::{Expectation, expectations};
 pub use history::History;
 pub use measures::{Measures, Second, Spread, timeline};
 pub use promises::{Audit, Checked, Outcome, Verdict};
+pub use smoothness::Smoothness;
 
 /// Seconds. A sample is refused if it is not acknowledged this soon, and it is the limit on p99 delay.
 pub const DEADLINE: f64 = 2.0;

@@ -189,9 +189,10 @@ impl Audit {
 
     pub fn verdicts(&self, measures: &Measures) -> Vec<Verdict> {
         let clean: Vec<_> = measures.switches.iter().filter(|switch| !switch.disturbed).collect();
-        let stalls = clean.iter().filter(|switch| switch.stall > SWITCH_STALL);
-        let stalls =
-            stalls.map(|it| format!("the switch to plan {} stalled output for {:.3} s", it.epoch, it.stall));
+        let stalls = clean.iter().filter(|switch| switch.smoothness.stall > SWITCH_STALL);
+        let stalls = stalls.map(|it| {
+            format!("the switch to plan {} stalled output for {:.3} s", it.epoch, it.smoothness.stall)
+        });
         let stalls: Vec<_> = stalls.collect();
         let failures = measures.faults.iter().filter(|fault| fault.kind.is_failure()).count();
         let returns =

@@ -126,6 +126,8 @@ pub struct Group {
     pub shares: Vec<usize>,
     /// Instead of `shares`: so many equal ones.
     pub count: Option<usize>,
+    /// For consumers: they take each output so many seconds after it fell due, and count towards no timing.
+    pub behind: f64,
 }
 
 /// Switches on request. Each waits for its time, and for the one before it.
@@ -166,6 +168,9 @@ pub struct Expect {
     pub stall: Option<f64>,
     /// In any switch, however disturbed.
     pub switch_stall: Option<f64>,
+    /// The most that any switch may add to delay, and the least share of the due rate that it must deliver.
+    pub slip: Option<f64>,
+    pub least_rate: Option<f64>,
     /// From each commit until every consumer has an output of the new plan.
     pub takeover: Option<f64>,
     /// From the start of each fault until delay is back under 2 s.
@@ -247,6 +252,8 @@ impl Scenario {
             "`gaussian_rms` must be 1 to {}, and the `sky` has noise of its own",
             Gaussian::MAX_RMS
         );
+        ensure!(self.sources.iter().all(|group| group.behind == 0.0), "only consumers can be `behind`");
+        ensure!(self.consumers.iter().all(|it| (0.0..1e6).contains(&it.behind)), "`behind` is in seconds");
         self.load.validate()?;
         self.slowdowns.iter().try_for_each(Slowdown::validate)?;
         self.pauses.iter().try_for_each(Pauses::validate)?;

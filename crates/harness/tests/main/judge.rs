@@ -137,10 +137,50 @@ fn a_stall_counts_against_a_switch_unless_something_failed() {
     let stalled = |seconds: f64| {
         move |it: &mut Vec<Entry>| _ = (with_switch(it), hold_up(it, 30.15..30.2 + seconds, delivers))
     };
-    assert!(close(judged(stalled(0.4)).measures.switches[0].stall, 0.4));
+    assert!(close(judged(stalled(0.4)).measures.switches[0].smoothness.stall, 0.4));
     assert_eq!(broken(stalled(0.4)), [0; 0]);
     assert_eq!(broken(stalled(0.6)), [3]);
     assert_eq!(broken(|it| _ = (stalled(0.6)(it), with_kill(it, Disk::Intact))), [0; 0]);
+}
+
+#[test]
+fn outputs_that_are_doled_out_hide_the_stall_but_not_the_slip_or_the_rate() {
+    // For 1.2 s only every third output's time is used, and then the rest come at once.
+    let report = judged(|it| {
+        with_switch(it);
+        let doled = it.iter_mut().filter(|entry| delivers(entry) && (30.25..31.5).contains(&entry.at));
+        doled.for_each(|entry| entry.at = (30.3 + (entry.at - 30.3) * 3.0).min(31.5));
+    });
+    let switch = &report.measures.switches[0];
+    let (figures, calm) = (switch.smoothness, switch.without_switch.unwrap());
+    assert!(close(figures.stall, 0.2) && close(figures.slip.unwrap(), 0.8), "{switch}");
+    assert!(close(figures.least_rate.unwrap(), 0.3), "{switch}");
+    assert!(
+        close(calm.stall, 0.0) && close(calm.slip.unwrap(), 0.0) && calm.least_rate > Some(0.89),
+        "{switch}"
+    );
+}
+
+#[test]
+fn a_plan_that_answers_later_for_good_has_not_slipped() {
+    let report = judged(|it| {
+        with_switch(it);
+        it.iter_mut().filter(|entry| delivers(entry) && entry.at > 30.55).for_each(|entry| entry.at += 0.3);
+    });
+    let figures = report.measures.switches[0].smoothness;
+    assert!(close(figures.stall, 0.3) && close(figures.slip.unwrap(), 0.0), "{figures}");
+}
+
+#[test]
+fn a_switch_is_judged_until_two_seconds_after_the_old_plan_has_gone() {
+    let stalled_at = |at: f64| {
+        broken(|it| {
+            with_switch(it);
+            it.push(Entry { at: 35.0, event: Event::Retired { epoch: 1 } });
+            hold_up(it, at..at + 1.0, delivers);
+        })
+    };
+    assert_eq!((stalled_at(36.5), stalled_at(37.5)), (vec![3], vec![]));
 }
 
 #[test]

@@ -9,7 +9,6 @@ mod dealer;
 mod dealing;
 mod decisions;
 mod detector;
-mod easing;
 mod flow;
 mod frontier;
 mod log;
@@ -17,6 +16,7 @@ mod marks;
 mod membership;
 mod planning;
 mod requests;
+mod retirement;
 mod stalls;
 mod status;
 mod storage;
@@ -39,6 +39,7 @@ use self::detector::FailureDetector;
 use self::flow::Flow;
 use self::log::{Log, edit};
 use self::requests::Outcome;
+use self::retirement::Retirement;
 use self::switch::{Order, Switching};
 use crate::deals::DealLog;
 use crate::machine::ms;
@@ -88,9 +89,7 @@ pub struct Controller {
     switching: Option<Switching>,
     order: Option<Order>,
     switched: Time,
-    cut_passed: Option<Time>,
-    /// What the consumers that are still before that cut had been delivered when we last looked.
-    trailed: Option<u64>,
+    retirement: Retirement,
     next_replan: Time,
     dealer: Option<Dealer>,
     tuner: Option<Tuner>,
@@ -159,8 +158,7 @@ impl Controller {
             switching: None,
             order: None,
             switched: now,
-            cut_passed: None,
-            trailed: None,
+            retirement: Retirement::default(),
             next_replan: now,
             tuner: None,
             decisions: Decisions::default(),

@@ -248,7 +248,7 @@ impl Controller {
         edit!(self, tables).clear();
         edit!(self, subscriptions).clear();
         self.reset_roster();
-        (self.flow, self.switching, self.order, self.tuner, self.decisions) = Default::default();
+        (self.flow, self.switching, self.order, self.retirement, self.tuner, self.decisions) = Default::default();
         self.log.draft.refresh();
         DONE
     }
@@ -318,9 +318,9 @@ impl Controller {
         let is_flowing =
             self.flow.delivery.rate() > 0.0 && self.flow.delivery.position() < self.view().marks.ingested;
         let patience = if is_flowing { FLOWING_TAKEOVER_PATIENCE } else { TAKEOVER_PATIENCE };
-        let passed = self.passed(entry.cut);
-        let has_taken_over =
-            passed.is_empty() || passed.contains(&true) || self.now > self.switched + patience;
+        let has_taken_over = self.consumers().next().is_none()
+            || self.consumers().any(|reader| self.is_served_by(entry, reader))
+            || self.now > self.switched + patience;
         Ok(has_taken_over.then_some(Reply::Switched { epoch: entry.epoch, cut: entry.cut }))
     }
 }

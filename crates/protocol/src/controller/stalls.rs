@@ -39,15 +39,15 @@ impl Controller {
         };
         let readers = self.view().subscriptions.iter().filter(has_begun).map(|subscription| {
             let stream = graph.outputs[subscription.output].stream;
-            let answered = self.consumer_of(subscription).map(|consumer| consumer.answered);
-            let at = graph.position_of(stream, subscription.confirmed).max(answered.unwrap_or_default());
+            // What has come in order shows how far the slowest of its shards has got.
+            let delivered = self.consumer_of(subscription).map_or(0, |consumer| consumer.delivered);
+            let at = graph.position_of(stream, subscription.confirmed.max(delivered));
             (subscription, Awaited::new(present, stream, &subscription.slice), at)
         });
         let readers: Vec<_> = readers.collect();
         let (marks, unit) = (&self.view().marks, present.plan.pieces.iter().map(|piece| piece.span).max()?);
-        readers.iter().find_map(|(subscription, tied, _)| {
-            let (stream, at) =
-                (graph.outputs[subscription.output].stream, self.consumer_of(subscription)?.answered);
+        readers.iter().find_map(|&(subscription, ref tied, at)| {
+            let stream = graph.outputs[self.consumer_of(subscription)?.output].stream;
             // At the start of a backlog, a reader that waits for no state runs ahead faster than we hear of it.
             let may_be_at = if is_fed && at.0 < marks.window { at.max(marks.ingested) } else { at };
             let is_near = |at: Position| at.0 + unit + bearable >= may_be_at.0;

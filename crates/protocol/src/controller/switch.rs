@@ -6,16 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{Circuit, NodeId, Proposal};
-use retune_graph::Position;
+use retune_graph::{Position, StreamId, Writer};
 
 use super::Controller;
 use super::log::edit;
+use super::retirement::Usage;
 use crate::Time;
 use crate::bounds::check_plan;
 use crate::machine::ms;
 use crate::report::ConsumerReport;
 use crate::request::Target;
-use crate::view::{Placement, PlanEntry, Ramp};
+use crate::view::{Placement, PlanEntry};
 
 /// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
 const PREPARE_PATIENCE: Duration = ms(3000);
@@ -26,9 +27,6 @@ const CUT_LEAD: Duration = ms(500);
 const PLACEMENT_LEAD: Duration = ms(250);
 /// In a large cluster news takes longer, and the first units of a plan need links that have never been used.
 const LEAD_PER_NODE: Duration = ms(2);
-/// A consumer that trails the foremost by more than this is served by the new plan instead. With state that
-/// would stall it, so then this is only how long it may stand still.
-const RETIRE_PATIENCE: Duration = ms(2000);
 /// A plan without state goes after this long even if no consumer has passed the cut: the one that set the cut may
 /// have left, or lied.
 const OVERLAP_TIMEOUT: Duration = ms(7000);
@@ -36,6 +34,9 @@ const OVERLAP_TIMEOUT: Duration = ms(7000);
 const STRAGGLER_TIMEOUT: Duration = ms(20_000);
 const PLACING_INTERVAL: Duration = ms(500);
 pub(super) const MOST_PLANS: usize = 3;
+
+/// A consumer's last report, and the stream that it reads.
+type Reader<'a> = (&'a ConsumerReport, StreamId);
 
 /// Whether a new plan runs beside the old one, which is what keeps output flowing through a switch.
 #[derive(Clone, Copy, PartialEq)]
@@ -88,13 +89,8 @@ impl Controller {
         let plans = edit!(self, plans);
         plans.last_epoch += 1;
         let epoch = plans.last_epoch;
-        plans.proposed = Some(PlanEntry {
-            epoch,
-            cut: Position(0),
-            plan: Arc::new(proposal.compiled.plan),
-            held,
-            ramp: None,
-        });
+        plans.proposed =
+            Some(PlanEntry { epoch, cut: Position(0), plan: Arc::new(proposal.compiled.plan), held });
         self.switching = Some(Switching {
             nodes,
             reason,
@@ -197,12 +193,9 @@ impl Controller {
         // A consumer tells where its next output lies, which after a long integration is far beyond any work.
         let frontier = self.flow.frontier.position();
         let answered = self.consumers().map(|(consumer, _)| consumer.answered.min(frontier)).max();
-        let ramp = answered.and_then(|answered| self.ramp(answered));
-        let top = ramp.map_or(Position(0), |(_, top)| top);
-        let cut = answered.map_or(Position(0), |answered| self.cut(answered, top));
-        let ramp = ramp.map(|(ramp, _)| Ramp { until: Position(ramp.until.0 + cut.0 - top.0), ..ramp });
+        let cut = answered.map_or(Position(0), |answered| self.cut(answered));
         let plans = edit!(self, plans);
-        let entry = PlanEntry { cut, ramp, ..plans.proposed.take().expect("a plan was proposed") };
+        let entry = PlanEntry { cut, ..plans.proposed.take().expect("a plan was proposed") };
         let epoch = entry.epoch;
         if let Some(Order { without, target }) = self.order.take() {
             (plans.without, plans.target, plans.last_ordered) = (without, target, epoch);
@@ -210,7 +203,7 @@ impl Controller {
         plans.log.retain(|old| old.cut < cut);
         plans.log.push(entry);
         plans.log.drain(..plans.log.len().saturating_sub(MOST_PLANS));
-        (self.switched, self.cut_passed) = (self.now, None);
+        self.switched = self.now;
         self.place(&nodes);
         self.set_basis(nodes);
         self.decide(Some(epoch), reason);
@@ -220,8 +213,19 @@ impl Controller {
         least.max(LEAD_PER_NODE * self.view().roster.0.len() as u32)
     }
 
+    /// How many positions the newest plan has in hand when every node is busy.
+    fn in_flight(&self) -> u64 {
+        let view = self.view();
+        let pieces = view.plans.log.last().into_iter().flat_map(|entry| &entry.plan.pieces);
+        let spans = pieces.map(|piece| {
+            let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
+            piece.span.saturating_mul(view.plans.basis.len().div_ceil(shards) as u64)
+        });
+        spans.max().unwrap_or(0).min(view.marks.window)
+    }
+
     /// Just past the work in flight, however deep the backlog, and on the grid of both plans.
-    fn cut(&self, answered: Position, ramp_top: Position) -> Position {
+    fn cut(&self, answered: Position) -> Position {
         let Some(run) = &self.log.draft.run else { return Position(0) };
         let pieces = || {
             run.plans.values().flat_map(|plan| {
@@ -238,10 +242,11 @@ impl Controller {
             .map(|(span, _)| span)
             .reduce(num_integer::lcm);
         let grid = sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1);
-        let earliest = answered.0 + self.flow.delivery.over(self.lead(CUT_LEAD));
+        let begun = (answered.0 + self.in_flight()).min(self.view().marks.ingested.0).max(answered.0);
+        let earliest = begun + self.flow.delivery.over(self.lead(CUT_LEAD));
         // A consumer that joins at the end of a backlog makes the rate of delivery look far higher than it is.
         let earliest = earliest.min(answered.max(self.flow.frontier.position()).0);
-        Position(earliest.max(ramp_top.0).next_multiple_of(grid))
+        Position(earliest.next_multiple_of(grid))
     }
 
     /// `basis` is the nodes that the plan now counts on.
@@ -281,67 +286,68 @@ impl Controller {
         self.log.draft.refresh();
     }
 
-    /// For each consumer, whether it has output from beyond `cut`.
-    pub(super) fn passed(&self, cut: Position) -> Vec<bool> {
-        let Some(run) = &self.log.draft.run else { return Vec::new() };
-        let front = run.graph.front(cut, &run.bounds.ends);
-        let passed = self.consumers().map(|(consumer, stream)| {
-            consumer.delivered > run.graph.written(&front, stream) || consumer.delivered >= run.length(stream)
-        });
-        passed.collect()
+    /// Whether a reader has had output from this plan or a later one, or needs no more.
+    pub(super) fn is_served_by(&self, entry: &PlanEntry, (reader, stream): Reader) -> bool {
+        let run = self.log.draft.run.as_ref().expect("plans belong to a run");
+        let first = run.graph.written(&run.graph.front(entry.cut, &run.bounds.ends), stream);
+        // One that has had nothing yet starts wherever it is.
+        let is_answered = reader.epoch >= entry.epoch || reader.epoch == 0;
+        (reader.delivered > first && is_answered) || reader.delivered >= run.length(stream)
     }
 
-    /// The consumers that still lack output from before `cut`.
-    fn behind(&self, cut: Position) -> impl Iterator<Item = &ConsumerReport> {
+    /// Whether a reader's next outputs need nothing that a stage with state wrote before this plan's cut. Round a loop
+    /// with a long delay they do for long after the cut, and only the old plan has those tokens without a replay.
+    fn has_cleared(&self, entry: &PlanEntry, (reader, stream): Reader) -> bool {
         let run = self.log.draft.run.as_ref().expect("plans belong to a run");
-        let front = run.graph.front(cut, &run.bounds.ends);
-        self.consumers()
-            .filter(move |&(consumer, stream)| consumer.delivered < run.graph.written(&front, stream))
-            .map(|(consumer, _)| consumer)
+        let (graph, ends) = (&run.graph, &run.bounds.ends);
+        if reader.delivered >= run.length(stream) {
+            return true;
+        }
+        let at = graph.position_of(stream, reader.delivered).0;
+        let unit_start =
+            entry.plan.pieces.iter().map(|piece| at / piece.span * piece.span).min().unwrap_or(at);
+        let needed = graph.first_needed(&graph.front(Position(unit_start), ends));
+        let mut carry = graph.carry(&graph.front(entry.cut, ends)).into_iter();
+        carry.all(|name| {
+            matches!(graph[name.stream].writer, Writer::State(_)) || needed[name.stream.0] >= name.tokens.end
+        })
+    }
+
+    /// Of the plan at this place in the log, which is not the last.
+    fn usage(&self, index: usize) -> Usage {
+        let (view, run) = (self.view(), self.log.draft.run.as_ref().expect("plans belong to a run"));
+        let (entry, next) = (&view.plans.log[index], &view.plans.log[index + 1]);
+        let position = |(reader, stream): Reader| run.graph.position_of(stream, reader.delivered);
+        // A held plan waits for all before it, so no reader can get further than its cut.
+        let is_in_the_way = view.plans.log[index + 1..].iter().any(|entry| entry.held);
+        // Outputs may be rare, but a snapshot beyond the cut shows just as well that the new plan is at work.
+        let has_saved = view.marks.floor > next.cut && !view.marks.snapshot.is_empty();
+        let is_done = |reader: Reader| match is_in_the_way {
+            _ if has_saved => true,
+            true => position(reader) >= next.cut || self.is_served_by(next, reader),
+            false => self.is_served_by(next, reader) && self.has_cleared(next, reader),
+        };
+        let has_asked = |reader: Reader| index == 0 || position(reader).0 + view.marks.window >= entry.cut.0;
+        let users = self.consumers().filter(|&reader| has_asked(reader) && !is_done(reader));
+        let has_unsaved_state = run.graph.is_sequential() && run.bounds.floor < next.cut;
+        let is_overdue =
+            !has_unsaved_state && self.flow.is_moving() && self.now > self.switched + OVERLAP_TIMEOUT;
+        let teams = entry.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
+        let mut owners = teams.flat_map(|team| &team.shards).filter_map(|shard| shard.nodes.first());
+        Usage {
+            is_superseded: is_overdue || self.consumers().any(is_done),
+            progress: users.map(|(reader, _)| reader.delivered).reduce(u64::wrapping_add),
+            has_unsaved_state,
+            has_lost_nodes: owners.any(|&node| !view.roster.serves(node)),
+            is_in_the_way,
+        }
     }
 
     fn retire(&mut self) {
-        let Some(next) = self.view().plans.log.get(1).cloned() else { return };
-        let passed = self.passed(next.cut);
-        let (any, all) = (passed.contains(&true), !passed.contains(&false));
-        let trailing = self.behind(next.cut).map(|consumer| consumer.delivered).reduce(u64::wrapping_add);
-        // The old plan has the state before the cut, which the next snapshot may still want.
-        let is_unneeded = self
-            .log
-            .draft
-            .run
-            .as_ref()
-            .is_some_and(|run| !run.graph.is_sequential() || run.bounds.floor >= next.cut);
-        // After the loss of a node, a stall is better than going on with stand-ins.
-        let shards = || {
-            self.view().plans.log[0]
-                .plan
-                .pieces
-                .iter()
-                .flat_map(|piece| piece.crew.teams())
-                .flat_map(|team| &team.shards)
-        };
-        let is_whole =
-            || shards().filter_map(|shard| shard.nodes.first()).all(|&node| self.view().roster.serves(node));
-        if !is_unneeded && trailing.is_some() && trailing != self.trailed && is_whole() {
-            self.cut_passed = None;
-        }
-        self.trailed = trailing;
-        // A held plan waits for all before it, and those between may have no output by which to pass a cut.
-        let is_holding = self.view().plans.log.iter().skip(1).any(|entry| entry.held);
-        // Outputs may be rare, but a snapshot beyond the cut shows just as well that the new plan is at work.
-        let has_saved = self.view().marks.floor > next.cut && !self.view().marks.snapshot.is_empty();
-        let is_due = (all && is_unneeded)
-            || has_saved
-            || (is_holding && trailing.is_none())
-            || self.cut_passed.is_some_and(|since| self.now > since + RETIRE_PATIENCE);
-        // No consumer can pass the cut of a held plan, so there it is enough that one is waiting at the cut.
-        let is_awaited = is_holding && self.consumers().count() > self.behind(next.cut).count();
-        let is_overdue = is_unneeded && self.flow.is_moving() && self.now > self.switched + OVERLAP_TIMEOUT;
-        self.cut_passed = self.cut_passed.or((any || is_awaited || is_overdue).then_some(self.now));
-        if is_due {
-            edit!(self, plans).log.remove(0);
-            self.cut_passed = None;
+        let log = &self.view().plans.log;
+        let old: Vec<_> = (1..log.len()).map(|next| (log[next - 1].epoch, self.usage(next - 1))).collect();
+        if let Some(epoch) = self.retirement.next(self.now, &old) {
+            edit!(self, plans).log.retain(|entry| entry.epoch != epoch);
             self.log.draft.refresh();
         }
     }

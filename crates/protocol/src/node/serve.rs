@@ -122,8 +122,11 @@ impl Node {
             }
             Via::Job(_) if self.block_if_behind(asker) => {}
             Via::Job(job) => {
-                let is_first = self.demand.wants[&asker].ahead.is_empty();
-                if !self.serve_result(asker) && !self.work.demand(&mut self.up, job, asker, is_first) {
+                let Want { ahead, is_live, .. } = &self.demand.wants[&asker];
+                let (is_first, is_live) =
+                    (ahead.is_empty(), (!self.clients.contains(asker.0)).then_some(*is_live));
+                if !self.serve_result(asker) && !self.work.demand(&mut self.up, job, asker, is_first, is_live)
+                {
                     // It is below our floor, or of a retired plan. The asker will learn that, and ask otherwise.
                     self.up.send(asker.0, Message::Pong { version: self.up.view().version() });
                     self.cancel(asker);

@@ -38,7 +38,12 @@ impl Snapshots {
         for (chunk, name) in snapshot_names(&run.graph, position, &run.bounds.ends).into_iter().enumerate() {
             let key = Key::Snapshot { position, chunk };
             if holdings.latest(key).is_none() && !self.pulling.contains_key(&key) {
-                puller.want(up, Tag::Snapshot(key), Origin::Carry { position, epoch: None }, &name);
+                puller.want(
+                    up,
+                    Tag::Snapshot(key),
+                    Origin::Carry { position, epoch: None, is_live: false },
+                    &name,
+                );
                 self.pulling.insert(key, (name, Vec::new()));
             }
         }

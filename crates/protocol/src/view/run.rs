@@ -90,13 +90,6 @@ pub struct Plans {
     pub basis: Vec<NodeId>,
 }
 
-impl Plans {
-    /// From a plan's proposal until the old one has retired. Stopping the world makes no attempt to be smooth.
-    pub fn is_switching(&self) -> bool {
-        self.log.iter().skip(1).chain(&self.proposed).any(|entry| !entry.held)
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlanEntry {
     pub epoch: u64,
@@ -104,19 +97,6 @@ pub struct PlanEntry {
     pub plan: Arc<Plan>,
     /// Its work waits until the older plans have retired.
     pub held: bool,
-    /// If its outputs will come later than those of the plan before.
-    pub ramp: Option<Ramp>,
-}
-
-/// From `from` to the cut, consumers let delay rise by `height` in small steps. Up to `until` they let it fall only
-/// slowly. What they have in hand then hides the new plan's later answers, and its uneven start.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Ramp {
-    pub from: Position,
-    pub until: Position,
-    pub height: Duration,
-    /// The positions that pass in a second, which says when an output is on time.
-    pub rate: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -214,19 +194,4 @@ pub struct Marks {
     /// The version in which nodes were last expelled, or zero. Values that were computed or asked for under an
     /// older view may come from input that has been replaced since, so everybody discards them.
     pub last_expulsion: u64,
-}
-
-impl Marks {
-    /// Whether whoever reads at `position` has a backlog ahead.
-    pub(crate) fn is_behind(&self, position: Position) -> bool {
-        self.windows_behind(position) > 1.0
-    }
-
-    pub(crate) fn is_nearly_full(&self) -> bool {
-        self.limit.0.saturating_sub(self.ingested.0) < self.window / 8
-    }
-
-    pub(crate) fn windows_behind(&self, position: Position) -> f64 {
-        self.ingested.0.saturating_sub(position.0) as f64 / self.window.max(1) as f64
-    }
 }

@@ -4,6 +4,7 @@ mod input;
 mod output;
 mod plans;
 mod requests;
+mod smoothness;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use retune_compiler::SNAPSHOT_FRAMES;
 use retune_graph::{Graph, Name, Part, Position, TableVersion};
 use retune_protocol::Time;
 use retune_protocol::block::Key;
@@ -22,6 +24,8 @@ use self::input::Fed;
 pub use self::input::Loss;
 use self::output::Read;
 use self::requests::Answers;
+pub use self::smoothness::Smoothness;
+use self::smoothness::Switches;
 use crate::Scenario;
 use crate::process::Errand;
 use crate::scenario::Workload;
@@ -67,9 +71,7 @@ pub struct Observer {
     destroyed: BTreeMap<(RunId, Key), u32>,
     answers: Answers,
     is_calm: bool,
-    /// When a switch was last under way. The end of time while one is.
-    switching_until: Option<Time>,
-    longest_stall: std::time::Duration,
+    switches: Switches,
 }
 
 /// The record of one program's run.
@@ -101,8 +103,7 @@ impl Observer {
             synced: BTreeMap::new(),
             answers: Answers::default(),
             is_calm: scenario.is_calm,
-            switching_until: None,
-            longest_stall: Default::default(),
+            switches: Switches::default(),
         }
     }
 
@@ -173,6 +174,22 @@ impl Record {
             case,
             graph,
         }
+    }
+
+    /// Of the last sample that a token of a reading needs.
+    pub fn position_of(&self, reading: usize, token: u64) -> Position {
+        self.graph.position_of(self.graph.outputs[self.workload.readings[reading].output].stream, token)
+    }
+
+    /// When that sample falls due.
+    pub fn due(&self, reading: usize, token: u64) -> Time {
+        let Workload { period, cost, readings, .. } = &self.workload;
+        let rate = self.graph[self.graph.outputs[readings[reading].output].stream].rate;
+        // With a backlog, outputs that are dozens of frames apart are spaced by the work on those frames.
+        let is_rare = rate.per / rate.count > SNAPSHOT_FRAMES * self.graph.frame;
+        let nanos = if is_rare { period.max(cost) } else { period }.as_nanos()
+            * u128::from(self.position_of(reading, token).0);
+        self.began + Time::from_nanos((nanos / u128::from(self.graph.frame)) as u64)
     }
 
     /// All input before this position has fallen due.

@@ -1,18 +1,12 @@
 //! The promises about output: exact, once, in order, and without a stall at a switch.
 
-use std::time::Duration;
-
-use retune_compiler::SNAPSHOT_FRAMES;
 use retune_graph::{Name, Part, TableVersion};
 use retune_protocol::view::View;
 use retune_protocol::{Delivery, Time};
 
+use super::smoothness::{Arrival, MAX_STALL};
 use super::{Observer, Promise};
 use crate::Tally;
-use crate::chance::ms;
-use crate::scenario::Workload;
-
-const LONGEST_STALL: Duration = ms(500);
 
 /// What is known of one subscription.
 #[derive(Default)]
@@ -28,8 +22,8 @@ pub struct Read {
     next: u64,
     /// Tokens that a best-effort consumer passed over.
     missed: u64,
-    /// When its last delivery came.
-    last: Option<Time>,
+    /// Only in a calm scenario, and only for a punctual reader.
+    arrivals: Vec<Arrival>,
     deliveries: Vec<Delivery>,
 }
 
@@ -53,13 +47,11 @@ impl Observer {
 
     pub fn switching(&mut self, now: Time, view: &View) {
         let plans = &view.plans;
-        let is_under_way = plans.log.len() + usize::from(plans.proposed.is_some()) > 1;
-        self.switching_until =
-            if is_under_way { Some(Time::MAX) } else { self.switching_until.map(|until| until.min(now)) };
+        self.switches.observe(now, plans.log.len() + usize::from(plans.proposed.is_some()) > 1);
     }
 
     pub fn is_switching(&self) -> bool {
-        self.switching_until == Some(Time::MAX)
+        self.switches.is_under_way()
     }
 
     pub fn subscribed(&mut self, run: usize, reading: usize, asked: Option<u64>, given: u64) {
@@ -77,8 +69,10 @@ impl Observer {
 
     pub fn delivered(&mut self, now: Time, run: usize, reading: usize, delivery: Delivery) {
         let record = &mut self.runs[run];
-        let (read, graph) = (&mut record.readings[reading], &record.graph);
         let (first, end) = (delivery.first, delivery.first + delivery.count);
+        let arrival =
+            Arrival { at: now, due: record.due(reading, end.saturating_sub(1)), epoch: delivery.epoch };
+        let read = &mut record.readings[reading];
         if record.workload.readings[reading].is_best_effort {
             read.skip_to(first);
         }
@@ -91,27 +85,15 @@ impl Observer {
         }
         (read.next, read.taken) = (end, read.taken.max(end));
         read.deliveries.push(Delivery { bytes: delivery.bytes.to_vec().into(), ..delivery });
-        if !self.is_calm {
+        if !self.is_calm || !record.workload.readings[reading].behind.is_zero() {
             return;
         }
-        let stream = graph.outputs[record.workload.readings[reading].output].stream;
-        let last = read.last.replace(now);
-        if let Some(last) = last.filter(|&last| self.switching_until > Some(last)) {
-            let due = |token| graph.position_of(stream, token).0;
-            // With a backlog, outputs that are dozens of frames apart are spaced by the work on those frames.
-            let (rate, Workload { period, cost, .. }) = (graph[stream].rate, &record.workload);
-            let is_rare = rate.per / rate.count > SNAPSHOT_FRAMES * graph.frame;
-            let spacing = *if is_rare { period.max(cost) } else { period }
-                * due(end - 1).saturating_sub(due(first - 1)) as u32
-                / graph.frame as u32;
-            let stall = (now - last).saturating_sub(spacing);
-            self.longest_stall = self.longest_stall.max(stall);
-            if stall > LONGEST_STALL {
-                self.violate(
-                    Promise::NoStall,
-                    format!("consumer {reading} waited {stall:.0?} too long for {first}..{end}"),
-                );
-            }
+        let last = read.arrivals.last().filter(|last| self.switches.touch(last.at));
+        let stall = last.map(|last| arrival.stall_since(last)).unwrap_or_default();
+        read.arrivals.push(arrival);
+        if stall > MAX_STALL {
+            let what = format!("consumer {reading} waited {stall:.0?} too long for {first}..{end}");
+            self.violate(Promise::NoStall, what);
         }
     }
 
@@ -136,13 +118,14 @@ impl Observer {
     /// Compares every delivery with the plain reference, on the accepted input and the history of the tables.
     pub fn check_outputs(&mut self, tally: &mut Tally) {
         let mut wrong = None;
-        (tally.outputs, tally.longest_stall) = (0, self.longest_stall);
+        tally.outputs = 0;
         tally.missed = self.runs.iter().flat_map(|record| &record.readings).map(|read| read.missed).sum();
         for record in &self.runs {
             let graph = &record.graph;
             let outputs = retune_reference::run(graph, &record.tables, &record.accepted())
                 .expect("random programs do not fail");
             for (reading, (plan, read)) in record.workload.readings.iter().zip(&record.readings).enumerate() {
+                tally.smoothness = tally.smoothness.worst(self.switches.judge(&read.arrivals));
                 let (stream, bytes) =
                     (graph.outputs[plan.output].stream, outputs[plan.output].clone().into());
                 let shape = &graph[stream].shape;

@@ -50,12 +50,22 @@ impl ConsumerShell {
     }
 
     fn read(&mut self, turn: &mut Turn) {
-        let (now, World { chance, observer, .. }) = (turn.world.now(), &mut *turn.world);
+        let (now, World { observer, tally, .. }) = (turn.world.now(), &mut *turn.world);
         let before = self.consumer.position();
-        while let Some(delivery) = self.consumer.take() {
+        let behind = observer.runs[self.run].workload.readings[self.reading].behind;
+        while let Some(next) = self.consumer.position()
+            && (behind.is_zero() || now >= observer.runs[self.run].due(self.reading, next) + behind)
+            && let Some(delivery) = self.consumer.take()
+        {
+            let position = observer.runs[self.run].position_of(self.reading, next);
+            let in_charge =
+                self.consumer.outlook().view.plans.log.iter().rfind(|entry| entry.cut <= position);
+            tally.served_beyond_the_cut += u64::from(in_charge.is_some_and(|it| it.epoch > delivery.epoch));
             observer.delivered(now, self.run, self.reading, delivery);
         }
         let Some(taken) = self.consumer.position().filter(|&taken| Some(taken) != before) else { return };
+        turn.world.trace(turn.pid, format_args!("has taken {taken}"));
+        let World { chance, observer, .. } = &mut *turn.world;
         let confirmed = if self.is_uneven { taken.saturating_sub(chance.within(0..3)) } else { taken };
         self.consumer.confirm(confirmed);
         let read = &mut observer.runs[self.run].readings[self.reading];

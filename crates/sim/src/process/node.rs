@@ -49,6 +49,8 @@ struct Running {
     slowdown: u32,
     /// If its node is not paused meanwhile.
     duration: Duration,
+    /// How much of its time the meters show.
+    metered: Duration,
     is_abandoned: bool,
 }
 
@@ -139,12 +141,24 @@ impl NodeShell {
         if self.running.len() > self.cores {
             world.observer.violate(Promise::Conduct, "a node ran more than one task beyond its cores".into());
         }
-        turn.trace(format_args!("runs {:?} {:?}", task.id, task.positions));
+        turn.trace(format_args!(
+            "runs {:?} {:?} {:?} for {duration:.0?}",
+            task.id, task.positions, work.priority
+        ));
         turn.later(duration, Input::Compute(work.ticket));
         let workshop = self.workshop(Some(work.run));
         self.running.insert(
             work.ticket,
-            Running { work, _unpacked, workshop, started: turn.now, slowdown, duration, is_abandoned: false },
+            Running {
+                work,
+                _unpacked,
+                workshop,
+                started: turn.now,
+                slowdown,
+                duration,
+                metered: Duration::ZERO,
+                is_abandoned: false,
+            },
         );
     }
 
@@ -175,8 +189,24 @@ impl NodeShell {
         }
     }
 
+    /// Like a real node's, the meters show how far the running tasks have got.
+    fn meter(&mut self, now: Time) {
+        for task in self.running.values_mut() {
+            let elapsed = now.saturating_sub(task.started);
+            let before = std::mem::replace(&mut task.metered, elapsed);
+            let processor = elapsed.min(task.duration).saturating_sub(before) / task.slowdown;
+            let workers = &mut self.meters.workers;
+            workers.elapsed += elapsed.saturating_sub(before);
+            workers.processor += processor;
+            workers.granted += processor;
+            self.meters.processor += processor;
+        }
+        self.node.meter(self.meters.clone());
+    }
+
     fn compute(&mut self, now: Time, ticket: u64, disk: DiskAt) -> Option<Event> {
-        let Running { work, _unpacked, workshop, started, slowdown, duration, is_abandoned } =
+        self.meter(now);
+        let Running { work, _unpacked, workshop, started, slowdown, duration, is_abandoned, .. } =
             self.running.remove(&ticket)?;
         let tables = StoredTables(&work.tables, disk);
         let outcome =
@@ -194,12 +224,7 @@ impl NodeShell {
                 Err(Stopped::Fault(fault)) => Outcome::Fault(fault),
             };
         let elapsed = now.saturating_sub(started);
-        let (processor, workers) = (elapsed.min(duration) / slowdown, &mut self.meters.workers);
-        workers.elapsed += elapsed;
-        workers.processor += processor;
-        workers.granted += processor;
-        self.meters.processor += processor;
-        self.node.meter(self.meters.clone());
+        let processor = elapsed.min(duration) / slowdown;
         Some(Event::Finished { ticket, outcome, elapsed, processor })
     }
 
@@ -240,6 +265,9 @@ impl Shell for NodeShell {
     }
 
     fn act(&mut self, turn: &mut Turn) -> Option<Time> {
+        if turn.now >= self.node.next_tick() && !self.running.is_empty() {
+            self.meter(turn.now);
+        }
         turn.tick(&mut self.node);
         while let Some(effect) = self.node.poll(turn.now) {
             let world = &mut *turn.world;

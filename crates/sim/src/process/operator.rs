@@ -63,7 +63,9 @@ impl OperatorShell {
         let (layouts, turn) =
             (&world.observer.runs[run].workload.layouts, self.operator.outlook().view.plans.last_epoch);
         if let Some(layout) = layouts.iter().cycle().nth((turn as usize).saturating_sub(1)) {
-            return Switch { to: Target::Layout(layout.to_string()), ..Switch::default() };
+            let left_out = world.observer.runs[run].workload.left_out.iter();
+            let without = left_out.map(|node| format!("n{node}")).collect();
+            return Switch { to: Target::Layout(layout.to_string()), without, ..Switch::default() };
         }
         let (roster, chance) = (&self.operator.outlook().view.roster, &mut world.chance);
         let nodes: Vec<NodeId> = roster.serving().collect();

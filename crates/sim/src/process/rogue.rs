@@ -166,7 +166,8 @@ impl Aim<'_> {
 
     fn want(&self, id: usize, routing: u64, name: Name, frame: u64) -> (Link, Message) {
         let (id, via) = ((self.round as u64) << 32 | id as u64, Via::Block(Key::Input { frame, source: 0 }));
-        (self.node, Message::Want(Want { id, run: self.run, routing, name, via, ahead: Default::default() }))
+        let want = Want { id, run: self.run, routing, name, via, ahead: Default::default(), is_live: false };
+        (self.node, Message::Want(want))
     }
 
     fn parked_requests(&self, memory_bytes: u64) -> Vec<(Link, Message)> {

@@ -20,7 +20,7 @@ fn two_thousand_seeds_keep_every_promise() {
     // Passing would prove little if nothing had happened.
     assert!(tally.seeds_with_a_fault_in_a_switch > tally.seeds / 2);
     assert!(tally.disks_destroyed > tally.seeds / 5 && tally.table_updates > tally.seeds / 2);
-    assert!(!tally.longest_stall.is_zero());
+    assert!(!tally.smoothness.stall.is_zero());
 }
 
 #[test]

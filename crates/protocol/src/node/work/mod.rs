@@ -72,6 +72,20 @@ struct Entry {
 type LaneId = (u64, usize, Class, Option<usize>);
 
 impl Entry {
+    /// Whether it will do for the task as that is defined now. A rising floor trims the task in which it lies, and
+    /// that is the very task that output waits for. If it has all its input, it must not be begun again.
+    fn stands_for(&self, task: &Task) -> bool {
+        let is_made = |name: &Name| self.task.makes.iter().any(|made| made.contains(name));
+        let has_input = matches!(self.phase, Phase::Ready | Phase::Running { .. });
+        *self.task == *task
+            || (has_input && self.task.carry_out == task.carry_out && task.makes.iter().all(is_made))
+    }
+
+    /// Whether it is ours to run, and has yet to start.
+    fn is_queued(&self) -> bool {
+        matches!(self.phase, Phase::Waiting | Phase::Gathering | Phase::Ready)
+    }
+
     fn lane(&self, job: Job) -> LaneId {
         let shard = self.plan.is_sequential(job.task.piece).then_some(job.task.shard);
         (job.epoch, job.task.piece, self.priority.class, shard)
@@ -86,6 +100,8 @@ struct Lane {
     bytes: usize,
     /// Tasks with state follow one another, so however many are admitted, one has the carry.
     carry_bytes: usize,
+    /// When one of its tasks last started.
+    served: Time,
 }
 
 pub(super) struct Work {
@@ -185,9 +201,17 @@ impl Work {
         self.contest(up, holdings, demand);
     }
 
-    /// Returns false if there is no such task within our bounds. `is_first` if the asker relies on us first of all.
-    pub fn demand(&mut self, up: &mut Uplink, job: Job, asker: Asker, is_first: bool) -> bool {
-        if !self.entries.contains_key(&job) && !self.create(up, job) {
+    /// Returns false if there is no such task within our bounds. `is_first` if the asker relies on us first of all,
+    /// and `is_live` is what it says of its urgency if it is a node.
+    pub fn demand(
+        &mut self,
+        up: &mut Uplink,
+        job: Job,
+        asker: Asker,
+        is_first: bool,
+        is_live: Option<bool>,
+    ) -> bool {
+        if !self.entries.contains_key(&job) && !self.create(up, job, is_live) {
             return false;
         }
         self.entries.get_mut(&job).expect("it was just made").askers.insert(asker);
@@ -197,19 +221,20 @@ impl Work {
         true
     }
 
-    fn create(&mut self, up: &mut Uplink, job: Job) -> bool {
+    fn create(&mut self, up: &mut Uplink, job: Job, is_live: Option<bool>) -> bool {
         let Some((plan, task)) = task_of(up, job) else { return false };
         let names = task.needs.iter().chain(&task.makes);
         let (piece, positions) = (&plan.plan.pieces[job.task.piece], &task.positions);
         let shape = &plan.graph[plan.graph[piece.stages[0]].writes[0].stream].shape;
         let fraction = shape.region(&task.slice).elements() as f64 / shape.elements() as f64;
-        let class = if positions.end <= up.view().marks.delivered { Class::Replay } else { Class::Live };
+        let (kind, work) = (Kind::of(piece), (positions.end.0 - positions.start.0) as f64 * fraction);
+        let time = self.processor.cost(kind, work).map(|cost| self.processor.time_for(cost));
         let entry = Entry {
             bytes: names.map(|name| plan.graph.bytes(name)).sum(),
             contest: plan.nodes(job.task).is_none().then(|| Contest::new(plan.home_frame(job.task))),
-            priority: Priority { class, position: positions.start },
-            kind: Kind::of(piece),
-            work: (positions.end.0 - positions.start.0) as f64 * fraction,
+            priority: Priority::new(up.view(), job.epoch, positions, time, is_live),
+            kind,
+            work,
             askers: BTreeSet::new(),
             phase: Phase::StandingBy,
             since: up.now,
@@ -220,7 +245,8 @@ impl Work {
             plan,
         };
         // Carry is asked for whatever the memory, so the whole chain back to a snapshot is known at once.
-        let origin = Origin::Carry { position: entry.task.positions.start, epoch: Some(job.epoch) };
+        let (position, is_live) = (entry.task.positions.start, entry.priority.class == Class::Live);
+        let origin = Origin::Carry { position, epoch: Some(job.epoch), is_live };
         entry.task.carry_in.iter().for_each(|name| self.puller.want(up, Tag::Carry(job), origin, name));
         self.by_start.insert((entry.task.positions.start, job));
         let (priority, frame) = (entry.priority, entry.contest.as_ref().map(|contest| contest.frame));
@@ -292,7 +318,7 @@ impl Work {
             lane.bytes += entry.bytes;
             let carry = entry.task.carry_in.iter().chain(&entry.task.carry_out);
             lane.carry_bytes = carry.map(|name| entry.plan.graph.bytes(name)).sum();
-            let origin = Origin::Need { epoch: job.epoch };
+            let origin = Origin::Need { epoch: job.epoch, is_live: priority.class == Class::Live };
             entry.unasked.drain(..).for_each(|name| self.puller.want(up, Tag::Needs(job), origin, &name));
         }
         if phase == Phase::StandingBy && old != phase {
@@ -333,7 +359,7 @@ impl Work {
         let suspects =
             self.by_start.iter().take_while(|&&(start, _)| all || start <= floor).map(|&(_, job)| job);
         let is_changed =
-            |job: &Job| task_of(up, *job).is_none_or(|(_, task)| task != *self.entries[job].task);
+            |job: &Job| task_of(up, *job).is_none_or(|(_, task)| !self.entries[job].stands_for(&task));
         let changed: Vec<Job> = suspects.filter(is_changed).collect();
         changed.into_iter().flat_map(|job| self.remove(up, job).askers).collect()
     }

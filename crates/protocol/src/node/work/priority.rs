@@ -2,13 +2,21 @@
 //!
 //! Output is in order, so the oldest task sets the delay of all. But a reader that trails by a minute must not put
 //! a minute of work ahead of the punctual ones. Its tasks are *replay*, and take what live tasks leave.
+//! Nor must a reader that is ahead stand still while another catches up. So a part of each core goes, out of turn, to
+//! whichever lane has been passed over for longest.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use retune_graph::Position;
 
-/// While both kinds of task wait, replay gets this much time for each second that live tasks get.
-const REPLAY_SHARE: f64 = 1.0 / 3.0;
+use crate::machine::ms;
+use crate::view::View;
+
+/// Lanes that are being passed over get this much time for each second that the most urgent tasks get.
+const OUT_OF_TURN_SHARE: f64 = 1.0 / 3.0;
+/// No longer a live task goes out of turn. It would cost the output that waits for it more than it could gain.
+pub(super) const MAX_SHORT_TASK: Duration = ms(250);
 
 /// Smaller is more urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,30 +27,56 @@ pub struct Priority {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Class {
-    /// Replay that has waited for long enough. Only a task that is being started is in this class.
+    /// It has been passed over for long enough. Only a task that is being started is in this class.
     Overdue,
     Live,
-    /// The foremost reader had passed it by the time that it was asked for.
+    /// It is for a snapshot, or for output that the foremost reader had passed by the time that it was asked for.
     Replay,
 }
 
-/// Deficit round robin between the classes, which keeps replay from starving.
+impl Priority {
+    /// For a task of `epoch` that is expected to take `time`. One that a node asks for inherits `is_live`.
+    pub(super) fn new(
+        view: &View,
+        epoch: u64,
+        positions: &Range<Position>,
+        time: Option<Duration>,
+        is_live: Option<bool>,
+    ) -> Priority {
+        let is_live = is_live.unwrap_or(positions.end > view.marks.delivered);
+        let class = if is_live { Class::Live } else { Class::Replay };
+        let log = &view.plans.log;
+        // What a new plan needs from before its cut must not hold up the old plan's last outputs.
+        let own_cut = log.iter().skip(1).find(|entry| entry.epoch == epoch).map(|entry| entry.cut);
+        let position = positions.start.max(own_cut.unwrap_or_default());
+        // An old plan is asked beyond the next cut only when the new one is late, so it must not wait behind that.
+        let position = match log.iter().find(|entry| entry.epoch > epoch) {
+            Some(next) if time.is_some_and(|time| time < MAX_SHORT_TASK) => {
+                position.min(Position(next.cut.0.saturating_sub(1)))
+            }
+            _ => position,
+        };
+        Priority { class, position }
+    }
+}
+
+/// Deficit round robin, which keeps any lane from starving.
 #[derive(Default)]
 pub(super) struct Deficit {
-    /// Seconds of a core that are owed to replay.
+    /// Seconds of a core that are owed to the lanes that were passed over.
     owed: f64,
 }
 
 impl Deficit {
-    pub fn book(&mut self, class: Class, time: Duration, is_replay_waiting: bool) {
+    pub fn book(&mut self, class: Class, time: Duration, is_any_passed_over: bool) {
         self.owed = match class {
-            Class::Live if is_replay_waiting => self.owed + REPLAY_SHARE * time.as_secs_f64(),
+            Class::Live if is_any_passed_over => self.owed + OUT_OF_TURN_SHARE * time.as_secs_f64(),
             Class::Live => 0.0,
             Class::Overdue | Class::Replay => (self.owed - time.as_secs_f64()).max(0.0),
         };
     }
 
-    /// Whether a replay task of this cost has earned its place ahead of the live ones.
+    /// Whether a task of this cost has earned a place ahead of the most urgent ones.
     pub fn covers(&self, cost: f64) -> bool {
         self.owed > cost
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use retune_compiler::{Crew, Task};
 use retune_graph::{Fault, Part, Position};
 
+use super::priority::MAX_SHORT_TASK;
 use super::{Class, Phase, Priority, Work};
 use crate::node::serve::Asker;
 use crate::node::service::Kind;
@@ -44,28 +45,44 @@ impl Work {
         let horizon =
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
-        while let Some((priority, job)) = self.next_to_start(known_until) {
+        while let Some((priority, job)) = self.next_to_start(up, known_until) {
             self.run(up, job, priority, tables);
         }
     }
 
     /// Workers leave a task for a more urgent one, so one more than there are cores is started if it is that.
-    fn next_to_start(&self, known_until: Position) -> Option<(Priority, Job)> {
+    fn next_to_start(&self, up: &Uplink, known_until: Position) -> Option<(Priority, Job)> {
         let can_run = |(_, job): &&(Priority, Job)| {
             self.entries[job].task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
         };
         let running = || self.running.values().map(|started| started.priority);
-        let overdue = self.ready_replay().find(can_run).filter(|&&(_, job)| {
+        let overdue = self.passed_over(up).filter(|it| can_run(&it)).filter(|&(_, job)| {
             self.deficit.covers(self.cost(job)) && running().all(|priority| priority.class == Class::Live)
         });
-        let overdue = overdue.map(|&(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
+        let overdue = overdue.map(|(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
         let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
         let overtakes = self.running.len() == self.cores && running().any(|other| priority < other);
         (self.running.len() < self.cores || overtakes).then_some((priority, job))
     }
 
-    fn ready_replay(&self) -> impl Iterator<Item = &(Priority, Job)> {
-        self.ready.iter().skip_while(|(priority, _)| priority.class < Class::Replay)
+    /// The first ready task of the lane that has waited longest for a core, if it has a claim to one. Replay
+    /// always has. A live lane has only while the cores serve a reader that is catching up.
+    fn passed_over(&self, up: &Uplink) -> Option<(Priority, Job)> {
+        let oldest = self.ready.first().map(|&(_, job)| &self.entries[&job].task.positions);
+        let is_catching_up = oldest.is_some_and(|positions| positions.end <= up.view().marks.delivered);
+        let heads = self.lanes.iter().filter_map(|(&(epoch, ..), lane)| {
+            let mut jobs = lane.admitted.iter().map(|&task| Job { epoch, task });
+            let job = jobs.find(|job| self.entries[job].phase == Phase::Ready)?;
+            let entry = &self.entries[&job];
+            let since = lane.served.max(entry.since);
+            let is_short = || {
+                let cost = self.processor.cost(entry.kind, entry.work);
+                cost.is_some_and(|cost| self.processor.time_for(cost) < MAX_SHORT_TASK)
+            };
+            let is_due = entry.priority.class == Class::Replay || (is_catching_up && is_short());
+            is_due.then_some((since, entry.priority, job))
+        });
+        heads.min().map(|(_, priority, job)| (priority, job))
     }
 
     /// Whether the processor seems slow, and has no task by which to show that it has recovered.
@@ -78,21 +95,26 @@ impl Work {
         self.entries.get(&job).and_then(|entry| self.processor.cost(entry.kind, entry.work)).unwrap_or(0.0)
     }
 
-    /// What is left of the tasks that are running, and of those of teams that are ready to.
-    fn cost_in_hand(&self) -> f64 {
-        let running = self.running.values().map(|started| self.cost(started.job)).sum();
-        let ready = self.ready.iter().filter(|(_, job)| self.entries[job].contest.is_none());
+    /// What is left of the tasks that are running, and of those of teams that are ready to. Only those count that
+    /// a task of this priority would wait for: in a switch, the new plan's pile up behind the old plan's last.
+    fn cost_in_hand(&self, priority: Option<Priority>) -> f64 {
+        let is_ahead = |other: Priority| priority.is_none_or(|priority| other <= priority);
+        let running = self.running.values().filter(|started| is_ahead(started.priority));
+        let running = running.map(|started| self.cost(started.job)).sum();
+        let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
+        let ready = ready.filter(|(_, job)| self.entries[job].contest.is_none());
         let left = if running > 0.0 { self.processor.left_of(running) } else { 0.0 };
         left + ready.map(|&(_, job)| self.cost(job)).sum::<f64>()
     }
 
     /// For each of these holders' tasks, the time until we have run all of them that are ours, up to that one.
     pub(super) fn finishes(&self, jobs: impl Iterator<Item = Job>) -> Vec<Duration> {
-        let costs = jobs.scan(self.cost_in_hand(), |cost, job| {
-            if matches!(self.entries[&job].phase, Phase::Waiting | Phase::Gathering | Phase::Ready) {
-                *cost += self.cost(job);
+        let costs = jobs.scan(0.0, |queued, job| {
+            let entry = &self.entries[&job];
+            if entry.is_queued() {
+                *queued += self.cost(job);
             }
-            Some(*cost)
+            Some(*queued + self.cost_in_hand(Some(entry.priority)))
         });
         costs.map(|cost| self.processor.time_for(cost)).collect()
     }
@@ -100,8 +122,9 @@ impl Work {
     /// The processor's queue for the frames before `end`, and its time for another under the newest plan.
     pub fn station(&self, up: &Uplink, end: u64, frame_bytes: usize) -> Station {
         let live = self.of_frames(0..end).filter(|job| self.entries[job].priority.class == Class::Live);
-        let queued =
-            self.finishes(live).pop().unwrap_or_else(|| self.processor.time_for(self.cost_in_hand()));
+        let is_queued = |job: &Job| self.entries[job].is_queued();
+        let queued: f64 = live.filter(is_queued).map(|job| self.cost(job)).sum();
+        let queued = self.processor.time_for(queued + self.cost_in_hand(None));
         let plan =
             up.view().plans.log.last().and_then(|entry| up.outlook.run.as_ref()?.plans.get(&entry.epoch));
         let tasks = plan.and_then(|plan| {
@@ -130,6 +153,7 @@ impl Work {
         self.enter(up, job, Phase::Running { ticket });
         self.running.insert(ticket, Started { job, priority });
         let entry = &self.entries[&job];
+        self.lanes.get_mut(&entry.lane(job)).expect("it is admitted").served = up.now;
         let (plan, task) = (entry.plan.clone(), entry.task.clone());
         let given = entry.needs.iter().chain(&entry.carry).cloned().collect();
         let run = up.view().run_id().expect("tasks belong to a run");
@@ -158,8 +182,8 @@ impl Work {
         let done =
             entry.filter(|_| matches!(outcome, Outcome::Made(_))).map(|entry| (entry.kind, entry.work));
         self.processor.finished(processor, done, self.running.is_empty());
-        let is_replay_waiting = self.ready_replay().next().is_some();
-        self.deficit.book(priority.class, processor, is_replay_waiting);
+        let is_any_passed_over = self.passed_over(up).is_some();
+        self.deficit.book(priority.class, processor, is_any_passed_over);
         self.tally.busy += processor;
         let Some((kind, work)) = entry.map(|entry| (entry.kind, entry.work)) else {
             self.tally.wasted += processor;

@@ -1,13 +1,18 @@
 //! Delivery: asks the producing nodes for a window of outputs, and hands them on in order, each once.
 
-use std::collections::BTreeMap;
+mod assembly;
+mod fallback;
+
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_buffer::Buffer;
-use retune_compiler::NodeId;
-use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId, assemble};
+use retune_compiler::{NodeId, Plan};
+use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId};
 
+use self::assembly::Assembly;
+use self::fallback::Fallback;
 use crate::block::checksum;
 use crate::client::Client;
 use crate::failure::{Failure, check_run, find_endpoint, granted};
@@ -15,7 +20,6 @@ use crate::frames::input_width;
 use crate::limits::max_standing_requests;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook, Running};
-use crate::playout::Playout;
 use crate::pull::Puller;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Reply, Request};
@@ -60,9 +64,18 @@ pub struct Consumer {
     run: Option<RunId>,
     subscribing: Option<u64>,
     reading: Option<Reading>,
-    puller: Puller<()>,
+    puller: Puller<Tag>,
     max_asks: usize,
     failure: Option<Failure>,
+}
+
+/// What a request is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tag {
+    /// The tokens of one unit, up to `end`, from the plan that is in charge of them.
+    Planned { end: u64 },
+    /// Tokens that a new plan is late with, from the old one.
+    Fallback,
 }
 
 /// `taken <= delivered <= asked`, all in tokens.
@@ -81,9 +94,15 @@ struct Reading {
     /// The requests that make `confirmed` durable, with what each covers.
     commits: Vec<(u64, u64)>,
     committed: u64,
-    /// Answers beyond `delivered` or across it, by first token, with their epochs.
-    parts: BTreeMap<u64, Vec<(Part, u64)>>,
-    ready: Playout,
+    /// The ends of the planned requests that reach beyond `delivered`.
+    ends: VecDeque<u64>,
+    planned: Assembly,
+    /// The same tokens may come from both plans, so the old one's are kept apart.
+    hedged: Assembly,
+    fallback: Fallback,
+    /// Of the plan that made the last token to be delivered, or zero.
+    epoch: u64,
+    ready: VecDeque<Delivery>,
     progressed: Time,
 }
 
@@ -155,7 +174,7 @@ impl Consumer {
 
     pub fn take(&mut self) -> Option<Delivery> {
         let reading = self.reading.as_mut()?;
-        let delivery = reading.ready.take(self.up.now)?;
+        let delivery = reading.ready.pop_front()?;
         reading.taken += delivery.count;
         Some(delivery)
     }
@@ -228,9 +247,6 @@ impl Consumer {
             self.puller.clear(&mut self.up);
             return Ok(());
         }
-        if reading.delivered >= running.length(stream) {
-            reading.ready.finish();
-        }
         if let Some(fault) =
             view.marks.fault.as_ref().filter(|_| self.up.now > reading.progressed + LAST_OUTPUTS)
             && reading.ready.is_empty()
@@ -242,7 +258,6 @@ impl Consumer {
         };
         let rate = graph[stream].rate;
         let window = (u128::from(view.marks.window) * u128::from(rate.count) / u128::from(rate.per)) as u64;
-        let window = window + reading.ready.held(self.up.now);
         let until = (reading.taken + window.min(reading.fits).max(1)).min(running.length(stream));
         let sure = graph.written(&running.ingested, stream);
         let sure = if sure < running.length(stream) && may_outrun(graph, view, &self.slice) {
@@ -250,20 +265,72 @@ impl Consumer {
         } else {
             u64::MAX
         };
-        // Whole units are asked for, as each request costs a node the same however little it names.
-        let (graph, plan) = (graph.clone(), plan.clone());
-        let span = plan.plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
+        let plan = plan.clone();
         while reading.asked < until && self.puller.len() < self.max_asks {
-            let unit_end = Position((graph.position_of(stream, reading.asked).0 / span + 1) * span);
-            let end = graph.written(&graph.front(unit_end, &graph.open_ends()), stream);
+            let end = unit_end(&plan.graph, &plan.plan, stream, reading.asked);
             if end > sure {
                 break;
             }
-            let name = Name { stream, tokens: reading.asked..end, region: reading.region.clone() };
-            self.puller.want(&mut self.up, (), Origin::Output, &name);
+            self.puller.want(
+                &mut self.up,
+                Tag::Planned { end },
+                Origin::Output,
+                &reading.name(reading.asked..end),
+            );
+            reading.ends.push_back(end);
             reading.asked = end;
         }
+        self.fall_back();
         Ok(())
+    }
+
+    /// Asks the plan that served the last token for the next ones too, if a newer plan is late with them.
+    fn fall_back(&mut self) {
+        let (Some(reading), Some(run)) = (&mut self.reading, &self.up.outlook.run) else { return };
+        let (graph, stream, first) = (&run.graph, reading.stream, reading.delivered);
+        let mut plans = self.up.view().plans.log.iter().skip_while(|entry| entry.epoch != reading.epoch);
+        let (Some(old), Some(new)) = (plans.next(), plans.next()) else { return };
+        let asked = reading.asked.min(run.length(stream));
+        let [last, next] = [first.saturating_sub(1), first].map(|token| graph.position_of(stream, token));
+        // An output that is far from the last one is no work for a moment: the old plan would have to catch up.
+        if new.held || first >= asked || next < new.cut || next.0 - last.0 > self.up.view().marks.window {
+            return;
+        }
+        let unit = unit_end(graph, &old.plan, stream, first) - first;
+        let Some(batch) = reading.fallback.poll(self.up.now, first, unit) else { return };
+        let end = unit_end(graph, &old.plan, stream, first + batch - 1).min(asked);
+        let origin = Origin::Need { epoch: old.epoch, is_live: false };
+        reading.fallback.asked_until(end);
+        self.puller.want(&mut self.up, Tag::Fallback, origin, &reading.name(first..end));
+    }
+
+    /// Takes in an answer, and delivers all that is then whole.
+    fn accept(&mut self, tag: Tag, part: Part, epoch: u64) {
+        let Some(reading) = &mut self.reading else { return };
+        reading.answered = reading.answered.max(part.name.tokens.end);
+        match tag {
+            Tag::Planned { .. } => reading.planned.insert(part, epoch),
+            Tag::Fallback => reading.hedged.insert(part, epoch),
+        }
+        loop {
+            let (stream, first) = (reading.stream, reading.delivered);
+            let delivery = if let Some(delivery) = reading.planned.next(stream, &reading.region, first) {
+                reading.fallback.plan_answered(self.up.now, first + delivery.count);
+                reading.hedged = Assembly::default();
+                self.puller.cancel(&mut self.up, Tag::Fallback);
+                delivery
+            } else if let Some(delivery) = reading.hedged.next(stream, &reading.region, first) {
+                delivery
+            } else {
+                return;
+            };
+            reading.delivered += delivery.count;
+            (reading.epoch, reading.progressed) = (delivery.epoch, self.up.now);
+            reading.ready.push_back(delivery);
+            while let Some(end) = reading.ends.pop_front_if(|end| *end <= reading.delivered) {
+                self.puller.cancel(&mut self.up, Tag::Planned { end });
+            }
+        }
     }
 
     fn subscribe(&mut self, run: RunId) -> Result<Option<Reading>, Failure> {
@@ -297,8 +364,12 @@ impl Consumer {
             confirmed: from,
             commits: Vec::new(),
             committed: 0,
-            parts: BTreeMap::new(),
-            ready: Playout::new(fits),
+            ends: VecDeque::new(),
+            planned: Assembly::default(),
+            hedged: Assembly::default(),
+            fallback: Fallback::default(),
+            epoch: 0,
+            ready: VecDeque::new(),
             progressed: self.up.now,
         }))
     }
@@ -334,6 +405,7 @@ impl Consumer {
             confirmed: reading.confirmed,
             delivered: reading.delivered,
             answered: run.graph.position_of(reading.stream, reading.answered),
+            epoch: reading.epoch,
             waiting: self.puller.waiting(&self.up),
         })
     }
@@ -354,40 +426,22 @@ fn may_outrun(graph: &Graph, view: &View, slice: &Slice) -> bool {
     })
 }
 
+/// The end of the plan's shortest unit that has `token` in it. Whole units are asked for, as each request costs a
+/// node the same however little it names.
+fn unit_end(graph: &Graph, plan: &Plan, stream: StreamId, token: u64) -> u64 {
+    let span = plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
+    let end = Position((graph.position_of(stream, token).0 / span + 1) * span);
+    graph.written(&graph.front(end, &graph.open_ends()), stream)
+}
+
 impl Reading {
-    fn skip_to(&mut self, token: u64) {
-        self.parts.clear();
-        self.ready = Playout::new(self.fits);
-        (self.taken, self.delivered, self.asked) = (token, token, token);
+    fn name(&self, tokens: Range<u64>) -> Name {
+        Name { stream: self.stream, tokens, region: self.region.clone() }
     }
 
-    fn accept(&mut self, part: Part, epoch: u64, up: &Uplink) {
-        let Some(run) = &up.outlook.run else { return };
-        self.answered = self.answered.max(part.name.tokens.end);
-        self.parts.entry(part.name.tokens.start).or_default().push((part, epoch));
-        loop {
-            // Parts never overlap, so the next token is whole once their regions add up.
-            let here = || self.parts.range(..=self.delivered).flat_map(|(_, parts)| parts);
-            if here().map(|(part, _)| part.name.region.elements()).sum::<usize>() < self.region.elements() {
-                return;
-            }
-            let end = here().map(|(part, _)| part.name.tokens.end).min().expect("there are parts");
-            let epoch = here().map(|&(_, epoch)| epoch).max().expect("there are parts");
-            let name = Name { stream: self.stream, tokens: self.delivered..end, region: self.region.clone() };
-            let parts: Vec<Part> = here().map(|(part, _)| part.clone()).collect();
-            let bytes = assemble(&parts, &name, Buffer::new);
-            let delivery = Delivery { first: self.delivered, count: name.token_count(), bytes, epoch };
-            self.ready.push(up.now, up.view(), run.graph.position_of(self.stream, self.delivered), delivery);
-            let used: Vec<u64> = self.parts.range(..=self.delivered).map(|(&first, _)| first).collect();
-            for first in used {
-                let mut parts = self.parts.remove(&first).unwrap_or_default();
-                parts.retain(|(part, _)| part.name.tokens.end > end);
-                if !parts.is_empty() {
-                    self.parts.insert(first, parts);
-                }
-            }
-            (self.delivered, self.progressed) = (end, up.now);
-        }
+    fn skip_to(&mut self, token: u64) {
+        (self.ends, self.planned, self.hedged, self.fallback, self.ready) = Default::default();
+        (self.taken, self.delivered, self.asked, self.epoch) = (token, token, token, 0);
     }
 }
 
@@ -423,11 +477,10 @@ impl Client for Consumer {
 
     fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
         if let Message::Answer { id, crc, epoch } = message
-            && let Some(((), parcel)) =
+            && let Some((tag, parcel)) =
                 self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)
-            && let Some(reading) = &mut self.reading
         {
-            reading.accept(parcel.open(), epoch.unwrap_or(0), &self.up);
+            self.accept(tag, parcel.open(), epoch.unwrap_or(0));
         }
     }
 

@@ -1,0 +1,39 @@
+//! Puts answers, which cover parts of a slice and come in any order, together into whole tokens.
+
+use std::collections::BTreeMap;
+
+use retune_buffer::Buffer;
+use retune_graph::{Name, Part, Region, StreamId, assemble};
+
+use super::Delivery;
+
+/// The answers that have not been delivered in full. No two of them overlap.
+#[derive(Default)]
+pub(super) struct Assembly {
+    /// By first token, with the epochs that made them.
+    parts: BTreeMap<u64, Vec<(Part, u64)>>,
+}
+
+impl Assembly {
+    pub fn insert(&mut self, part: Part, epoch: u64) {
+        self.parts.entry(part.name.tokens.start).or_default().push((part, epoch));
+    }
+
+    /// Drops all before token `first`, and returns the tokens from there on that are whole, if any are.
+    pub fn next(&mut self, stream: StreamId, region: &Region, first: u64) -> Option<Delivery> {
+        let used = self.parts.extract_if(..=first, |_, parts| {
+            parts.retain(|(part, _)| part.name.tokens.end > first);
+            parts.is_empty()
+        });
+        used.for_each(drop);
+        let here = || self.parts.range(..=first).flat_map(|(_, parts)| parts);
+        if here().map(|(part, _)| part.name.region.elements()).sum::<usize>() < region.elements() {
+            return None;
+        }
+        let end = here().map(|(part, _)| part.name.tokens.end).min()?;
+        let epoch = here().map(|&(_, epoch)| epoch).max()?;
+        let name = Name { stream, tokens: first..end, region: region.clone() };
+        let parts: Vec<Part> = here().map(|(part, _)| part.clone()).collect();
+        Some(Delivery { first, count: end - first, bytes: assemble(&parts, &name, Buffer::new), epoch })
+    }
+}

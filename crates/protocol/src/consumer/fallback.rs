@@ -1,0 +1,106 @@
+//! Make before break: beyond a cut, the old plan serves a consumer until the new one is answering.
+//!
+//! The new plan's first output may be late, because it has state to take over, or simply takes longer over a unit.
+//! The old plan has its state at the cut and can go on from there, so the consumer asks it for the late tokens too,
+//! and takes whichever answer comes first. This is a hedged request, and a punctual switch pays nothing for it.
+//!
+//! The old plan is asked for one batch at a time, with a pause after each. Output is then a little slower than the
+//! input, so delay rises until the new plan wins. Asking the old plan for everything would double the load for ever.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+use crate::machine::ms;
+
+/// How much later than usual an output may be, before the old plan is asked for it.
+const TAKEOVER_TIMEOUT: Duration = ms(100);
+/// The first batch is one unit. Each is twice the one before, up to this much of the stream.
+const MAX_BATCH: Duration = ms(400);
+/// The usual pace of output is measured over this long.
+const HISTORY: Duration = ms(2000);
+
+/// Decides when to ask the old plan, and for how much. All counts are in tokens.
+#[derive(Default)]
+pub(super) struct Fallback {
+    /// When output came that needed no fallback, and how much had come by then.
+    history: VecDeque<(Time, u64)>,
+    /// Since when the next token has been waited for.
+    waiting_since: Option<Time>,
+    /// The end of the newest batch, and its size.
+    asked: u64,
+    batch: u64,
+}
+
+impl Fallback {
+    /// The plan in charge has answered, and `delivered` tokens are in.
+    pub fn plan_answered(&mut self, now: Time, delivered: u64) {
+        (self.waiting_since, self.asked, self.batch) = (None, 0, 0);
+        self.history.pop_back_if(|&mut (then, _)| then == now);
+        self.history.push_back((now, delivered));
+        while self.history.len() > 2 && self.history[0].0 + HISTORY < now {
+            self.history.pop_front();
+        }
+    }
+
+    /// Call while token `delivered` is awaited from a new plan. Returns how many tokens to ask the old plan for, if
+    /// it is time. `unit` is the least that is worth asking for.
+    pub fn poll(&mut self, now: Time, delivered: u64, unit: u64) -> Option<u64> {
+        if delivered < self.asked {
+            return None;
+        }
+        let (spacing, max_batch) = self.usual_pace().unwrap_or_default();
+        if now < *self.waiting_since.get_or_insert(now) + spacing + TAKEOVER_TIMEOUT {
+            return None;
+        }
+        self.batch = (2 * self.batch).min(max_batch).max(unit);
+        Some(self.batch)
+    }
+
+    /// The old plan has been asked for all before `end`.
+    pub fn asked_until(&mut self, end: u64) {
+        (self.asked, self.waiting_since) = (end, None);
+    }
+
+    /// The mean time between deliveries, and the tokens in [`MAX_BATCH`].
+    fn usual_pace(&self) -> Option<(Duration, u64)> {
+        let (&(start, first), &(end, last)) = (self.history.front()?, self.history.back()?);
+        let spacing = (end - start).checked_div(self.history.len() as u32 - 1)?;
+        Some((spacing, ((last - first) as f64 * MAX_BATCH.div_duration_f64(end - start)) as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Ten tokens have come, one every 50 ms, the last at 500 ms.
+    fn flowing() -> Fallback {
+        let mut fallback = Fallback::default();
+        (1..=10).for_each(|count| fallback.plan_answered(ms(50 * count), count));
+        fallback
+    }
+
+    #[test]
+    fn the_old_plan_is_asked_only_once_an_output_is_late() {
+        let mut fallback = flowing();
+        assert_eq!([500, 649, 650].map(|now| fallback.poll(ms(now), 10, 1)), [None, None, Some(1)]);
+        fallback.asked_until(11);
+        assert_eq!(fallback.poll(ms(5000), 10, 1), None);
+    }
+
+    #[test]
+    fn batches_grow_to_a_limit_and_start_afresh_once_the_new_plan_has_answered() {
+        let (mut fallback, mut delivered, mut batches) = (flowing(), 10, Vec::new());
+        for now in 500..1300 {
+            if let Some(batch) = fallback.poll(ms(now), delivered, 1) {
+                delivered += batch;
+                fallback.asked_until(delivered);
+                batches.push(batch);
+            }
+        }
+        assert_eq!(batches, [1, 2, 4, 8, 8]);
+        fallback.plan_answered(ms(1300), delivered + 1);
+        assert_eq!([1300, 2000].map(|now| fallback.poll(ms(now), delivered + 1, 1)), [None, Some(1)]);
+    }
+}

@@ -1,0 +1,129 @@
+//! Promise 3 where it is hardest to keep: nothing is held back, so every late output shows.
+
+use std::time::Duration;
+
+use retune_compiler::Layout;
+use retune_graph::{Graph, Slice};
+use retune_sim::scenario::{Reading, When};
+use retune_sim::{Fault, Scenario, Smoothness, Tally};
+use retune_stages::random::Case;
+
+use crate::holds;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// The `index`th program that suits, on equal nodes, with one reader of all its first output and no tuner.
+fn steady(index: u64, nodes: usize, suits: fn(&Graph) -> bool, seconds: u64, period: Duration) -> Scenario {
+    let seed = (1000 * index..).find(|&seed| suits(&Case::new(seed).graph)).expect("seeds never run out");
+    let mut scenario = Scenario { is_even: true, ..Scenario::without_faults(seed, Some(nodes), true) };
+    scenario.programs.truncate(1);
+    let workload = &mut scenario.programs[0];
+    workload.lengthen(ms(1000 * seconds).div_duration_f64(period) as u64, period);
+    workload.readings.truncate(1);
+    workload.readings[0] = Reading { output: 0, slice: Slice::default(), ..workload.readings[0].clone() };
+    (workload.tune, workload.hedging, workload.cost) = (false, true, period * 7 / 10);
+    workload.switches = (1..seconds / 2).map(|count| ms(2000 * count)).collect();
+    workload.layouts = vec![Layout::CornerTurn, Layout::Dealt, Layout::Unfused];
+    workload.table_updates.clear();
+    scenario
+}
+
+fn has_feedback(graph: &Graph) -> bool {
+    graph.stages.iter().any(|stage| stage.on_loop.is_some())
+}
+
+fn assert_smooth(tally: &Tally) {
+    let Smoothness { slip, least_rate, .. } = tally.smoothness;
+    assert!(slip < ms(500) && least_rate >= Some(0.5), "{:?}", tally.smoothness);
+}
+
+#[test]
+fn a_reader_that_trails_holds_up_neither_the_punctual_one_nor_the_switches() {
+    for (behind, seconds, seeds) in [(10, 30, 12), (60, 80, 3)] {
+        let tally = holds(0..seeds, |index| {
+            let mut scenario = steady(index, 4, has_feedback, seconds, ms(80));
+            let readings = &mut scenario.programs[0].readings;
+            readings.push(Reading { behind: ms(1000 * behind), ..readings[0].clone() });
+            scenario
+        });
+        assert_smooth(&tally);
+        assert!(tally.switches >= seeds * (seconds / 2 - 1), "switches were refused");
+        assert!(tally.retired_out_of_turn > tally.switches / 2, "the trailing reader kept no plan");
+    }
+}
+
+#[test]
+fn the_old_plan_bridges_the_step_to_one_that_answers_much_later() {
+    // A frame takes one core 650 ms, and the corner turn shares it among several.
+    let is_splittable = |graph: &Graph| {
+        let is_wide = |stage: &retune_graph::Stage| {
+            let shape = &graph[stage.writes[0].stream].shape;
+            stage.independent.iter().any(|axis| shape.axis(axis).is_some_and(|it| shape.axes[it].len >= 4))
+        };
+        // A delay can give one frame's holders two units, and a dealt plan then has gaps with no switch near.
+        let is_prompt = graph.stages.iter().flat_map(|stage| &stage.reads).all(|read| read.delay == 0);
+        !graph.is_sequential() && is_prompt && graph.stages.iter().all(is_wide)
+    };
+    let tally = holds(0..8, |index| {
+        let mut scenario = steady(index, 8, is_splittable, 20, ms(160));
+        let workload = &mut scenario.programs[0];
+        (workload.cost, workload.layouts) = (ms(650), vec![Layout::CornerTurn, Layout::Dealt]);
+        workload.switches = vec![ms(4000), ms(8000), ms(12_000), ms(16_000)];
+        scenario
+    });
+    assert!(tally.served_beyond_the_cut > 0, "no old plan had to serve");
+}
+
+#[test]
+fn a_switch_may_overlap_a_table_update() {
+    let tally = holds(0..12, |index| {
+        let mut scenario = steady(index, 4, |graph| !graph.tables.is_empty(), 16, ms(50));
+        let workload = &mut scenario.programs[0];
+        workload.lead = Some(ms(1500));
+        workload.table_updates = workload.switches.iter().map(|&at| at - ms(200) + ms(40 * index)).collect();
+        scenario
+    });
+    assert_smooth(&tally);
+    assert!(tally.table_updates > 60);
+}
+
+#[test]
+fn the_reader_of_a_slice_is_not_tied_to_the_state_of_a_slow_node() {
+    let has_lanes = |graph: &Graph| {
+        let axis = graph[graph.outputs[0].stream].shape.axes.first().filter(|axis| axis.len >= 4);
+        let is_shared = |name| graph.stages.iter().all(|stage| stage.independent.contains(name));
+        let last = graph.stages.last().filter(|stage| stage.writes[0].stream == graph.outputs[0].stream);
+        last.is_some_and(|stage| stage.is_sequential()) && axis.is_some_and(|axis| is_shared(&axis.name))
+    };
+    let tally = holds(0..16, |index| {
+        let mut scenario = steady(index / 4, 4, has_lanes, 24, ms(50));
+        let workload = &mut scenario.programs[0];
+        let graph = Case::new(workload.case).graph;
+        let axis = graph[graph.outputs[0].stream].shape.axes[0].name.clone();
+        workload
+            .readings
+            .push(Reading { slice: Slice([(axis, 0..1)].into()), ..workload.readings[0].clone() });
+        // Three shards in place of four tie lanes together that were apart.
+        (workload.switches, workload.layouts) = (vec![ms(6000)], vec![Layout::Dealt]);
+        workload.left_out = vec![(index as usize + 2) % 4];
+        let slow = Fault::SlowNode(index as usize % 4, 10, ms(30_000));
+        Scenario { seed: index, faults: vec![(When::After(ms(1000)), slow)], ..scenario }
+    });
+    assert!(
+        tally.switches > 0 && tally.switches < tally.seeds,
+        "some switches must be made, and some refused"
+    );
+}
+
+#[test]
+fn switches_under_overload_do_not_stall() {
+    let tally = holds(0..16, |index| {
+        let suits = if index < 8 { has_feedback } else { |graph: &Graph| !graph.is_sequential() };
+        let mut scenario = steady(index, 4, suits, 10, ms(20));
+        (scenario.programs[0].cost, scenario.programs[0].layouts) = (ms(100), Vec::new());
+        scenario
+    });
+    assert!(tally.switches > 32);
+}
