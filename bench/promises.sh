@@ -78,7 +78,7 @@ def spread(f): map(f) | sort | "\(.[length / 2 | floor] | ms)/\(.[-1] | ms)";
   "refused \(.refused_bytes / 1e6 | round) MB", "memory \(.peak_memory / 1e6 | round) MB x\(.memory_creep // 0 | ms / 1e3)",
   (.repeated_work // 0 | select(. >= 0.001) | "repeated \(ms / 10)%"),
   (.switches | map(select(.requested)) | select(length > 0)
-    | "\(length) switches: stall \(spread(.stall)) rise \(spread(.delay_rise)) takeover \(spread(.takeover))",
+    | "\(length) switches: stall \(spread(.stall)) slip \(spread(.slip // 0)) least rate \(map(.least_rate // 1) | min * 100 | floor)% takeover \(spread(.takeover))",
       (map(.backlog) | min | select(. > 5e9) | "backlog \(. / 1e9 | floor) GB")),
   (.faults | select(length > 0) | "recovery \(map(.recovery) | max | ms)",
     (map(.restored // empty) | select(length > 0) | "restored \(max | ms)")),

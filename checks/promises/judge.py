@@ -3,6 +3,7 @@
 Each check gives (how many cases it saw, a figure, what was wrong).
 """
 
+import bisect
 import functools
 import itertools
 import json
@@ -75,6 +76,9 @@ class Record:
 
     def got(self, consumer):
         return [e for life in self.consumers[consumer] for e in only(life, "got")]
+
+    def phases(self, name):
+        return [(e["began"], e["t"]) for e in only(self.trial, "phase") if e["name"] == name]
 
     def faults(self, pattern):
         return [e for e in only(self.trial, "fault") if re.search(pattern, e["name"])]
@@ -269,28 +273,81 @@ def silence(r):
     return len(only(r.trial, "fault")), "", wrong + [e["error"] for e in only(r.orders, "raised")]
 
 
-def stalls(name):
-    def check(r):
-        natural = r.job.frame / r.setup["rate"] if name == "calm" else 0
-        phases = [(e["began"], e["t"]) for e in only(r.trial, "phase") if e["name"] == name]
+def smoothness(r, during, switch=None):
+    """The stall, slip and least rate of the worst-off consumer at these times. Behind a backlog, slip is None."""
+    figures = []
+    for life in (life for each in r.consumers for life in each):
+        got = only(life, "got")
         # A consumer's first wait is for its own connections, and is no gap between outputs.
-        waits = [e for each in r.consumers for life in each for e in only(life, "got")[1:]]
-        found = []
-        for e in only(r.orders, "switch"):
-            for last in (
-                last for first, last in phases if "result" in e and first < e["began"] and e["t"] < last
-            ):
-                near = [
-                    w for w in waits if e["began"] < w["t"] < last and w["t"] - w["waited"] < e["t"] + 0.5
-                ]
-                found.append((max((w["waited"] for w in near), default=0) - natural, e))
-        hiccups = [e["seconds"] for e in only(r.trial, "hiccup") if any(a < e["t"] < b for a, b in phases)]
-        figure = f"longest {max((s for s, _ in found), default=0):.2f} s, own hiccup {max(hiccups, default=0):.2f} s"
-        return (
-            len(found),
-            figure,
-            [f"{s:.2f} s at epoch {e['result']} ({e['layout']})" for s, e in found if s > 0.5],
+        near = [e for e in got[1:] if during[0] < e["t"] and e["t"] - e["waited"] < during[1]]
+        if not near:
+            continue
+        times, reached = (
+            [e["t"] for e in got],
+            [(e["first"] + len(e["digests"])) * r.job.spacing for e in got],
         )
+        delays = [t - r.setup["clock"] - position / r.setup["rate"] for t, position in zip(times, reached)]
+        first, last = bisect.bisect(times, during[0]), bisect.bisect(times, during[1])
+        # Each plan's usual behaviour is taken from the 2 s on its side of the switch.
+        sides = (
+            [(switch["began"] - 2, switch["began"]), (switch["t"], switch["t"] + 2)] if switch else [during]
+        )
+        sides = [range(bisect.bisect(times, a), bisect.bisect(times, b)) for a, b in sides]
+        sides = [side for side in sides if len(side) > 1 and times[side[-1]] > times[side[0]]]
+        rate, slip = r.setup["rate"], None
+        if is_behind := any(a <= during[0] <= b for a, b in r.phases("backlog")):
+            rates = [(reached[s[-1]] - reached[s[0]]) / (times[s[-1]] - times[s[0]]) for s in sides]
+            rate = min(rates, default=rate)
+        elif sides and first < last:
+            slip = max(delays[first:last]) - max(statistics.median(delays[k] for k in s) for s in sides)
+        length = max(1, 4 * r.job.spacing / rate)
+        shares = [
+            (reached[bisect.bisect(times, times[k] + length) - 1] - reached[k]) / (rate * length)
+            for k in range(max(first - 1, 0), last)
+            if times[k] + length <= min(during[1], times[-1])
+        ]
+        natural = 0 if is_behind else r.job.frame / rate
+        figures.append((max(e["waited"] for e in near) - natural, slip, min(shares, default=None)))
+    return worst(figures)
+
+
+def worst(figures):
+    known = [[each[n] for each in figures if each[n] is not None] for n in range(3)]
+    return max(known[0], default=0), max(known[1], default=None), min(known[2], default=None)
+
+
+def described(stall, slip, least_rate):
+    slip, least_rate = (
+        "-" if slip is None else f"{slip:.2f} s",
+        "-" if least_rate is None else f"{least_rate:.0%}",
+    )
+    return f"stall {stall:.2f} s, slip {slip}, least rate {least_rate}"
+
+
+def switches(name):
+    """A switch returns once the new plan answers. The old one goes a moment later, and 2 s more are judged."""
+
+    def check(r):
+        phases, every = r.phases(name), only(r.orders, "switch")
+        found, calm = [], []
+        for e, later in itertools.zip_longest(every, every[1:]):
+            for last in (b for a, b in phases if "result" in e and a < e["began"] and e["t"] < b):
+                end = min(e["t"] + 2.5, last)
+                found.append((smoothness(r, (e["began"], end), e), e))
+                if 2 * end - e["began"] < min(last, later["began"] if later else last):
+                    calm.append(smoothness(r, (end, 2 * end - e["began"])))
+        hiccups = [e["seconds"] for e in only(r.trial, "hiccup") if any(a < e["t"] < b for a, b in phases)]
+        figure = (
+            f"at worst {described(*worst([figures for figures, _ in found]))}; "
+            f"in {len(calm)} stretches without a switch {described(*worst(calm))}; "
+            f"own hiccup {max(hiccups, default=0):.2f} s"
+        )
+        wrong = [
+            f"{described(stall, slip, rate)} at epoch {e['result']} ({e['layout']})"
+            for (stall, slip, rate), e in found
+            if stall > 0.5 or (slip or 0) > 0.5 or (rate is not None and rate < 0.5)
+        ]
+        return len(found), figure, wrong
 
     return check
 
@@ -381,8 +438,8 @@ CHECKS = {
     2: survival("cut_power"),
     3: bits,
     4: order,
-    5: stalls("calm"),
-    6: stalls("backlog"),
+    5: switches("calm"),
+    6: switches("backlog"),
     7: harm,
     8: full_store,
     9: survival("stale_node"),

@@ -39,6 +39,16 @@ def stall(r):
         block["waited"] += 10
 
 
+def dole_out(r):
+    """No single wait is long, but output crawls for two seconds after a switch."""
+    switch = next(
+        e for e in only(r.orders, "switch") if "result" in e and e["began"] > r.phases("calm")[0][0]
+    )
+    for block in r.got(0):
+        if 0 < (since := block["t"] - switch["t"]) < 2:
+            block["t"] = switch["t"] + min(5 * since, 2)
+
+
 def move_an_update(r):
     next(e for e in r.updates if e["result"] < r.end)["result"] += 64
     del r.expected
@@ -58,6 +68,7 @@ SPOILERS = {
     end_early: 11,
     resume_beyond_a_gap: 12,
     stall: 5,
+    dole_out: 5,
     move_an_update: 3,
     leak: 25,
 }

@@ -179,6 +179,11 @@ impl Scenario {
         scenario
     }
 
+    /// Leaves each node memory for so many times what the first program needs for a unit.
+    pub fn limit_memory(&mut self, units: u64) {
+        self.memory_bytes = working_bytes(&self.programs[0].build().1) * units;
+    }
+
     pub fn without_faults(seed: u64, nodes: Option<usize>, is_calm: bool) -> Scenario {
         let chance = &mut Chance::new(seed, 0);
         let usual =

@@ -42,6 +42,8 @@ pub struct Tally {
     pub most_planned_bytes: u64,
     /// Switches whose new plan waited for the old one to finish.
     pub held_switches: u64,
+    /// Tasks with state that ran behind the foremost reader.
+    pub replayed_tasks: u64,
     /// Plans that were retired while an older one stayed.
     pub retired_out_of_turn: u64,
     /// Deliveries from an old plan, of tokens that the consumer knew to be a newer plan's.
@@ -146,6 +148,7 @@ impl Tally {
         self.longest_lead = self.longest_lead.max(other.longest_lead);
         self.most_planned_bytes = self.most_planned_bytes.max(other.most_planned_bytes);
         self.held_switches += other.held_switches;
+        self.replayed_tasks += other.replayed_tasks;
         self.retired_out_of_turn += other.retired_out_of_turn;
         self.served_beyond_the_cut += other.served_beyond_the_cut;
         self.sources_at_limit += other.sources_at_limit;

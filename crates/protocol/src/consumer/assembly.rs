@@ -19,6 +19,11 @@ impl Assembly {
         self.parts.entry(part.name.tokens.start).or_default().push((part, epoch));
     }
 
+    /// Forgets the answers that begin before token `end`.
+    pub fn discard_before(&mut self, end: u64) {
+        self.parts = self.parts.split_off(&end);
+    }
+
     /// Drops all before token `first`, and returns the tokens from there on that are whole, if any are.
     pub fn next(&mut self, stream: StreamId, region: &Region, first: u64) -> Option<Delivery> {
         let used = self.parts.extract_if(..=first, |_, parts| {

@@ -72,8 +72,8 @@ pub struct Consumer {
 /// What a request is for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Tag {
-    /// The tokens of one unit, up to `end`, from the plan that is in charge of them.
-    Planned { end: u64 },
+    /// The tokens of one unit, from `first` on, from the plan that is in charge of them.
+    Planned { first: u64 },
     /// Tokens that a new plan is late with, from the old one.
     Fallback,
 }
@@ -94,8 +94,8 @@ struct Reading {
     /// The requests that make `confirmed` durable, with what each covers.
     commits: Vec<(u64, u64)>,
     committed: u64,
-    /// The ends of the planned requests that reach beyond `delivered`.
-    ends: VecDeque<u64>,
+    /// The planned requests that reach beyond `delivered`.
+    requests: VecDeque<Range<u64>>,
     planned: Assembly,
     /// The same tokens may come from both plans, so the old one's are kept apart.
     hedged: Assembly,
@@ -273,11 +273,11 @@ impl Consumer {
             }
             self.puller.want(
                 &mut self.up,
-                Tag::Planned { end },
+                Tag::Planned { first: reading.asked },
                 Origin::Output,
                 &reading.name(reading.asked..end),
             );
-            reading.ends.push_back(end);
+            reading.requests.push_back(reading.asked..end);
             reading.asked = end;
         }
         self.fall_back();
@@ -312,6 +312,7 @@ impl Consumer {
             Tag::Planned { .. } => reading.planned.insert(part, epoch),
             Tag::Fallback => reading.hedged.insert(part, epoch),
         }
+        let mut has_fallen_back = false;
         loop {
             let (stream, first) = (reading.stream, reading.delivered);
             let delivery = if let Some(delivery) = reading.planned.next(stream, &reading.region, first) {
@@ -320,16 +321,25 @@ impl Consumer {
                 self.puller.cancel(&mut self.up, Tag::Fallback);
                 delivery
             } else if let Some(delivery) = reading.hedged.next(stream, &reading.region, first) {
+                has_fallen_back = true;
                 delivery
             } else {
-                return;
+                break;
             };
             reading.delivered += delivery.count;
             (reading.epoch, reading.progressed) = (delivery.epoch, self.up.now);
             reading.ready.push_back(delivery);
-            while let Some(end) = reading.ends.pop_front_if(|end| *end <= reading.delivered) {
-                self.puller.cancel(&mut self.up, Tag::Planned { end });
+            while let Some(done) = reading.requests.pop_front_if(|tokens| tokens.end <= reading.delivered) {
+                self.puller.cancel(&mut self.up, Tag::Planned { first: done.start });
             }
+        }
+        // What the old plan has delivered may be confirmed and released, so no request may reach back into it.
+        let first = reading.delivered;
+        if let Some(tokens) = reading.requests.front_mut().filter(|it| has_fallen_back && it.start < first) {
+            let (old, end) = (std::mem::replace(&mut tokens.start, first), tokens.end);
+            reading.planned.discard_before(end);
+            self.puller.want(&mut self.up, Tag::Planned { first }, Origin::Output, &reading.name(first..end));
+            self.puller.cancel(&mut self.up, Tag::Planned { first: old });
         }
     }
 
@@ -364,7 +374,7 @@ impl Consumer {
             confirmed: from,
             commits: Vec::new(),
             committed: 0,
-            ends: VecDeque::new(),
+            requests: VecDeque::new(),
             planned: Assembly::default(),
             hedged: Assembly::default(),
             fallback: Fallback::default(),
@@ -440,7 +450,7 @@ impl Reading {
     }
 
     fn skip_to(&mut self, token: u64) {
-        (self.ends, self.planned, self.hedged, self.fallback, self.ready) = Default::default();
+        (self.requests, self.planned, self.hedged, self.fallback, self.ready) = Default::default();
         (self.taken, self.delivered, self.asked, self.epoch) = (token, token, token, 0);
     }
 }

@@ -248,7 +248,8 @@ impl Controller {
         edit!(self, tables).clear();
         edit!(self, subscriptions).clear();
         self.reset_roster();
-        (self.flow, self.switching, self.order, self.retirement, self.tuner, self.decisions) = Default::default();
+        (self.flow, self.switching, self.order, self.retirement, self.tuner, self.decisions) =
+            Default::default();
         self.log.draft.refresh();
         DONE
     }

@@ -47,7 +47,12 @@ impl Lookahead {
             |name| matches!(graph[name.stream].writer, Writer::State(stage) if graph.is_total(stage)),
         );
         for name in &names {
-            puller.want(up, Tag::Lookahead(position), Origin::Carry { position, epoch: None }, name);
+            puller.want(
+                up,
+                Tag::Lookahead(position),
+                Origin::Carry { position, epoch: None, is_live: true },
+                name,
+            );
         }
         self.pending.insert(position);
     }

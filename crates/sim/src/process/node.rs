@@ -132,6 +132,8 @@ impl NodeShell {
         let me = self.node.outlook().view.roster.find(&format!("n{}", self.index));
         let is_ours = plan.nodes(task.id).is_none_or(|nodes| nodes.first().copied() == me);
         world.tally.stood_in += u64::from(plan.is_sequential(task.id.piece) && !is_ours);
+        let is_behind = task.positions.end <= self.node.outlook().view.marks.delivered;
+        world.tally.replayed_tasks += u64::from(plan.is_sequential(task.id.piece) && is_behind);
         let given = opened(&work);
         if !world.is_given_up(self.index) {
             world.observer.computed_from(work.run, &given);

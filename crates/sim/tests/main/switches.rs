@@ -55,6 +55,18 @@ fn a_reader_that_trails_holds_up_neither_the_punctual_one_nor_the_switches() {
 }
 
 #[test]
+fn live_output_does_not_wait_for_a_replay_when_memory_is_short() {
+    let tally = holds(0..24, |index| {
+        let mut scenario = steady(index, 4, has_feedback, 30, ms(40));
+        scenario.limit_memory(12);
+        let readings = &mut scenario.programs[0].readings;
+        readings.push(Reading { behind: ms(10_000), ..readings[0].clone() });
+        scenario
+    });
+    assert!(tally.replayed_tasks > 1000, "nothing had to be computed again");
+}
+
+#[test]
 fn the_old_plan_bridges_the_step_to_one_that_answers_much_later() {
     // A frame takes one core 650 ms, and the corner turn shares it among several.
     let is_splittable = |graph: &Graph| {
@@ -62,8 +74,9 @@ fn the_old_plan_bridges_the_step_to_one_that_answers_much_later() {
             let shape = &graph[stage.writes[0].stream].shape;
             stage.independent.iter().any(|axis| shape.axis(axis).is_some_and(|it| shape.axes[it].len >= 4))
         };
-        // A delay can give one frame's holders two units, and a dealt plan then has gaps with no switch near.
-        let is_prompt = graph.stages.iter().flat_map(|stage| &stage.reads).all(|read| read.delay == 0);
+        // Otherwise one frame's holders may get two units, and a dealt plan then has gaps with no switch near.
+        let is_prompt = graph.stages.iter().flat_map(|stage| &stage.reads).all(|read| read.delay == 0)
+            && graph.streams.iter().all(|it| (graph.frame * it.rate.count).is_multiple_of(it.rate.per));
         !graph.is_sequential() && is_prompt && graph.stages.iter().all(is_wide)
     };
     let tally = holds(0..8, |index| {

@@ -22,17 +22,17 @@ const MOST_AHEAD: usize = 32;
 const GATHERING_BYTES_PER_CORE: usize = 32 << 20;
 const LEAST_GATHERING: usize = 2;
 
-/// Short of memory, a new plan leaves the old one to finish. But that one may be serving a reader far behind.
+/// Short of memory, a new plan leaves the old one to finish. But that one may be held up elsewhere.
 const OLD_PLAN_PATIENCE: Duration = ms(2000);
 
 impl Work {
     pub fn admit(&mut self, up: &mut Uplink, most_bytes: usize) {
         let lanes = self.lanes.iter().filter(|(_, lane)| !lane.waiting.is_empty()).map(|(&key, _)| key);
-        for key @ (epoch, ..) in lanes.collect::<Vec<_>>() {
+        for key @ (epoch, _, class, _) in lanes.collect::<Vec<_>>() {
             if up.view().plans.log.iter().skip(1).any(|entry| entry.epoch == epoch && entry.held) {
                 continue;
             }
-            let share = self.share(epoch, most_bytes);
+            let share = self.share(epoch, class, most_bytes);
             while let Some(lane) = self.lanes.get(&key)
                 && let Some(&task) = lane.waiting.first()
             {
@@ -71,9 +71,9 @@ impl Work {
     }
 
     /// For each lane of a plan. The oldest plan also gets what the others do not use, so a switch evicts nothing of it.
-    fn share(&self, epoch: u64, most_bytes: usize) -> usize {
+    fn share(&self, epoch: u64, class: Class, most_bytes: usize) -> usize {
         let even = most_bytes / self.lanes.len().max(1);
-        if self.has_older_plan(epoch) {
+        if class == Class::Replay || self.has_older_plan(epoch) {
             return even;
         }
         let newer = || self.lanes.range((epoch + 1, 0, Class::Overdue, None)..).map(|(_, lane)| lane);
@@ -81,8 +81,9 @@ impl Work {
         even.max(most_bytes.saturating_sub(taken) / (self.lanes.len() - newer().count()).max(1))
     }
 
+    /// Whether an older plan has live work here. Its replay for a trailing reader is no reason to wait.
     fn has_older_plan(&self, epoch: u64) -> bool {
-        self.lanes.keys().next().is_some_and(|&(oldest, ..)| oldest < epoch)
+        self.lanes.keys().any(|&(other, _, class, _)| other < epoch && class == Class::Live)
     }
 
     fn is_crowded(&self, epoch: u64, lane: &Lane) -> bool {

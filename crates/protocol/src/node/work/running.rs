@@ -68,8 +68,11 @@ impl Work {
     /// The first ready task of the lane that has waited longest for a core, if it has a claim to one. Replay
     /// always has. A live lane has only while the cores serve a reader that is catching up.
     fn passed_over(&self, up: &Uplink) -> Option<(Priority, Job)> {
-        let oldest = self.ready.first().map(|&(_, job)| &self.entries[&job].task.positions);
-        let is_catching_up = oldest.is_some_and(|positions| positions.end <= up.view().marks.delivered);
+        let is_catching_up = self.lanes.iter().any(|(&(epoch, _, class, _), lane)| {
+            let oldest =
+                lane.admitted.first().map(|&task| &self.entries[&Job { epoch, task }].task.positions);
+            class == Class::Live && oldest.is_some_and(|positions| positions.end <= up.view().marks.delivered)
+        });
         let heads = self.lanes.iter().filter_map(|(&(epoch, ..), lane)| {
             let mut jobs = lane.admitted.iter().map(|&task| Job { epoch, task });
             let job = jobs.find(|job| self.entries[job].phase == Phase::Ready)?;
@@ -99,11 +102,12 @@ impl Work {
     /// a task of this priority would wait for: in a switch, the new plan's pile up behind the old plan's last.
     fn cost_in_hand(&self, priority: Option<Priority>) -> f64 {
         let is_ahead = |other: Priority| priority.is_none_or(|priority| other <= priority);
-        let running = self.running.values().filter(|started| is_ahead(started.priority));
-        let running = running.map(|started| self.cost(started.job)).sum();
+        // The progress of the running tasks is known only for all together.
+        let is_busy = self.running.values().any(|started| is_ahead(started.priority));
+        let running = self.running.values().map(|started| self.cost(started.job)).sum();
         let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
         let ready = ready.filter(|(_, job)| self.entries[job].contest.is_none());
-        let left = if running > 0.0 { self.processor.left_of(running) } else { 0.0 };
+        let left = if is_busy && running > 0.0 { self.processor.left_of(running) } else { 0.0 };
         left + ready.map(|&(_, job)| self.cost(job)).sum::<f64>()
     }
 
