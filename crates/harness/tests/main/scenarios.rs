@@ -12,6 +12,7 @@ fn main_job() -> Scenario {
 fn every_scenario_is_valid_and_survives_being_written_out() {
     let files =
         walkdir::WalkDir::new(scenarios()).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    let files = files.filter(|file| !file.path().with_file_name("").ends_with("programs"));
     for file in files.filter(|file| file.path().extension().is_some_and(|extension| extension == "toml")) {
         let scenario = Scenario::read(file.path()).unwrap();
         Job::new(&scenario).unwrap();

@@ -17,10 +17,6 @@ use std::ops::Range;
 use retune_sim::{Scenario, Tally, sweep};
 
 fn holds(seeds: Range<u64>, scenario: impl Fn(u64) -> Scenario + Sync) -> Tally {
-    if let Ok(seed) = std::env::var("TRACE") {
-        println!("{:?}", scenario(seed.parse().unwrap()).run(true).map(|t| t.smoothness));
-        panic!();
-    } // TEMP
     let sweep = sweep(seeds, scenario, || ());
     println!("{sweep}");
     assert!(sweep.failures.is_empty(), "a promise was broken");
