@@ -79,13 +79,13 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "no removal of repeats",
         breaks: "ExactOutput",
-        file: "consumer.rs",
+        file: "consumer/mod.rs",
         sound: "self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)",
         broken: "self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body.clone()).or_else(|| {
                 let reading = self.reading.as_mut()?;
                 let first = reading.delivered.checked_sub(1)?;
                 let again = Delivery { first, count: 1, bytes: body, epoch: 0 };
-                reading.ready.push(self.up.now, self.up.view(), Position(u64::MAX), again);
+                reading.ready.push_back(again);
                 None
             })",
     },
