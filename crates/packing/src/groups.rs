@@ -1,14 +1,18 @@
 //! Groups of 1,024 bytes in the FastLanes layout, which any processor's vector unit packs with shifts alone.
+//!
+//! A group is eight rows of 128 lanes. Packed at some width it is that many rows, and each lane has the bits of its
+//! own eight bytes, the lowest first.
 
-use fastlanes::FoR;
+use multiversion::multiversion;
 
 pub const GROUP: usize = 1024;
-const LANES: usize = GROUP / 8;
+pub const LANES: usize = GROUP / 8;
 pub type Group = [u8; GROUP];
+pub type Row = [u8; LANES];
 
 /// What a group takes at this many bits a byte.
 pub const fn packed_bytes(width: u8) -> usize {
-    GROUP / 8 * width as usize
+    LANES * width as usize
 }
 
 /// The lowest signed value that fits. All others are kept as their distance from it.
@@ -16,50 +20,65 @@ pub const fn lowest(width: u8) -> u8 {
     (1u8 << (width - 1)).wrapping_neg()
 }
 
+/// Runs `$body` with `$name` as a constant, which has the value of `$width`.
+macro_rules! with_constant {
+    ($name:ident = $width:expr, [$($bits:literal)*], $body:expr) => {
+        match $width {
+            $($bits => {
+                const $name: usize = $bits;
+                $body
+            })*
+            _ => unreachable!("no such width"),
+        }
+    };
+}
+pub(crate) use with_constant;
+
 /// Bytes that do not fit lose their high bits.
+#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
 pub fn pack(plain: &Group, width: u8, packed: &mut [u8]) {
-    // The library wants the width as a constant.
-    macro_rules! at_widths {
-        ($($bits:literal)*) => {
-            match width {
-                $($bits => u8::for_pack::<$bits, { packed_bytes($bits) }>(
-                    plain,
-                    lowest($bits),
-                    packed.first_chunk_mut().expect("room for a group"),
-                ),)*
-                _ => unreachable!("a width is 1 to 8"),
-            }
-        };
-    }
-    at_widths!(1 2 3 4 5 6 7 8)
-}
-
-/// Unpacks whole groups. The library's own code cannot be compiled for wider vectors, and takes three times as long.
-#[multiversion::multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
-pub fn unpack(packed: &[u8], width: u8, plain: &mut [Group]) {
-    macro_rules! at_widths {
-        ($($bits:literal)*) => {
-            match width {
-                $($bits => unpack_at::<$bits>(packed.as_chunks().0.as_chunks().0, plain),)*
-                _ => unreachable!("a width is 1 to 8"),
-            }
-        };
-    }
-    at_widths!(1 2 3 4 5 6 7 8)
-}
-
-/// A group is eight rows of lanes. Each lane has the bits of its eight bytes in `WIDTH` rows, the lowest first.
-#[inline(always)]
-fn unpack_at<const WIDTH: usize>(packed: &[[[u8; LANES]; WIDTH]], plain: &mut [Group]) {
-    let (mask, lowest) = (u8::MAX >> (8 - WIDTH), lowest(WIDTH as u8));
-    for (packed, plain) in packed.iter().zip(plain) {
+    with_constant!(WIDTH = width, [1 2 3 4 5 6 7 8], {
+        let rows: &mut [Row; WIDTH] = packed.as_chunks_mut().0.first_chunk_mut().expect("room for a group");
         for lane in 0..LANES {
-            for row in 0..8 {
-                let (word, shift) = (row * WIDTH / 8, row * WIDTH % 8);
-                let high = if shift + WIDTH > 8 { packed[word + 1][lane] << (8 - shift) } else { 0 };
-                plain[row * LANES + lane] =
-                    ((packed[word][lane] >> shift | high) & mask).wrapping_add(lowest);
+            put(rows, lane, |row| plain[row * LANES + lane].wrapping_sub(lowest(WIDTH as u8)));
+        }
+    })
+}
+
+/// Unpacks whole groups.
+#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
+pub fn unpack(packed: &[u8], width: u8, plain: &mut [Group]) {
+    with_constant!(WIDTH = width, [1 2 3 4 5 6 7 8], {
+        for (rows, plain) in packed.as_chunks().0.as_chunks::<WIDTH>().0.iter().zip(plain) {
+            for lane in 0..LANES {
+                for row in 0..8 {
+                    plain[row * LANES + lane] = get(rows, lane, row).wrapping_add(lowest(WIDTH as u8));
+                }
             }
         }
+    })
+}
+
+/// Keeps the low `WIDTH` bits of a lane's eight values.
+#[inline(always)]
+pub fn put<const WIDTH: usize>(rows: &mut [Row; WIDTH], lane: usize, value: impl Fn(usize) -> u8) {
+    let mut words = [0; WIDTH];
+    for row in 0..8 {
+        let (word, shift, bits) = (row * WIDTH / 8, row * WIDTH % 8, value(row) & u8::MAX >> (8 - WIDTH));
+        words[word] |= bits << shift;
+        if shift + WIDTH > 8 {
+            words[word + 1] |= bits >> (8 - shift);
+        }
     }
+    for word in 0..WIDTH {
+        rows[word][lane] = words[word];
+    }
+}
+
+/// One of the eight values of a lane.
+#[inline(always)]
+pub fn get<const WIDTH: usize>(rows: &[Row; WIDTH], lane: usize, row: usize) -> u8 {
+    let (word, shift) = (row * WIDTH / 8, row * WIDTH % 8);
+    let high = if shift + WIDTH > 8 { rows[word + 1][lane] << (8 - shift) } else { 0 };
+    (rows[word][lane] >> shift | high) & u8::MAX >> (8 - WIDTH)
 }

@@ -14,8 +14,10 @@
 //! assert_eq!(unpack(&body, plain.len(), 100..200), plain[100..200]);
 //! ```
 
+mod bits;
 mod groups;
 mod page;
+mod rice;
 mod strips;
 
 use std::ops::Range;
@@ -43,12 +45,42 @@ pub enum Packing {
 
 impl Packing {
     pub fn pack(self, plain: &Bytes) -> Bytes {
+        self.pack_showing(plain, |_| {}, |_| {}).unwrap_or_else(|| plain.clone())
+    }
+
+    /// The same, but gives `None` where the body would be `plain` itself.
+    ///
+    /// It shows all the plain bytes, and all those of any body, in order and while they are in the cache.
+    /// So a caller's checksums need no pass over memory of their own.
+    pub fn pack_showing(
+        self,
+        plain: &[u8],
+        mut see_plain: impl FnMut(&[u8]),
+        see_body: impl FnMut(&[u8]),
+    ) -> Option<Bytes> {
+        let mut seen = 0;
+        let mut see_until = |end: usize| {
+            see_plain(&plain[seen..end]);
+            seen = end;
+        };
+        let body = self.write(plain, &mut see_until, see_body);
+        see_until(plain.len());
+        body
+    }
+
+    /// Calls `approach` with how far it is about to read.
+    fn write(
+        self,
+        plain: &[u8],
+        mut approach: impl FnMut(usize),
+        mut see: impl FnMut(&[u8]),
+    ) -> Option<Bytes> {
         let is_worth = |len: usize| match self {
             Packing::Always => len != plain.len(),
             _ => len < plain.len() - plain.len() / LEAST_SAVING,
         };
         let layout = match self {
-            Packing::Never => return plain.clone(),
+            Packing::Never => return None,
             Packing::InStrips(strips) => Layout::new(Some(strips), plain.len()),
             Packing::IfShorter | Packing::Always => Layout::new(None, plain.len()),
         };
@@ -59,18 +91,22 @@ impl Packing {
                 cell.rows.start..cell.rows.end.min(cell.rows.start + GROUP.div_ceil(cell.columns.len()));
             page::judge(Cell { rows, ..cell.clone() }.gather(plain, row_bytes, &mut room), cell.len())
         };
-        let (widths, likely): (Vec<_>, Vec<_>) = cells().map(judge).unzip();
+        let (codes, likely): (Vec<_>, Vec<_>) = cells().map(judge).unzip();
         if !is_worth(likely.into_iter().sum()) {
-            return plain.clone();
+            return None;
         }
         let mut len = header.len();
         let mut body = Buffer::new(len + cells().map(|cell| page::most_bytes(cell.len())).sum::<usize>());
         body[..len].copy_from_slice(&header);
-        for (cell, width) in cells().zip(widths) {
-            len += page::write(cell.gather(plain, row_bytes, &mut room), width, &mut body[len..]);
+        see(&header);
+        for (cell, code) in cells().zip(codes) {
+            approach(cell.rows.end * row_bytes);
+            let written = page::write(cell.gather(plain, row_bytes, &mut room), code, &mut body[len..]);
+            see(&body[len..][..written]);
+            len += written;
         }
         body.truncate(len);
-        if is_worth(len) { body.freeze() } else { plain.clone() }
+        is_worth(len).then(|| body.freeze())
     }
 }
 

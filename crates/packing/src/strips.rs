@@ -137,9 +137,14 @@ impl Cell {
 pub(crate) fn copy_rows(rows: usize, width: usize, from: (&[u8], usize), to: (&mut [u8], usize)) {
     #[inline(always)]
     fn copy(rows: usize, width: usize, from: (&[u8], usize), to: (&mut [u8], usize)) {
-        for row in 0..rows {
-            to.0[row * to.1..][..width].copy_from_slice(&from.0[row * from.1..][..width]);
+        let Some(last) = rows.checked_sub(1) else { return };
+        // The last row may be shorter than the stride.
+        let (from_rows, from_last) = from.0.split_at(last * from.1);
+        let (to_rows, to_last) = to.0.split_at_mut(last * to.1);
+        for (to, from) in to_rows.chunks_exact_mut(to.1).zip(from_rows.chunks_exact(from.1)) {
+            to[..width].copy_from_slice(&from[..width]);
         }
+        to_last[..width].copy_from_slice(&from_last[..width]);
     }
     // A copy whose length the compiler knows is a move or two, not a call.
     match width {
@@ -189,6 +194,6 @@ impl<'a> Strip<'a> {
     /// The packed bytes that unpacking `rows` will read, for prefetching.
     pub fn packed(&self, rows: Range<usize>) -> impl Iterator<Item = &'a [u8]> {
         let pages = &self.pages[rows.start / PAGE_ROWS..rows.end.div_ceil(PAGE_ROWS)];
-        pages.iter().flat_map(Page::bytes)
+        pages.iter().map(Page::bytes)
     }
 }

@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use retune_packing::{Packing, Strip, Strips, cut, is_sound, unpack};
 
 /// Stretches of any length, each with a size of its own and some rate of wild bytes.
-fn signal() -> impl Strategy<Value = Bytes> {
+fn stretches() -> impl Strategy<Value = Bytes> {
     let stretch =
         (prop_oneof![0..3000usize, 60_000..70_000usize], 0..=127i8, prop_oneof![Just(0.0), 0.0..0.3]);
     (prop::collection::vec(stretch, 0..5), any::<u64>()).prop_map(|(stretches, seed)| {
@@ -26,11 +26,27 @@ fn quiet(len: usize, seed: u64) -> Bytes {
     bytes.map(|bits| if bits < 300 { bits as u8 } else { (bits as i8 >> 4) as u8 }).collect()
 }
 
+/// The sum of twelve even draws, which is near enough to Gaussian.
+fn gaussian(len: usize, rms: f32, seed: u64) -> Bytes {
+    let mut random = rand::rngs::SmallRng::seed_from_u64(seed);
+    let mut draw = || (0..12).map(|_| random.random::<f32>() - 0.5).sum::<f32>();
+    (0..len).map(|_| (rms * draw()).round() as i8 as u8).collect()
+}
+
+/// Any mixture of stretches, or noise of any level.
+fn signal() -> impl Strategy<Value = Bytes> {
+    let noise = (0..70_000usize, 0.0..6f32, any::<u64>());
+    prop_oneof![stretches(), noise.prop_map(|(len, level, seed)| gaussian(len, level.exp2(), seed))]
+}
+
 proptest! {
     #[test]
     fn any_part_comes_back_as_it_was(plain in signal(), ends in any::<[prop::sample::Index; 2]>()) {
         let [a, b] = ends.map(|end| end.index(plain.len() + 1));
         for packing in [Packing::Never, Packing::IfShorter, Packing::Always] {
+            let (mut seen, mut seen_body) = (Vec::<u8>::new(), Vec::<u8>::new());
+            let body = packing.pack_showing(&plain, |it| seen.extend(it), |it| seen_body.extend(it));
+            prop_assert!(seen == plain && body.is_none_or(|body| body == seen_body));
             let body = packing.pack(&plain);
             prop_assert!(is_sound(&body, plain.len()));
             prop_assert!(packing == Packing::Always || body.len() <= plain.len());
@@ -115,4 +131,17 @@ fn the_ends_of_each_width_fit_and_their_neighbours_are_patched() {
 fn loud_bytes_are_passed_on_without_a_copy() {
     let plain = Bytes::from_iter(rand::rngs::SmallRng::seed_from_u64(1).random_iter::<u8>().take(1 << 18));
     assert_eq!(Packing::IfShorter.pack(&plain).as_ptr(), plain.as_ptr());
+}
+
+#[test]
+fn gaussian_noise_packs_close_to_its_entropy() {
+    // At 14 the noise falls between two widths.
+    for (rms, excess) in [(2.3, 0.33), (4.5, 0.33), (9.0, 0.33), (14.0, 0.6), (18.0, 0.33), (22.0, 0.33)] {
+        let plain = gaussian(1 << 18, rms, 1);
+        let body = Packing::InStrips(Strips::of(0..64)).pack(&plain);
+        let entropy = (rms * (std::f32::consts::TAU * std::f32::consts::E).sqrt()).log2();
+        let bits = 8.0 * body.len() as f32 / plain.len() as f32;
+        assert!(bits < entropy + excess, "rms {rms} took {bits} bits, and its entropy is {entropy}");
+        assert_eq!(unpack(&body, plain.len(), 0..plain.len()), plain);
+    }
 }

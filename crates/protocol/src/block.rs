@@ -14,6 +14,8 @@ pub type Hash = [u8; 32];
 
 /// Tables travel and rest in blocks of this size.
 pub const TABLE_CHUNK: usize = crate::limits::TABLE_CHUNK_BYTES;
+/// CRC-32C.
+pub(crate) const CHECKSUM: crc_fast::CrcAlgorithm = crc_fast::CrcAlgorithm::Crc32Iscsi;
 
 /// An index into the view's sources.
 pub type SourceId = usize;
@@ -74,7 +76,7 @@ impl Label {
 
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+    crc_fast::checksum(CHECKSUM, bytes) as u32
 }
 
 /// A node that said it has a block, during one stretch of being up. Its word lapses with that stretch,

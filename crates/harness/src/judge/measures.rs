@@ -76,7 +76,7 @@ impl Measures {
         };
         let cluster_cpu: f64 = cpu(|role| !role.is_client()).sum();
         let counters = Counters::of(history);
-        let (acknowledged, making) = (history.acknowledged_bytes(&seen), counters.making.rise(&seen));
+        let (acknowledged, making) = (history.acknowledged_bytes(&seen), making(history, &seen));
         let switches = history.switches();
         let mut measures = Measures {
             offered_rate: history.trial.rate.0,
@@ -144,7 +144,6 @@ struct Counters<'a> {
     notes: Vec<String>,
     network: BTreeMap<&'a str, Series>,
     busy: Series,
-    making: Series,
     done: Series,
     repeated: Series,
 }
@@ -157,7 +156,6 @@ impl<'a> Counters<'a> {
                 Event::Network { machine, bytes } => {
                     counters.network.entry(machine).or_default().raise(at, *bytes as f64)
                 }
-                Event::Sent { making, .. } => counters.making.raise(at, counters.making.last() + making),
                 Event::Cores { busy } => counters.busy.raise(at, *busy),
                 Event::Work { done, repeated } => {
                     counters.done.raise(at, *done);
@@ -172,6 +170,12 @@ impl<'a> Counters<'a> {
         }
         counters
     }
+}
+
+/// The processor seconds that sources spent on making up samples.
+fn making(history: &History, during: &Range<f64>) -> f64 {
+    let events = history.events().filter(|(at, _)| during.contains(at));
+    events.map(|(_, event)| if let Event::Sent { making, .. } = event { *making } else { 0.0 }).sum()
 }
 
 /// Each reading of a node's memory: present and peak.

@@ -1,9 +1,10 @@
 //! All the work on a block that grows with its size. It needs nothing from the source, so any thread can do it.
 
 use bytes::Bytes;
+use crc_fast::Digest;
 use retune_packing::Packing;
 
-use crate::block::{Key, Label, checksum};
+use crate::block::{CHECKSUM, Key, Label};
 use crate::view::RunId;
 
 /// Tokens that have been summed and packed, but have no name yet.
@@ -17,8 +18,10 @@ pub struct Draft {
 
 impl Draft {
     pub fn new(bytes: Bytes, packing: Packing) -> Draft {
-        let (crc, body) = (checksum(&bytes), packing.pack(&bytes));
-        let body_crc = if body.len() == bytes.len() { crc } else { checksum(&body) };
+        let (mut plain_sum, mut body_sum) = (Digest::new(CHECKSUM), Digest::new(CHECKSUM));
+        let body = packing.pack_showing(&bytes, |it| plain_sum.update(it), |it| body_sum.update(it));
+        let crc = plain_sum.finalize() as u32;
+        let (body, body_crc) = body.map_or((bytes.clone(), crc), |body| (body, body_sum.finalize() as u32));
         Draft { bytes, body, crc, body_crc }
     }
 
