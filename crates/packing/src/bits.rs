@@ -3,6 +3,9 @@
 /// A bit for each value of a group.
 pub type Plane = [u64; WORDS];
 const WORDS: usize = crate::groups::GROUP / 64;
+const MAX_TAIL_BYTES: usize = 2 * size_of::<Plane>();
+/// All that reading one tail can touch, so that no read needs a check.
+type Window = [u8; MAX_TAIL_BYTES + size_of::<u128>()];
 
 /// Up to two planes of bits, end to end.
 pub struct Tail {
@@ -66,6 +69,15 @@ fn gather_by(
 #[inline(always)]
 fn scatter_by(deposit: impl Fn(u64, u64) -> u64, first: &Plane, tail: &[u8], later: &mut [Plane; 2]) {
     let ([second, third], mut at) = (later, 0);
+    let mut padded: Window;
+    let tail = match tail.first_chunk() {
+        Some(window) => window,
+        None => {
+            padded = [0; _];
+            padded[..tail.len()].copy_from_slice(tail);
+            &padded
+        }
+    };
     for (word, &mask) in second.iter_mut().zip(first) {
         *word = deposit(take(tail, &mut at, mask), mask);
     }
@@ -76,16 +88,10 @@ fn scatter_by(deposit: impl Fn(u64, u64) -> u64, first: &Plane, tail: &[u8], lat
 
 /// The 64 bits from bit number `at` on, which then moves past those that `mask` has a place for.
 #[inline(always)]
-fn take(tail: &[u8], at: &mut usize, mask: u64) -> u64 {
-    #[cold]
-    fn last(tail: &[u8], start: usize) -> [u8; 16] {
-        std::array::from_fn(|index| tail.get(start + index).copied().unwrap_or(0))
-    }
-    let (start, shift) = (*at / 8, *at % 8);
+fn take(tail: &Window, at: &mut usize, mask: u64) -> u64 {
+    let (start, shift) = (*at / 8 % MAX_TAIL_BYTES, *at % 8);
     *at = at.wrapping_add(mask.count_ones() as usize);
-    let bytes =
-        tail.get(start..start + 16).map_or_else(|| last(tail, start), |it| it.try_into().expect("16"));
-    (u128::from_le_bytes(bytes) >> shift) as u64
+    (u128::from_le_bytes(*tail[start..].first_chunk().expect("it is padded")) >> shift) as u64
 }
 
 fn extract(value: u64, mask: u64) -> u64 {
