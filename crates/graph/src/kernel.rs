@@ -17,7 +17,7 @@ pub struct Chain<'a> {
 }
 
 /// About how much of a table [`Recipe::arrange`] gets at a time.
-pub const RUN_BYTES: usize = 16 << 20;
+pub const RUN_BYTES: usize = 4 << 20;
 
 /// An offer of a kernel. Making one is cheap, so the cost model can ask for many.
 pub trait Recipe: Send + Sync {

@@ -17,7 +17,7 @@ use crate::{Link, Message, Time};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
 /// A node that has stored nothing for this long is passed over.
-const PATIENCE: Duration = ms(3000);
+const STORE_TIMEOUT: Duration = ms(3000);
 const RETRY: Duration = ms(100);
 /// A version that the controller is still waiting for after this long is sent again.
 const AGAIN: Duration = ms(15_000);
@@ -111,7 +111,11 @@ impl Operator {
             view.run_id() == Some(label.run) && is_listed(label.key, is_done && !view.plans.log.is_empty())
         });
         self.shunned.retain(|_, until| now < *until);
-        let usable = |node: &NodeId| !self.up.peers.is_lost(*node) && !self.shunned.contains_key(node);
+        let usable = |&node: &NodeId| {
+            !self.up.peers.is_lost(node)
+                && !self.up.peers.is_silent(node)
+                && !self.shunned.contains_key(&node)
+        };
         let nodes: Vec<NodeId> = view.roster.serving().filter(usable).take(4).collect();
         for (&label, upload) in self
             .uploads
@@ -119,11 +123,13 @@ impl Operator {
             .filter(|(_, upload)| upload.done.is_none() && now >= upload.due)
             .take(CHUNKS_IN_FLIGHT)
         {
-            for (node, _) in upload.sent.extract_if(.., |_, sent| now >= *sent + PATIENCE) {
-                self.shunned.insert(node, now + PATIENCE);
+            for (node, _) in upload.sent.extract_if(.., |_, sent| now >= *sent + STORE_TIMEOUT) {
+                self.shunned.insert(node, now + STORE_TIMEOUT);
             }
             for &node in nodes.iter().filter(|node| !self.shunned.contains_key(node)) {
-                let is_needed = upload.sent.len() + upload.stored.len() < 2;
+                // An update has a deadline, so a copy that was sent to a silent node is not waited for.
+                let expected = upload.sent.keys().filter(|&&node| !self.up.peers.is_silent(node)).count();
+                let is_needed = expected + upload.stored.len() < 2;
                 if is_needed && !upload.stored.contains(&node) && !upload.sent.contains_key(&node) {
                     upload.sent.insert(node, now);
                     self.up.send_with(

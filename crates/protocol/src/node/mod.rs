@@ -245,7 +245,7 @@ impl Node {
                     Key::Input { .. } => {}
                     Key::Snapshot { .. } => self.up.hurry(),
                     Key::Table { .. } => {
-                        self.holdings.uncache(key);
+                        self.tables.keep_warm(self.up.now, key);
                         has_new_chunks = true;
                     }
                 }
@@ -339,6 +339,7 @@ impl StateMachine for Node {
             self.up.send(sender, Message::Pong { version: self.up.view().version() });
         }
         self.retry_reads();
+        self.tables.cool(self.up.now, &mut self.holdings);
         self.tables.fetch(&mut self.up, &self.holdings);
         if self.up.outlook.run.is_some() {
             let whom = if self.rounds.is_first() { first_neighbours } else { neighbours };

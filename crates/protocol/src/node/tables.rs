@@ -1,8 +1,9 @@
 //! Gets every table version onto this node's disk, from its parent in a binary tree of nodes.
 //!
-//! Chunks flow down the tree in a pipeline, so no node sends a table more than about twice.
+//! Chunks flow down the tree in a pipeline, so no node sends a table more than about twice. The tree has two roots,
+//! which a client uploads to. Each takes the other for its parent, for the chunks that the client has passed it over for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,10 +18,13 @@ use crate::rounds::neighbours;
 use crate::uplink::Uplink;
 use crate::{Link, Message, Time};
 
+const ROOTS: usize = 2;
 const IN_FLIGHT: usize = 4;
-const FETCH_PATIENCE: Duration = ms(2000);
+const FETCH_TIMEOUT: Duration = ms(2000);
 /// With no progress for this long, every other request goes to a node chosen at random.
-const PARENT_PATIENCE: Duration = ms(400);
+const PARENT_TIMEOUT: Duration = ms(400);
+/// A chunk stays in memory for this long, so that children get it without a read from disk.
+const WARM_TIME: Duration = ms(200);
 
 #[derive(Default)]
 pub(super) struct Tables {
@@ -29,14 +33,29 @@ pub(super) struct Tables {
     /// From here on some version in force is missing.
     pub missing_from: Option<Position>,
     missing: Vec<Key>,
-    /// With when to ask again.
-    asked: BTreeMap<Key, Time>,
+    /// Those of the missing chunks that come before one that is here.
+    skipped: BTreeSet<Key>,
+    /// With whom we asked, and when to ask again.
+    asked: BTreeMap<Key, (NodeId, Time)>,
     progressed: Time,
+    /// When a version was last announced, or a chunk came that we had not asked for.
+    uploaded: Time,
+    /// The chunks that may be in memory, and until when.
+    warm: BTreeMap<Key, Time>,
 }
 
 impl Tables {
     pub fn is_idle(&self) -> bool {
-        self.missing.is_empty()
+        self.missing.is_empty() && self.warm.is_empty()
+    }
+
+    /// Call when a chunk has been written or read.
+    pub fn keep_warm(&mut self, now: Time, key: Key) {
+        self.warm.insert(key, now + WARM_TIME);
+    }
+
+    pub fn cool(&mut self, now: Time, holdings: &mut Holdings) {
+        self.warm.extract_if(.., |_, until| now >= *until).for_each(|(key, _)| holdings.uncache(key));
     }
 
     pub fn hashes(&self) -> Vec<Hash> {
@@ -47,7 +66,8 @@ impl Tables {
     pub fn take_stock(&mut self, up: &Uplink, holdings: &Holdings) {
         let count = up.outlook.run.as_ref().map_or(0, |run| run.graph.tables.len());
         let mut index = TableIndex { versions: vec![Vec::new(); count], chunks: BTreeMap::new() };
-        let was_missing = std::mem::take(&mut self.missing).len();
+        let was_missing = std::mem::take(&mut self.missing);
+        self.skipped.clear();
         self.missing_from = None;
         for entry in up.view().tables.iter().filter(|entry| !entry.expired && entry.table < count) {
             let keys = (0..entry.chunks()).map(|chunk| Key::Table { hash: entry.hash, chunk });
@@ -62,7 +82,9 @@ impl Tables {
                     index.chunks.insert(entry.hash, labels);
                 }
                 (None, from) => {
-                    self.missing.extend(keys.filter(|key| !holdings.held.contains_key(key)));
+                    let is_missing = |key: &Key| !holdings.held.contains_key(key);
+                    self.skipped.extend(keys.clone().rev().skip_while(is_missing).filter(is_missing));
+                    self.missing.extend(keys.filter(is_missing));
                     let from = from.map(|from| if is_first { Position(0) } else { from });
                     self.missing_from = self.missing_from.into_iter().chain(from).min();
                 }
@@ -72,8 +94,12 @@ impl Tables {
         if *self.index != index {
             self.index = Arc::new(index);
         }
-        if self.missing.len() != was_missing {
+        if self.missing.len() != was_missing.len() {
             self.progressed = up.now;
+        }
+        let came_unasked = |key| holdings.held.contains_key(key) && !self.asked.contains_key(key);
+        if self.missing.len() > was_missing.len() || was_missing.iter().any(came_unasked) {
+            self.uploaded = up.now;
         }
         self.asked.retain(|key, _| self.missing.contains(key));
     }
@@ -87,28 +113,34 @@ impl Tables {
             return;
         };
         let roster = up.view().roster.clone();
-        // The first two serving nodes are the ones that clients upload to.
-        let parent = roster
-            .serving()
-            .position(|node| node == me)
-            .and_then(|place| roster.serving().nth(place.checked_sub(2)? / 2));
-        let is_stalled = up.now >= self.progressed + PARENT_PATIENCE;
+        let place = roster.serving().position(|node| node == me);
+        let parent = place.and_then(|place| roster.serving().nth(parent_of(place)));
+        let is_stalled = up.now >= self.progressed + PARENT_TIMEOUT;
         // An update that has its position is on two nodes, so no client will bring it here any more.
-        let is_uploaded = self.missing_from.is_some_and(|from| from > Position(0));
-        for &key in self.missing.iter().filter(|&&key| holdings.latest(key).is_none()).take(IN_FLIGHT) {
-            let is_overdue = self.asked.get(&key).map(|&again| up.now >= again);
-            let trusts_parent = is_overdue.is_none() && (!is_stalled || up.dice.roll().is_multiple_of(2));
-            // Picking walks the whole roster, so it is done only for a request that will be made.
-            let may_pick = is_overdue != Some(false) && (parent.is_some() || is_stalled || is_uploaded);
+        let is_placed = self.missing_from.is_some_and(|from| from > Position(0));
+        let is_fed =
+            place.is_some_and(|place| place < ROOTS) && !is_placed && up.now < self.uploaded + PARENT_TIMEOUT;
+        let is_wanted =
+            |&&key: &&Key| holdings.latest(key).is_none() && (!is_fed || self.skipped.contains(&key));
+        for &key in self.missing.iter().filter(is_wanted).take(IN_FLIGHT) {
+            let asked = self.asked.get(&key);
+            if asked.is_some_and(|&(node, again)| up.now < again && !up.peers.is_silent(node)) {
+                continue;
+            }
+            let trusts_parent = asked.is_none() && (!is_stalled || up.dice.roll().is_multiple_of(2));
             let from = parent.filter(|&parent| trusts_parent && !up.peers.is_silent(parent));
-            let from = from.or_else(|| may_pick.then(|| anyone(up)).flatten());
-            if let (Some(node), None | Some(true)) = (from, is_overdue) {
-                self.asked.insert(key, up.now + FETCH_PATIENCE);
+            if let Some(node) = from.or_else(|| anyone(up)) {
+                self.asked.insert(key, (node, up.now + FETCH_TIMEOUT));
                 up.send(Link::Node(node), Message::Fetch { run, key });
-                up.watch(node);
             }
         }
+        self.asked.values().for_each(|&(node, _)| up.watch(node));
     }
+}
+
+/// Places count among the serving nodes.
+fn parent_of(place: usize) -> usize {
+    place.checked_sub(ROOTS).map_or(place ^ 1, |place| place / 2)
 }
 
 /// In a large cluster it is nearly always a neighbour, since any other would cost a link for good.

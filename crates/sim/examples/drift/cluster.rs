@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use retune_graph::{Graph, Program, Slice};
+use retune_graph::{Graph, Position, Program, Slice};
 use retune_harness::scenario::{Drift, Scenario, Switches, dice};
 use retune_harness::who::Role;
 use retune_protocol::controller::{Controller, Effect};
@@ -19,6 +19,7 @@ use retune_protocol::{Consumer, Operator, Source, StateMachine, Time};
 use crate::Options;
 use crate::links::Links;
 use crate::node::{ModelNode, zeros};
+use crate::updates::Updater;
 use crate::wires::{CONTROLLER, Wires};
 
 const STEP: Duration = Duration::from_millis(1);
@@ -39,6 +40,7 @@ pub struct Figures {
     pub network: f64,
     pub repeated: f64,
     pub switches: f64,
+    pub refused_updates: usize,
 }
 
 pub struct Cluster<'a> {
@@ -133,7 +135,7 @@ impl<'a> Cluster<'a> {
     pub fn run(mut self) -> Figures {
         self.submit();
         self.open_clients();
-        let mut switches = 0;
+        let (mut switches, mut updater) = (0, Updater::default());
         let (measured, bytes_before) = (self.scenario.load.window(), self.wires.bytes);
         let (mut delays, mut slowest_receipt, mut late) = (Vec::new(), 0f64, BTreeSet::new());
         loop {
@@ -145,6 +147,10 @@ impl<'a> Cluster<'a> {
                 let to = Target::Layout(plans[switches % plans.len()].clone());
                 self.operator.request(Request::Switch(Switch { to, ..Switch::default() }));
                 switches += 1;
+            }
+            if let Some(updates) = &self.scenario.updates {
+                let position = |time| Position((time * self.frames_a_second * frame as f64) as u64);
+                updater.step(&mut self.operator, updates, &self.graph, time, position);
             }
             let lateness = |frames: u64| time - (frames + 1) as f64 / self.frames_a_second;
             for (source, bytes, next) in &mut self.sources {
@@ -188,6 +194,7 @@ impl<'a> Cluster<'a> {
             p50: delays[delays.len() / 2],
             p99: delays[delays.len() * 99 / 100],
             slowest_receipt,
+            refused_updates: updater.refused,
             network: (self.wires.bytes - bytes_before) as f64 / input as f64,
             repeated: total(|node| node.wasted) / total(|node| node.meters.workers.processor.as_secs_f64()),
             switches: self
@@ -237,7 +244,7 @@ impl<'a> Cluster<'a> {
             expired: false,
         });
         let (tables, id, allowed): (Vec<_>, _, _) = (tables.collect(), RunId(1), &self.scenario.cluster);
-        let (program, lead) = (self.program.clone(), Some(Run::USUAL_LEAD));
+        let (program, lead) = (self.program.clone(), Some(Duration::from_secs_f64(allowed.lead)));
         self.ask(Request::Submit(Submission {
             run: Run {
                 id,

@@ -8,6 +8,7 @@
 mod cluster;
 mod links;
 mod node;
+mod updates;
 mod wires;
 
 use std::path::PathBuf;
@@ -85,7 +86,7 @@ fn summary(rate: f64, trials: &[Figures]) -> String {
     let delays: Vec<_> = trials.iter().map(|trial| format!("{:5.2}", trial.p99)).collect();
     format!(
         "{rate:.2} GB/s: {:.2} delivered, {held} held; p99 {}, mean {:.2}; p50 {:.2}, \
-         {:.2} network bytes, {:.1}% repeated, {:.1} switches",
+         {:.2} network bytes, {:.1}% repeated, {:.1} switches, {} updates refused",
         mean(|trial| trial.delivered / 1e9),
         delays.join(" "),
         mean(|trial| trial.p99),
@@ -93,5 +94,6 @@ fn summary(rate: f64, trials: &[Figures]) -> String {
         mean(|trial| trial.network),
         mean(|trial| trial.repeated * 100.0),
         mean(|trial| trial.switches),
+        trials.iter().map(|trial| trial.refused_updates).sum::<usize>(),
     )
 }

@@ -1,13 +1,13 @@
 //! A node whose threads share one core by their weights, as Linux shares it.
 
 use std::collections::VecDeque;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use retune_graph::Part;
 use retune_protocol::block::Label;
-use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome};
+use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome, TableIndex};
 use retune_protocol::report::Meters;
 use retune_protocol::{Bid, Message, Net, StateMachine, Time};
 
@@ -20,11 +20,13 @@ const SENDING: f64 = 0.35e-9;
 const WRITING_TO_MEMORY: f64 = 0.28e-9;
 const WRITING_TO_DISK: f64 = 0.03e-9;
 const READING: f64 = 0.35e-9;
+const BUILDING: f64 = 0.8e-9;
 const MESSAGE: f64 = 10e-6;
 const STAGES: [f64; 4] = [0.045, 0.004, 0.090, 0.004];
 const OTHER_STAGE: f64 = 0.001;
 /// Of a worker, against 1 for the other threads.
 const WORKER_WEIGHT: f64 = 0.33;
+const PREPARER_WEIGHT: f64 = 0.07;
 const PROBE: f64 = 0.02;
 const GROUP_BYTES: usize = 16 << 20;
 
@@ -43,6 +45,16 @@ struct Running {
     is_abandoned: bool,
 }
 
+impl Running {
+    /// A task waits for the kernels of the newest version that it reaches of each table.
+    fn can_go_on(&self, built: &TableIndex) -> bool {
+        let Assignment { tables, task, .. } = &self.work;
+        let versions = tables.versions.iter();
+        let mut reached = versions.filter_map(|it| it.iter().rfind(|(from, _)| *from < task.positions.end));
+        self.is_abandoned || reached.all(|(_, hash)| built.chunks.contains_key(hash))
+    }
+}
+
 pub struct ModelNode {
     node: Node,
     process: usize,
@@ -57,6 +69,9 @@ pub struct ModelNode {
     /// The most urgent last.
     running: Vec<Running>,
     probe: f64,
+    /// The tables that kernels are being built for, with the processor seconds that this still needs.
+    building: Option<(Arc<TableIndex>, f64)>,
+    built: Arc<TableIndex>,
     pub meters: Meters,
     pub wasted: f64,
     pub tasks: u64,
@@ -78,6 +93,8 @@ impl ModelNode {
             reads: VecDeque::new(),
             running: Vec::new(),
             probe: 0.0,
+            building: None,
+            built: Arc::default(),
             meters: Meters::default(),
             wasted: 0.0,
             tasks: 0,
@@ -97,7 +114,9 @@ impl ModelNode {
             f64::from(has_letters || self.sending > 0.0),
             f64::from(self.group.1 > 0.0),
             f64::from(!self.reads.is_empty()),
-            f64::from(!self.running.is_empty() || self.probe > 0.0) * WORKER_WEIGHT,
+            f64::from(self.running.iter().any(|it| it.can_go_on(&self.built)) || self.probe > 0.0)
+                * WORKER_WEIGHT,
+            f64::from(self.building.is_some()) * PREPARER_WEIGHT,
         ];
         // What one thread leaves goes to those after it.
         let (mut left, mut weight) = (seconds, weights.iter().sum::<f64>());
@@ -107,7 +126,8 @@ impl ModelNode {
                 0 => self.receive(now, share, wires),
                 1 => spend(&mut self.group.1, share),
                 2 => self.read(now, share),
-                _ => self.compute(now, share),
+                3 => self.compute(now, share),
+                _ => self.build(now, share),
             };
             weight -= own;
         }
@@ -179,9 +199,22 @@ impl ModelNode {
         spent
     }
 
+    fn build(&mut self, now: Time, seconds: f64) -> f64 {
+        let spent = self.building.as_mut().map_or(0.0, |(_, left)| spend(left, seconds));
+        if let Some((tables, _)) = self.building.take_if(|(_, left)| *left <= 0.0) {
+            self.built = tables;
+            self.node.handle(now, Event::Prepared { unreadable: None });
+        }
+        spent
+    }
+
     fn compute(&mut self, now: Time, seconds: f64) -> f64 {
-        self.running.sort_by_key(|it| (it.is_abandoned, std::cmp::Reverse(it.work.priority)));
-        let Some(running) = self.running.last_mut() else { return spend(&mut self.probe, seconds) };
+        self.running.sort_by_key(|it| {
+            (it.is_abandoned, it.can_go_on(&self.built), std::cmp::Reverse(it.work.priority))
+        });
+        let Some(running) = self.running.last_mut().filter(|it| it.can_go_on(&self.built)) else {
+            return spend(&mut self.probe, seconds);
+        };
         self.probe = 0.0;
         let spent = spend(&mut running.left, seconds);
         running.spent += spent;
@@ -221,7 +254,11 @@ impl ModelNode {
             Effect::Write(label, _) => self.writes.push_back(label),
             Effect::Read(label) => self.reads.push_back((label, label.len as f64 * READING)),
             Effect::Free(_) | Effect::Remember(_) => {}
-            Effect::Prepare { .. } => self.node.handle(now, Event::Prepared { unreadable: None }),
+            Effect::Prepare { tables, .. } => {
+                let new = tables.chunks.iter().filter(|(hash, _)| !self.built.chunks.contains_key(*hash));
+                let bytes: usize = new.flat_map(|(_, chunks)| chunks).map(|chunk| chunk.len).sum();
+                self.building = Some((tables, bytes as f64 * BUILDING));
+            }
             Effect::Run(work) => {
                 self.diary.push((work.task.id.unit, now, "starts".into()));
                 let left = seconds_for(&work) * self.kernels;
