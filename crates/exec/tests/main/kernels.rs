@@ -102,7 +102,7 @@ fn weights_that_are_read_in_several_runs_give_the_reference_bits() {
     let (plan, counted) = (chain.plan(Layout::Dealt, &Machines::alike(2)), Counted(&chain.tables, 0.into()));
     let made = run(&Workshop::default(), &chain, &plan, 0, &counted, false).unwrap();
     assert!(made[0].bytes == retune_reference::run(&chain.graph, &chain.tables, &chain.inputs).unwrap()[0]);
-    assert_eq!(counted.1.into_inner(), 3, "the gains, and two runs of weights");
+    assert_eq!(counted.1.into_inner(), 6, "the gains, and five runs of weights");
 }
 
 #[test]
