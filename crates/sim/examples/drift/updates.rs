@@ -11,8 +11,10 @@ use crate::node::zeros;
 #[derive(Default)]
 pub struct Updater {
     begun: usize,
-    /// The request that awaits a reply, with the version and its position if that is still to be set.
-    awaited: Option<(u64, Option<(TableEntry, Option<Position>)>)>,
+    /// The request that awaits a reply.
+    awaited: Option<u64>,
+    /// The version that it stages, and the position to ask for next.
+    staged: Option<(TableEntry, Option<Position>)>,
     pub refused: usize,
 }
 
@@ -27,14 +29,13 @@ impl Updater {
         position: impl Fn(f64) -> Position,
     ) {
         let Some(run) = operator.outlook().view.run_id() else { return };
-        if let Some((id, _)) = self.awaited {
+        if let Some(id) = self.awaited {
             let Some(reply) = operator.reply(id) else { return };
             self.refused += usize::from(reply.is_err());
-            if let (Some((_, Some((entry, at)))), Ok(_)) = (self.awaited.take(), reply) {
+            self.awaited = self.staged.take().filter(|_| reply.is_ok()).map(|(entry, at)| {
                 operator.upload(run, entry.hash, zeros(entry.bytes));
-                self.awaited =
-                    Some((operator.request(Request::SetTable { run, update: entry.update, at }), None));
-            }
+                operator.request(Request::SetTable { run, update: entry.update, at })
+            });
         } else if self.begun < updates.count && time >= updates.first + self.begun as f64 * updates.every {
             let table =
                 graph.table(&updates.tables[self.begun % updates.tables.len()]).expect("such a table");
@@ -45,7 +46,7 @@ impl Updater {
                 TableEntry { update, table: table.0, hash, bytes, origin, from: None, expired: false };
             let at = updates.ahead.map(|ahead| position(time + ahead));
             let id = operator.request(Request::StageTable { run, entry: entry.clone() });
-            self.awaited = Some((id, Some((entry, at))));
+            (self.awaited, self.staged) = (Some(id), Some((entry, at)));
         }
     }
 }
