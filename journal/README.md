@@ -32,7 +32,8 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [What a byte costs on the wire](network.md): no copies, few wake-ups, and the price of encryption.
 - [Limits on callers](limits.md): each right has its own share of every process, and the view always fits the control store.
 - [Packing input](packing.md): fewer bits on links and disks, and what that depends on.
-- [Packing](packing.md): small samples travel and rest in fewer bits, with nothing lost.
+- [A Rice code](rice.md): Gaussian noise within 4% of its entropy.
+- [What a source costs](source-cost.md): Gaussian load, cheaper encryption, and threads.
 - [Who sends the second copy](forwarding.md): the source does, since forwarding lost on real links.
 - [The gateway](gateway.md): one process decides once what arrived, and its decision is input.
 
@@ -61,6 +62,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 ## How we know
 
 - [The simulator](simulator.md): production state machines under seeded faults, and the bugs that it found.
+- [Frequent weights](frequent-weights.md): a new table every 10 s, on nodes with little to spare.
 - [The harness](harness.md): a load that is never the bottleneck, and faults from outside.
 - [Failures on real processes](failures.md): what the simulator could not see.
 - [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.

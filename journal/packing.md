@@ -11,6 +11,8 @@ A digitiser is set so that noise fills only the lower bits, to leave room for in
 
 ## The choice
 
+Gaussian noise has since been given a code of its own: see [rice.md](rice.md). The figures here are from before that.
+
 The source keeps the low 1 to 8 bits of each signed byte, and lists the few bytes that do not fit. Each page of 64 KiB has its own width,
 chosen from its first 1,024 bytes. A block that would shrink by less than a twelfth goes as it is, with no copy.
 
