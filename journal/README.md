@@ -19,6 +19,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 
 - [Naming tasks](tasks.md): work back from what a unit must make, and prove that no tasks wait in a cycle.
 - [The schedule inside a piece](schedule.md): tiles count firings, and buffers are not rings.
+- [Long firings](long-firings.md): partial sums and held tokens keep units short, and the floor moving, whatever a stage pops.
 - [Making plans](planning.md): fuse the heaviest streams first, and bisect on the rate for shares.
 
 ## Keeping input

@@ -27,6 +27,14 @@ pub(crate) fn exports(graph: &Graph, stages: &[StageId]) -> Vec<StreamId> {
         .collect()
 }
 
+/// Running totals of thin streams are cheap enough to keep twice. Their outputs are too rare to show in time that a
+/// node has stopped, and a stand-in that began only then would have to catch up from a snapshot.
+pub(crate) fn is_mirrored(graph: &Graph, stages: &[StageId]) -> bool {
+    let reads = stages.iter().flat_map(|&stage| &graph[stage].reads).map(|read| read.stream);
+    let mut imports = reads.filter(|&stream| writer(graph, stream).is_none_or(|it| !stages.contains(&it)));
+    stages.iter().any(|&stage| graph.is_total(stage)) && imports.all(|stream| graph.is_thin(stream))
+}
+
 pub(crate) fn is_output(graph: &Graph, stream: StreamId) -> bool {
     graph.outputs.iter().any(|output| output.stream == stream)
 }

@@ -26,6 +26,7 @@ pub struct Compiled {
 #[derive(Debug)]
 struct Facts {
     sequential: bool,
+    mirrored: bool,
     exports: Vec<StreamId>,
     /// For each team, the sum of the shares up to and including its own.
     shares_through: Vec<u64>,
@@ -47,6 +48,7 @@ impl Compiled {
             });
             Facts {
                 sequential: piece.stages.iter().any(|&stage| graph[stage].is_sequential()),
+                mirrored: check::is_mirrored(&graph, &piece.stages),
                 exports: check::exports(&graph, &piece.stages),
                 shares_through: shares.collect(),
             }
@@ -114,6 +116,11 @@ impl Compiled {
 
     pub fn is_sequential(&self, piece: usize) -> bool {
         self.pieces[piece].sequential
+    }
+
+    /// Whether the first two nodes of each shard both run all its tasks, so that neither can hold up the output.
+    pub fn is_mirrored(&self, piece: usize) -> bool {
+        self.pieces[piece].mirrored
     }
 
     /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.

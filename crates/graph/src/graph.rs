@@ -157,7 +157,8 @@ impl Graph {
     /// Whether a stage keeps the running total of a long [`crate::Fold`].
     pub fn is_total(&self, stage: StageId) -> bool {
         let mut reads = self.stages.iter().flat_map(|reader| &reader.reads);
-        reads.any(|read| read.stride == Stride::Last && self.writer(read.stream) == Some(stage))
+        self[stage].state.is_some()
+            && reads.any(|read| read.stride == Stride::Last && self.writer(read.stream) == Some(stage))
     }
 
     /// Whether a stream is so much smaller than the input that sending or storing it is cheap.

@@ -174,7 +174,8 @@ impl Router<'_> {
             let via = Some(Via::Job(Job { epoch, task }));
             if let Some(nodes) = plan.nodes(task) {
                 let nodes = nodes.iter().copied().filter(|&node| roster.is_alive(node)).collect();
-                return Route { name, via, nodes, width: 1, undealt: None };
+                let width = if plan.is_mirrored(task.piece) && self.run.hedging { 2 } else { 1 };
+                return Route { name, via, nodes, width, undealt: None };
             }
             let frame = plan.home_frame(task);
             let undealt = self.undealt(frame);
