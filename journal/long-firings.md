@@ -68,7 +68,23 @@ of the cores, and in both runs whole seconds passed in which no source was serve
 
 ## Measurements
 
-MEASUREMENTS
+These are single runs of 32 to 50 s under the main job's drift, with data folders in memory and the development profile.
+Other processes took 54 to 76% of the cores, and the main job itself failed at rates that it holds on a quiet machine. So they
+show what a byte costs and that every output was right, but **not** the sustained rate.
+
+| scenario | offered, MB/s | p99 delay | core-s a GB | peak memory, MB |
+|---|--:|--:|--:|--:|
+| `main` | 1,200 | 2.2 s | 3.11 | 1,503 |
+| `long/integrate-1009` | 1,200 | 3.1 s | 3.14 | 1,514 |
+| `long/bandpass` | 1,200 | 1.5 s | 3.24 | 1,515 |
+| `long/integrate-16384` | 700 | 0.3 s | 2.62 | 1,500 |
+| `long/search-16384` | 1,200 | 14.8 s and refused | 2.84 | |
+| `main`, twice | 1,500 | 2.6 s; 6.5 s and refused | 2.85; 3.10 | 1,500 |
+| `long/integrate-1600`, before and after the change below | 1,500 | 13.5 s and refused; 1.6 s | 3.15; 3.03 | 1,605 |
+| `long/search-16384`, the same | 1,500 | 8.1 s; 12.8 s, both refused | 2.93; 2.76 | 1,655 |
+
+The first runs at 1,500 MB/s showed cores going idle just before each output although there was a backlog. A consumer asked for
+only one token of a rare output, so nothing beyond it was wanted. It now asks for two more than its window.
 
 ## Left
 

@@ -258,6 +258,9 @@ impl Consumer {
         };
         let rate = graph[stream].rate;
         let window = (u128::from(view.marks.window) * u128::from(rate.count) / u128::from(rate.per)) as u64;
+        // The work can be just short of the next output. If outputs are rare, a window's worth of tokens would then
+        // ask for nothing beyond it, and the nodes would idle. So that one does not count, and the rest round up.
+        let window = if rate.per / rate.count > graph.frame { window + 2 } else { window };
         let until = (reading.taken + window.min(reading.fits).max(1)).min(running.length(stream));
         let sure = graph.written(&running.ingested, stream);
         let sure = if sure < running.length(stream) && may_outrun(graph, view, &self.slice) {
