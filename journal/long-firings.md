@@ -78,7 +78,7 @@ show what a byte costs and that every output was right, but **not** the sustaine
 | `long/integrate-1009` | 1,200 | 3.1 s | 3.14 | 1,514 |
 | `long/bandpass` | 1,200 | 1.5 s | 3.24 | 1,515 |
 | `long/integrate-16384` | 700 | 0.3 s | 2.62 | 1,500 |
-| `long/search-16384` | 1,200 | 14.8 s and refused | 2.84 | |
+| `long/search-16384`, beside a compiler and then without | 1,200 | 14.8 s and refused; 0.47 s | 2.84; 3.13 | 1,517 |
 | `main`, twice | 1,500 | 2.6 s; 6.5 s and refused | 2.85; 3.10 | 1,500 |
 | `long/integrate-1600`, before and after the change below | 1,500 | 13.5 s and refused; 1.6 s | 3.15; 3.03 | 1,605 |
 | `long/search-16384`, the same | 1,500 | 8.1 s; 12.8 s, both refused | 2.93; 2.76 | 1,655 |
