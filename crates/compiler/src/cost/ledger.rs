@@ -14,6 +14,8 @@ use crate::{Compiled, Crew, Machines, NodeId, Shard};
 pub(crate) struct Ledger {
     /// What each node bears as a member of teams.
     pub nodes: Vec<Load>,
+    /// The part of that which is for pieces that it shares with other nodes.
+    pub shared: Vec<Load>,
     /// What the holders bear between them: ingest, their pieces, and serving input to teams.
     pub holding: Load,
     pub memory: Vec<u64>,
@@ -73,6 +75,7 @@ impl Ledger {
         let mut clerk = Clerk::new(plan, machines, &posts);
         let mut ledger = Ledger {
             nodes: vec![Load::default(); count],
+            shared: vec![Load::default(); count],
             holding: clerk.ingest(),
             memory: vec![0; count],
             pieces: vec![PieceCost::default(); pieces],
@@ -93,6 +96,7 @@ impl Ledger {
             for &Post { shard, node, time } in posts {
                 let (load, seconds) = clerk.charge(index, &shard.slice, Some(node), time);
                 ledger.nodes[node] += load;
+                ledger.shared[node] += load * f64::from(posts.len() > 1);
                 piece.load += load;
                 piece.seconds += seconds;
                 let real_time = load.processor / machines.nodes[node].core_speed();
@@ -116,11 +120,10 @@ impl Ledger {
             if plan.plan.pieces[index].crew == Crew::Holders {
                 ledger.holding += served;
             } else {
-                ledger
-                    .nodes
-                    .iter_mut()
-                    .zip(&clerk.fractions[index])
-                    .for_each(|(sum, &part)| *sum += served * part);
+                for (node, &part) in clerk.fractions[index].iter().enumerate() {
+                    ledger.nodes[node] += served * part;
+                    ledger.shared[node] += served * part * f64::from(posts[index].len() > 1);
+                }
             }
         }
         Ledger { delivered: clerk.delivered, ..ledger }
@@ -236,7 +239,7 @@ impl<'a> Clerk<'a> {
         }
 
         for &stream in self.plan.exports(index).iter().filter(|&&stream| is_output(graph, stream)) {
-            let consumers = self.machines.consumers as f64;
+            let consumers = self.machines.readers.get(&stream).copied().unwrap_or(1.0);
             let bytes = bytes_per_position(graph, stream) * fraction(graph, stream, slice) * time * consumers;
             load += Load::new(
                 bytes * prices.send + unit.busy * consumers * prices.message * per_position,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use retune_graph::StageId;
+use retune_graph::{StageId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::Load;
@@ -17,8 +17,9 @@ pub struct Machines {
     pub prices: Prices,
     /// How many blocks make up a frame of each input.
     pub sources: usize,
-    /// How many times each output is read.
-    pub consumers: usize,
+    /// How many times over each output is read, where a reader of a quarter of it counts for a quarter. One for an
+    /// output that is not listed.
+    pub readers: BTreeMap<StreamId, f64>,
     /// The positions a second at which input comes. Output comes a unit at a time, so this bounds a span.
     pub pace: f64,
 }
@@ -92,7 +93,7 @@ impl Machines {
             corrections: BTreeMap::new(),
             prices: Prices::default(),
             sources: 1,
-            consumers: 1,
+            readers: BTreeMap::new(),
             pace: f64::INFINITY,
         }
     }

@@ -7,6 +7,9 @@ use crate::{Compiled, Machine, Machines, NodeId, PlanError, bytes_text, waits};
 
 /// Where a team is the limit, input is spread as evenly as this part of the team's rate allows.
 const NEARLY: f64 = 0.99;
+/// A team's work is divided in advance, so the slowest member at each moment holds up the rest. Such work can
+/// therefore fill only this part of a node. What the dealer gives it fills the rest.
+const MAX_TEAM_LOAD: f64 = 0.85;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prediction {
@@ -144,8 +147,14 @@ impl Ledger {
                 Bottleneck { node: nodes[node].id, resource: Resource::Sequence(piece) },
             ))
         });
+        let in_teams = machines.nodes.iter().zip(&self.shared).flat_map(|(node, load)| {
+            let capacity = node.capacity() * MAX_TEAM_LOAD;
+            let link = load.received.max(load.sent) / capacity.sent;
+            [(load.processor / capacity.processor, Resource::Processor), (link, Resource::Link)]
+                .map(|(time, resource)| (time, Bottleneck { node: node.id, resource }))
+        });
         let absent = |node| (f64::INFINITY, Bottleneck { node, resource: Resource::Absent });
-        let limits = limits.chain(sequences).chain(self.missing.map(absent));
+        let limits = limits.chain(sequences).chain(in_teams).chain(self.missing.map(absent));
         // Dealing makes many nodes equally busy. Of those the first is named, whatever the rounding.
         let (time, bottleneck) =
             limits.reduce(|a, b| if b.0 > a.0 * (1.0 + 1e-6) { b } else { a }).unwrap_or(absent(NodeId(0)));

@@ -23,6 +23,10 @@ const STANDBYS: usize = 3;
 /// In a circuit, a standby sits at most this many nodes on.
 const STANDBY_REACH: usize = 8;
 
+/// A node gets no state if it can do less than this part of what a good member of the team can. It would add little,
+/// and every unit would wait for it.
+const MIN_ABILITY: f64 = 0.25;
+
 /// Who does how much of one piece. Nodes are places in [`Machines::nodes`].
 #[derive(Clone, Default)]
 struct Staffing {
@@ -137,6 +141,12 @@ impl Job {
         })
     }
 
+    /// The fewest grains that a member of a team gets on average. A sequential piece is cut finer, since it has no
+    /// other team to even out what rounding leaves uneven.
+    fn grains(&self) -> usize {
+        if self.sequential { 2 } else { 1 }
+    }
+
     /// Divides the piece in proportion to each node's ability.
     fn staff(&self, abilities: &[f64]) -> Staffing {
         if self.team == 0 {
@@ -147,6 +157,8 @@ impl Job {
         if self.sequential {
             nodes.sort_by(|&a, &b| abilities[b].total_cmp(&abilities[a]));
             nodes.truncate(self.team);
+            let good = abilities[nodes[nodes.len() / 4]];
+            nodes.retain(|&node| abilities[node] >= MIN_ABILITY * good);
             nodes.sort_unstable();
         }
         // Members are taken by their place, not their speed, so that a change of speed moves no node between teams.
@@ -158,8 +170,11 @@ impl Job {
             };
             let weights: Vec<f64> = members.iter().map(|&node| abilities[node]).collect();
             let whole = self.axis.as_ref().map_or(1, |axis| axis.len);
-            let slices: Vec<_> =
-                members.into_iter().zip(apportion(whole, &weights)).filter(|&(_, len)| len > 0).collect();
+            let slices: Vec<_> = members
+                .into_iter()
+                .zip(apportion(whole, &weights, self.grains()))
+                .filter(|&(_, len)| len > 0)
+                .collect();
             let paces = slices.iter().map(|&(node, len)| abilities[node] * whole as f64 / len as f64);
             (paces.fold(f64::INFINITY, f64::min), slices)
         });
@@ -218,8 +233,8 @@ impl Staffing {
 }
 
 /// Cuts `len` into whole grains so that the largest length for its weight is as small as it can be.
-fn apportion(len: usize, weights: &[f64]) -> Vec<usize> {
-    let grain = (1 << (len / weights.len()).max(1).ilog2()).min(GRAIN);
+fn apportion(len: usize, weights: &[f64], grains_each: usize) -> Vec<usize> {
+    let grain = (1 << (len / weights.len() / grains_each).max(1).ilog2()).min(GRAIN);
     let (grains, total) = (len.div_ceil(grain), weights.iter().sum::<f64>());
     // Rounded down with a margin, so that no error of rounding can hand out more than there is.
     let mut counts: Vec<usize> =

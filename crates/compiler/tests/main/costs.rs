@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use retune_compiler::{
-    Compiled, Layout, Machines, NodeId, Proposal, Resource, best, predict, random_plan, sensible_choices,
+    Compiled, Layout, Machines, NodeId, Proposal, Resource, best, best_where, predict, random_plan,
+    sensible_choices,
 };
 use retune_graph::StageId;
 use retune_stages::random::Case;
@@ -118,4 +119,20 @@ fn any_graph_can_be_planned_for_any_machines() {
             assert_near(prediction.nodes.iter().map(|node| node.input).sum(), 1.0, 1e-9);
         }
     }
+}
+
+#[test]
+fn the_best_plan_is_never_rated_below_a_named_layout() {
+    let (machines, mut overtaken) = (Machines::alike(8), 0);
+    for seed in 0..60 {
+        let graph = Arc::new(Case::new(seed).graph);
+        let (style, chosen) = best(&graph, &machines).unwrap();
+        let plain = |layout| propose(&graph, layout, &machines).prediction.rate;
+        for layout in Layout::ALL {
+            let (_, named) = best_where(&graph, &machines, &[layout], |_| true).unwrap();
+            assert!(named.prediction.rate < 1.002 * chosen.prediction.rate, "seed {seed}: {layout}");
+            overtaken += usize::from(plain(layout) > 1.03 * plain(style.layout));
+        }
+    }
+    assert!(overtaken > 0, "no layout ever started behind and won by its settings");
 }

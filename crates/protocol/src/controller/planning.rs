@@ -59,11 +59,20 @@ impl Controller {
             let profile = &view.roster[id].profile;
             Machine { cores: profile.cores.max(1), memory_bytes: profile.memory_bytes, ..Machine::usual(id) }
         });
-        let outputs = self.running().graph.outputs.len();
+        let graph = &self.running().graph;
+        // Until somebody subscribes, each output is expected to be read once.
+        let outputs = graph.outputs.iter().filter(|_| !view.subscriptions.is_empty());
+        let mut readers: BTreeMap<_, f64> = outputs.map(|output| (output.stream, 0.0)).collect();
+        for subscription in view.subscriptions.iter() {
+            let stream = graph.outputs[subscription.output].stream;
+            let shape = &graph[stream].shape;
+            *readers.entry(stream).or_default() +=
+                shape.region(&subscription.slice).elements() as f64 / shape.elements().max(1) as f64;
+        }
         Machines {
             sources: view.sources.len().max(1),
             pace: self.flow.ingress.rate(),
-            consumers: view.subscriptions.len().div_ceil(outputs).max(1),
+            readers,
             ..Machines::new(machines.collect())
         }
     }
