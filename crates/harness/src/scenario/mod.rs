@@ -20,6 +20,8 @@ pub use fault::*;
 pub use load::*;
 pub use slowdown::*;
 
+use crate::who::Role;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
@@ -257,7 +259,12 @@ impl Scenario {
         self.load.validate()?;
         self.slowdowns.iter().try_for_each(Slowdown::validate)?;
         self.pauses.iter().try_for_each(Pauses::validate)?;
-        let slowed: usize = self.slowdowns.iter().map(|slowdown| slowdown.nodes).sum();
+        let mut unnamed = Vec::from_iter(Role::Node.first(self.cluster.nodes));
+        for who in self.slowdowns.iter().flat_map(|slowdown| &slowdown.on) {
+            let place = unnamed.iter().position(|node| node == who);
+            unnamed.remove(place.with_context(|| format!("{who} is no node, or is in two slowdowns"))?);
+        }
+        let slowed: usize = self.slowdowns.iter().map(|slowdown| slowdown.nodes + slowdown.on.len()).sum();
         ensure!(
             slowed <= self.cluster.nodes,
             "the slowdowns take {slowed} nodes, which is more than there are"

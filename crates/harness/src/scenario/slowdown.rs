@@ -15,7 +15,11 @@ use crate::who::{Role, Who};
 #[serde(deny_unknown_fields)]
 pub struct Slowdown {
     /// How many nodes. The seed picks them, and no node is in two slowdowns.
+    #[serde(default)]
     pub nodes: usize,
+    /// Instead of `nodes`: exactly these.
+    #[serde(default)]
+    pub on: Vec<Who>,
     pub shape: Curve,
     /// The lowest speed, as a share of full speed.
     pub speed: f64,
@@ -63,6 +67,7 @@ pub struct Drift {
 
 impl Slowdown {
     pub(super) fn validate(&self) -> Result<()> {
+        ensure!((self.nodes == 0) != self.on.is_empty(), "a slowdown needs either `nodes` or `on`");
         ensure!((0.05..=1.0).contains(&self.speed), "a slowdown's `speed` must be between 0.05 and 1");
         let timed = self.shape == Curve::Constant || self.period.is_some_and(|period| period > 0.0);
         ensure!(timed, "a slowdown of any shape but \"constant\" needs a positive `period`");
@@ -90,12 +95,11 @@ impl Scenario {
         let next = (nodes[0].number + 1) % nodes.len();
         let neighbour = nodes.iter().position(|node| node.number == next).expect("every number is there");
         nodes.swap(1, neighbour);
+        let named = || self.slowdowns.iter().flat_map(|it| it.on.iter().map(move |&node| (node, it.clone())));
+        nodes.retain(|&node| named().all(|(other, _)| other != node));
         let slowdowns = self.slowdowns.iter().flat_map(|slowdown| vec![slowdown.clone(); slowdown.nodes]);
-        nodes
-            .into_iter()
-            .zip(slowdowns)
-            .map(|(node, slowdown)| Drift { node, slowdown, trough, seed })
-            .collect()
+        let all = nodes.into_iter().zip(slowdowns).chain(named());
+        all.map(|(node, slowdown)| Drift { node, slowdown, trough, seed }).collect()
     }
 }
 
