@@ -1,4 +1,4 @@
-"""Measures the table in docs/tuner.md: `python3 bench/tuner [ROW]...`. It needs root, FUSE, iptables and Python 3.11."""
+"""Prints each of the tuner's targets beside what it measures: `python3 bench/tuner [ROW]...`. It needs root, FUSE, iptables and Python 3.11."""
 
 import argparse
 import subprocess
@@ -17,6 +17,7 @@ def main():
     parser.add_argument("--channels", type=int, default=1024, help="at scale 1; 256 suits a processor without AVX-512")
     parser.add_argument("--lanes", type=int, default=1, help="runs side by side; each wants 16 cores, or 5 at scale 4")
     parser.add_argument("--seeds", type=int, default=3, help="runs of each case")
+    parser.add_argument("--noise-seconds", type=int, default=600, help="for each program under noise")
     parser.add_argument("--plan-seconds", type=int, default=5, help="for each plan of an offline search")
     parser.add_argument("--folder", type=Path, help="for the records; runs that are already there are not repeated")
     parser.add_argument("--retune", type=Path, help="a built program, with examples/many_plans beside it")
@@ -27,16 +28,16 @@ def main():
         subprocess.run(["cargo", "build", "--release", "--bins", "--example", "many_plans"], cwd=ROOT, check=True)
     retune = (options.retune or ROOT / "target/release/retune").resolve()
     folder = (options.folder or Path(tempfile.mkdtemp(prefix="retune-tuner-"))).resolve()
-    lab = Lab(retune, folder, options.scale, options.lanes, options.seeds, options.channels, options.plan_seconds)
+    lab = Lab(retune, folder, options)
 
     def measure(row):
         try:
             lines = ROWS[row](lab)
         except Exception as error:  # One row's trouble must not cost the others' hours.
-            lines = [(False, f"not measured: {error!r}")]
-        for is_met, text in lines:
-            print(f"{'met ' if is_met else 'MISS'} {row}: {text}", flush=True)
-        return all(is_met for is_met, _ in lines)
+            lines = [(False, "a run", f"nothing, because of {error!r}")]
+        for is_met, target, measured in lines:
+            print(f"{'met ' if is_met else 'MISS'} {row}: target {target}; measured {measured}", flush=True)
+        return all(is_met for is_met, *_ in lines)
 
     verdicts = together(measure, options.rows or ROWS)
     runs = [Run(report.parent) for report in sorted(folder.glob("*/report.json"))]

@@ -1,16 +1,17 @@
-"""One function for each row of the table in docs/tuner.md. Each returns its lines: a verdict and a figure."""
+"""One function for each row of the table in docs/tuner.md. Each returns lines of a verdict, a target and a figure."""
 
+import re
 import statistics
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from runs import NODES, ROOT, scenario_file
 
-# In main.toml four nodes are at 0.3 speed together once a minute.
-LEAST_CAPACITY = (NODES - 4 * 0.7) / NODES
 ONE_SLOW = (NODES - 0.7) / NODES
 LOAD = 0.8
 PLANS = 56
+PROGRAMS = sorted(path.stem for path in (ROOT / "programs").glob("*.toml"))
+LAYOUTS = ("dealt", "held-turn", "corner-turn", "fetched", "unfused")
 
 
 def together(function, items):
@@ -31,14 +32,17 @@ def speed(rate):
     return f"{rate / 1e6:.1f}MB/s"
 
 
-def sustained(lab, name, program, *flags):
-    return lab.run(name, "main.toml", program, flags).report["rate"] or 0
-
-
-def undisturbed(lab, program="kestrel"):
+def undisturbed(lab, program="kestrel", **define):
     """Flat out. That is a little more than can be sustained, so every load that is taken from it is on the high side."""
+    name = "-".join(["undisturbed", program, *map(str, define.values())])
     load = {"rate": "flat-out", "warm_up": 5, "hold": 15}
-    return lab.run(f"undisturbed-{program}", "calm.toml", program, load=load).report["delivered_rate"]
+    return lab.run(name, "calm.toml", program, load=load, define=define).report["delivered_rate"]
+
+
+def plan(lab, program, defines, *words):
+    """What `retune plan` prints, or nothing if it finds no plan."""
+    defines = [f"-D{name}={value}" for name, value in defines.items()]
+    return subprocess.run([lab.retune, "plan", program, *defines, *words], capture_output=True, text=True).stdout
 
 
 def delays(runs):
@@ -57,22 +61,135 @@ def within(times, limit):
     return all(time is not None and time <= limit for time in times)
 
 
-def drift(lab, program):
-    variants = [(f"tuned-{seed}", []) for seed in range(lab.seeds)]
-    variants += [("frozen", ["--no-tuner"]), ("unhedged", ["--no-tuner", "--no-hedging"])]
-    jobs = [lambda: undisturbed(lab, program)]
-    jobs += [lambda n=name, f=flags: sustained(lab, f"drift-{program}-{n}", program, *f) for name, flags in variants]
-    calm, *rates = together(lambda job: job(), jobs)
-    *tuned, frozen, unhedged = [100 * rate / (calm * LEAST_CAPACITY) for rate in rates]
-    figures = f"{each(tuned, '{:.0f}')}% of {calm / 1e6:.0f} MB/s x {LEAST_CAPACITY:.3f}"
-    return [(min(tuned) >= 90, f"{figures}; frozen {frozen:.0f}%, without hedging {unhedged:.0f}%")]
+def phases(lab, name):
+    """The live tuner against frozen plans: the compiler's best for all nodes, and for each phase's good ones."""
+    scenario, settings = f"tuner/{name}.toml", scenario_file("tuner/phases.toml")
+    own = scenario_file(scenario)
+    # The kernel grants no less than a twentieth of a core, so the slowest nodes here need half a core to be slowed from.
+    share = max(0.5, 1 / lab.scale)
+    cluster = {"core_share": share, "memory": f"{1500 * share:.0f}MB", "disk": f"{1500 * share:.0f}MB"}
+    cap = speed(share * 1e6 * float(settings["fault"][0]["rate"].removesuffix("MB/s")))
+
+    def run(label, seconds, *flags):
+        starts = [20 + seconds * phase for phase in range(4)]
+        fault = [settings["fault"][0] | {"rate": cap, "lasting": seconds}]
+        slowdown = [it | {"from": a, "until": b} for it, a, b in zip(settings["slowdown"], starts[1:], starts[2:])]
+        changes = {"cluster": cluster, "fault": fault, "slowdown": slowdown, "load": {"hold": 3 * seconds}}
+        return lab.run(f"{name}-{label}", scenario, None, flags, **changes), list(zip(starts, starts[1:]))
+
+    def frozen(thirds):
+        file = lab.folder / f"{name}-{thirds}.plan"
+        speeds = ",".join("1" if thirds[node * 3 // NODES] == "1" else "0.01" for node in range(NODES))
+        program = ROOT / "scenarios/tuner" / own["program"]
+        plan(lab, program, {}, f"--nodes={NODES}", f"--speeds={speeds}", f"--save={file}", "--force")
+        # Only the steady end of each phase counts, which favours the frozen plans.
+        done, spans = run(thirds, 20, "--no-tuner", f"--plan={file}")
+        return [done.mean_rate(end - 10, end) for _, end in spans]
+
+    lab.folder.mkdir(parents=True, exist_ok=True)
+    jobs = [lambda seed=seed: run(f"live{seed}", 60) for seed in range(lab.seeds)]
+    jobs += [lambda thirds=thirds: frozen(thirds) for thirds in ("111", "011", "101", "110")]
+    results = together(lambda job: job(), jobs)
+    live, plans = results[: lab.seeds], results[lab.seeds :]
+    rates = [[done.mean_rate(*span) for span in spans] for done, spans in live]
+    # The plan that the tuner ends a phase on may be better than any of the frozen ones.
+    settled = [[done.mean_rate(end - 20, end) for _, end in spans] for done, spans in live]
+    best = [max(it[phase] for it in plans + settled) for phase in range(3)]
+    lines = []
+    for words, over in ("in its worst phase", min), ("over all phases", statistics.mean):
+        to_beat = max(map(over, plans))
+        gains = [over(it) / to_beat for it in rates]
+        figures = f"{each(gains, '{:.2f}')} times {speed(to_beat)}"
+        lines.append((min(gains) >= 1.3, f"1.3 times the best frozen plan, {words}", figures))
+    parts = [[100 * rate / most for rate, most in zip(it, best)] for it in rates]
+    figures = ", ".join(each(it, "{:.0f}") for it in parts) + f"% of {each(map(speed, best), '{}')}"
+    lines.append((min(map(min, parts)) >= 85, "85% of the best plan for each phase", figures))
+    switches = [[done.switches(*span) for span in spans] for done, spans in live]
+    return [*lines, (max(map(max, switches)) <= 2, "2 switches a phase", ", ".join(each(it, "{}") for it in switches))]
 
 
-def steady(lab, name, capacity, most):
-    runs = seeded(lab, name, f"tuner/{name}.toml", load={"rate": speed(LOAD * capacity * undisturbed(lab))})
+def links(lab):
+    """Every link is capped. The prediction is read at a light load, and compared with a run flat out."""
+    fault = [{"kind": "link", "on": "every node", "rate": speed(undisturbed(lab) / NODES), "at": 0}]
+    probe = {"rate": "flat-out", "warm_up": 5, "hold": 15}
+    limit = lab.run("all-links", "tuner/slow-link.toml", fault=fault, load=probe).report["delivered_rate"]
+    load = {"rate": speed(limit / 2), "warm_up": 10, "hold": 10}
+    runs = seeded(lab, "links", "tuner/slow-link.toml", fault=fault, load=load)
+    said = [statistics.median(it["run"]["capacity"] for at, it in run.statuses if 10 <= at < 20) for run in runs]
+    errors = [100 * (rate / limit - 1) for rate in said]
+    return [(max(map(abs, errors)) <= 20, "predicted within 20%", f"{each(errors, '{:+.0f}')}% of {speed(limit)}")]
+
+
+def guilty(lab):
+    usual = undisturbed(lab) / NODES
+    fault = [
+        {"kind": "link", "on": "every node", "rate": speed(usual), "at": 0},
+        {"kind": "link", "on": "node2", "rate": speed(usual / 5), "at": 15},
+        {"kind": "link", "on": "node7", "loss": 0.007, "delay": 0.015, "at": 15},
+    ]
+    load = {"rate": speed(0.2 * usual * NODES), "hold": 35}
+    runs = seeded(lab, "guilty", "tuner/slow-link.toml", fault=fault, load=load)
+    named = [sorted({it["name"] for _, status in run.statuses for it in status["nodes"] if it["blame"]}) for run in runs]
+    is_met = all("node2" in it and set(it) <= {"node2", "node7"} for it in named)
+    switches = [run.switches() for run in runs]
+    figures = f"{each(map('+'.join, named), '{}')}, switches {each(switches, '{}')}"
+    return [(is_met and not any(switches), "the capped node2 named, and nobody else but the lossy node7", figures)]
+
+
+def stopped(lab, period):
+    """At a light load one node is stopped for 95% of each period, until the end."""
+    starts = [5 + period * count for count in range(round(30 / period))]
+    fault = [{"kind": "pause", "on": "node3", "at": at, "lasting": 0.95 * period} for at in starts]
+    load = {"rate": speed(0.1 * undisturbed(lab)), "warm_up": 5, "hold": 25}
+    runs = seeded(lab, f"stopped-{period}", "calm.toml", fault=fault, load=load)
+    parts = [100 * statistics.mean(bool(it["blame"]) for at, it in run.node("node3") if 20 <= at < 30) for run in runs]
+    told = [any("node3 is stopped" in it or "of node3 runs" in it for it in run.why()) for run in runs]
+    figures = f"in {each(parts, '{:.0f}')}% of statuses, and by why in {sum(told)} of {len(runs)} runs"
+    return [(min(parts) == 100 and all(told), f"a node that runs for 5% of every {period} s is always named", figures)]
+
+
+def layouts(lab):
+    def predicted(*words):
+        found = re.search(r"predicted rate +([\d.]+) ([kMG]?)B", plan(lab, *words))
+        return float(found[1]) * 1000 ** " kMG".index(found[2] or " ") if found else 0
+
+    cases = [(ROOT / f"programs/{name}.toml", {}, f"--nodes={nodes}") for name in PROGRAMS for nodes in (3, 8, 12)]
+    # Rates are printed to three figures.
+    is_beaten = lambda case: any(predicted(*case, f"--layout={it}") > 1.01 * predicted(*case) for it in LAYOUTS)
+    beaten = sum(map(is_beaten, cases))
+    return [(not beaten, "no chosen plan rated below a named layout", f"{beaten} of {len(cases)}")]
+
+
+def drift(lab):
+    def sustained(program, *flags):
+        return lab.run("-".join(["drift", program, *flags]), "main.toml", program, flags).report["rate"] or 0
+
+    jobs = [(program, *flags) for program in ("kestrel", "search") for flags in ([], ["--undisturbed"])]
+    rates = together(lambda job: sustained(*job), jobs)
+    standard, search = rates[0] / rates[1], rates[2] / rates[3]
+    figures = f"{search:.2f} against {standard:.2f}, from {each(map(speed, rates), '{}')}"
+    return [(search >= 0.9 * standard, "the search chain's ratio within a tenth of the standard chain's", figures)]
+
+
+def noise(lab):
+    def switches(case):
+        program, define = case
+        load = {"rate": speed(0.6 * undisturbed(lab, program, **define)), "hold": lab.noise_seconds}
+        name = "-".join(["noise", program, *map(str, define.values())])
+        run = lab.run(name, "tuner/noise.toml", program, load=load, define=define)
+        return name.removeprefix("noise-"), run.switches(run.report["warm_up"])
+
+    cases = [(program, {}) for program in PROGRAMS] + [("kestrel", {"integrate": it}) for it in (1024, 16384)]
+    restless = [f"{count} in {name}" for name, count in together(switches, cases) if count]
+    figures = f"{', '.join(restless) or 'none'} in {len(cases)} runs of {lab.noise_seconds} s"
+    return [(not restless, "no switch after warm-up", figures)]
+
+
+def flapping(lab):
+    runs = seeded(lab, "flapping", "tuner/flapping.toml", load={"rate": speed(LOAD * ONE_SLOW * undisturbed(lab))})
     switches = [run.switches(run.report["warm_up"]) for run in runs]
     is_prompt, text = delays(runs)
-    return [(max(switches) <= most and is_prompt, f"switches {each(switches, '{}')}, {text}")]
+    return [(max(switches) <= 3 and is_prompt, "3 switches", f"{each(switches, '{}')}, {text}")]
 
 
 def slow_node(lab):
@@ -86,7 +203,8 @@ def slow_node(lab):
         switches.append(run.switches(fell, rose))
     is_prompt, text = delays(runs)
     is_met = within(acted, 10) and within(back, 30) and max(switches) <= 2 and is_prompt
-    return [(is_met, f"acted {each(acted)} s, switches {each(switches, '{}')}, back {each(back)} s, {text}")]
+    figures = f"{each(acted)} s, switches {each(switches, '{}')}, back {each(back)} s, {text}"
+    return [(is_met, "named and relieved in 10 s and 2 switches, back in 30 s", figures)]
 
 
 def slow(lab, resource):
@@ -104,7 +222,7 @@ def slow(lab, resource):
         recovery.append(fault["recovery"])
         blamed.append(first(run.node(fault["on"][0]), fault["began"], lambda it: it["blame"] == resource))
     text = f"under 2 s after {each(recovery)} s, blamed after {each(blamed)} s, {delays(runs)[1]}"
-    return [(within(recovery, 20) and within(blamed, 20), text)]
+    return [(within(recovery, 20) and within(blamed, 20), "named, and delay under 2 s, within 20 s", text)]
 
 
 def added(lab):
@@ -116,26 +234,24 @@ def added(lab):
         waits = [first(run.node(name), fault["began"], is_used) for name in fault["on"]]
         times.append(None if None in waits else max(waits))
     is_prompt, text = delays(runs)
-    return [(within(times, 15) and is_prompt, f"all four in use after {each(times)} s, {text}")]
+    return [(within(times, 15) and is_prompt, "all four in use within 15 s", f"{each(times)} s, {text}")]
 
 
 def structure(lab, name):
     scenario = f"tuner/{name}.toml"
     fault = scenario_file(scenario)["fault"][0]
     fault["rate"] = speed(1e6 * float(fault["rate"].removesuffix("MB/s")) / lab.scale)
-    # The tuner leaves an operator's plan alone for a while, but goes on changing the shares.
-    held = {"count": 4, "first": 5, "every": 20, "plans": ["dealt"]}
     runs, control = together(
         lambda job: job(),
         [
             lambda: seeded(lab, name, scenario, fault=[fault]),
-            lambda: lab.run(f"{name}-shares", scenario, fault=[fault], switches=held),
+            lambda: lab.run(f"{name}-frozen", scenario, flags=["--no-tuner"], fault=[fault]),
         ],
     )
     gains = [run.rate(45, 69) / control.rate(45, 69) for run in runs]
     switches = [run.switches() for run in runs]
-    text = f"{each(gains, '{:.2f}')} times the rate of shares alone, switches {each(switches, '{}')}"
-    return [(min(gains) > 1.05 and min(switches) > 0, text)]
+    text = f"{each(gains, '{:.2f}')} times the frozen plan, switches {each(switches, '{}')}"
+    return [(min(gains) > 1.05 and min(switches) > 0, "a new structure that gains", text)]
 
 
 def in_turn(lab, name, program, plans, seconds):
@@ -182,23 +298,30 @@ def bad_plan(lab, program):
     last = [max((at for at, _ in run.events("epoch")), default=None) for run in runs]
     text = f"{each(parts, '{:.0f}')}% of {winner.stem} ({best / 1e6:.0f} MB/s, of {len(plans)}), switches "
     text += f"{each(switches, '{}')}, last at {each(last, '{:.0f}')} s"
-    lines = [(min(parts) >= 90 and max(switches) <= 4 and within(last, 60) and len(plans) >= 50, text)]
+    is_met = min(parts) >= 90 and max(switches) <= 4 and within(last, 60) and len(plans) >= 50
+    lines = [(is_met, "90% of the best of 50 plans, in 60 s and 4 switches", text)]
     for column, name in (1, "forecast"), (2, "once running"):
         errors = [100 * (it[column] / it[0] - 1) for it in plans.values() if it[0] > 0 and it[column]]
         near = sum(abs(error) <= 15 for error in errors)
-        text = f"model, {name}: {near} of {len(errors)} within 15%, median {statistics.median(errors):+.0f}%"
-        lines.append((near == len(errors), f"{text}, {min(errors):+.0f}% to {max(errors):+.0f}%"))
+        text = f"{near} of {len(errors)}, median {statistics.median(errors):+.0f}%"
+        text += f", {min(errors):+.0f}% to {max(errors):+.0f}%"
+        lines.append((near == len(errors), f"the model within 15%, {name}", text))
     return lines
 
 
 ROWS = {
-    "drift": lambda lab: drift(lab, "kestrel"),
-    "drift-search": lambda lab: drift(lab, "search"),
-    "noise": lambda lab: steady(lab, "noise", 1, 0),
+    "phases": lambda lab: phases(lab, "phases"),
+    "phases-monitor": lambda lab: phases(lab, "phases-monitor"),
+    "links": links,
+    "guilty": guilty,
+    "stopped": lambda lab: [line for lines in together(lambda it: stopped(lab, it), (0.2, 1, 5)) for line in lines],
+    "layouts": layouts,
+    "noise": noise,
+    "drift": drift,
     "slow-node": slow_node,
     "slow-link": lambda lab: slow(lab, "link"),
     "slow-disk": lambda lab: slow(lab, "disk"),
-    "flapping": lambda lab: steady(lab, "flapping", ONE_SLOW, 3),
+    "flapping": flapping,
     "bad-plan": lambda lab: bad_plan(lab, "kestrel"),
     "bad-plan-search": lambda lab: bad_plan(lab, "search"),
     "bad-plan-receiver": lambda lab: bad_plan(lab, "receiver"),

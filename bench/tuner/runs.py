@@ -17,7 +17,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 NODES = 12
 # How runs' names begin, the most urgent first: those that others take their load from, and then the longest.
-URGENT = ("undisturbed", "all-", "noise", "survey", "drift", "flapping", "rest", "final")
+URGENT = ("undisturbed", "all-", "noise", "survey", "drift", "flapping", "phases", "rest", "final")
 
 
 class Lanes:
@@ -54,17 +54,20 @@ class Lanes:
 class Lab:
     """At scale k a node has 1/k of a core and a frame 1/k of its size, so every time stays as it was."""
 
-    def __init__(self, retune, folder, scale, lanes, seeds, channels=1024, plan_seconds=5):
-        self.retune, self.folder, self.scale, self.seeds = retune, folder, scale, seeds
-        self.channels, self.plan_seconds = channels // scale, plan_seconds
-        self.lanes = Lanes(lanes)
+    def __init__(self, retune, folder, options):
+        self.retune, self.folder, self.scale, self.seeds = retune, folder, options.scale, options.seeds
+        self.channels = options.channels // options.scale
+        self.plan_seconds, self.noise_seconds = options.plan_seconds, options.noise_seconds
+        self.lanes = Lanes(options.lanes)
         self.locks = defaultdict(threading.Lock)
 
     def defines(self, program):
-        return {"antennas": 256} if program == "receiver" else {"channels": self.channels}
+        if program in ("kestrel", "search", "kurtosis", "live"):
+            return {"channels": self.channels}
+        return {"antennas": 256} if program == "receiver" else {}
 
     def run(self, name, scenario, program="kestrel", flags=(), **changes):
-        """A run that has been made before is read, and never made again."""
+        """With no program it runs the scenario's own. A run that has been made before is read, and not made again."""
         run = Run(self.folder / name)
         with self.locks[name]:
             if not (run.folder / "report.json").exists():
@@ -75,16 +78,17 @@ class Lab:
         return run
 
     def write_scenario(self, path, scenario, program, changes):
-        settings = {"extends": str(ROOT / "scenarios" / scenario), "define": self.defines(program)}
-        settings["program"] = str(ROOT / f"programs/{program}.toml")
-        if program == "receiver":
-            settings["consumers"] = [{"output": name} for name in ("baseband", "levels", "strongest")]
-            settings["sources"] = [{"count": 2}]
-        cluster = {"in_memory": True, **changes.pop("cluster", {})}
+        settings = {"extends": str(ROOT / "scenarios" / scenario)}
+        if program:
+            settings |= {"program": str(ROOT / f"programs/{program}.toml"), "define": self.defines(program)}
+        if program not in (None, "kestrel", "search"):
+            settings |= {"consumers": [], "sources": [{"count": 2}] if program in ("receiver", "monitor") else []}
+        settings["define"] = settings.get("define", {}) | changes.pop("define", {})
+        cluster = {"in_memory": True}
         if self.scale > 1:
             megabytes = 1500 // self.scale
-            cluster |= {"core_share": 1 / self.scale}
-            cluster |= {"memory": f"{megabytes}MB", "disk": f"{1500 // self.scale + 200}MB"}
+            cluster |= {"core_share": 1 / self.scale, "memory": f"{megabytes}MB", "disk": f"{megabytes + 200}MB"}
+        cluster |= changes.pop("cluster", {})
         settings |= {"cluster": cluster, **changes}
         path.write_text("".join(f"{key} = {toml(value)}\n" for key, value in settings.items()))
 
@@ -117,6 +121,10 @@ class Run:
     def statuses(self):
         return [(line["at"], line["status"]) for line in lines(self.trial / "statuses.ndjson")]
 
+    def why(self):
+        """The reasons that `retune why` gave at the end."""
+        return [decision["reason"] for decision in json.loads((self.trial / "why.json").read_text())]
+
     def events(self, kind, writer="conductor"):
         entries = lines(self.trial / f"{writer}.jsonl")
         return [(entry["at"], entry["event"][kind]) for entry in entries if kind in entry["event"]]
@@ -137,6 +145,10 @@ class Run:
         points = [point for point in points if start <= point[0] <= end]
         middle = sum(time for time, _ in points) / len(points)
         return sum((t - middle) * b for t, b in points) / sum((t - middle) ** 2 for t, _ in points)
+
+    def mean_rate(self, start, end):
+        """Bytes of input a second. Unlike `rate`, it counts a stall at the start in full."""
+        return sum(it["delivered_bytes"] for it in self.report["timeline"] if start <= it["start"] < end) / (end - start)
 
     def broken(self):
         return [promise["number"] for promise in self.report["promises"] if promise["outcome"] == "broken"]

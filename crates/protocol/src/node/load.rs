@@ -13,8 +13,10 @@ use crate::{Link, Message, Time};
 
 /// Sources go by the clock, so once one has offered its part of a frame, the rest are expected for this long.
 const SKEW: Duration = ms(200);
-/// How often a node that seems slow, and so gets no work, measures its processor while the stream flows.
+/// How often a node that seems slow, and so gets no work, measures its processor.
 const PROBE_INTERVAL: Duration = ms(200);
+/// It goes on for this long after the last deal, because the stream may be waiting for a plan that uses it.
+const PROBING_TIMEOUT: Duration = ms(10_000);
 /// The queue that a disk reports while its writes fail. The dealer then prefers any other node.
 const FAILING: Duration = ms(10_000);
 
@@ -70,10 +72,6 @@ impl LoadMeter {
         self.link.moved(now, bytes, frame_bytes);
     }
 
-    pub fn received_answer(&mut self, bytes: usize) {
-        self.link.moved_besides(bytes);
-    }
-
     /// `processor`, with the rates of the link and the disk.
     pub fn service(&self, processor: Service) -> Service {
         Service { link_rate: self.link.rate(), disk_rate: self.disk.rate(), ..processor }
@@ -96,6 +94,17 @@ impl Node {
         graph.map_or(1, |graph| (position_bytes(graph) * graph.frame as f64).ceil() as usize)
     }
 
+    pub(super) fn probe(&mut self) {
+        let (now, meter) = (self.up.now, &mut self.load);
+        if now < meter.dealt + PROBING_TIMEOUT
+            && now >= meter.probed + PROBE_INTERVAL
+            && self.work.needs_probe()
+        {
+            meter.probed = now;
+            self.out.push_back(Effect::Probe);
+        }
+    }
+
     /// Answers the dealer, or tells it unasked that the stream has moved on.
     pub(super) fn report_load(&mut self) {
         let (now, meter) = (self.up.now, &mut self.load);
@@ -105,11 +114,6 @@ impl Node {
             return;
         }
         (meter.is_asked, meter.has_news, meter.reported) = (false, false, now);
-        let is_flowing = now < meter.dealt + PROBE_INTERVAL;
-        if is_flowing && now >= meter.probed + PROBE_INTERVAL && self.work.needs_probe() {
-            meter.probed = now;
-            self.out.push_back(Effect::Probe);
-        }
         if let Some(load) = self.load().filter(|_| self.up.is_connected() && self.receipt().is_some()) {
             self.up.send(Link::Controller, Message::Load(load));
         }

@@ -175,9 +175,6 @@ impl Node {
             (Message::Want(want), _) => self.want(link, want),
             (Message::Cancel { id }, _) => self.cancel((link, id)),
             (Message::Answer { id, crc, .. }, Link::Node(from)) => {
-                if self.up.me != Some(from) {
-                    self.load.received_answer(body.len());
-                }
                 match self.work.puller.answer(&mut self.up, from, id, is_intact(crc), body) {
                     Some((Tag::Snapshot(key), parcel)) => self.snapshots.arrived(
                         &self.up,
@@ -338,6 +335,7 @@ impl StateMachine for Node {
         for sender in self.intake.tick(self.up.now) {
             self.up.send(sender, Message::Pong { version: self.up.view().version() });
         }
+        self.probe();
         self.retry_reads();
         self.tables.cool(self.up.now, &mut self.holdings);
         self.tables.fetch(&mut self.up, &self.holdings);

@@ -45,9 +45,6 @@ pub(super) struct Throughput {
     seconds_per_byte: Average,
     /// Since when it has been busy without finishing anything.
     busy_since: Option<Time>,
-    /// The other bytes that it has moved meanwhile, and how many there usually are for each byte that is timed.
-    other_bytes: usize,
-    others_per_byte: Average,
 }
 
 impl Throughput {
@@ -62,22 +59,11 @@ impl Throughput {
         let longest = self.time_for(8 * bytes).map_or(Duration::MAX, |time| time.max(MAX_SAMPLE));
         let (seconds, bytes) = ((now - since).min(longest).as_secs_f64(), bytes.max(1) as f64);
         self.seconds_per_byte.record(seconds / bytes, bytes, memory as f64);
-        self.others_per_byte.record(
-            std::mem::take(&mut self.other_bytes) as f64 / bytes,
-            bytes,
-            memory as f64,
-        );
     }
 
-    /// Bytes that are not timed have come, such as answers from other nodes. They take their part of a busy link.
-    pub fn moved_besides(&mut self, bytes: usize) {
-        self.other_bytes += self.busy_since.map_or(0, |_| bytes);
-    }
-
-    /// Bytes a second, of both kinds.
+    /// Bytes a second.
     pub fn rate(&self) -> Option<f64> {
-        Some((1.0 + self.others_per_byte.get()?) / self.seconds_per_byte.get()?)
-            .filter(|rate| rate.is_finite())
+        Some(self.seconds_per_byte.get()?.recip()).filter(|rate| rate.is_finite())
     }
 
     fn time_for(&self, bytes: usize) -> Option<Duration> {
@@ -233,16 +219,6 @@ mod tests {
         assert!(run(&mut processor, 3000, 0) < 0.3);
         let stopped = (0..30).map(|_| run(&mut processor, 950, 5)).last().unwrap();
         assert!((0.9..0.97).contains(&stopped), "{stopped}");
-    }
-
-    #[test]
-    fn answers_count_towards_the_rate_of_a_link_only_while_it_is_timed() {
-        let mut link = Throughput::default();
-        link.moved_besides(1_000_000);
-        link.set_busy(ms(0), true);
-        link.moved_besides(3000);
-        link.moved(ms(1000), 1000, 4000);
-        assert_eq!((link.rate(), link.time_for(1000)), (Some(4000.0), Some(ms(1000))));
     }
 
     #[test]

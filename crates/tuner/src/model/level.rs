@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::numbers::{apart, median};
+use crate::numbers::{apart, quantile};
 
 /// The samples of this long are kept. A fall counts against a plan only once all of them show it.
-const MEMORY: Duration = Duration::from_millis(2500);
-/// No fewer samples are kept, however old. A pause spoils only one or two, so it cannot move their median.
+pub(crate) const MEMORY: Duration = Duration::from_secs(2);
+/// No fewer samples are kept, however old. A pause spoils only one or two, so it cannot move the level.
 const MIN_SAMPLES: usize = 5;
 /// Rates that are closer than this factor differ only by noise.
 pub(crate) const NOISE: f64 = 1.25;
@@ -16,9 +16,10 @@ const SMOOTHING: f64 = 0.05;
 /// A node that slows down again within this time of recovering is flapping.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(50);
 
-/// A sliding median, and behind it a level with hysteresis.
+/// A sliding quantile, and behind it a level with hysteresis.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Level {
+    quantile: f64,
     samples: VecDeque<(Duration, f64)>,
     present: Option<f64>,
     dependable: Option<f64>,
@@ -31,6 +32,10 @@ pub(super) struct Level {
 }
 
 impl Level {
+    pub fn new(quantile: f64) -> Level {
+        Level { quantile, ..Level::default() }
+    }
+
     pub fn present(&self) -> Option<f64> {
         self.present
     }
@@ -48,7 +53,10 @@ impl Level {
             self.samples.pop_front();
         }
         let values = || self.samples.iter().map(|&(_, sample)| sample);
-        let Some(present) = median(values()).filter(|_| self.samples.len() >= MIN_SAMPLES) else { return };
+        let Some(present) = quantile(values(), self.quantile).filter(|_| self.samples.len() >= MIN_SAMPLES)
+        else {
+            return;
+        };
         let (best, old) = (values().fold(0.0, f64::max), self.dependable.unwrap_or(present));
         let dependable = if best * NOISE < old {
             if let Some(spell) = self.recovered.take().map(|then| now - then) {
@@ -83,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_short_fall_is_ignored_and_a_lasting_one_is_followed_both_ways() {
-        let mut level = Level::default();
+        let mut level = Level::new(0.5);
         feed(&mut level, 10, 1.0);
         assert_eq!((feed(&mut level, 2, 0.3), level.present()), (1.0, Some(0.3)));
         assert_eq!(feed(&mut level, 1, 0.3), 0.3);
@@ -92,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_node_that_flaps_is_not_depended_on_until_it_has_long_been_sound() {
-        let mut level = Level::default();
+        let mut level = Level::new(0.5);
         for sample in [1.0, 0.3, 1.0] {
             feed(&mut level, 15, sample);
         }

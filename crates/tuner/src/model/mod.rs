@@ -13,7 +13,7 @@ use retune_graph::Graph;
 pub(crate) use self::costs::Costs;
 use self::costs::Overhead;
 use self::level::Level;
-pub(crate) use self::level::NOISE;
+pub(crate) use self::level::{MEMORY, NOISE};
 pub use self::node::{Cause, Slowness};
 use self::node::{NodeModel, Norms, Rates};
 use crate::numbers::{apart, median, since};

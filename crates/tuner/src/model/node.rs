@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use retune_compiler::rate_text;
 
-use super::level::Level;
+use super::level::{Level, NOISE};
+use crate::numbers::since;
 use crate::{Service, Usage};
 
 /// A processor below this part of the usual speed is named as slow.
@@ -15,6 +16,9 @@ const SLOW_PROCESSOR: f64 = 0.7;
 const SLOW_TRAFFIC: f64 = 0.5;
 /// Stops count once they take this part of a node's time. Less than that is ordinary pauses, which holders ride out.
 const MOSTLY_STOPPED: f64 = 0.5;
+/// A transfer can be held up by its sender or by a busy processor, but nothing makes it faster than the link or the
+/// disk. So their rates go by this quantile of the samples, and not by the median.
+const TRAFFIC_QUANTILE: f64 = 0.75;
 
 /// An epoch, and a piece of its plan.
 pub(super) type PieceId = (u64, usize);
@@ -98,7 +102,7 @@ pub(super) struct NodeModel {
 
 impl NodeModel {
     pub fn new(usage: &Usage) -> NodeModel {
-        let (speed, link, disk) = Default::default();
+        let [speed, link, disk] = [0.5, TRAFFIC_QUANTILE, TRAFFIC_QUANTILE].map(Level::new);
         NodeModel { latest: usage.clone(), speed, link, disk, efficiency: 1.0, slowness: None }
     }
 
@@ -133,14 +137,24 @@ impl NodeModel {
         if let Some(granted) = speed.into_iter().chain(running).reduce(f64::min) {
             self.speed.record(now, granted * self.efficiency);
         }
-        // An idle node repeats its last rates, and one bad transfer must not count many times over.
-        if usage.disk_bytes > self.latest.disk_bytes {
-            link_rate.into_iter().for_each(|rate| self.link.record(now, rate));
-            disk_rate.into_iter().for_each(|rate| self.disk.record(now, rate));
+        // Receiving and writing take processor time, so on a slow processor they say nothing of the link or the disk.
+        if self.relative_speed(norms) >= SLOW_PROCESSOR {
+            // An idle node repeats its last rates, and one bad transfer must not count many times over.
+            let has_stored = usage.disk_bytes > self.latest.disk_bytes;
+            disk_rate.filter(|_| has_stored).into_iter().for_each(|rate| self.disk.record(now, rate));
+            // The node times only its input, which shares the link with the answers of other nodes.
+            let received = usage.meters.received_bytes.saturating_sub(self.latest.meters.received_bytes);
+            let carried = received as f64 / since(usage.clock, self.latest.clock);
+            let link_rate = link_rate.filter(|rate| has_stored || carried * NOISE > *rate);
+            link_rate.into_iter().for_each(|rate| self.link.record(now, rate.max(carried)));
         }
         self.latest.clone_from(usage);
         let since = self.slowness.map_or(now, |old| old.since);
         self.slowness = self.cause(norms).map(|cause| Slowness { since, cause });
+    }
+
+    fn relative_speed(&self, norms: &Norms) -> f64 {
+        self.speed.present().zip(norms.rates.speed).map_or(1.0, |(own, usual)| own / usual)
     }
 
     fn cause(&self, norms: &Norms) -> Option<Cause> {
@@ -148,16 +162,17 @@ impl NodeModel {
             return Some(Cause::Stopped(self.latest.service.stopped));
         }
         let (own, usual) = (self.rates(Level::present), norms.rates);
-        let speed = own.speed.zip(usual.speed).map_or(1.0, |(own, usual)| own / usual);
-        // Receiving and writing take processor time too, so a slow processor excuses as much as it explains.
-        let is_slow =
-            |&(rate, usual): &(f64, f64)| rate < speed.min(1.0) * (SLOW_TRAFFIC * usual).min(norms.ample);
+        let speed = self.relative_speed(norms);
+        if speed < SLOW_PROCESSOR {
+            return Some(Cause::Processor(speed));
+        }
+        let is_slow = |&(rate, usual): &(f64, f64)| rate < (SLOW_TRAFFIC * usual).min(norms.ample);
         match (own.link.zip(usual.link).filter(is_slow), own.disk.zip(usual.disk).filter(is_slow)) {
             (Some((rate, usual)), disk) if disk.is_none_or(|(disk, _)| rate < disk) => {
                 Some(Cause::Link { rate, usual })
             }
             (_, Some((rate, usual))) => Some(Cause::Disk { rate, usual }),
-            _ => (speed < SLOW_PROCESSOR).then_some(Cause::Processor(speed)),
+            _ => None,
         }
     }
 }

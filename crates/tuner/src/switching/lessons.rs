@@ -45,11 +45,11 @@ impl Lessons {
     }
 }
 
-/// A plan's choices apart from the sizes of teams and tiles, which change with the nodes.
+/// A plan's choices apart from the sizes of teams, spans and tiles: what is fused, and how each piece is split.
 pub(super) fn structure(plan: &Compiled) -> Choices {
     let mut choices = Choices::of(plan);
     for piece in &mut choices.pieces {
-        piece.tile = 0;
+        (piece.span, piece.tile) = (0, 0);
         if let Split::Axis { team, .. } = &mut piece.split {
             *team = 0;
         }

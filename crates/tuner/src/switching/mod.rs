@@ -14,7 +14,7 @@ use self::lessons::Lessons;
 use self::probation::Probation;
 use self::search::{Candidate, change, search};
 use crate::flow::{Flow, WINDOW};
-use crate::model::{Model, NOISE};
+use crate::model::{MEMORY, Model, NOISE};
 use crate::numbers::{apart, percent, since};
 use crate::{Action, Decision, Situation};
 
@@ -30,6 +30,8 @@ const TIMING_TIMEOUT: Duration = Duration::from_secs(15);
 const OPERATOR_HOLD: Duration = Duration::from_secs(30);
 /// While there is reason to search but no gain in sight, plans are searched this often.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+/// After a switch has failed, none is tried for this long, and for four times as long after each further failure.
+const FIRST_BACKOFF: Duration = Duration::from_secs(60);
 /// The most slow nodes that one reason names.
 const MAX_NAMED: usize = 3;
 
@@ -52,6 +54,14 @@ pub(crate) struct Switching {
     untold: Option<Asked>,
     probation: Option<Probation>,
     lessons: Lessons,
+    backoff: Option<Backoff>,
+}
+
+/// Exponential backoff after a failed switch. It ends early if the nodes change.
+struct Backoff {
+    machines: Machines,
+    length: Duration,
+    until: Duration,
 }
 
 struct Asked {
@@ -140,7 +150,8 @@ impl Switching {
             return Some(decision);
         }
         let is_timed = model.has_timed(at) || self.has_run_for(at.now, TIMING_TIMEOUT);
-        if self.untold.is_some() || !is_timed || flow.demand() == 0.0 {
+        let is_failing = self.probation.as_ref().is_some_and(Probation::is_failing);
+        if self.untold.is_some() || is_failing || !is_timed || flow.demand() == 0.0 {
             return None;
         }
         let state = describe(at, model, &prediction, standing);
@@ -149,7 +160,7 @@ impl Switching {
             Ok((proposal, offer)) => {
                 self.lessons.learn(at.now, at.plan, model.costs(), 1.0);
                 let expected = predict(&proposal.compiled, &present).positions_per_second;
-                let probation = Some(Probation::new(at.plan, model.costs(), standing));
+                let probation = Some(Probation::new(at.plan, model.costs(), standing, expected));
                 let before = standing.limit().min(standing.modelled);
                 self.asked = Some(Asked { time: at.now, before, expected, probation });
                 Decision { action: Action::Switch(Box::new(proposal)), reason: format!("{state}. {offer}") }
@@ -167,10 +178,15 @@ impl Switching {
     ) -> Option<Decision> {
         let how = if after.is_behind { "flat out it delivers" } else { "by its own timings it can carry" };
         let outcome = format!("{how} {}", model.rate_text(after.limit()));
+        self.probation.take_if(|probation| probation.is_void(at.plan, present));
         let earlier = self.probation.as_mut().and_then(|probation| probation.judge(at.now, &after, present));
-        if let Some(earlier) = earlier
-            && let Some(proposal) = self.probation.take()?.way_back(&model.dependable(&at.machines))
-        {
+        if let Some(earlier) = earlier {
+            // The probation lasts until the earlier plan is back, so a refusal only puts that off.
+            let dependable = model.dependable(&at.machines);
+            let Some(proposal) = self.probation.as_ref()?.way_back(&dependable) else {
+                self.probation = None;
+                return None;
+            };
             let reason = format!(
                 "epoch {} has failed: {} comes in, and {outcome}. The earlier plan should carry {}, so it returns",
                 at.epoch,
@@ -178,6 +194,10 @@ impl Switching {
                 model.rate_text(earlier)
             );
             self.lessons.learn(at.now, at.plan, model.costs(), (after.limit() / after.modelled).min(1.0));
+            if self.backoff.as_ref().is_none_or(|last| at.now >= last.until) {
+                let length = self.backoff.as_ref().map_or(FIRST_BACKOFF, |last| 4 * last.length);
+                self.backoff = Some(Backoff { machines: dependable, length, until: at.now + length });
+            }
             // The way back is not itself on probation, or the two plans could take turns for ever.
             self.asked =
                 Some(Asked { time: at.now, before: after.limit(), expected: earlier, probation: None });
@@ -187,11 +207,14 @@ impl Switching {
         if self.probation.as_ref().is_some_and(Probation::is_failing) {
             return None;
         }
-        if self.has_run_for(at.now, HORIZON) {
+        // A plan that is only a little too slow takes long to fall behind.
+        if self.has_run_for(at.now, HORIZON) && after.delivery >= after.ingest {
             self.probation = None;
         }
-        let is_due = self
-            .has_run_for(at.now, if model.has_timed(at) { SETTLING_TIME + WINDOW } else { TIMING_TIMEOUT });
+        // Plans are weighed again only after this, so a plan that is plainly short of its forecast is told at once.
+        let is_short = self.untold.as_ref().is_some_and(|it| after.modelled * NOISE * NOISE < it.expected);
+        let wait = if is_short { SETTLING_TIME } else { SETTLING_TIME + WINDOW };
+        let is_due = self.has_run_for(at.now, if model.has_timed(at) { wait } else { TIMING_TIMEOUT });
         let Asked { before, expected, .. } = self.untold.take_if(|_| is_due)?;
         let reason = format!(
             "epoch {} was to carry {} where the last carried {}; {outcome}, a gain of {}",
@@ -220,6 +243,10 @@ impl Switching {
             return Err("At so light a load no switch could repay its cost".into());
         }
         let dependable = model.dependable(&at.machines);
+        self.backoff.take_if(|backoff| !are_alike(&backoff.machines, &dependable));
+        if self.backoff.as_ref().is_some_and(|backoff| at.now < backoff.until) {
+            return Err("The last switch failed, and the nodes have not changed since".into());
+        }
         let changed = self.last_change(at.now, &dependable, demand);
         // Under steady conditions the only thing that could change the verdict is noise in the costs.
         let is_open = at.now < changed + HORIZON || standing.is_behind;
@@ -238,7 +265,10 @@ impl Switching {
                 let change = change(at.plan, &proposal.compiled);
                 let offer = format!("{change} should gain {gain}, and a switch costs {cost:.1} s");
                 let saving = load * (1.0 - gain.least.recip());
-                let regret = regret.map_or(0.0, |regret| regret + saving * since(at.now, searched));
+                // A change in a node has lasted a while by the time that it is believed.
+                let unseen = if changed == at.now { MEMORY.as_secs_f64() } else { 0.0 };
+                let regret =
+                    regret.map_or(saving * unseen, |regret| regret + saving * since(at.now, searched));
                 if saving * HORIZON.as_secs_f64() < cost {
                     format!("{offer}, which is too little to be sure of repaying it")
                 } else if regret < cost {
@@ -255,18 +285,18 @@ impl Switching {
 
     /// When a node or the load last changed by more than noise.
     fn last_change(&mut self, now: Duration, machines: &Machines, demand: f64) -> Duration {
-        let is_same = |(_, old, old_demand): &(Duration, Machines, f64)| {
-            let mut nodes = old.nodes.iter().zip(&machines.nodes);
-            demand < old_demand * NOISE
-                && old.nodes.len() == machines.nodes.len()
-                && nodes.all(|(a, b)| {
-                    let pairs = [(a.speed, b.speed), (a.link_rate, b.link_rate), (a.disk_rate, b.disk_rate)];
-                    a.id == b.id && pairs.into_iter().all(|(a, b)| apart(a, b) < NOISE)
-                })
-        };
-        self.news = self.news.take().filter(is_same);
+        self.news.take_if(|(_, old, old_demand)| demand >= *old_demand * NOISE || !are_alike(old, machines));
         self.news.get_or_insert_with(|| (now, machines.clone(), demand)).0
     }
+}
+
+/// Whether they are the same nodes, and their rates differ only by noise.
+fn are_alike(a: &Machines, b: &Machines) -> bool {
+    a.nodes.len() == b.nodes.len()
+        && a.nodes.iter().zip(&b.nodes).all(|(a, b)| {
+            let pairs = [(a.speed, b.speed), (a.link_rate, b.link_rate), (a.disk_rate, b.disk_rate)];
+            a.id == b.id && pairs.into_iter().all(|(a, b)| apart(a, b) < NOISE)
+        })
 }
 
 /// What the present plan can do, what limits it, and who is slow. Every reason begins with this.

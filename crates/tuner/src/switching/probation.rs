@@ -7,7 +7,7 @@ use retune_compiler::{Choices, Compiled, Machines, Proposal, predict};
 use super::Standing;
 use super::search::MODEL_ERROR;
 use crate::flow::WINDOW;
-use crate::model::Costs;
+use crate::model::{Costs, NOISE};
 
 /// A plan that was never driven to its limit is taken to be good for this part of what the model gave it.
 const SURELY_DELIVERED: f64 = 0.8;
@@ -18,21 +18,27 @@ pub(super) struct Probation {
     /// As measured under the earlier plan.
     costs: Costs,
     before: Standing,
+    /// The positions a second that the new plan was to carry.
+    expected: f64,
     failing_since: Option<Duration>,
 }
 
 impl Probation {
-    pub fn new(earlier: &Compiled, costs: &Costs, before: Standing) -> Probation {
-        let earlier = Compiled::new(earlier.graph.clone(), earlier.plan.clone()).expect("it has run");
-        Probation { earlier, costs: costs.clone(), before, failing_since: None }
+    pub fn new(earlier: &Compiled, costs: &Costs, before: Standing, expected: f64) -> Probation {
+        Probation { earlier: copy(earlier), costs: costs.clone(), before, expected, failing_since: None }
     }
 
-    /// The positions a second that the earlier plan would carry on the nodes as they are now. So a node that has
-    /// slowed down meanwhile is not held against the new plan.
+    /// Whether the nodes have changed so much that `plan` cannot be blamed for falling short.
+    pub fn is_void(&self, plan: &Compiled, present: &Machines) -> bool {
+        predict(plan, &self.costs.apply(present.clone())).positions_per_second * NOISE < self.expected
+    }
+
+    /// The positions a second that the earlier plan carried, or less if it would suffer from the nodes as they are now.
     fn earlier_rate(&self, present: &Machines) -> f64 {
         let least = if self.before.is_behind { 0.0 } else { SURELY_DELIVERED };
         let realised = (self.before.delivery / self.before.modelled).clamp(least, 1.0);
-        realised * predict(&self.earlier, &self.costs.apply(present.clone())).positions_per_second
+        let now = predict(&self.earlier, &self.costs.apply(present.clone())).positions_per_second;
+        realised * now.min(self.before.modelled)
     }
 
     /// Returns what the earlier plan would carry, once the new one has done worse for longer than a pause lasts.
@@ -50,9 +56,12 @@ impl Probation {
     }
 
     /// The earlier plan: as it was if its nodes are still there, or else placed again.
-    pub fn way_back(self, machines: &Machines) -> Option<Proposal> {
-        let (graph, choices) = (self.earlier.graph.clone(), Choices::of(&self.earlier));
-        let same = Proposal::of(self.earlier, machines).ok().filter(|it| it.runs_on(machines));
-        same.or_else(|| Proposal::new(&graph, &choices, machines).ok())
+    pub fn way_back(&self, machines: &Machines) -> Option<Proposal> {
+        let same = Proposal::of(copy(&self.earlier), machines).ok().filter(|it| it.runs_on(machines));
+        same.or_else(|| Proposal::new(&self.earlier.graph, &Choices::of(&self.earlier), machines).ok())
     }
+}
+
+fn copy(plan: &Compiled) -> Compiled {
+    Compiled::new(plan.graph.clone(), plan.plan.clone()).expect("it was checked before it ran")
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use retune_compiler::{Choices, Compiled, Layout, Machines, Proposal, best_where, predict};
+use retune_compiler::{Choices, Compiled, Layout, Machines, Piece, Proposal, best_where, predict};
 
 use super::lessons::{Lessons, structure};
 use crate::numbers::percent;
@@ -58,11 +58,14 @@ pub(super) fn search(
 
 /// In words.
 pub(super) fn change(old: &Compiled, new: &Compiled) -> String {
-    let tiles = |plan: &Compiled| plan.plan.pieces.iter().map(|piece| piece.tile).collect::<Vec<_>>();
-    if structure(old) != structure(new) || old.summary() != new.summary() {
+    let sizes = |of: fn(&Piece) -> u64| [old, new].map(|it| Vec::from_iter(it.plan.pieces.iter().map(of)));
+    let ([old_spans, spans], [old_tiles, tiles]) = (sizes(|piece| piece.span), sizes(|piece| piece.tile));
+    if old.summary() != new.summary() {
         format!("Changing to [{}]", new.summary())
-    } else if tiles(old) != tiles(new) {
-        format!("Changing the pieces' tiles from {:?} to {:?} positions", tiles(old), tiles(new))
+    } else if old_spans != spans {
+        format!("Changing the pieces' spans from {old_spans:?} to {spans:?} positions")
+    } else if old_tiles != tiles {
+        format!("Changing the pieces' tiles from {old_tiles:?} to {tiles:?} positions")
     } else {
         "Placing the same pieces again".into()
     }

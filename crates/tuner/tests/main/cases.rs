@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use retune_compiler::{Choices, Layout, PieceChoice, Proposal, Style, best};
+use retune_compiler::{Choices, Layout, PieceChoice, Proposal, Style, best, predict};
 use retune_tuner::Tuner;
 
 use crate::plant::{Condition, Plant, SOUND, program, truth};
@@ -22,7 +22,8 @@ pub fn noisy(mut weather: impl FnMut(usize, f64) -> Condition) -> impl FnMut(usi
         let it = weather(node, now);
         let pause = if rng.random_ratio(1, 40) { 0.02 / rng.random::<f64>().powf(1.0 / 1.2) } else { 0.0 };
         let granted = it.granted / (1.0 + 4.0 * pause.min(3.0));
-        Condition { granted, efficiency: it.efficiency * rng.random_range(0.8..1.2), ..it }
+        let [link, disk] = [it.link, it.disk].map(|rate| rate * rng.random_range(0.9..1.1));
+        Condition { granted, efficiency: it.efficiency * rng.random_range(0.8..1.2), link, disk }
     }
 }
 
@@ -31,20 +32,26 @@ pub fn one(victim: usize, condition: Condition) -> impl FnMut(usize, f64) -> Con
 }
 
 #[test]
-fn noise_alone_changes_nothing() {
-    for name in ["kestrel", "search"] {
-        let (mut plant, mut tuner) = start(name, Layout::Dealt, 0.8);
-        plant.run(&mut tuner, 600.0, noisy(|_, _| SOUND));
-        assert_eq!(plant.switches, []);
-        assert!(plant.last_stay.contains("the plan can carry"), "{}", plant.last_stay);
+fn under_noise_alone_no_program_is_switched_after_warm_up() {
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs")).unwrap();
+    let shipped =
+        files.filter_map(|it| Some(it.unwrap().file_name().to_str()?.strip_suffix(".toml")?.to_string()));
+    let long = ["kestrel integrate=1024", "kestrel integrate=16384", "search integrate=16384"];
+    for name in shipped.chain(long.map(String::from)) {
+        let (mut plant, mut tuner) = start(&name, Layout::Dealt, 0.8);
+        plant.run(&mut tuner, 300.0, noisy(|_, _| SOUND));
+        assert!(plant.switches.iter().all(|&(time, _)| time < 30.0), "{name}: {:#?}", plant.switches);
+        assert!(plant.last_stay.contains("the plan can carry"), "{name}: {}", plant.last_stay);
     }
 }
 
 #[test]
 fn a_node_that_flaps_is_not_chased() {
-    for period in [4.0, 6.0, 10.0] {
-        let (mut plant, mut tuner) = start("search", Layout::Dealt, 0.75);
-        let flaps = move |node, now: f64| if node == 0 && now % period < period / 2.0 { SLOW } else { SOUND };
+    let crawling = Condition { granted: 0.1, ..SOUND };
+    for period in [4.0, 6.0, 10.0, 30.0] {
+        let (mut plant, mut tuner) = start("heavy-search", Layout::Dealt, 0.75);
+        let flaps =
+            move |node, now: f64| if node == 0 && now % period < period / 2.0 { crawling } else { SOUND };
         plant.run(&mut tuner, 300.0, noisy(flaps));
         assert!(plant.switches.len() <= 3, "{:#?}", plant.switches);
     }
@@ -75,7 +82,9 @@ fn a_bad_plan_is_left_for_the_best_and_the_gain_is_checked() {
 #[test]
 fn tiles_and_spans_of_the_wrong_size_are_changed() {
     let troubles: [fn(&mut PieceChoice); 2] = [|piece| piece.tile = piece.span, |piece| piece.span /= 16];
-    for (trouble, words) in troubles.into_iter().zip(["Changing the pieces' tiles", "Changing to"]) {
+    for (trouble, words) in
+        troubles.into_iter().zip(["Changing the pieces' tiles", "Changing the pieces' spans"])
+    {
         let (mut plant, mut tuner) = start("receiver", Layout::Dealt, 1.0);
         let (graph, mut choices) = (program("receiver"), Choices::of(&plant.present.compiled));
         choices.pieces.iter_mut().for_each(trouble);
@@ -122,6 +131,22 @@ fn a_switch_that_disappoints_is_undone_and_not_repeated() {
     assert!(is_undone, "{:#?} {:#?}", plant.switches, plant.notes);
     assert_eq!(plant.present.compiled.summary(), before);
     assert!(plant.switches.last().unwrap().0 < 150.0, "{:#?}", plant.switches);
+}
+
+#[test]
+fn a_switch_from_a_plan_that_kept_up_to_one_that_just_cannot_is_undone() {
+    let (mut plant, mut tuner) = start("kestrel", Layout::Dealt, 1.0);
+    let (graph, before) = (plant.present.compiled.graph.clone(), plant.present.compiled.summary());
+    let machines = truth(&graph, &Vec::from_iter((0..NODES).map(|node| scarce_disks(node, 0.0))));
+    plant.demand = 0.95 * predict(&plant.present.compiled, &machines).rate;
+    plant.hidden_loss = best(&graph, &machines).unwrap().1.prediction.rate / (0.94 * plant.demand);
+    plant.run(&mut tuner, 80.0, scarce_disks);
+    assert!(
+        matches!(&plant.switches[..], [_, (_, why)] if why.contains("so it returns")),
+        "{:#?}",
+        plant.switches
+    );
+    assert_eq!(plant.present.compiled.summary(), before);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The tuner in a closed loop with a made-up cluster, under made-up troubles and under recorded noise.
 
 mod cases;
-mod naive;
+mod phases;
 mod plant;
 mod traces;
 mod why;

@@ -17,24 +17,6 @@ const DEARER: f64 = 1.3;
 /// As in a node's own estimate of a task's cost.
 const TASKS_REMEMBERED: f64 = 8.0;
 
-/// The search chain with many beams of few antennas, so that a fifth of the work has state.
-pub const HEAVY_SEARCH: &str = "search antennas=16 channels=4096 integrate=16";
-
-pub trait Rule {
-    fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage);
-    fn decide(&mut self, at: &Situation) -> Option<Decision>;
-}
-
-impl Rule for Tuner {
-    fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage) {
-        Tuner::observe(self, now, node, usage);
-    }
-
-    fn decide(&mut self, at: &Situation) -> Option<Decision> {
-        if self.is_due(at.now) { Tuner::decide(self, at) } else { None }
-    }
-}
-
 /// One node at one time.
 #[derive(Clone, Copy)]
 pub struct Condition {
@@ -111,28 +93,25 @@ impl Plant {
     }
 
     /// `weather` gives the condition of a node at a time.
-    pub fn run(
-        &mut self,
-        rule: &mut dyn Rule,
-        seconds: f64,
-        mut weather: impl FnMut(usize, f64) -> Condition,
-    ) {
+    pub fn run(&mut self, tuner: &mut Tuner, seconds: f64, mut weather: impl FnMut(usize, f64) -> Condition) {
         for _ in 0..(seconds / STEP) as usize {
             self.now += STEP;
             let conditions: Vec<_> = (0..self.usages.len()).map(|node| weather(node, self.now)).collect();
-            self.flow(rule, &conditions);
+            self.flow(tuner, &conditions);
             match self.preparing.take_if(|(ready, _)| self.now >= *ready) {
                 Some((_, next)) => {
                     (self.present, self.epoch) = (next, self.epoch + 1);
                     self.usages.iter_mut().for_each(|usage| usage.pieces.clear());
                 }
-                None if self.preparing.is_none() => self.consult(rule),
+                None if self.preparing.is_none() && tuner.is_due(Duration::from_secs_f64(self.now)) => {
+                    self.consult(tuner)
+                }
                 None => {}
             }
         }
     }
 
-    fn flow(&mut self, rule: &mut dyn Rule, conditions: &[Condition]) {
+    fn flow(&mut self, tuner: &mut Tuner, conditions: &[Condition]) {
         let plan = &self.present.compiled;
         let machines = truth(&plan.graph, conditions);
         let predicted = predict(plan, &machines);
@@ -167,26 +146,32 @@ impl Plant {
             usage.meters.processor += seconds(load.processor * time * it.granted);
             let (link_rate, disk_rate) = (Some(it.link), Some(it.disk));
             usage.service = Service { speed: Some(it.granted), stopped: 0.0, link_rate, disk_rate };
-            rule.observe(usage.clock, NodeId(node as u32), usage);
+            tuner.observe(usage.clock, NodeId(node as u32), usage);
         }
     }
 
-    fn consult(&mut self, rule: &mut dyn Rule) {
+    fn consult(&mut self, tuner: &mut Tuner) {
         let predicted = &self.present.prediction;
         let position = |bytes: f64| (bytes / predicted.rate * predicted.positions_per_second) as u64;
+        // Output comes a token at a time, and a consumer waits only for one whose input has all come.
+        let graph = &self.present.compiled.graph;
+        let steps =
+            graph.outputs.iter().map(|output| graph[output.stream].rate).map(|rate| rate.per / rate.count);
+        let step = steps.max().unwrap().max(1);
+        let (ingested, delivered) = (position(self.ingested), position(self.delivered) / step * step);
         let situation = Situation {
             now: Duration::from_secs_f64(self.now),
             machines: Machines::alike(self.usages.len()),
             name: &|node| format!("node{}", node.0),
             epoch: self.epoch,
             plan: &self.present.compiled,
-            ingested: position(self.ingested),
-            delivered: position(self.delivered),
-            wanted: true,
+            ingested,
+            delivered,
+            wanted: ingested >= delivered + step,
             paused: self.paused,
         };
         let start = Instant::now();
-        let decision = rule.decide(&situation);
+        let decision = tuner.decide(&situation);
         self.longest_decision = self.longest_decision.max(start.elapsed());
         if let Some(Decision { action, reason }) = decision {
             match action {

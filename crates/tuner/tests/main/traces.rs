@@ -1,4 +1,4 @@
-//! Recorded timings of real nodes, replayed to the tuner and to the naive rule.
+//! Recorded timings of real nodes, replayed to the tuner.
 
 use std::sync::Arc;
 
@@ -7,8 +7,7 @@ use retune_graph::Graph;
 use retune_stages::chain::KernelCosts;
 use retune_tuner::Tuner;
 
-use crate::naive::Naive;
-use crate::plant::{Condition, HEAVY_SEARCH, Plant, Rule, SOUND, program_with};
+use crate::plant::{Condition, Plant, SOUND, program, program_with};
 
 /// A line for each quarter of a second, as `bench/tuner/trace.py` writes them.
 fn read(name: &str) -> Vec<Vec<Condition>> {
@@ -21,32 +20,41 @@ fn read(name: &str) -> Vec<Vec<Condition>> {
     lines.map(|line| line.split(' ').map(condition).collect()).collect()
 }
 
-/// The reasons for the switches that a rule makes.
-fn replay(trace: &str, graph: &Arc<Graph>, load: f64, rule: &mut dyn Rule) -> Vec<(f64, String)> {
-    let steps = read(trace);
+/// The reasons for the switches that it makes.
+fn replay(trace: &str, graph: &Arc<Graph>, load: f64) -> Vec<(f64, String)> {
+    let (steps, mut tuner) = (read(trace), Tuner::new(graph));
     let mut plant = Plant::new(graph, steps[0].len(), Layout::Dealt, load);
-    steps.iter().for_each(|step| plant.run(rule, 0.25, |node, _| step[node]));
+    steps.iter().for_each(|step| plant.run(&mut tuner, 0.25, |node, _| step[node]));
     plant.switches
 }
 
 #[test]
-fn recorded_noise_makes_the_naive_rule_thrash_and_not_the_tuner() {
+fn recorded_noise_causes_no_switch() {
     for (_, costs) in KernelCosts::all() {
-        for graph in ["kestrel", "search", HEAVY_SEARCH].map(|name| program_with(name, costs)) {
+        for graph in ["kestrel", "search"].map(|name| program_with(name, costs)) {
             for trace in ["pauses", "crowded"] {
-                assert_eq!(replay(trace, &graph, 0.7, &mut Tuner::new(&graph)), []);
+                assert_eq!(replay(trace, &graph, 0.7), []);
             }
         }
     }
-    let (_, avx2) = KernelCosts::all().into_iter().find(|(name, _)| *name == "avx2").unwrap();
-    assert!(replay("crowded", &program_with(HEAVY_SEARCH, avx2), 0.7, &mut Naive::new(2, 1.03)).len() > 10);
 }
 
 #[test]
 fn recorded_drift_is_left_to_the_dealer() {
     for (_, costs) in KernelCosts::all() {
         for graph in ["kestrel", "search"].map(|name| program_with(name, costs)) {
-            assert!(replay("drift", &graph, 0.65, &mut Tuner::new(&graph)).len() <= 2);
+            assert!(replay("drift", &graph, 0.65).len() <= 2);
         }
+    }
+}
+
+/// In both recordings a node is now and then a third slower for many seconds, which the dealer cannot make up for.
+#[test]
+fn heavy_state_is_moved_only_when_the_plan_runs_short() {
+    for trace in ["pauses", "crowded"] {
+        let switches = replay(trace, &program("heavy-search"), 0.7);
+        println!("{trace}: {} switches", switches.len());
+        let is_short = |why: &str| why.contains("it is behind") || why.contains("too little slack");
+        assert!(!switches.is_empty() && switches.iter().all(|(_, why)| is_short(why)), "{switches:#?}");
     }
 }

@@ -1,7 +1,9 @@
 //! What the tuner tells an operator: who is slow and why, and how a switch turned out.
 
+use std::time::Duration;
+
 use retune_compiler::{Layout, NodeId};
-use retune_tuner::Tuner;
+use retune_tuner::{Service, Tuner, Usage};
 
 use crate::cases::{NODES, SLOW, noisy, one, start};
 use crate::plant::{Condition, SOUND};
@@ -34,6 +36,17 @@ fn a_slow_processor_link_or_disk_is_named_for_as_long_as_it_lasts() {
         plant.run(&mut tuner, 10.0, one(3, SOUND));
         assert_eq!((named(&tuner), plant.switches), (vec![], vec![]));
     }
+}
+
+#[test]
+fn a_node_that_is_mostly_stopped_is_named_although_it_has_never_had_a_task() {
+    let (_, mut tuner) = start("kestrel", Layout::Dealt, 0.0);
+    for clock in [1, 2].map(Duration::from_secs) {
+        let service = Service { stopped: 0.95, ..Service::default() };
+        tuner.observe(clock, NodeId(3), &Usage { clock, service, ..Usage::default() });
+    }
+    let cause = tuner.slowness(NodeId(3)).unwrap().cause;
+    assert_eq!(cause.text("node3"), "node3 is stopped for 95% of the time");
 }
 
 #[test]
