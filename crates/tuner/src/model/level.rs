@@ -11,6 +11,8 @@ pub(crate) const MEMORY: Duration = Duration::from_secs(2);
 const MIN_SAMPLES: usize = 5;
 /// Rates that are closer than this factor differ only by noise.
 pub(crate) const NOISE: f64 = 1.25;
+/// A change by this factor is a plain one, whatever the noise.
+pub(crate) const LARGE_CHANGE: f64 = 1.6;
 /// How far each sample moves the dependable level while the two agree.
 const SMOOTHING: f64 = 0.05;
 /// A node that slows down again within this time of recovering is flapping.
@@ -25,7 +27,8 @@ pub(super) struct Level {
     dependable: Option<f64>,
     /// When the present level was last no better than the dependable one.
     last_low: Duration,
-    /// When the last recovery began, until the next fall.
+    /// What it last fell to, and when it recovered from that by a large change.
+    fallen_to: Option<f64>,
     recovered: Option<Duration>,
     /// After a relapse, a recovery is believed only once it has lasted this long: twice as long as the last one did.
     hold_down: Duration,
@@ -42,6 +45,14 @@ impl Level {
 
     pub fn dependable(&self) -> Option<f64> {
         self.dependable
+    }
+
+    /// What the dependable level will be in a moment, if the present one lasts. Several nodes often change together, and
+    /// a plan that is made as the first of them is believed should already suit the rest.
+    pub fn upcoming(&self) -> Option<f64> {
+        let (present, dependable) = self.present.zip(self.dependable)?;
+        let is_held_down = present > dependable && !self.hold_down.is_zero();
+        Some(if apart(present, dependable) < LARGE_CHANGE || is_held_down { dependable } else { present })
     }
 
     pub fn record(&mut self, now: Duration, sample: f64) {
@@ -62,11 +73,14 @@ impl Level {
             if let Some(spell) = self.recovered.take().map(|then| now - then) {
                 self.hold_down = if spell < RELAPSE_WITHIN { 2 * spell } else { Duration::ZERO };
             }
+            self.fallen_to = Some(present);
             present
         } else if apart(present, old) < NOISE {
             old + SMOOTHING * (present - old)
         } else if present > old && now >= self.last_low + self.hold_down.max(MEMORY / 2) {
-            self.recovered = Some(self.last_low);
+            if self.fallen_to.take_if(|low| present > *low * LARGE_CHANGE).is_some() {
+                self.recovered = Some(self.last_low);
+            }
             present
         } else {
             old
@@ -95,6 +109,15 @@ mod tests {
         feed(&mut level, 10, 1.0);
         assert_eq!((feed(&mut level, 2, 0.3), level.present()), (1.0, Some(0.3)));
         assert_eq!(feed(&mut level, 1, 0.3), 0.3);
+        assert_eq!(feed(&mut level, 3, 1.0), 1.0);
+    }
+
+    #[test]
+    fn a_small_swing_before_a_fall_does_not_hold_the_recovery_back() {
+        let mut level = Level::new(0.5);
+        for sample in [1.0, 0.7, 1.0, 0.1] {
+            feed(&mut level, 15, sample);
+        }
         assert_eq!(feed(&mut level, 3, 1.0), 1.0);
     }
 

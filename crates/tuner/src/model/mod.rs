@@ -13,7 +13,7 @@ use retune_graph::Graph;
 pub(crate) use self::costs::Costs;
 use self::costs::Overhead;
 use self::level::Level;
-pub(crate) use self::level::{MEMORY, NOISE};
+pub(crate) use self::level::{LARGE_CHANGE, MEMORY, NOISE};
 pub use self::node::{Cause, Slowness};
 use self::node::{NodeModel, Norms, Rates};
 use crate::numbers::{apart, median, since};
@@ -96,9 +96,14 @@ impl Model {
         self.machines(known, Level::present)
     }
 
-    /// `known` with the rates that its nodes can be depended on for. Plans are made for these.
+    /// `known` with the rates that its nodes can be depended on for.
     pub fn dependable(&self, known: &Machines) -> Machines {
         self.machines(known, Level::dependable)
+    }
+
+    /// `known` with the rates that its nodes are about to be depended on for. Plans are made for these.
+    pub fn upcoming(&self, known: &Machines) -> Machines {
+        self.machines(known, Level::upcoming)
     }
 
     fn machines(&self, known: &Machines, level: fn(&Level) -> Option<f64>) -> Machines {
@@ -112,8 +117,8 @@ impl Model {
         let nodes = known.nodes.iter().zip(rates).map(|(node, own)| Machine {
             speed: even(own.speed, usual.speed, NOISE).unwrap_or(node.speed),
             // A transfer is timed with the noise of both its ends.
-            link_rate: even(own.link, usual.link, NOISE * NOISE).unwrap_or(node.link_rate),
-            disk_rate: even(own.disk, usual.disk, NOISE * NOISE).unwrap_or(node.disk_rate),
+            link_rate: even(own.link, usual.link, LARGE_CHANGE).unwrap_or(node.link_rate),
+            disk_rate: even(own.disk, usual.disk, LARGE_CHANGE).unwrap_or(node.disk_rate),
             ..node.clone()
         });
         self.costs.apply(Machines { nodes: nodes.collect(), ..known.clone() })

@@ -14,7 +14,7 @@ use self::lessons::Lessons;
 use self::probation::Probation;
 use self::search::{Candidate, change, search};
 use crate::flow::{Flow, WINDOW};
-use crate::model::{MEMORY, Model, NOISE};
+use crate::model::{LARGE_CHANGE, MEMORY, Model, NOISE};
 use crate::numbers::{apart, percent, since};
 use crate::{Action, Decision, Situation};
 
@@ -212,7 +212,7 @@ impl Switching {
             self.probation = None;
         }
         // Plans are weighed again only after this, so a plan that is plainly short of its forecast is told at once.
-        let is_short = self.untold.as_ref().is_some_and(|it| after.modelled * NOISE * NOISE < it.expected);
+        let is_short = self.untold.as_ref().is_some_and(|it| after.modelled * LARGE_CHANGE < it.expected);
         let wait = if is_short { SETTLING_TIME } else { SETTLING_TIME + WINDOW };
         let is_due = self.has_run_for(at.now, if model.has_timed(at) { wait } else { TIMING_TIMEOUT });
         let Asked { before, expected, .. } = self.untold.take_if(|_| is_due)?;
@@ -259,7 +259,8 @@ impl Switching {
         if standing.is_behind && demand * NOISE > standing.modelled {
             self.lessons.forget_old(at.now);
         }
-        let why = match search(at.plan, &dependable, present, &self.lessons) {
+        let why = match search(at.plan, &model.upcoming(&at.machines), [&dependable, present], &self.lessons)
+        {
             None => "No other plan is predicted to be faster".into(),
             Some(Candidate { proposal, gain }) => {
                 let change = change(at.plan, &proposal.compiled);

@@ -29,30 +29,31 @@ impl fmt::Display for Gain {
     }
 }
 
-/// The best plan for what the nodes can be depended on for, if that is better than `plan`. The bounds of its gain also
-/// cover what the nodes do at `present`. The result depends on the arguments alone.
+/// The best plan for `machines`, if that is better than `plan`. The bounds of its gain also cover `other_views` of the
+/// same nodes. The result depends on the arguments alone.
 pub(super) fn search(
     plan: &Compiled,
-    dependable: &Machines,
-    present: &Machines,
+    machines: &Machines,
+    other_views: [&Machines; 2],
     lessons: &Lessons,
 ) -> Option<Candidate> {
-    let (own, to_beat) = (structure(plan), predict(plan, dependable).rate);
+    let (own, to_beat) = (structure(plan), predict(plan, machines).rate);
     let trust =
-        |new: &Proposal| if structure(&new.compiled) == own { 1.0 } else { lessons.trust(new, dependable) };
+        |new: &Proposal| if structure(&new.compiled) == own { 1.0 } else { lessons.trust(new, machines) };
     let gain = |new: &Proposal| trust(new) * new.prediction.rate / to_beat;
     // To insist on a faster plan would make the search try every combination whenever there is none.
     let is_sound = |new: &Proposal| trust(new) == 1.0 || gain(new) > 1.0;
     // Of equals the last wins, which is the present structure placed again.
     let proposals = [
-        best_where(&plan.graph, dependable, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
-        Proposal::new(&plan.graph, &Choices::of(plan), dependable),
+        best_where(&plan.graph, machines, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
+        Proposal::new(&plan.graph, &Choices::of(plan), machines),
     ];
     let others = proposals.into_iter().flatten().filter(|new| *new.plan() != plan.plan);
     let (expected, proposal) = others.map(|new| (gain(&new), new)).max_by(|a, b| a.0.total_cmp(&b.0))?;
-    let now = trust(&proposal) * predict(&proposal.compiled, present).rate / predict(plan, present).rate;
-    let gain =
-        Gain { expected, least: expected.min(now) / MODEL_ERROR, most: expected.max(now) * MODEL_ERROR };
+    let [a, b] = other_views
+        .map(|view| trust(&proposal) * predict(&proposal.compiled, view).rate / predict(plan, view).rate);
+    let (least, most) = (expected.min(a).min(b) / MODEL_ERROR, expected.max(a).max(b) * MODEL_ERROR);
+    let gain = Gain { expected, least, most };
     (expected > 1.0).then_some(Candidate { proposal, gain })
 }
 
