@@ -23,7 +23,7 @@ pub fn independent_axes(graph: &Graph, stages: &[StageId]) -> Vec<Axis> {
 pub(crate) fn exports(graph: &Graph, stages: &[StageId]) -> Vec<StreamId> {
     let written = stages.iter().flat_map(|&stage| &graph[stage].writes).map(|write| write.stream);
     written
-        .filter(|&stream| is_output(graph, stream) || readers(graph, stream).any(|r| !stages.contains(&r)))
+        .filter(|&stream| is_output(graph, stream) || is_read_outside(graph, stream, stages))
         .collect()
 }
 
@@ -39,12 +39,9 @@ pub(crate) fn is_output(graph: &Graph, stream: StreamId) -> bool {
     graph.outputs.iter().any(|output| output.stream == stream)
 }
 
-/// The stages that read `stream`, once for each port.
-pub(crate) fn readers(graph: &Graph, stream: StreamId) -> impl Iterator<Item = StageId> {
-    let stages = graph.stages.iter().enumerate();
-    stages.flat_map(move |(id, stage)| {
-        stage.reads.iter().filter(move |read| read.stream == stream).map(move |_| StageId(id))
-    })
+/// Whether a stage that is not among `stages`, which are in order, reads `stream`.
+fn is_read_outside(graph: &Graph, stream: StreamId, stages: &[StageId]) -> bool {
+    graph[stream].readers.iter().any(|reader| stages.binary_search(reader).is_err())
 }
 
 pub(crate) fn writer(graph: &Graph, stream: StreamId) -> Option<StageId> {
@@ -56,7 +53,13 @@ pub(crate) fn writer(graph: &Graph, stream: StreamId) -> Option<StageId> {
 
 /// What messages call a piece.
 pub(crate) fn title(graph: &Graph, stages: &[StageId]) -> String {
-    stages.iter().map(|&stage| graph[stage].name.as_str()).collect::<Vec<_>>().join(" + ")
+    const MAX_NAMED: usize = 12;
+    match stages {
+        [first, .., last] if stages.len() > MAX_NAMED => {
+            format!("{} + {} more + {}", graph[*first].name, stages.len() - 2, graph[*last].name)
+        }
+        _ => stages.iter().map(|&stage| graph[stage].name.as_str()).collect::<Vec<_>>().join(" + "),
+    }
 }
 
 /// Checks that every stage is in exactly one piece, and returns which.
@@ -125,10 +128,9 @@ fn sequential(graph: &Graph, piece: &Piece) -> Result<(), String> {
 
 /// A stage without state that other pieces read. Snapshots hold none of its tokens, so it must be able to run
 /// again below the floor, which it cannot if `stages` are a sequential piece.
-pub(crate) fn stranded(graph: &Graph, stages: &[StageId]) -> Option<StageId> {
-    let read_outside = |stream| readers(graph, stream).any(|reader| !stages.contains(&reader));
+fn stranded(graph: &Graph, stages: &[StageId]) -> Option<StageId> {
     let mut stateless = stages.iter().copied().filter(|&stage| !graph[stage].is_sequential());
-    stateless.find(|&stage| graph[stage].writes.iter().any(|write| read_outside(write.stream)))
+    stateless.find(|&stage| graph[stage].writes.iter().any(|write| is_read_outside(graph, write.stream, stages)))
 }
 
 /// Checks that a team's slices cover `whole` exactly once.

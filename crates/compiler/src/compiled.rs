@@ -28,6 +28,8 @@ struct Facts {
     sequential: bool,
     mirrored: bool,
     exports: Vec<StreamId>,
+    /// All that its stages read or write, in order.
+    streams: Vec<StreamId>,
     /// For each team, the sum of the shares up to and including its own.
     shares_through: Vec<u64>,
 }
@@ -46,7 +48,14 @@ impl Compiled {
                 *sum += u64::from(team.share);
                 Some(*sum)
             });
+            let stages = piece.stages.iter().map(|&stage| &graph[stage]);
+            let read = stages.clone().flat_map(|stage| &stage.reads).map(|read| read.stream);
+            let written = stages.flat_map(|stage| &stage.writes).map(|write| write.stream);
+            let mut streams: Vec<StreamId> = read.chain(written).collect();
+            streams.sort_unstable();
+            streams.dedup();
             Facts {
+                streams,
                 sequential: piece.stages.iter().any(|&stage| graph[stage].is_sequential()),
                 mirrored: check::is_mirrored(&graph, &piece.stages),
                 exports: check::exports(&graph, &piece.stages),
@@ -158,6 +167,11 @@ impl Compiled {
     /// The streams of a piece that are outputs, or that other pieces read.
     pub fn exports(&self, piece: usize) -> &[StreamId] {
         &self.pieces[piece].exports
+    }
+
+    /// All the streams that a piece reads or writes, in order.
+    pub(crate) fn streams(&self, piece: usize) -> &[StreamId] {
+        &self.pieces[piece].streams
     }
 
     /// How many tasks make up a unit.

@@ -1,12 +1,16 @@
 //! Segments: the runs of a piece's stages that one kernel, or one plain definition, carries out.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use retune_graph::{Chain, Graph, Position, Recipe, Slice, StageId, StreamId};
 
 use crate::Piece;
-use crate::check::{is_output, readers};
+use crate::check::is_output;
 use crate::waits::ratio;
+
+/// No kernel covers more stages than this, so none is offered more.
+const MAX_CHAIN: usize = 32;
 
 pub struct Segment {
     /// A [`Chain`]. Without a recipe there is one.
@@ -27,19 +31,21 @@ pub(crate) fn least_tile(graph: &Graph, segments: &[Segment]) -> u64 {
 }
 
 /// Covers a piece's stages with the longest kernels on offer, writers before readers. None goes on past
-/// a stage of `breaks`.
+/// a stage of `breaks`. Both lists are in order.
 pub fn segments(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[StageId]) -> Vec<Segment> {
     let mut segments: Vec<Segment> = Vec::new();
+    let mut covered = HashSet::new();
     for &first in stages {
-        if segments.iter().any(|segment| segment.stages.contains(&first)) {
+        if covered.contains(&first) {
             continue;
         }
         let next = |&stage: &StageId| {
-            follower(graph, stage).filter(|next| stages.contains(next) && !breaks.contains(&stage))
+            follower(graph, stage).filter(|next| stages.binary_search(next).is_ok() && breaks.binary_search(&stage).is_err())
         };
-        let mut chain: Vec<StageId> = std::iter::successors(Some(first), next).collect();
+        let mut chain: Vec<StageId> = std::iter::successors(Some(first), next).take(MAX_CHAIN).collect();
         let recipe = graph[first].op.recipe(&Chain { graph, stages: &chain, slice });
         chain.truncate(recipe.as_ref().map_or(1, |recipe| recipe.stages()));
+        covered.extend(chain[1..].iter().copied());
         segments.push(Segment { stages: chain, recipe });
     }
     segments
@@ -48,8 +54,7 @@ pub fn segments(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[Stag
 /// The stage that can follow `id` in a chain.
 fn follower(graph: &Graph, id: StageId) -> Option<StageId> {
     let [write] = &graph[id].writes[..] else { return None };
-    let mut readers = readers(graph, write.stream);
-    let (next, None) = (readers.next()?, readers.next()) else { return None };
+    let [next] = graph[write.stream].readers[..] else { return None };
     let [read] = &graph[next].reads[..] else { return None };
     let sequential = graph[id].is_sequential() || graph[next].is_sequential();
     (read.delay == 0 && !sequential && !is_output(graph, write.stream)).then_some(next)
@@ -108,7 +113,8 @@ impl Segment {
             }
         };
         let tapes = graph[self.last()].writes.iter().map(|write| {
-            let reads = piece.stages.iter().flat_map(|&stage| &graph[stage].reads);
+            let ours = graph[write.stream].readers.iter().filter(|it| piece.stages.binary_search(it).is_ok());
+            let reads = ours.flat_map(|&stage| &graph[stage].reads);
             let history =
                 reads.filter(|read| read.stream == write.stream).map(|read| read.peek + read.delay).max();
             history.map_or(0, |history| {

@@ -137,14 +137,18 @@ impl Compiled {
 
     /// The frame that most of a task's input lies in, whatever the bounds. Of two equals, the earlier.
     pub fn home_frame(&self, id: TaskId) -> u64 {
-        let graph = &*self.graph;
         let Some(positions) = self.positions(id.piece, id.unit) else { return 0 };
-        let needs = self.open_work(id.piece, &positions).needs;
+        self.home_frame_of(self.open_work(id.piece, &positions).needs, positions.start)
+    }
+
+    /// The same for a unit that starts at `start`, and has these needs.
+    pub(crate) fn home_frame_of(&self, needs: Vec<(StreamId, Range<u64>)>, start: Position) -> u64 {
+        let graph = &*self.graph;
         let largest = needs.into_iter().max_by_key(|(stream, tokens)| {
             let bytes = (tokens.end - tokens.start).saturating_mul(graph[*stream].shape.bytes() as u64);
             (matches!(graph[*stream].writer, Writer::Input(_)), bytes)
         });
-        let Some((stream, tokens)) = largest else { return positions.start.0 / graph.frame };
+        let Some((stream, tokens)) = largest else { return start.0 / graph.frame };
         let rate = graph[stream].rate;
         let at = |token| u128::from(token) * u128::from(rate.per) / u128::from(rate.count);
         let (start, end, frame) = (at(tokens.start), at(tokens.end), u128::from(graph.frame));
@@ -160,7 +164,7 @@ impl Compiled {
         Some(Position(end - span)..Position(end))
     }
 
-    pub(crate) fn open_work(&self, piece: usize, positions: &Range<Position>) -> Work {
+    fn open_work(&self, piece: usize, positions: &Range<Position>) -> Work {
         let ends = Bounds::open(&self.graph).ends;
         self.work(
             piece,
@@ -171,7 +175,7 @@ impl Compiled {
     }
 
     /// `kept` is the first token of each stream that is still wanted.
-    fn work(&self, piece: usize, from: &Front, to: &Front, kept: Option<&[u64]>) -> Work {
+    pub(crate) fn work(&self, piece: usize, from: &Front, to: &Front, kept: Option<&[u64]>) -> Work {
         let graph = &*self.graph;
         let makes = self.exports(piece).iter().map(|&stream| {
             let start = graph.written(from, stream).max(kept.map_or(0, |kept| kept[stream.0]));
@@ -184,9 +188,11 @@ impl Compiled {
     fn work_for(&self, piece: usize, makes: Vec<(StreamId, Range<u64>)>, from: &Front, to: &Front) -> Work {
         let graph = &*self.graph;
         let stages = &self.plan.pieces[piece].stages;
-        let mut wanted = vec![0..0; graph.streams.len()];
+        let streams = self.streams(piece);
+        let place = |stream: StreamId| streams.binary_search(&stream).expect("a stream of the piece");
+        let mut wanted = vec![0..0; streams.len()];
         for (stream, tokens) in &makes {
-            wanted[stream.0] = tokens.clone();
+            wanted[place(*stream)] = tokens.clone();
         }
         let mut firings = vec![0..0; stages.len()];
         for (&id, firings) in stages.iter().zip(&mut firings).rev() {
@@ -195,15 +201,15 @@ impl Compiled {
                 *firings = from.firings[id.0]..to.firings[id.0];
             } else {
                 for write in &stage.writes {
-                    let tokens = &wanted[write.stream.0];
+                    let tokens = &wanted[place(write.stream)];
                     widen(firings, tokens.start / write.push..tokens.end.div_ceil(write.push));
                 }
             }
             for read in &stage.reads {
-                widen(&mut wanted[read.stream.0], read.tokens(firings));
+                widen(&mut wanted[place(read.stream)], read.tokens(firings));
             }
         }
-        let wanted = wanted.into_iter().enumerate().map(|(stream, tokens)| (StreamId(stream), tokens));
+        let wanted = streams.iter().copied().zip(wanted);
         let needs =
             wanted.filter(|(stream, tokens)| !tokens.is_empty() && self.piece_of(*stream) != Some(piece));
         Work { firings, needs: needs.collect(), makes }

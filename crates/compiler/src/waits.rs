@@ -4,14 +4,19 @@
 //! is allowed only where a loop's initial tokens leave a whole span of slack, so that the reader's unit
 //! needs nothing later than the writer's unit before it.
 
-use retune_graph::{Graph, Rate, Read, StageId, Stride, Writer};
+use std::collections::{BTreeMap, BTreeSet};
+
+use retune_graph::{Graph, Rate, Read, StageId, Stride, Writer, components};
 
 use crate::check::{title, writer};
 use crate::{Compiled, Plan, PlanError};
 
+/// With this many units on their way for each piece of a loop, one is computed while the others travel or queue.
+pub(crate) const MAX_LAPS_FOR_A_PIECE: u64 = 3;
+
 /// Orders the pieces so that each comes after those whose tasks of the same positions it waits for.
 pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[usize]) -> Result<Vec<usize>, PlanError> {
-    let count = plan.pieces.len();
+    let (count, mut slack) = (plan.pieces.len(), Slack::new(graph));
     let (mut reads_from, mut waits_for) = (vec![Vec::new(); count], vec![Vec::new(); count]);
     for (index, stage) in graph.stages.iter().enumerate() {
         let piece = piece_of[index];
@@ -21,34 +26,28 @@ pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[usize]) -> Result<Ve
             };
             reads_from[piece].push(piece_of[source.0]);
             let same_loop = stage.on_loop.is_some() && stage.on_loop == graph[source].on_loop;
-            if !(same_loop && has_slack(graph, StageId(index), read, plan.pieces[piece].span)) {
+            if !(same_loop && slack.allows(StageId(index), read, plan.pieces[piece].span)) {
                 waits_for[piece].push(piece_of[source.0]);
             }
         }
     }
     let name = |piece: usize| title(graph, &plan.pieces[piece].stages);
 
-    let mut order = Vec::with_capacity(count);
-    let mut placed = vec![false; count];
-    while let Some(unplaced) = placed.iter().position(|&placed| !placed) {
-        let ready = |piece: &usize| !placed[*piece] && waits_for[*piece].iter().all(|&other| placed[other]);
-        let Some(next) = (0..count).find(ready) else {
-            let culprit = (0..count).find(|&piece| reaches(&waits_for, piece, piece)).unwrap_or(unplaced);
-            return Err(PlanError(format!(
-                "piece `{}` would wait for its own results, by way of other pieces: fuse the stages between, \
-                 or, on a loop, choose a span shorter than its delay",
-                name(culprit)
-            )));
-        };
-        placed[next] = true;
-        order.push(next);
-    }
+    let order = topological_order(&waits_for).map_err(|culprit| {
+        PlanError(format!(
+            "piece `{}` would wait for its own results, by way of other pieces: fuse the stages between, \
+             or, on a loop, choose a span shorter than its delay",
+            name(culprit)
+        ))
+    })?;
 
+    let mut cycles = vec![0; count];
+    for component in components(&reads_from) {
+        component.iter().for_each(|&piece| cycles[piece] = component[0]);
+    }
     for (piece, sources) in reads_from.iter().enumerate() {
         let unlike = |&&source: &&usize| plan.pieces[source].span != plan.pieces[piece].span;
-        if let Some(&source) =
-            sources.iter().filter(unlike).find(|&&source| reaches(&reads_from, source, piece))
-        {
+        if let Some(&source) = sources.iter().filter(unlike).find(|&&source| cycles[source] == cycles[piece]) {
             return Err(PlanError(format!(
                 "pieces `{}` and `{}` feed each other, so give them the same span",
                 name(source),
@@ -59,57 +58,79 @@ pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[usize]) -> Result<Ve
     Ok(order)
 }
 
-/// The pieces that the loop through `piece` is cut across, and how many units can be on their way round it.
-pub(crate) fn laps(plan: &Compiled, piece: usize) -> (Vec<usize>, u64) {
-    let (graph, pieces) = (&*plan.graph, &plan.plan.pieces);
-    let ours = |stage: &StageId| {
-        graph[*stage].on_loop.is_some()
-            && pieces[piece].stages.iter().any(|&own| graph[own].on_loop == graph[*stage].on_loop)
-    };
-    let round: Vec<_> =
-        (0..pieces.len()).filter(|&other| other == piece || pieces[other].stages.iter().any(ours)).collect();
-    let mut fewest = round.len() as u64;
-    for &other in &round {
-        for &stage in pieces[other].stages.iter().filter(|stage| ours(stage)) {
-            let crosses = |read: &&Read| {
-                plan.piece_of(read.stream).is_some_and(|from| from != other && round.contains(&from))
-            };
-            for read in graph[stage].reads.iter().filter(crosses) {
-                let allowed = (1..=fewest).take_while(|laps| {
-                    has_slack(graph, stage, read, pieces[other].span.saturating_mul(*laps))
-                });
-                fewest = allowed.last().unwrap_or(fewest);
-            }
+/// Kahn's algorithm, taking the lowest piece that is ready. Fails with the lowest piece that is on a cycle.
+fn topological_order(waits_for: &[Vec<usize>]) -> Result<Vec<usize>, usize> {
+    let mut waiters = vec![Vec::new(); waits_for.len()];
+    for (piece, sources) in waits_for.iter().enumerate() {
+        sources.iter().for_each(|&source| waiters[source].push(piece));
+    }
+    let mut unmet: Vec<usize> = waits_for.iter().map(Vec::len).collect();
+    let mut ready: BTreeSet<usize> = (0..unmet.len()).filter(|&piece| unmet[piece] == 0).collect();
+    let mut order = Vec::with_capacity(unmet.len());
+    while let Some(next) = ready.pop_first() {
+        order.push(next);
+        for &waiter in &waiters[next] {
+            unmet[waiter] -= 1;
+            ready.extend((unmet[waiter] == 0).then_some(waiter));
         }
     }
-    (round, fewest)
+    if order.len() == unmet.len() {
+        return Ok(order);
+    }
+    let cycles = components(waits_for).into_iter().filter(|component| component.len() > 1);
+    Err(cycles.map(|cycle| cycle[0]).min().expect("only a cycle leaves pieces waiting"))
 }
 
-/// Whether one step or more along `edges` leads from `from` to `to`.
-pub(crate) fn reaches(edges: &[Vec<usize>], from: usize, to: usize) -> bool {
-    let mut seen = vec![false; edges.len()];
-    let mut stack = vec![from];
-    while let Some(at) = stack.pop() {
-        stack.extend(edges[at].iter().filter(|&&next| !std::mem::replace(&mut seen[next], true)));
+/// The pieces that the loops through `piece` are cut across, and how many units can be on their way round them.
+pub(crate) fn laps(plan: &Compiled, piece: usize) -> (Vec<usize>, u64) {
+    let (graph, pieces) = (&*plan.graph, &plan.plan.pieces);
+    let loops: BTreeSet<StageId> = pieces[piece].stages.iter().filter_map(|&it| graph[it].on_loop).collect();
+    let members = loops.iter().flat_map(|&first| {
+        (first.0..graph.stages.len()).map(StageId).take_while(move |&it| graph[it].on_loop == Some(first))
+    });
+    let piece_of = |stage: StageId| plan.piece_of(graph[stage].writes.first()?.stream);
+    let round: BTreeSet<usize> = members.clone().filter_map(piece_of).chain([piece]).collect();
+    let (mut fewest, mut slack) = (MAX_LAPS_FOR_A_PIECE * round.len() as u64, Slack::new(graph));
+    for (stage, own) in members.filter_map(|stage| Some((stage, piece_of(stage)?))) {
+        let crosses = |read: &&Read| {
+            plan.piece_of(read.stream).is_some_and(|from| from != own && round.contains(&from))
+        };
+        for read in graph[stage].reads.iter().filter(crosses) {
+            let allowed = (1..=fewest).take_while(|laps| slack.allows(stage, read, pieces[own].span.saturating_mul(*laps)));
+            fewest = allowed.last().unwrap_or(fewest);
+        }
     }
-    seen[to]
+    (round.into_iter().collect(), fewest)
 }
 
 pub(crate) fn ratio(rate: Rate) -> f64 {
     rate.count as f64 / rate.per as f64
 }
 
-/// Whether, for every position p from `span` on, the firings of `reader` before p see on `read` only
-/// tokens that lie before p - `span`.
-fn has_slack(graph: &Graph, reader: StageId, read: &Read, span: u64) -> bool {
-    let (least, most) = offsets(graph, span);
-    let (pop, peek, delay) = (read.pop as f64, read.peek as f64, read.delay as f64);
-    let needed = (most[reader.0] - 1.0) * pop + peek - delay;
-    // Nothing at all lies before position zero, so a head start cannot be counted on.
-    let written =
-        token_offset(graph, read, &least, -1.0).min(0.0) - ratio(graph[read.stream].rate) * span as f64;
-    // Both bound whole numbers, so half a token absorbs rounding and admits nothing.
-    needed <= written + 0.5
+/// Judges the slack on the reads of a graph, and keeps the [`offsets`] for each span that it is asked about.
+struct Slack<'a> {
+    graph: &'a Graph,
+    offsets: BTreeMap<u64, (Vec<f64>, Vec<f64>)>,
+}
+
+impl<'a> Slack<'a> {
+    fn new(graph: &'a Graph) -> Self {
+        Slack { graph, offsets: BTreeMap::new() }
+    }
+
+    /// Whether, for every position p from `span` on, the firings of `reader` before p see on `read` only
+    /// tokens that lie before p - `span`.
+    fn allows(&mut self, reader: StageId, read: &Read, span: u64) -> bool {
+        let graph = self.graph;
+        let (least, most) = self.offsets.entry(span).or_insert_with(|| offsets(graph, span));
+        let (pop, peek, delay) = (read.pop as f64, read.peek as f64, read.delay as f64);
+        let needed = (most[reader.0] - 1.0) * pop + peek - delay;
+        // Nothing at all lies before position zero, so a head start cannot be counted on.
+        let written =
+            token_offset(graph, read, least, -1.0).min(0.0) - ratio(graph[read.stream].rate) * span as f64;
+        // Both bound whole numbers, so half a token absorbs rounding and admits nothing.
+        needed <= written + 0.5
+    }
 }
 
 /// Bounds on each stage's firings before position p, less p times its rate. The upper holds from `span` on.
@@ -127,6 +148,7 @@ fn offsets(graph: &Graph, span: u64) -> (Vec<f64>, Vec<f64>) {
     let backward =
         reads.filter(|(index, read)| writer(graph, read.stream).is_some_and(|source| source.0 > *index));
     for _ in 0..=backward.count() {
+        let before = (least.clone(), most.clone());
         for (index, stage) in graph.stages.iter().enumerate() {
             for read in &stage.reads {
                 let (pop, delay) = (read.pop as f64 / read.firings_per_pop() as f64, read.delay as f64);
@@ -142,6 +164,9 @@ fn offsets(graph: &Graph, span: u64) -> (Vec<f64>, Vec<f64>) {
                 // A count is never negative, however long the wait for the first firing.
                 most[index] = most[index].min(high.max(-ratio(stage.rate) * span as f64));
             }
+        }
+        if (&least, &most) == (&before.0, &before.1) {
+            break;
         }
     }
     (least, most)

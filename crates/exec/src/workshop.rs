@@ -144,6 +144,7 @@ impl Workshop {
         let usual: Vec<_> = chosen.iter().map(|segment| segment.stages.clone()).collect();
         while let Some(stage) = chosen.iter().find_map(|segment| versions.torn(segment, &firings(segment))) {
             breaks.push(stage);
+            breaks.sort_unstable();
             chosen = segments(graph, &piece.stages, &task.slice, &breaks);
         }
 

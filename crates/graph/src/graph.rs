@@ -53,6 +53,8 @@ pub struct Stream {
     pub name: String,
     pub shape: Shape,
     pub writer: Writer,
+    /// In order, and once for each port that reads it.
+    pub readers: Vec<StageId>,
     /// Tokens for each position.
     pub rate: Rate,
 }

@@ -1,5 +1,6 @@
 //! Programs: what is computed, down to the bit. Nothing here knows of plans or nodes.
 
+mod ancestry;
 mod builder;
 mod definition;
 mod describe;
@@ -18,6 +19,7 @@ mod site;
 mod timeline;
 mod worker;
 
+pub use ancestry::components;
 pub use builder::*;
 pub use definition::*;
 pub use diagnostic::*;

@@ -192,7 +192,8 @@ impl Graph {
 
     /// The most tokens of a held stage that are carried at once.
     fn tokens_held(&self, stage: StageId) -> u64 {
-        let reads = self.stages.iter().flat_map(|reader| &reader.reads);
+        let readers = self[stage].writes.iter().flat_map(|write| &self[write.stream].readers);
+        let reads = readers.flat_map(|&reader| &self[reader].reads);
         let ours = reads.filter(|read| self.writer(read.stream) == Some(stage));
         ours.map(|read| read.peek.saturating_add(read.delay)).max().unwrap_or(0)
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use retune_graph::{Slice, StreamId};
 
 use super::Load;
-use super::unit::{Need, Unit, bytes_per_position, fraction};
+use super::unit::{Need, Sampler, Unit, bytes_per_position, fraction};
 use crate::check::is_output;
 use crate::waits::ratio;
 use crate::{Compiled, Crew, Machines, NodeId, Shard};
@@ -162,10 +162,11 @@ impl<'a> Clerk<'a> {
             }
             fractions
         });
+        let mut sampler = Sampler::new(plan);
         Clerk {
             plan,
             machines,
-            units: (0..posts.len()).map(|index| Unit::sample(plan, index)).collect(),
+            units: (0..posts.len()).map(|index| Unit::sample(&mut sampler, index)).collect(),
             costs: HashMap::new(),
             fractions: fractions.collect(),
             served: vec![Load::default(); posts.len() + 1],

@@ -1,10 +1,15 @@
 //! What an average unit of a piece does, found by naming real tasks, so that history and look-ahead count.
 
-use retune_graph::{Graph, Position, Slice, StageId, StreamId};
+use std::collections::HashMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use retune_graph::{Front, Graph, Position, Slice, StageId, StreamId};
 
 use crate::segment::least_tile;
+use crate::task::Work;
 use crate::waits::ratio;
-use crate::{Compiled, Crew, Machines, Piece, Segment, TaskId, segments};
+use crate::{Compiled, Crew, Machines, Piece, Segment, segments};
 
 /// Enough to average over units that are shorter than a firing, or out of step with the frames.
 const SAMPLES: u64 = 16;
@@ -72,7 +77,8 @@ pub(super) fn fraction(graph: &Graph, stream: StreamId, slice: &Slice) -> f64 {
 }
 
 impl Unit {
-    pub fn sample(plan: &Compiled, index: usize) -> Unit {
+    pub fn sample(sampler: &mut Sampler<'_>, index: usize) -> Unit {
+        let plan = sampler.plan;
         let piece = &plan.plan.pieces[index];
         let mut unit = Unit { busy: 0.0, firings: vec![0.0; piece.stages.len()], needs: Vec::new() };
         let first = SAMPLED_FRAME.saturating_mul(plan.graph.frame) / piece.span + 1;
@@ -83,17 +89,16 @@ impl Unit {
         let count = count * SAMPLES.div_ceil(count);
         let weight = 1.0 / count as f64;
         for number in first..first.saturating_add(count) {
-            let Some(positions) = plan.positions(index, number) else { break };
-            let work = plan.open_work(index, &positions);
+            let Some(work) = sampler.work(index, number) else { break };
             let busy = plan.is_sequential(index) || !work.makes.is_empty();
             unit.busy += if busy { weight } else { 0.0 };
             for (sum, firings) in unit.firings.iter_mut().zip(&work.firings) {
                 *sum += weight * (firings.end - firings.start) as f64;
             }
-            let home = home(plan, index, number).filter(|_| busy);
+            let home = sampler.home(index, number).filter(|_| busy);
             for (stream, tokens) in work.needs {
                 let need = unit.need(stream);
-                for (count, at_home) in origins(plan, stream, tokens, home) {
+                for (count, at_home) in sampler.origins(stream, tokens, number * piece.span, home) {
                     let at_home = if at_home { weight } else { 0.0 };
                     need.tokens += weight * count as f64;
                     need.origins += weight;
@@ -156,37 +161,72 @@ impl Unit {
     }
 }
 
-/// The frame whose first holder runs a unit, if the piece goes to holders.
-fn home(plan: &Compiled, piece: usize, unit: u64) -> Option<u64> {
-    (plan.plan.pieces[piece].crew == Crew::Holders).then(|| plan.home_frame(TaskId { piece, unit, shard: 0 }))
+/// Names units of a plan. It keeps the fronts that it works out, since each takes a pass over the whole graph and
+/// all pieces ask for the same few.
+pub(super) struct Sampler<'a> {
+    plan: &'a Compiled,
+    fronts: HashMap<Position, Rc<Front>>,
+    homes: HashMap<(usize, u64), u64>,
 }
 
-/// How many of these tokens each frame or unit has, and whether they are on the first holder of `home`.
-fn origins(
-    plan: &Compiled,
-    stream: StreamId,
-    tokens: std::ops::Range<u64>,
-    home: Option<u64>,
-) -> Vec<(u64, bool)> {
-    /// The rest count as one, so that an absurd plan cannot stall the model.
-    const MOST: usize = 1024;
-    let graph = &*plan.graph;
-    let writer = plan.piece_of(stream);
-    let span = writer.map_or(graph.frame, |piece| plan.plan.pieces[piece].span);
-    let open = graph.open_ends();
-    let (mut next, mut origins) = (tokens.start, Vec::new());
-    while next < tokens.end {
-        let number = graph.position_of(stream, next).0 / span;
-        let front = graph.front(Position((number + 1).saturating_mul(span)), &open);
-        let end = if origins.len() < MOST { graph.written(&front, stream) } else { tokens.end };
-        let end = end.clamp(next + 1, tokens.end);
-        let at_home = home.is_some_and(|home| match writer {
-            // The first holder of a frame holds the next one too.
-            None => number == home || number == home + 1,
-            Some(piece) => self::home(plan, piece, number) == Some(home),
-        });
-        origins.push((end - next, at_home));
-        next = end;
+impl<'a> Sampler<'a> {
+    pub fn new(plan: &'a Compiled) -> Self {
+        Sampler { plan, fronts: HashMap::new(), homes: HashMap::new() }
     }
-    origins
+
+    fn front(&mut self, position: Position) -> Rc<Front> {
+        let graph = &*self.plan.graph;
+        self.fronts.entry(position).or_insert_with(|| Rc::new(graph.front(position, &graph.open_ends()))).clone()
+    }
+
+    fn work(&mut self, piece: usize, unit: u64) -> Option<Work> {
+        let positions = self.plan.positions(piece, unit)?;
+        Some(self.plan.work(piece, &self.front(positions.start), &self.front(positions.end), None))
+    }
+
+    /// The frame whose first holder runs a unit, if the piece goes to holders.
+    fn home(&mut self, piece: usize, unit: u64) -> Option<u64> {
+        if self.plan.plan.pieces[piece].crew != Crew::Holders {
+            return None;
+        }
+        if !self.homes.contains_key(&(piece, unit)) {
+            let (needs, start) = (self.work(piece, unit)?.needs, self.plan.positions(piece, unit)?.start);
+            self.homes.insert((piece, unit), self.plan.home_frame_of(needs, start));
+        }
+        Some(self.homes[&(piece, unit)])
+    }
+
+    /// How many tokens of `stream` lie before the start of a frame or unit.
+    fn written_before(&mut self, stream: StreamId, number: u64, span: u64) -> u64 {
+        let front = self.front(Position(number.saturating_mul(span)));
+        self.plan.graph.written(&front, stream)
+    }
+
+    /// How many of these tokens each frame or unit has, and whether they are on the first holder of `home`.
+    /// Their reader's unit starts at `near`.
+    fn origins(&mut self, stream: StreamId, tokens: Range<u64>, near: u64, home: Option<u64>) -> Vec<(u64, bool)> {
+        /// The rest count as one, so that an absurd plan cannot stall the model.
+        const MOST: usize = 1024;
+        let (plan, graph) = (self.plan, &*self.plan.graph);
+        let writer = plan.piece_of(stream);
+        let span = writer.map_or(graph.frame, |piece| plan.plan.pieces[piece].span);
+        let (mut next, mut number, mut origins) = (tokens.start, near / span, Vec::new());
+        while next < tokens.end {
+            let mut has_next = |&number: &u64| {
+                (self.written_before(stream, number, span)..self.written_before(stream, number + 1, span)).contains(&next)
+            };
+            let nearby = [number, number + 1, number.saturating_sub(1)].into_iter().find(&mut has_next);
+            number = nearby.unwrap_or_else(|| graph.position_of(stream, next).0 / span);
+            let end = if origins.len() < MOST { self.written_before(stream, number + 1, span) } else { tokens.end };
+            let end = end.clamp(next + 1, tokens.end);
+            let at_home = home.is_some_and(|home| match writer {
+                // The first holder of a frame holds the next one too.
+                None => number == home || number == home + 1,
+                Some(piece) => self.home(piece, number) == Some(home),
+            });
+            origins.push((end - next, at_home));
+            next = end;
+        }
+        origins
+    }
 }

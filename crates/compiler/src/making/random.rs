@@ -22,7 +22,7 @@ pub fn random_plan(graph: &Arc<Graph>, nodes: &[NodeId], seed: u64) -> Plan {
     for _ in 0..rng.random_range(0..=2 * count) {
         let a = rng.random_range(0..count);
         let b = if rng.random() { (a + 1) % count } else { rng.random_range(0..count) };
-        groups.join(StageId(a), StageId(b), |_, _, _| true);
+        groups.join(StageId(a), StageId(b), |_| true);
     }
     let mut pieces: Vec<_> =
         groups.list().into_iter().map(|stages| (stages.clone(), span(graph, &stages, rng))).collect();

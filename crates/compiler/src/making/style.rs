@@ -1,6 +1,8 @@
 //! Styles: rules that derive choices from a graph's axes and rates.
 
+use std::cell::LazyCell;
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -8,10 +10,11 @@ use retune_graph::{Axis, Graph, Shape, Slice, Stage, StageId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::choices::on_one_node;
-use super::fuse::{Groups, is_sequential};
+use super::fuse::{Groups, Merge, is_sequential};
 use crate::check::{exports, writer};
 use crate::cost::{bytes_per_position, seconds_per_position};
 use crate::segment::least_tile;
+use crate::waits::{self, MAX_LAPS_FOR_A_PIECE, ratio};
 use crate::{
     Choices, Machines, PieceChoice, PlanError, SNAPSHOT_FRAMES, Split, USUAL_TEAM, independent_axes, segments,
 };
@@ -25,8 +28,8 @@ const SEQUENTIAL_LOAD: f64 = 0.25;
 /// The part of a node's memory that one shard's held tokens should fill. They are also in its tasks and snapshots.
 const HELD_MEMORY: f64 = 1.0 / 32.0;
 
-/// A loop is not cut at a span of less than this part of the usual one: its tasks would be mostly overhead.
-const SHORTEST_LOOP_SPAN: u64 = 16;
+/// A loop is cut at a span of less than this part of the usual one only if its units are still mostly arithmetic.
+const SHORT_LOOP_SPAN: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -108,10 +111,12 @@ impl Style {
         let span = self.span(graph);
         let mut pieces: Vec<_> = self.fuse(graph).into_iter().map(|stages| (stages, span)).collect();
         if self.sequential == Sequential::Apart {
-            (0..pieces.len()).rev().for_each(|index| spread_loop(graph, &mut pieces, index));
+            (0..pieces.len()).rev().for_each(|index| spread_loop(graph, &mut pieces, index, machines));
         }
+        let all: Vec<_> = (0..graph.stages.len()).map(StageId).collect();
+        let all_seconds = LazyCell::new(|| seconds_per_position(graph, &all, machines));
         let pieces = pieces.into_iter().map(|(stages, span)| {
-            let split = self.split(graph, &stages, machines);
+            let split = self.split(graph, &stages, machines, || *all_seconds);
             PieceChoice { tile: tile(graph, &stages, &split, machines).min(span), stages, span, split }
         });
         Choices { pieces: pieces.collect() }
@@ -128,28 +133,27 @@ impl Style {
     }
 
     fn fuse(&self, graph: &Graph) -> Vec<Vec<StageId>> {
-        let mut groups = Groups::new(graph);
-        let splits = |stages: &[StageId]| !independent_axes(graph, stages).is_empty();
-        let still_splits =
-            |a: &[StageId], b: &[StageId], both: &[StageId]| splits(both) || !(splits(a) || splits(b));
-        groups.merge(|a, b, both| match self.layout {
-            _ if is_sequential(graph, both) || repeats_frames(graph, both) => false,
+        let (mut groups, repeats) = (Groups::new(graph), repeating_edges(graph));
+        let repeats_frames = |merge: &Merge| repeats.iter().any(|&(a, b)| merge.contains(a) && merge.contains(b));
+        groups.merge(|merge| match self.layout {
+            _ if merge.is_sequential() || repeats_frames(merge) => false,
             Layout::Dealt | Layout::Fetched => true,
-            Layout::HeldTurn | Layout::CornerTurn => still_splits(a, b, both),
+            Layout::HeldTurn | Layout::CornerTurn => merge.still_splits(),
             Layout::Unfused => false,
         });
-        groups.merge(|a, b, both| match self.sequential {
-            _ if repeats_frames(graph, both) || ties_to_held(graph, both) => false,
-            Sequential::Followed => is_sequential(graph, a) && still_splits(a, b, both),
-            Sequential::Surrounded => is_sequential(graph, both) && still_splits(a, b, both),
+        groups.merge(|merge| match self.sequential {
+            _ if repeats_frames(merge) || ties_to_held(graph, merge) => false,
+            Sequential::Followed => merge.first.is_sequential && merge.still_splits(),
+            Sequential::Surrounded => merge.is_sequential() && merge.still_splits(),
             Sequential::Apart => false,
         });
         groups.list()
     }
 
-    fn split(&self, graph: &Graph, stages: &[StageId], machines: &Machines) -> Split {
+    /// `all_seconds` gives the arithmetic of the whole graph for one position.
+    fn split(&self, graph: &Graph, stages: &[StageId], machines: &Machines, all_seconds: impl Fn() -> f64) -> Split {
         let team = if is_sequential(graph, stages) {
-            sequential_team(graph, stages, machines)
+            sequential_team(graph, stages, machines, all_seconds())
         } else {
             let only_input = imports(graph, stages).all(|stream| writer(graph, stream).is_none());
             // Then the holders have nothing that it reads, and would only spend messages on agreeing who runs it.
@@ -169,30 +173,33 @@ impl Style {
     }
 }
 
-/// Whether a task of these stages would compute several frames again, for thin tokens that are cheap to fetch.
-fn repeats_frames(graph: &Graph, stages: &[StageId]) -> bool {
-    stages.iter().flat_map(|&stage| &graph[stage].reads).any(|read| {
-        writer(graph, read.stream).is_some_and(|it| stages.contains(&it) && !graph[it].is_sequential())
-            && graph.is_thin(read.stream)
-            && graph.positions_seen(read) > graph.frame + graph.frame / 2
-    })
+/// The writers and readers that, if fused, would compute several frames again for thin tokens that are cheap to fetch.
+fn repeating_edges(graph: &Graph) -> Vec<(StageId, StageId)> {
+    let reads = graph.stages.iter().enumerate().flat_map(|(at, it)| it.reads.iter().map(move |read| (at, read)));
+    let long = reads.filter(|(_, read)| {
+        graph.positions_seen(read) > graph.frame + graph.frame / 2 && graph.is_thin(read.stream)
+    });
+    let edges = long.filter_map(|(reader, read)| Some((writer(graph, read.stream)?, StageId(reader))));
+    edges.filter(|&(writer, _)| !graph[writer].is_sequential()).collect()
 }
 
 /// Whether these stages hold tokens for a long firing, and include others that would then have to wait for it.
-fn ties_to_held(graph: &Graph, stages: &[StageId]) -> bool {
-    stages.iter().filter(|&&stage| graph[stage].is_held).any(|&held| {
+fn ties_to_held(graph: &Graph, merge: &Merge) -> bool {
+    merge.first.held.iter().chain(&merge.second.held).any(|&held| {
         let gathers = |stage: &Stage| {
             let mut reads = stage.reads.iter().filter(|read| writer(graph, read.stream) == Some(held));
             reads.any(|read| graph.positions_seen(read) > 0)
         };
-        graph.stages.iter().any(gathers) && stages.iter().any(|&it| it != held && !gathers(&graph[it]))
+        let mut readers = graph[held].writes.iter().flat_map(|write| &graph[write.stream].readers);
+        let mut stages = merge.first.stages.iter().chain(&merge.second.stages);
+        readers.any(|&it| gathers(&graph[it])) && stages.any(|&it| it != held && !gathers(&graph[it]))
     })
 }
 
 /// The streams that `stages` read from elsewhere.
 fn imports<'a>(graph: &'a Graph, stages: &'a [StageId]) -> impl Iterator<Item = StreamId> + 'a {
     let read = stages.iter().flat_map(|&stage| &graph[stage].reads).map(|read| read.stream);
-    read.filter(|&stream| writer(graph, stream).is_none_or(|writer| !stages.contains(&writer)))
+    read.filter(|&stream| writer(graph, stream).is_none_or(|writer| stages.binary_search(&writer).is_err()))
 }
 
 /// The axis along which least is repeated in every shard: first of the traffic, and then of the tables.
@@ -212,17 +219,16 @@ fn axis(graph: &Graph, stages: &[StageId]) -> Option<Axis> {
 }
 
 /// As few nodes as keep up easily when the whole cluster is busy, since each adds messages to every unit.
-fn sequential_team(graph: &Graph, stages: &[StageId], machines: &Machines) -> usize {
+fn sequential_team(graph: &Graph, stages: &[StageId], machines: &Machines, all_seconds: f64) -> usize {
     let bytes = |streams: &mut dyn Iterator<Item = StreamId>| {
         streams.map(|s| bytes_per_position(graph, s)).sum::<f64>()
     };
     let moved = bytes(&mut imports(graph, stages).chain(exports(graph, stages)));
     let own = seconds_per_position(graph, stages, machines) + moved * machines.prices.receive;
-    let all: Vec<_> = (0..graph.stages.len()).map(StageId).collect();
     let ingest = bytes(&mut graph.inputs.iter().map(|input| input.stream))
         * machines.copies()
         * machines.prices.ingest;
-    let total = seconds_per_position(graph, &all, machines) + moved * machines.prices.receive + ingest;
+    let total = all_seconds + moved * machines.prices.receive + ingest;
     let cores: usize = machines.nodes.iter().map(|node| node.cores).sum();
     let held: u64 = stages.iter().map(|&stage| graph.bytes_held(stage)).sum();
     let memory = machines.nodes.iter().map(|node| node.memory_bytes).min().unwrap_or(u64::MAX);
@@ -241,21 +247,56 @@ fn tile(graph: &Graph, stages: &[StageId], split: &Split, machines: &Machines) -
     least_tile(graph, &segments).max(1 << cached.ilog2())
 }
 
-/// Gives each stage of a loop a piece, if there is slack for as many units as there are stages, so that all
-/// can work at once.
-fn spread_loop(graph: &Arc<Graph>, pieces: &mut Vec<(Vec<StageId>, u64)>, index: usize) {
+/// Cuts a loop into a pipeline of equally heavy pieces, as many as there are nodes, with a span so short that the loop's
+/// slack keeps them all at work. It takes fewer pieces if their units would be mostly overhead.
+fn spread_loop(graph: &Arc<Graph>, pieces: &mut Vec<(Vec<StageId>, u64)>, index: usize, machines: &Machines) {
     let (stages, usual) = pieces[index].clone();
     if stages.len() == 1 || stages.iter().any(|&stage| graph[stage].on_loop.is_none()) {
         return;
     }
-    let cut_at = |span: u64| {
-        let mut cut = pieces.clone();
-        cut.splice(index..=index, stages.iter().map(|&stage| (vec![stage], span)));
-        let plan = on_one_node(graph, cut.iter().cloned()).ok()?;
-        (crate::waits::laps(&plan, index).1 == stages.len() as u64).then_some(cut)
+    let seconds: Vec<f64> = stages.iter().map(|&stage| seconds_per_position(graph, &[stage], machines)).collect();
+    let reads = stages.iter().flat_map(|&stage| &graph[stage].reads);
+    let slack: f64 = reads.map(|read| read.delay as f64 / ratio(graph[read.stream].rate)).sum();
+    let unit_overhead = machines.prices.task + 2.0 * machines.prices.message;
+    let cut = |count: usize, laps_each: u64| {
+        let runs = balanced_runs(&seconds, count);
+        let laps = laps_each * runs.len() as u64;
+        let piece_seconds = seconds.iter().sum::<f64>() / runs.len() as f64;
+        let spans = (0..=usual.trailing_zeros()).map(|halvings| usual >> halvings);
+        let is_worthwhile =
+            |&span: &u64| span * SHORT_LOOP_SPAN >= usual || span as f64 * piece_seconds >= unit_overhead;
+        spans.take_while(is_worthwhile).filter(|&span| (span * laps) as f64 <= slack).find_map(|span| {
+            let mut cut = pieces.clone();
+            cut.splice(index..=index, runs.iter().map(|run| (stages[run.clone()].to_vec(), span)));
+            let plan = on_one_node(graph, cut.iter().cloned()).ok()?;
+            (waits::laps(&plan, index).1 >= laps).then_some(cut)
+        })
     };
-    let halvings = 0..=usual.trailing_zeros().min(SHORTEST_LOOP_SPAN.ilog2());
-    if let Some(cut) = halvings.map(|halvings| usual >> halvings).find_map(cut_at) {
+    let most = stages.len().min(machines.nodes.len().max(2));
+    let mut counts = std::iter::successors(Some(most), |&count| (count > 2).then(|| count.div_ceil(2)));
+    if let Some(cut) = counts.find_map(|count| (1..=MAX_LAPS_FOR_A_PIECE).rev().find_map(|laps| cut(count, laps))) {
         *pieces = cut;
     }
+}
+
+/// Cuts a list into at most `count` runs, so that the heaviest is as light as it can be.
+fn balanced_runs(weights: &[f64], count: usize) -> Vec<Range<usize>> {
+    let runs_within = |limit: f64| {
+        let (mut runs, mut load) = (vec![0..0], 0.0);
+        for (index, weight) in weights.iter().enumerate() {
+            if index > 0 && load + weight > limit {
+                runs.push(index..index);
+                load = 0.0;
+            }
+            load += weight;
+            runs.last_mut().expect("there is a first run").end += 1;
+        }
+        runs
+    };
+    let (mut low, mut high) = (0.0, 2.0 * weights.iter().sum::<f64>());
+    for _ in 0..30 {
+        let middle = f64::midpoint(low, high);
+        (low, high) = if runs_within(middle).len() > count { (middle, high) } else { (low, middle) };
+    }
+    runs_within(high)
 }

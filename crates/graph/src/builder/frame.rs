@@ -1,6 +1,6 @@
 //! Chooses how many positions a block of input spans.
 
-use super::{Builder, ancestors};
+use super::{Builder, order};
 use crate::{Diagnostic, Fold, Graph, Position, Stage};
 
 /// Enough input to make the cost of a message and of a sync small beside that of its bytes.
@@ -48,12 +48,9 @@ fn wanted_by(graph: &Graph, stage: &Stage, fold: Option<&dyn Fold>, is_shared: b
 
 /// For each stage, whether every output depends on it.
 fn shared(graph: &Graph) -> Vec<bool> {
-    let writers = |stage: &Stage| {
-        stage.reads.iter().filter_map(|read| graph.writer(read.stream)).map(|writer| writer.0).collect()
-    };
-    let above = ancestors(&graph.stages.iter().map(writers).collect::<Vec<_>>());
+    let above = order::ancestry(graph, |_| true);
     let exits = || graph.outputs.iter().filter_map(|output| graph.writer(output.stream));
-    (0..graph.stages.len()).map(|stage| exits().all(|exit| exit.0 == stage || above[exit.0][stage])).collect()
+    (0..graph.stages.len()).map(|stage| exits().all(|exit| above.feeds(stage, exit.0))).collect()
 }
 
 pub(super) fn choose(graph: &Graph, builder: &Builder) -> Result<u64, Diagnostic> {

@@ -10,7 +10,7 @@ mod sizes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(crate) use order::{ancestors, unreached};
+pub(crate) use order::unreached;
 pub use sizes::MAX_BYTES;
 pub(crate) use sizes::{check_definition, check_size};
 
@@ -186,12 +186,15 @@ impl Builder {
             };
             return Err(Diagnostic::new(message).at(span.clone(), "").help("pass it through a `copy` stage"));
         }
+        for (index, stage) in graph.stages.iter().enumerate() {
+            stage.reads.iter().for_each(|read| graph.streams[read.stream.0].readers.push(StageId(index)));
+        }
         Ok(graph)
     }
 }
 
 fn add_stream(graph: &mut Graph, name: String, shape: &Shape, writer: Writer) -> StreamId {
-    graph.streams.push(Stream { name, shape: shape.clone(), writer, rate: ONE });
+    graph.streams.push(Stream { name, shape: shape.clone(), writer, readers: vec![], rate: ONE });
     StreamId(graph.streams.len() - 1)
 }
 

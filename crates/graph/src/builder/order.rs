@@ -1,51 +1,42 @@
 //! Finds the loops, and an order in which writers come before their readers.
 
+use fixedbitset::FixedBitSet;
+
 use super::Builder;
+use crate::ancestry::Ancestry;
 use crate::{Diagnostic, Graph, Read, Span, StageId, Writer};
 
-/// For each stage, which stages have a path to it, given each stage's direct writers.
-pub(crate) fn ancestors(writers: &[Vec<usize>]) -> Vec<Vec<bool>> {
-    let search = |direct: &Vec<usize>| {
-        let (mut found, mut open) = (vec![false; writers.len()], direct.clone());
-        while let Some(stage) = open.pop() {
-            if !std::mem::replace(&mut found[stage], true) {
-                open.extend(&writers[stage]);
-            }
-        }
-        found
-    };
-    writers.iter().map(search).collect()
-}
-
-fn ancestors_through(graph: &Graph, follow: impl Fn(&Read) -> bool) -> Vec<Vec<bool>> {
+/// Which stages have a path to which, along the reads that `follow` accepts.
+pub(super) fn ancestry(graph: &Graph, follow: impl Fn(&Read) -> bool) -> Ancestry {
     let writers = graph.stages.iter().map(|stage| {
         let reads = stage.reads.iter().filter(|read| follow(read));
         reads.filter_map(|read| graph.writer(read.stream)).map(|stage| stage.0).collect()
     });
-    ancestors(&writers.collect::<Vec<_>>())
+    Ancestry::new(&writers.collect::<Vec<_>>())
 }
 
 /// Marks the loops, and lists the stages in order, keeping to the declared one where that will do.
 pub(super) fn find(graph: &mut Graph, builder: &Builder) -> Result<Vec<usize>, Diagnostic> {
     let all = 0..graph.stages.len();
-    let above = ancestors_through(graph, |_| true);
-    let feeds = |stage: usize, other: usize| stage == other || above[other][stage];
-    check_use(graph, builder, feeds)?;
+    let above = ancestry(graph, |_| true);
+    check_use(graph, builder, |stage, other| above.feeds(stage, other))?;
     // Within a loop, a stage follows those without which it cannot fire at all.
-    let blockers = ancestors_through(graph, |read| read.delay < read.peek);
+    let blockers = ancestry(graph, |read| read.delay < read.peek);
     let mut ranks = vec![];
     for stage in all.clone() {
-        let on_loop = all.clone().find(|&other| above[stage][other] && above[other][stage]).map(StageId);
+        let on_loop = above.cycle(stage).map(StageId);
         graph.stages[stage].on_loop = on_loop;
-        let depth = all.clone().filter(|&other| feeds(other, stage)).count();
-        ranks.push((depth, on_loop, blockers[stage].iter().filter(|&&blocks| blocks).count()));
+        let depth = above.of(stage).count_ones(..) + usize::from(on_loop.is_none());
+        ranks.push((depth, on_loop, blockers.of(stage).count_ones(..), stage));
     }
-    let (mut order, mut placed) = (vec![], vec![false; all.len()]);
-    for stage in all.clone() {
-        let mut due: Vec<usize> =
-            all.clone().filter(|&other| feeds(other, stage) && !placed[other]).collect();
+    let (mut order, mut placed) = (vec![], FixedBitSet::with_capacity(all.len()));
+    for stage in all {
+        let mut due = above.of(stage).clone();
+        due.insert(stage);
+        due.difference_with(&placed);
+        placed.union_with(&due);
+        let mut due: Vec<usize> = due.ones().collect();
         due.sort_by_key(|&other| ranks[other]);
-        due.iter().for_each(|&other| placed[other] = true);
         order.extend(due);
     }
     Ok(order)
@@ -99,6 +90,8 @@ pub(super) fn apply(mut graph: Graph, order: &[usize]) -> Graph {
         if let Writer::Stage(stage) | Writer::State(stage) = &mut stream.writer {
             *stage = renumbered[stage.0];
         }
+        stream.readers.iter_mut().for_each(|reader| *reader = renumbered[reader.0]);
+        stream.readers.sort_unstable();
     }
     let mut stages: Vec<_> = order.iter().map(|&old| graph.stages[old].clone()).collect();
     let mut first = 0;

@@ -1,5 +1,7 @@
 //! Solves the balance equations: every stream is read exactly as fast as it is written.
 
+use std::collections::BTreeSet;
+
 use num_integer::Integer;
 
 use super::{Builder, ONE};
@@ -30,7 +32,7 @@ pub(super) fn solve(graph: &mut Graph, builder: &Builder) -> Result<(), Diagnost
         streams[graph.inputs[0].stream.0] = Some(ONE);
         streams[graph.inputs[input].stream.0] = Some(Rate { count: 1, per });
     }
-    let mut open: Vec<usize> = (0..graph.stages.len()).collect();
+    let mut open: BTreeSet<usize> = (0..graph.stages.len()).collect();
     while !open.is_empty() {
         let Some((index, known)) = next(graph, &open, &streams) else {
             // Parts of a program that share no stream have no rate in common. Their first inputs keep step.
@@ -38,7 +40,7 @@ pub(super) fn solve(graph: &mut Graph, builder: &Builder) -> Result<(), Diagnost
             streams[input.expect("every stage lies downstream of an input").stream.0] = Some(ONE);
             continue;
         };
-        open.retain(|&other| other != index);
+        open.remove(&index);
         let (stage, declared) = (&graph.stages[index], &builder.stages[index]);
         let extreme = || {
             Diagnostic::new(format!("the rate of `{}` is too far from that of the first input", stage.name))
@@ -76,7 +78,7 @@ fn ports(graph: &Graph, stage: usize) -> impl Iterator<Item = (StreamId, Rate)> 
 }
 
 /// A stage with a port whose rate is known. Going downstream first lays the blame where branches meet.
-fn next(graph: &Graph, open: &[usize], streams: &[Option<Rate>]) -> Option<(usize, usize)> {
+fn next(graph: &Graph, open: &BTreeSet<usize>, streams: &[Option<Rate>]) -> Option<(usize, usize)> {
     let known = |stream: StreamId| streams[stream.0].is_some();
     let ready = open.iter().find(|&&stage| graph.stages[stage].reads.iter().all(|read| known(read.stream)));
     let mut stages = ready.into_iter().chain(open);

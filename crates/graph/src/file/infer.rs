@@ -3,13 +3,14 @@
 //! A loop's types depend on themselves. So its feedback is guessed, and the whole is worked out again
 //! with better guesses until they come true.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Library;
 use super::convert::element;
 use super::outline::{Outline, ReadOutline, StageOutline};
 use super::tables::{self, Contents, Listed};
-use crate::builder::{ancestors, check_definition, unknown_stream, unreached};
+use crate::ancestry::Ancestry;
+use crate::builder::{check_definition, unknown_stream, unreached};
 use crate::{Definition, Diagnostic, Edge, Interval, Program, Signal, Site};
 
 /// Interval that still grow after this many rounds are doubled, so that they soon meet a limit or overflow.
@@ -68,15 +69,15 @@ pub(crate) fn define_all(
 
 /// Each stage comes when its reads are all known; or else when the unknown ones are feedback that can be guessed.
 fn order(outline: &Outline, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>, Diagnostic> {
-    let above = ancestors(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
-    let (mut order, mut placed) = (vec![], vec![false; writers.len()]);
+    let above = Ancestry::new(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
+    let (mut order, mut unplaced) = (vec![], BTreeSet::from_iter(0..writers.len()));
     while order.len() < writers.len() {
-        let open = || (0..writers.len()).filter(|&stage| !placed[stage]);
+        let open = || unplaced.iter().copied();
         let unknown = |stage: usize| {
             let reads = writers[stage].iter().zip(&outline.stages[stage].reads);
-            reads.filter_map(|(writer, read)| Some((writer.filter(|&writer| !placed[writer])?, read)))
+            reads.filter_map(|(writer, read)| Some((writer.filter(|writer| unplaced.contains(writer))?, read)))
         };
-        let feedback = |stage: &usize| unknown(*stage).all(|(writer, _)| above[writer][*stage]);
+        let feedback = |stage: &usize| unknown(*stage).all(|(writer, _)| above.feeds(*stage, writer));
         let stated = |stage: &usize| unknown(*stage).all(|(_, read)| read.token.is_some());
         let entered = |stage: &usize| unknown(*stage).count() < writers[*stage].len();
         let next = open()
@@ -87,7 +88,7 @@ fn order(outline: &Outline, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>
             let stage = &outline.stages[open().find(feedback).expect("a first loop has only feedback left")];
             return Err(unreached(&stage.name, &stage.span));
         };
-        placed[next] = true;
+        unplaced.remove(&next);
         order.push(next);
     }
     Ok(order)

@@ -1,5 +1,7 @@
 //! The sections of a program file, checked as far as they can be before any kind of stage is consulted.
 
+use std::collections::HashSet;
+
 use super::tree::{self, Data, Entry, Section};
 use super::{FromValue, Parameters, Value};
 use crate::builder::unknown_stream;
@@ -78,8 +80,9 @@ impl Outline {
             parameter_names,
         };
         let known = || inputs.keys().chain(stages.keys());
+        let names: HashSet<&str> = known().collect();
         for read in outline.stages.iter().flat_map(|stage| &stage.reads) {
-            if !known().any(|name| name == read.writer()) {
+            if !names.contains(read.writer()) {
                 return Err(unknown_stream(&read.stream, &read.span, known()));
             }
         }

@@ -8,8 +8,8 @@ use toml::de::{DeTable, DeValue};
 use super::Number;
 use crate::{Diagnostic, Span, suggest};
 
-/// Some checks of a graph take time that grows with the square of its size.
-const MOST_ENTRIES: usize = 1024;
+/// Checking a graph takes a bit of memory for each pair of stages.
+const MOST_ENTRIES: usize = 16_384;
 /// Larger data belongs in `.npy` files, since this text travels to every node.
 pub const MOST_TEXT_BYTES: usize = 1 << 20;
 
