@@ -57,7 +57,7 @@ pub fn compiled(
         outputs[output].extend_from_slice(&part.bytes);
         Ok(())
     };
-    match Local::new(Arc::new(graph.clone()), threads)
+    match Local::for_whole(Arc::new(graph.clone()), threads, &stretch)
         .abandoned_by(unwanted)
         .run(&stretch, tables, read, write)
     {

@@ -1,5 +1,6 @@
 //! A task's input. What arrived packed is opened first, unless the kernels that read it unpack it as they go.
 
+use std::cell::LazyCell;
 use std::sync::Mutex;
 
 use retune_compiler::{Compiled, Task, segments};
@@ -30,15 +31,15 @@ pub(crate) fn open_for(
     worker: &dyn Worker,
 ) -> Result<(Vec<Part>, Vec<Packed>), Stopped> {
     let graph = &*plan.graph;
-    let segments = segments(graph, &plan.plan.pieces[task.id.piece].stages, &task.slice, &[]);
+    let segments = LazyCell::new(|| segments(graph, &plan.plan.pieces[task.id.piece].stages, &task.slice, &[]));
     let stays_packed = |value: &&Packed| {
-        let mut readers = segments.iter().filter(|segment| {
+        let readers = || segments.iter().filter(|segment| {
             graph[segment.first()].reads.iter().any(|read| read.stream == value.name.stream)
         });
         strip_rows(&value.body, value.len)
             .is_some_and(|row| row * value.name.token_count() as usize == value.len)
             && plan.piece_of(value.name.stream).is_none()
-            && readers.all(|segment| segment.recipe.as_ref().is_some_and(|recipe| recipe.reads_strips()))
+            && readers().all(|segment| segment.recipe.as_ref().is_some_and(|recipe| recipe.reads_strips()))
     };
     let (left, others): (Vec<_>, Vec<_>) = values.iter().partition(stays_packed);
 

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use retune_buffer::Buffer;
 use retune_compiler::Task;
-use retune_graph::{Graph, Name, Packed, Part, Read, Stage, gather};
+use retune_graph::{Graph, Name, Packed, Part, Read, gather};
 
 use crate::given::{Given, open};
 use crate::plain::Ports;
+use crate::step::ALIGNMENT;
 use crate::tape::Tape;
 
 /// What feeds one read. Token numbers here count the port's delay in.
@@ -26,8 +27,8 @@ pub(crate) struct Inlet {
 impl Inlet {
     pub fn new(
         graph: &Graph,
-        stage: &Stage,
         read: &Read,
+        own: bool,
         task: &Task,
         given: Given,
         reads_strips: bool,
@@ -46,7 +47,7 @@ impl Inlet {
             window,
             given: parts.into_iter().map(|part| delayed(part, read)).collect(),
             packed,
-            own: stage.writes.iter().any(|write| write.stream == read.stream),
+            own,
         }
     }
 
@@ -77,6 +78,11 @@ impl Inlet {
             &part.bytes[(self.window.tokens.start - part.name.tokens.start) as usize * self.token_bytes..];
         let element_bytes = self.token_bytes / self.window.region.elements();
         bytes.as_ptr().addr().is_multiple_of(element_bytes).then(|| &bytes[..self.bytes()])
+    }
+
+    /// The scratch that [`Inlet::copy`] needs, which is none if the window can be read in place.
+    pub fn bytes_to_copy(&self, read: &Read, tapes: &[Option<Tape>]) -> usize {
+        if self.in_place(read, tapes).is_some() { 0 } else { self.bytes().next_multiple_of(ALIGNMENT) }
     }
 
     /// Puts the window together at the start of `place`.

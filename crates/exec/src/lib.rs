@@ -3,10 +3,12 @@
 mod given;
 mod inlet;
 mod local;
+mod piece;
 mod plain;
 mod schedule;
 mod sharing;
 mod step;
+mod sweep;
 mod tape;
 mod versions;
 mod workshop;

@@ -1,12 +1,18 @@
-//! The static schedule: each segment in turn does a tile's worth of firings, so that what passes between segments
-//! stays in cache.
+//! The static schedule: each segment, and each subgraph's loop, in turn does a tile's worth of firings, so that what passes
+//! between them stays in cache.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::Task;
 use retune_graph::{Graph, Name, Part, Worker, Write, Writer, assemble};
+use retune_lang::Subgraph;
 
 use crate::Stopped;
-use crate::step::{Bench, Step};
+use crate::given::Given;
+use crate::step::{Bench, Step, Steps, Tools};
+use crate::sweep::Sweep;
 use crate::tape::Tape;
 
 /// One worker's buffers, reused from task to task.
@@ -17,59 +23,124 @@ pub struct Scratch {
     tapes: Vec<Buffer>,
 }
 
-pub(crate) fn run(
-    graph: &Graph,
-    tile: u64,
-    task: &Task,
-    given: &[Part],
-    steps: &mut [Step],
-    scratch: &mut Scratch,
-    worker: &dyn Worker,
-) -> Result<Vec<Part>, Stopped> {
-    let mut tapes: Vec<Option<Tape>> = graph.streams.iter().map(|_| None).collect();
-    for step in steps.iter() {
-        for write in &graph[step.segment.last()].writes {
-            tapes[write.stream.0] = Some(open_tape(graph, task, given, steps, step, write, scratch));
-        }
-    }
+/// One task on one worker.
+pub(crate) struct Schedule<'a> {
+    graph: &'a Graph,
+    task: &'a Task,
+    given: Given<'a>,
+    steps: Steps<'a>,
+    sweeps: Vec<Sweep<'a>>,
+    /// For each stream.
+    tapes: Vec<Option<Tape>>,
+    scratch: &'a mut Scratch,
+    worker: &'a dyn Worker,
+}
 
-    let mut reach: u64 = 0;
-    while steps.iter().any(|step| step.next < step.firings.end) {
-        let held_back = |step: &Step| step.goal(graph, reach) < step.firings.end;
-        assert!(steps.iter().any(held_back), "the segments of {task:?} wait on each other");
-        reach = reach.saturating_add(tile);
-        // Round a loop, a segment gets only as far as the initial tokens let it, so it takes many turns.
-        let mut moved = true;
-        while std::mem::take(&mut moved) {
-            for index in 0..steps.len() {
-                let step = &steps[index];
-                let batch = step.batch(graph, &tapes, step.goal(graph, reach));
-                if batch.is_empty() {
-                    continue;
-                }
-                for write in &graph[step.segment.last()].writes {
-                    let first_read =
-                        || steps.iter().filter_map(|step| step.first_read(graph, write.stream)).min();
-                    let tape = tapes[write.stream.0].as_mut().expect("every write has a tape");
-                    tape.make_room((batch.end - batch.start) * write.push, || {
-                        first_read().unwrap_or(u64::MAX)
-                    });
-                }
-                let bench = Bench { tapes: &mut tapes, scratch: &mut scratch.kernel, worker };
-                let result = steps[index].run(graph, batch, bench);
-                if worker.is_abandoned() {
-                    return Err(Stopped::Abandoned);
-                }
-                result.map_err(Stopped::Fault)?;
-                moved = true;
+/// Why a schedule did not finish.
+pub(crate) enum Halt {
+    Stopped(Stopped),
+    /// A subgraph's loop met a fault. It knows no more than that, so the task must be run again without the loops.
+    FaultInLoop,
+}
+
+impl From<Stopped> for Halt {
+    fn from(stopped: Stopped) -> Halt {
+        Halt::Stopped(stopped)
+    }
+}
+
+type FindTools<'a> = dyn Fn(&Step<'_>) -> Result<Tools, Stopped> + 'a;
+
+impl<'a> Schedule<'a> {
+    pub fn new(
+        graph: &'a Graph,
+        task: &'a Task,
+        given: Given<'a>,
+        steps: Steps<'a>,
+        scratch: &'a mut Scratch,
+        worker: &'a dyn Worker,
+    ) -> Schedule<'a> {
+        let mut tapes: Vec<Option<Tape>> = graph.streams.iter().map(|_| None).collect();
+        for step in &steps.all {
+            for write in &graph[step.segment.last()].writes {
+                tapes[write.stream.0] = Some(open_tape(graph, task, given.parts, &steps, step, write, scratch));
             }
         }
+        Schedule { graph, task, given, steps, sweeps: vec![], tapes, scratch, worker }
     }
 
-    let results = results(graph, task, given, steps, &tapes);
-    let written = steps.iter().flat_map(|step| &graph[step.segment.last()].writes);
-    scratch.tapes = written.rev().filter_map(|write| tapes[write.stream.0].take()?.into_buffer()).collect();
-    Ok(results)
+    /// Lets a subgraph's loop do all the firings that it can.
+    pub fn add_loop(&mut self, subgraph: &'a Subgraph, tables: Arc<[Bytes]>) {
+        self.sweeps.extend(Sweep::new(self.graph, (subgraph, tables), self.task, self.given, &mut self.steps, &self.tapes));
+    }
+
+    pub fn run(mut self, tile: u64, find_tools: &FindTools<'_>) -> Result<Vec<Part>, Halt> {
+        let (graph, mut reach) = (self.graph, 0u64);
+        while self.steps.all.iter().any(|step| step.next < step.firings.end) {
+            if self.steps.all.iter().all(|step| step.goal(graph, reach) >= step.firings.end) {
+                // Feedback can have too little slack for whole periods, though it has enough for single firings.
+                assert!(!self.sweeps.is_empty(), "the segments of {:?} wait on each other", self.task);
+                self.sweeps.remove(0).release(&mut self.steps);
+            }
+            reach = reach.saturating_add(tile);
+            // Round a loop, a segment gets only as far as the initial tokens let it, so it takes many turns.
+            while self.turn_of_steps(reach, find_tools)? | self.turn_of_sweeps(reach)? {}
+        }
+        let Schedule { task, given, mut steps, mut tapes, scratch, .. } = self;
+        let results = results(graph, task, given.parts, &mut steps, &tapes);
+        let written = steps.all.iter().flat_map(|step| &graph[step.segment.last()].writes);
+        scratch.tapes = written.rev().filter_map(|write| tapes[write.stream.0].take()?.into_buffer()).collect();
+        Ok(results)
+    }
+
+    /// Gives each step one batch, and returns whether any had something to do.
+    fn turn_of_steps(&mut self, reach: u64, find_tools: &FindTools<'_>) -> Result<bool, Stopped> {
+        let (graph, mut moved) = (self.graph, false);
+        for index in 0..self.steps.all.len() {
+            let step = &mut self.steps.all[index];
+            if step.next >= step.limit {
+                continue;
+            }
+            if !step.is_open() {
+                step.open(graph, find_tools(step)?, self.task, self.given);
+            }
+            let batch = step.batch(graph, &self.tapes, step.goal(graph, reach));
+            if batch.is_empty() {
+                continue;
+            }
+            for write in &graph[step.segment.last()].writes {
+                let tape = self.tapes[write.stream.0].as_mut().expect("every write has a tape");
+                tape.make_room((batch.end - batch.start) * write.push, || self.steps.first_read(graph, write.stream));
+            }
+            let bench = Bench { tapes: &mut self.tapes, scratch: &mut self.scratch.kernel, worker: self.worker };
+            let result = self.steps.all[index].run(graph, batch, bench);
+            if self.worker.is_abandoned() {
+                return Err(Stopped::Abandoned);
+            }
+            result.map_err(Stopped::Fault)?;
+            moved = true;
+        }
+        Ok(moved)
+    }
+
+    fn turn_of_sweeps(&mut self, reach: u64) -> Result<bool, Halt> {
+        let mut moved = false;
+        for sweep in &mut self.sweeps {
+            let batch = sweep.batch(self.graph, &self.steps, &self.tapes, reach);
+            if batch.is_empty() {
+                continue;
+            }
+            let bench = Bench { tapes: &mut self.tapes, scratch: &mut self.scratch.kernel, worker: self.worker };
+            let result = sweep.run(self.graph, batch, &mut self.steps, bench);
+            if self.worker.is_abandoned() {
+                return Err(Stopped::Abandoned.into());
+            }
+            result.or(Err(Halt::FaultInLoop))?;
+            moved = true;
+        }
+        self.sweeps.extract_if(.., |sweep| sweep.is_done()).for_each(|sweep| sweep.release(&mut self.steps));
+        Ok(moved)
+    }
 }
 
 /// A stream that the task makes is written straight into the buffer that its result will own.
@@ -77,7 +148,7 @@ fn open_tape(
     graph: &Graph,
     task: &Task,
     given: &[Part],
-    steps: &[Step],
+    steps: &Steps,
     step: &Step,
     write: &Write,
     scratch: &mut Scratch,
@@ -89,9 +160,8 @@ fn open_tape(
     let written = step.firings.start * write.push..step.firings.end * write.push;
     let mut carried = task.carry_out.iter().filter(is_ours).filter(|name| !is_passed_on(task, name));
     let results_from = carried.next().map_or(u64::MAX, |name| name.tokens.start);
-    let first_read = steps.iter().filter_map(|step| step.first_read(graph, write.stream)).min();
     let first = task.carry_in.iter().find(is_ours).map_or(written.start, |oldest| {
-        first_read.unwrap_or(u64::MAX).min(results_from).clamp(oldest.tokens.start, written.start)
+        steps.first_read(graph, write.stream).min(results_from).clamp(oldest.tokens.start, written.start)
     });
     let buffer = match task.makes.iter().find(is_ours) {
         Some(_) => Buffer::new((written.end - first) as usize * token_bytes),
@@ -110,7 +180,7 @@ fn results(
     graph: &Graph,
     task: &Task,
     given: &[Part],
-    steps: &mut [Step],
+    steps: &mut Steps,
     tapes: &[Option<Tape>],
 ) -> Vec<Part> {
     let tape = |name: &Name| tapes[name.stream.0].as_ref().expect("a task writes what it makes");
@@ -118,8 +188,7 @@ fn results(
     let carried = task.carry_out.iter().map(|name| {
         let buffer = match graph[name.stream].writer {
             Writer::State(stage) => {
-                let step = steps.iter_mut().find(|step| step.segment.first() == stage);
-                step.and_then(|step| step.state.take()).expect("a task carries only its own state")
+                steps[stage].state.take().expect("a task carries only its own state")
             }
             _ if is_passed_on(task, name) => {
                 return Part { name: name.clone(), bytes: assemble(given, name, Buffer::new) };

@@ -1,11 +1,11 @@
 //! One segment within one task: where its reads come from, and how far it has got.
 
-use std::ops::Range;
+use std::ops::{Index, IndexMut, Range};
 use std::sync::Arc;
 
 use retune_buffer::Buffer;
 use retune_compiler::{Segment, Task};
-use retune_graph::{Batch, Fault, Graph, Kernel, Read, StreamId, Window, Worker, Write, gather};
+use retune_graph::{Batch, Fault, Graph, Kernel, StageId, StreamId, Window, Worker, Write, gather};
 
 use crate::given::Given;
 use crate::inlet::Inlet;
@@ -13,15 +13,26 @@ use crate::plain::{Plain, Ports};
 use crate::tape::Tape;
 use crate::workshop::Tool;
 
-pub(crate) struct Step {
-    pub segment: Segment,
+pub(crate) struct Step<'a> {
+    pub segment: &'a Segment,
     /// The firings of the last stage in the whole task, and the next one to run.
     pub firings: Range<u64>,
     pub next: u64,
+    /// Where it stops for now, because a subgraph's loop takes over from there.
+    pub limit: u64,
     pub state: Option<Buffer>,
-    /// Each with the firing at which the next takes over.
-    tools: Vec<(u64, Arc<Tool>)>,
+    /// These two are empty until it first runs, which a member of a subgraph may never do.
+    tools: Tools,
     inlets: Vec<Inlet>,
+}
+
+/// Each with the firing at which the next takes over.
+pub(crate) type Tools = Vec<(u64, Arc<Tool>)>;
+
+/// The steps of a task, in the order of their first stages, by which they are also found.
+pub(crate) struct Steps<'a> {
+    pub all: Vec<Step<'a>>,
+    places: Vec<Option<usize>>,
 }
 
 /// What a batch reads and writes besides the task's given parts.
@@ -33,17 +44,38 @@ pub(crate) struct Bench<'a> {
 }
 
 /// Every port's share of the scratch buffer starts on a multiple of this.
-const ALIGNMENT: usize = 64;
+pub(crate) const ALIGNMENT: usize = 64;
 
-impl Step {
-    pub fn new(
-        graph: &Graph,
-        segment: Segment,
-        firings: Range<u64>,
-        tools: Vec<(u64, Arc<Tool>)>,
-        task: &Task,
-        given: Given,
-    ) -> Step {
+impl<'a> Steps<'a> {
+    pub fn new(graph: &Graph, all: Vec<Step<'a>>) -> Steps<'a> {
+        let mut places = vec![None; graph.stages.len()];
+        all.iter().enumerate().for_each(|(place, step)| places[step.segment.first().0] = Some(place));
+        Steps { all, places }
+    }
+
+    /// The first token of `stream` that some step has yet to read, or else `u64::MAX`.
+    pub fn first_read(&self, graph: &Graph, stream: StreamId) -> u64 {
+        let readers = graph[stream].readers.iter().filter_map(|reader| self.places[reader.0]);
+        readers.filter_map(|place| self.all[place].first_read(graph, stream)).min().unwrap_or(u64::MAX)
+    }
+}
+
+impl<'a> Index<StageId> for Steps<'a> {
+    type Output = Step<'a>;
+
+    fn index(&self, first: StageId) -> &Step<'a> {
+        &self.all[self.places[first.0].expect("a segment starts with this stage")]
+    }
+}
+
+impl<'a> IndexMut<StageId> for Steps<'a> {
+    fn index_mut(&mut self, first: StageId) -> &mut Step<'a> {
+        &mut self.all[self.places[first.0].expect("a segment starts with this stage")]
+    }
+}
+
+impl<'a> Step<'a> {
+    pub fn new(graph: &Graph, segment: &'a Segment, firings: Range<u64>, task: &Task, given: Given) -> Step<'a> {
         let stage = &graph[segment.first()];
         let state = stage.state.map(|state| match task.carry_in.iter().find(|name| name.stream == state) {
             None => Buffer::zeroed(graph[state].shape.sliced(&task.slice).bytes()),
@@ -53,14 +85,25 @@ impl Step {
                 buffer
             }
         });
-        let reads_strips = segment.recipe.as_ref().is_some_and(|recipe| recipe.reads_strips());
-        let inlets = stage.reads.iter().map(|read| Inlet::new(graph, stage, read, task, given, reads_strips));
-        let inlets = inlets.collect();
-        Step { next: firings.start, segment, firings, state, tools, inlets }
+        Step { next: firings.start, limit: firings.end, segment, firings, state, tools: vec![], inlets: vec![] }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.tools.is_empty()
+    }
+
+    pub fn open(&mut self, graph: &Graph, tools: Tools, task: &Task, given: Given) {
+        let stage = &graph[self.segment.first()];
+        let reads_strips = self.segment.recipe.as_ref().is_some_and(|recipe| recipe.reads_strips());
+        let inlets = stage.reads.iter().map(|read| {
+            let is_own = stage.writes.iter().any(|write| write.stream == read.stream);
+            Inlet::new(graph, read, is_own, task, given, reads_strips)
+        });
+        (self.tools, self.inlets) = (tools, inlets.collect());
     }
 
     /// The first token of `stream` that this segment has yet to read, if there is one.
-    pub fn first_read(&self, graph: &Graph, stream: StreamId) -> Option<u64> {
+    fn first_read(&self, graph: &Graph, stream: StreamId) -> Option<u64> {
         let firings = self.segment.firings_at(graph, 0, self.next..self.firings.end);
         let reads = graph[self.segment.first()].reads.iter();
         let reads = reads.filter(|read| read.stream == stream && self.next < self.firings.end);
@@ -78,7 +121,7 @@ impl Step {
         let written = reads.filter_map(|read| Some(read.firings_given(tapes[read.stream.0].as_ref()?.end())));
         let possible = written.min().map_or(goal, |firings| self.segment.firings_given(graph, 0, firings));
         let same_tool = self.tools.iter().map(|(end, _)| *end).find(|&end| end > self.next);
-        self.next..goal.min(possible).min(same_tool.unwrap_or(self.next))
+        self.next..goal.min(possible).min(same_tool.unwrap_or(self.limit)).min(self.limit)
     }
 
     /// Runs a [`Step::batch`], for whose writes the tapes have room.
@@ -137,11 +180,7 @@ impl Step {
         let Bench { tapes, scratch, worker } = bench;
         let stage = &graph[self.segment.first()];
         let ports = || self.inlets.iter().zip(&stage.reads);
-        let copy_bytes = |(inlet, read): (&Inlet, &Read)| match inlet.in_place(read, tapes) {
-            Some(_) => 0,
-            None => inlet.bytes().next_multiple_of(ALIGNMENT),
-        };
-        let sizes: Ports<usize> = ports().map(copy_bytes).collect();
+        let sizes: Ports<usize> = ports().map(|(inlet, read)| inlet.bytes_to_copy(read, tapes)).collect();
         let mut scratch = room(scratch, sizes.iter().sum());
         let copies = ports().zip(sizes).map(|((inlet, read), bytes)| {
             let place = scratch.split_off_mut(..bytes).filter(|place| !place.is_empty())?;
@@ -176,7 +215,7 @@ fn writing<T>(
 }
 
 /// `bytes` of scratch, from a buffer that only grows.
-fn room(scratch: &mut Option<Buffer>, bytes: usize) -> &mut [u8] {
+pub(crate) fn room(scratch: &mut Option<Buffer>, bytes: usize) -> &mut [u8] {
     scratch.take_if(|buffer| buffer.len() < bytes);
     &mut scratch.get_or_insert_with(|| Buffer::new(bytes))[..bytes]
 }

@@ -65,9 +65,27 @@ impl Tape {
 
     /// Takes in `tokens` more, and returns their place, which holds rubbish.
     pub fn extend(&mut self, tokens: u64) -> &mut [u8] {
-        let place = self.offset(self.end())..self.offset(self.end() + tokens);
+        self.extend_after(0, tokens)
+    }
+
+    /// The same, but the place starts with the last `history` tokens that were there before.
+    pub fn extend_after(&mut self, history: u64, tokens: u64) -> &mut [u8] {
+        let place = self.offset(self.end() - history)..self.offset(self.end() + tokens);
         self.name.tokens.end += tokens;
         &mut self.bytes_mut()[place]
+    }
+
+    /// Moves on by `tokens` that were never stored. Its last `history` tokens have been overwritten with the last of them.
+    pub fn skip(&mut self, tokens: u64, history: u64) {
+        let (end, kept) = (self.end() + tokens, self.offset(self.end() - history)..self.offset(self.end()));
+        if kept.start > 0 && !kept.is_empty() {
+            self.bytes_mut().copy_within(kept, 0);
+        }
+        self.name.tokens = end - history..end;
+    }
+
+    pub fn results_from(&self) -> u64 {
+        self.results_from
     }
 
     pub fn tokens(&self, tokens: &Range<u64>) -> &[u8] {

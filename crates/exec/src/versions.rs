@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use retune_compiler::Segment;
 use retune_graph::{Graph, Position, StageId, TableId, TableVersion};
+use retune_lang::Subgraph;
 
 pub(crate) type Hash = [u8; 32];
 
@@ -48,13 +49,35 @@ impl<'a> Versions<'a> {
         for (index, &stage) in segment.stages.iter().enumerate() {
             let firing = segment.firings_at(self.graph, index, firing..firing + 1).start;
             for table in &self.graph[stage].tables {
-                let versions = &self.tables[table];
-                let begun = versions
-                    .partition_point(|(from, _)| self.graph.first_firing_from(stage, *from) <= firing);
-                hashes.push(versions.get(begun.saturating_sub(1)).map_or([0; 32], |version| version.1));
+                hashes.push(self.hash(*table, self.version(*table, stage, firing)));
             }
         }
         hashes
+    }
+
+    /// The number of the version that a firing uses.
+    fn version(&self, table: TableId, stage: StageId, firing: u64) -> usize {
+        let has_begun = |(from, _): &(Position, Hash)| self.graph.first_firing_from(stage, *from) <= firing;
+        self.tables[&table].partition_point(has_begun).saturating_sub(1)
+    }
+
+    fn hash(&self, table: TableId, version: usize) -> Hash {
+        self.tables[&table].get(version).map_or([0; 32], |version| version.1)
+    }
+
+    /// The hashes of a subgraph's tables, if its members have firings and all of those use the same versions.
+    pub fn unchanging(&self, subgraph: &Subgraph, firings: impl Fn(StageId) -> Range<u64>) -> Option<Vec<Hash>> {
+        let mut used = BTreeMap::new();
+        for stage in subgraph.members.iter().map(|member| member.stage) {
+            for &table in &self.graph[stage].tables {
+                let mut firings = firings(stage);
+                for firing in [firings.clone().next()?, firings.next_back()?] {
+                    let version = self.version(table, stage, firing);
+                    (*used.entry(table).or_insert(version) == version).then_some(())?;
+                }
+            }
+        }
+        Some(subgraph.tables.iter().map(|table| self.hash(*table, used[table])).collect())
     }
 
     /// Cuts firings of a segment's last stage into stretches, each of which starts with other tables.

@@ -1,6 +1,7 @@
 //! The kernels of one run, built once and shared by all workers and all plans.
 
 use std::any::Any;
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -9,14 +10,15 @@ use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::{Compiled, Segment, Task, segments};
 use retune_graph::{
-    Fault, Graph, Kernel, Name, Packed, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId, Worker,
+    Fault, Graph, Kernel, Name, Packed, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId, TableId, Worker,
 };
 
 use crate::given::{self, Given};
+use crate::piece::CompiledPiece;
 use crate::plain::Plain;
-use crate::schedule::{self, Scratch};
+use crate::schedule::{Halt, Schedule, Scratch};
 use crate::sharing;
-use crate::step::Step;
+use crate::step::{Step, Steps};
 use crate::versions::{Hash, Tables, Versions};
 
 #[derive(Debug, thiserror::Error)]
@@ -42,8 +44,11 @@ struct Key {
     tables: Vec<Hash>,
 }
 
-/// Locked while its tool is built, so that a second worker waits for that instead of building another.
-type Slot = Arc<Mutex<Option<Arc<Tool>>>>;
+/// Locked while its contents are built, so that a second worker waits for that instead of building them again.
+type Slot<T = Tool> = Arc<Mutex<Option<Arc<T>>>>;
+
+/// The stages of a piece, and a slice of them.
+type PieceKey = (Vec<StageId>, Slice);
 
 /// One stage's part of one version of a table.
 type TableSlice = (StageId, Region, Hash);
@@ -51,6 +56,7 @@ type TableSlice = (StageId, Region, Hash);
 /// The kernels that one process has built for one run, shared by its workers and by all plans.
 #[derive(Default)]
 pub struct Workshop {
+    pieces: Mutex<HashMap<PieceKey, Slot<CompiledPiece>>>,
     tools: Mutex<HashMap<Key, Slot>>,
     /// So that new gains, or a chain that an update breaks, need no second copy of the weights.
     arrangements: Mutex<HashMap<TableSlice, Weak<dyn Any + Send + Sync>>>,
@@ -66,9 +72,10 @@ impl Workshop {
         slice: &Slice,
         tables: &dyn Tables,
     ) -> Result<(), Stopped> {
-        for (segment, keys) in lasting_keys(plan, piece, slice, tables) {
-            for key in keys {
-                self.tool(&self.slot(&key), &plan.graph, &segment, &key, tables)?;
+        let (graph, stages) = (&*plan.graph, &plan.plan.pieces[piece].stages);
+        for segment in &self.compile(&self.piece_slot(stages, slice), graph, stages, slice)?.segments {
+            for key in lasting_keys(graph, segment, slice, tables) {
+                self.tool(&self.slot(&key), graph, segment, &key, tables)?;
             }
         }
         Ok(())
@@ -76,8 +83,15 @@ impl Workshop {
 
     /// Drops every kernel that none of these shards uses with any of the versions in `tables`.
     pub fn keep_only(&self, shards: &[(&Compiled, usize, &Slice)], tables: &dyn Tables) {
-        let used = shards.iter().flat_map(|&(plan, piece, slice)| lasting_keys(plan, piece, slice, tables));
-        let used: HashSet<Key> = used.flat_map(|(_, keys)| keys).collect();
+        let (mut pieces, mut used) = (HashMap::new(), HashSet::new());
+        for &(plan, piece, slice) in shards {
+            let (graph, stages) = (&*plan.graph, &plan.plan.pieces[piece].stages);
+            let slot = self.piece_slot(stages, slice);
+            let breaks = ready(&slot).map(|compiled| compiled.breaks.clone()).unwrap_or_default();
+            used.extend(segments(graph, stages, slice, &breaks).iter().flat_map(|it| lasting_keys(graph, it, slice, tables)));
+            pieces.insert((stages.clone(), slice.clone()), slot);
+        }
+        std::mem::swap(&mut pieces, &mut lock(&self.pieces));
         let dropped: Vec<_> = lock(&self.tools).extract_if(|key, _| !used.contains(key)).collect();
         drop(dropped); // After the lock, because freeing large tables takes a while.
     }
@@ -137,37 +151,63 @@ impl Workshop {
         let (graph, piece) = (&*plan.graph, &plan.plan.pieces[task.id.piece]);
         let versions = Versions::new(graph, &piece.stages, tables);
         let firings = |segment: &Segment| plan.firings(task, segment.last());
+        let slot = self.piece_slot(&piece.stages, &task.slice);
+        let usual = built(&slot, worker, || self.compile(&slot, graph, &piece.stages, &task.slice))?;
 
         // A kernel has one version of each table, so a chain is broken where a firing would need two.
-        let mut breaks = Vec::new();
-        let mut chosen = segments(graph, &piece.stages, &task.slice, &breaks);
-        let usual: Vec<_> = chosen.iter().map(|segment| segment.stages.clone()).collect();
-        while let Some(stage) = chosen.iter().find_map(|segment| versions.torn(segment, &firings(segment))) {
-            breaks.push(stage);
-            breaks.sort_unstable();
-            chosen = segments(graph, &piece.stages, &task.slice, &breaks);
+        let torn = |all: &[Segment]| all.iter().find_map(|segment| versions.torn(segment, &firings(segment)));
+        let (mut breaks, mut shorter) = (Cow::from(&usual.breaks), None::<Vec<Segment>>);
+        while let Some(stage) = torn(shorter.as_ref().unwrap_or(&usual.segments)) {
+            breaks.to_mut().push(stage);
+            breaks.to_mut().sort_unstable();
+            shorter = Some(segments(graph, &piece.stages, &task.slice, &breaks));
         }
+        let find_tools = |Step { segment, firings, .. }: &Step<'_>| {
+            // The shorter chains serve only this task, and are not worth their memory afterwards.
+            let is_lasting = shorter.is_none() || usual.segments.iter().any(|it| it.stages == segment.stages);
+            let tools = versions.stretches(segment, firings).into_iter().map(|stretch| {
+                let key = Key::new(graph, segment, &task.slice, versions.hashes(segment, stretch.start));
+                let slot = if is_lasting { self.slot(&key) } else { Slot::default() };
+                Ok((stretch.end, built(&slot, worker, || self.tool(&slot, graph, segment, &key, tables))?))
+            });
+            tools.collect()
+        };
 
-        let mut steps = Vec::with_capacity(chosen.len());
-        for segment in chosen {
-            if worker.is_abandoned() {
-                return Err(Stopped::Abandoned);
-            }
-            let firings = firings(&segment);
-            let mut tools = Vec::new();
-            for stretch in versions.stretches(&segment, &firings) {
-                let key = Key::new(graph, &segment, &task.slice, versions.hashes(&segment, stretch.start));
-                // The shorter chains serve only this task, and are not worth their memory afterwards.
-                let slot = if usual.contains(&segment.stages) { self.slot(&key) } else { Slot::default() };
-                let mut tool = slot.try_lock().ok().and_then(|tool| tool.clone()).map(Ok);
-                if tool.is_none() {
-                    worker.stand_aside(&mut || tool = Some(self.tool(&slot, graph, &segment, &key, tables)));
+        let mut loops = &usual.loops[..];
+        loop {
+            let chosen = shorter.as_ref().unwrap_or(&usual.segments).iter();
+            let steps = chosen.map(|segment| Step::new(graph, segment, firings(segment), task, given)).collect();
+            let mut schedule = Schedule::new(graph, task, given, Steps::new(graph, steps), scratch, worker);
+            for one in loops {
+                // The rare task in which a table changes leaves those stages to their own kernels.
+                if let Some(hashes) = versions.unchanging(&one.subgraph, |stage| plan.firings(task, stage)) {
+                    let read = |table: TableId, hash: &Hash| sliced(tables, hash, &graph[table].shape, graph[table].shape.region(&task.slice));
+                    schedule.add_loop(&one.subgraph, one.tables(hashes, read)?);
                 }
-                tools.push((stretch.end, tool.expect("it was ready, or has been built")?));
             }
-            steps.push(Step::new(graph, segment, firings, tools, task, given));
+            match schedule.run(piece.tile, &find_tools) {
+                Ok(results) => return Ok(results),
+                Err(Halt::Stopped(stopped)) => return Err(stopped),
+                Err(Halt::FaultInLoop) => loops = &[],
+            }
         }
-        schedule::run(graph, piece.tile, task, given.parts, &mut steps, scratch, worker)
+    }
+
+    fn piece_slot(&self, stages: &[StageId], slice: &Slice) -> Slot<CompiledPiece> {
+        lock(&self.pieces).entry((stages.to_vec(), slice.clone())).or_default().clone()
+    }
+
+    fn compile(&self, slot: &Slot<CompiledPiece>, graph: &Graph, stages: &[StageId], slice: &Slice) -> Result<Arc<CompiledPiece>, Stopped> {
+        self.fill(slot, || Ok(CompiledPiece::new(graph, stages, slice)))
+    }
+
+    fn fill<T>(&self, slot: &Slot<T>, build: impl FnOnce() -> Result<T, Stopped>) -> Result<Arc<T>, Stopped> {
+        let mut slot = lock(slot);
+        match &*slot {
+            Some(built) => Ok(built.clone()),
+            None if self.is_closed.load(Ordering::Relaxed) => Err(Stopped::Abandoned),
+            None => Ok(slot.insert(Arc::new(build()?)).clone()),
+        }
     }
 
     fn tool(
@@ -178,12 +218,7 @@ impl Workshop {
         key: &Key,
         tables: &dyn Tables,
     ) -> Result<Arc<Tool>, Stopped> {
-        let mut slot = lock(slot);
-        match &*slot {
-            Some(tool) => Ok(tool.clone()),
-            None if self.is_closed.load(Ordering::Relaxed) => Err(Stopped::Abandoned),
-            None => Ok(slot.insert(Arc::new(self.build(graph, segment, key, tables)?)).clone()),
-        }
+        self.fill(slot, || self.build(graph, segment, key, tables))
     }
 
     fn build(
@@ -251,20 +286,24 @@ impl Key {
     }
 }
 
-fn lasting_keys(
-    plan: &Compiled,
-    piece: usize,
-    slice: &Slice,
-    tables: &dyn Tables,
-) -> Vec<(Segment, Vec<Key>)> {
-    let (graph, stages) = (&*plan.graph, &plan.plan.pieces[piece].stages);
-    let versions = Versions::new(graph, stages, tables);
-    let keyed = segments(graph, stages, slice, &[]).into_iter().map(|segment| {
-        let key = |firing| Key::new(graph, &segment, slice, versions.hashes(&segment, firing));
-        let keys = versions.samples(&segment).into_iter().map(key).collect();
-        (segment, keys)
-    });
-    keyed.collect()
+/// What a slot holds. If that must first be built or waited for, the worker lends its core meanwhile.
+fn built<T>(slot: &Slot<T>, worker: &dyn Worker, build: impl Fn() -> Result<Arc<T>, Stopped>) -> Result<Arc<T>, Stopped> {
+    let mut found = ready(slot).map(Ok);
+    if found.is_none() && !worker.is_abandoned() {
+        worker.stand_aside(&mut || found = Some(build()));
+    }
+    found.unwrap_or(Err(Stopped::Abandoned))
+}
+
+fn ready<T>(slot: &Slot<T>) -> Option<Arc<T>> {
+    slot.try_lock().ok()?.clone()
+}
+
+/// The keys of a segment's kernels for the versions that last.
+fn lasting_keys(graph: &Graph, segment: &Segment, slice: &Slice, tables: &dyn Tables) -> Vec<Key> {
+    let versions = Versions::new(graph, &segment.stages, tables);
+    let key = |firing| Key::new(graph, segment, slice, versions.hashes(segment, firing));
+    versions.samples(segment).into_iter().map(key).collect()
 }
 
 /// `region`, cut along a table's first axis so that little of the table is in memory at a time.

@@ -5,7 +5,7 @@ use std::fmt::Debug;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Graph, Position, Recipe, Shape, Stage, StageId};
+use crate::{Chain, Formula, Graph, Position, Recipe, Shape, Signature, Stage, StageId};
 
 pub trait Op: Any + Debug + Send + Sync {
     /// The plain definition, which alone says what the bits are. Lengths of independent axes must come
@@ -17,6 +17,11 @@ pub trait Op: Any + Debug + Send + Sync {
 
     /// A faster way to the same bits for `chain`, whose first stage is this one. It may cover any prefix.
     fn recipe(&self, _chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        None
+    }
+
+    /// One firing with these ports, which are small, if it can be spelt out. It gives the same bits as `fire`.
+    fn formula(&self, _ports: &Signature) -> Option<Formula> {
         None
     }
 }

@@ -53,6 +53,21 @@ impl Shapes {
     }
 }
 
+impl Addressing {
+    /// Where each part of each element lies, for the lane with this number among `counts` on each independent axis.
+    pub fn offsets(&self, array: &Array, counts: &[usize], lane: usize) -> Vec<usize> {
+        let first = self.offset + offset_of_point(lane, counts, &self.lanes);
+        let elements = (0..array.elements()).map(|at| first + offset_of_point(at, &array.dims, &self.strides));
+        elements.flat_map(|start| (0..array.ty.parts()).map(move |part| start + part * self.part)).collect()
+    }
+}
+
+/// For the point with this number, in C order.
+fn offset_of_point(number: usize, lens: &[usize], strides: &[usize]) -> usize {
+    let axes = lens.iter().zip(strides).rev();
+    axes.fold((0, number), |(offset, rest), (len, stride)| (offset + rest % len * stride, rest / len)).0
+}
+
 fn in_token(shape: &Shape, independent: &[String], part: usize, has_time: bool) -> Addressing {
     let mut addressing = Addressing { offset: 0, strides: vec![], part, lanes: vec![0; independent.len()] };
     let mut stride = shape.elem.bytes();
@@ -77,5 +92,5 @@ fn in_planes(array: &Array, plane: usize, lanes: Vec<usize>) -> Addressing {
 
 pub fn local_bytes(array: &Array, width: usize) -> usize {
     let bytes = array.elements() * array.ty.parts() * array.ty.scalar.bytes() * width;
-    if array.home == Home::Local { bytes.next_multiple_of(16) } else { 0 }
+    if array.home == Home::Local { bytes.next_multiple_of(64) } else { 0 }
 }

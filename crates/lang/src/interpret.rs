@@ -76,6 +76,7 @@ impl Lane<'_, '_> {
                     self.regs[to.0] = evaluate(*operator, from, self.body[*to].scalar, values);
                 }
                 Step::Firing(to) => self.regs[to.0] = self.firing.index,
+                Step::Firings(to) => self.regs[to.0] = 1,
                 Step::Get(to, var) => self.regs[to.0] = self.vars[var.0],
                 Step::Set(var, from) => self.vars[var.0] = self.regs[from.0],
                 Step::Load(access) => self.load(access),

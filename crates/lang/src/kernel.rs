@@ -11,7 +11,7 @@ use retune_graph::{
 use crate::addressing::{Shapes, local_bytes};
 use crate::fuse::{Fusion, Link, fuse};
 use crate::ir::{Home, Step, any_step};
-use crate::jit::{Code, Interruption, Memory, Rates, WIDTH};
+use crate::jit::{Calls, Code, Interruption, MAX_WIDTH, Memory, Rates};
 use crate::written::{SECONDS_PER_WORK, Written};
 
 /// Limits on a fused loop, which keep its inner tokens in the first cache and its compilation quick.
@@ -106,6 +106,7 @@ impl Fused {
             pops: first.pops.iter().map(|pop| pop * turns).collect(),
             peeks: first.pops.iter().zip(&first.peeks).map(|(pop, peek)| pop * (turns - 1) + peek).collect(),
             pushes: last.pushes.clone(),
+            spans: last.pushes.clone(),
         };
         let work = members.iter().fold(0.0, |before, Member { written, times, .. }| {
             (before + written.body.work(&written.body.steps)) * *times as f64
@@ -118,14 +119,15 @@ impl Fused {
         // With fewer firings than this, most of what is gathered would be gathered again for the next chunk.
         let overlap = rates.peeks.iter().zip(&rates.pops).map(|(peek, pop)| peek / pop).max().unwrap_or(1);
         let chunk = ((CHUNK_BYTES / bytes) as u64).max(overlap).min((CHUNK_SECONDS / seconds) as u64).max(1);
+        let chunk = if chunk > MAX_WIDTH as u64 { chunk - chunk % MAX_WIDTH as u64 } else { chunk };
         Fused { members, shapes, rates, chunk, seconds }
     }
 
     /// The bytes of scratch for the local arrays, for the state, and then for each read.
     fn areas(&self, firings: u64) -> Vec<usize> {
         let arrays = self.members.iter().flat_map(|member| &member.written.body.arrays);
-        let locals = arrays.map(|array| local_bytes(array, WIDTH)).sum::<usize>();
-        let between = (self.members.len() - 1) * MOST_ELEMENTS_BETWEEN * WIDTH * 16;
+        let locals = arrays.map(|array| local_bytes(array, MAX_WIDTH)).sum::<usize>();
+        let between = (self.members.len() - 1) * MOST_ELEMENTS_BETWEEN * MAX_WIDTH * 16;
         let state = self.shapes.state.as_ref().map_or(0, Shape::bytes);
         let reads = self.shapes.reads.iter().enumerate();
         let reads =
@@ -161,7 +163,8 @@ impl Recipe for Fused {
         let Fusion { body, partial_writes } = fuse(&links.collect::<Vec<_>>());
         let can_fault = any_step(&body.steps, &|step| matches!(step, Step::Check { .. }));
         let independent = &self.members[0].written.independent;
-        let code = Code::compile(Arc::new(body), &self.shapes, independent, &self.rates, self.chunk);
+        let calls = Calls { max_firings: self.chunk, are_whole: false };
+        let code = Code::compile(Arc::new(body), &self.shapes, independent, &self.rates, calls);
         Box::new(Compiled { fused: self.clone(), code, tables: tables.to_vec(), partial_writes, can_fault })
     }
 }

@@ -49,7 +49,7 @@ impl Run {
                 .set_position(graph.position_of(name.stream, name.tokens.end - 1).0.max(progress.position()));
             outputs[output].as_mut().map_or(Ok(()), |file| file.append(&bytes))
         };
-        let result = Local::new(graph.clone(), threads).run(&stretch, &tables, read, write);
+        let result = Local::for_whole(graph.clone(), threads, &stretch).run(&stretch, &tables, read, write);
         progress.finish_and_clear();
         result.into_diagnostic()?;
         outputs.into_iter().flatten().try_for_each(|output| output.finish()).into_diagnostic()

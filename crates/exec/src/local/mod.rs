@@ -15,6 +15,10 @@ use crate::workshop::lock;
 use crate::{Scratch, Stopped, Tables, Workshop};
 use agenda::{Agenda, Job};
 
+/// Several frames make one unit only up to this much input and output, and while every thread still gets some units.
+const MAX_UNIT_BYTES: f64 = (8 << 20) as f64;
+const MIN_UNITS_PER_THREAD: usize = 8;
+
 /// A plan with its kernels, which are kept from one call to the next.
 pub struct Local {
     plan: Compiled,
@@ -57,10 +61,24 @@ impl Stretch {
 impl Local {
     /// Plans for `threads` as for that many nodes with endless memory and a free network.
     pub fn new(graph: Arc<Graph>, threads: usize) -> Local {
+        Local::with_style(graph, threads, Layout::Dealt.into())
+    }
+
+    /// For a stretch that starts at zero. Nobody waits for single outputs, so small frames are taken several at a time.
+    pub fn for_whole(graph: Arc<Graph>, threads: usize, stretch: &Stretch) -> Local {
+        let endpoints = graph.inputs.iter().chain(&graph.outputs).map(|endpoint| &graph[endpoint.stream]);
+        let bytes: f64 = endpoints.map(|it| it.shape.bytes() as f64 * it.rate.count as f64 / it.rate.per as f64).sum();
+        let units = if threads > 1 { MIN_UNITS_PER_THREAD * threads } else { 1 };
+        let span = (MAX_UNIT_BYTES / bytes).min(stretch.positions.end.0 as f64 / units as f64);
+        let doublings = (span / graph.frame as f64).log2().max(0.0) as i8;
+        Local::with_style(graph, threads, Style { doublings, ..Layout::Dealt.into() })
+    }
+
+    fn with_style(graph: Arc<Graph>, threads: usize, style: Style) -> Local {
         let mut machines = Machines::alike(threads.max(1));
         machines.prices.ingest = 0.0;
         machines.nodes.iter_mut().for_each(|node| node.memory_bytes = u64::MAX);
-        let choices = Style::from(Layout::Dealt).choices(&graph, &machines);
+        let choices = style.choices(&graph, &machines);
         let proposal = Proposal::new(&graph, &choices, &machines).expect("any graph can be dealt");
         Local::with_plan(proposal.compiled, threads)
     }

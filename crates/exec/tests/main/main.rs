@@ -5,3 +5,4 @@ mod kernels;
 mod local;
 mod random;
 mod sharing;
+mod subgraphs;

@@ -57,7 +57,7 @@ fn for_seeds_from(first: u64, count: u64, check: impl Fn(u64) + Sync) {
     let count = std::env::var("RETUNE_SEEDS").map_or(count, |count| count.parse().unwrap());
     let fails = |&seed: &u64| std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| check(seed))).is_err();
     if let Some(seed) = (first..first + count).into_par_iter().find_first(fails) {
-        panic!("seed {seed} fails:\n{}", retune_stages::random::program(seed).text);
+        panic!("seed {seed} fails");
     }
 }
 
@@ -72,7 +72,10 @@ fn long_firings_in_short_steps_match_the_program_as_written() {
 }
 
 fn match_the_reference(seed: u64) {
-    let mut trial = Trial::new(seed);
+    check_random_plans(Trial::new(seed), seed);
+}
+
+pub fn check_random_plans(mut trial: Trial, seed: u64) {
     let end = trial.whole().positions.end.0;
     let (graph, rng) = (&trial.graph, &mut trial.rng);
 
@@ -104,7 +107,7 @@ fn match_the_reference(seed: u64) {
             cluster.raise_floor(Position(read - read % grid));
         }
     }
-    assert!(outputs == trial.expected);
+    assert!(outputs == trial.expected, "{}", trial.graph);
 }
 
 /// Otherwise the test above could pass without ever meeting the hard cases.

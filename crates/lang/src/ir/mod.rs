@@ -79,6 +79,8 @@ pub struct Access {
 pub enum Step {
     Compute(Reg, Operator, Vec<Reg>),
     Firing(Reg),
+    /// How many firings the call is for. Only a body that loops over its firings itself asks.
+    Firings(Reg),
     Get(Reg, Var),
     Set(Var, Reg),
     Load(Access),
@@ -141,7 +143,7 @@ pub enum Operator {
     Guard,
     /// Between numbers. Floats become integers by truncating and saturating, and NaN gives zero.
     Convert,
-    /// The same bits, between i32 and f32. No program can ask for it, as it would show a NaN's payload.
+    /// The same bits, between a float and the signed integer of its size. No program can ask for it, as it would show a NaN's payload.
     Reinterpret,
 }
 
@@ -181,6 +183,18 @@ pub fn any_step(steps: &[Step], wanted: &impl Fn(&Step) -> bool) -> bool {
     })
 }
 
+/// Visits each step, and then the steps within it.
+pub fn for_each_step(steps: &[Step], visit: &mut impl FnMut(&Step)) {
+    for step in steps {
+        visit(step);
+        match step {
+            Step::If { then, otherwise, .. } => [then, otherwise].into_iter().for_each(|it| for_each_step(it, visit)),
+            Step::Repeat { body, .. } | Step::Scope(_, body) => for_each_step(body, visit),
+            _ => {}
+        }
+    }
+}
+
 impl Body {
     /// A rough count of the machine instructions that these steps take.
     pub fn work(&self, steps: &[Step]) -> f64 {
@@ -189,7 +203,7 @@ impl Body {
             Step::Compute(_, Operator::Maths(_), _) => 120.0,
             Step::Compute(_, Operator::Divide | Operator::Remainder | Operator::Sqrt, _) => 10.0,
             Step::Compute(..) | Step::Check { .. } | Step::Leave(_) => 1.0,
-            Step::Firing(_) | Step::Get(..) | Step::Set(..) => 0.0,
+            Step::Firing(_) | Step::Firings(_) | Step::Get(..) | Step::Set(..) => 0.0,
             Step::Load(_) | Step::Store(_) => 3.0,
             Step::Clear(array) => self[*array].elements() as f64,
             Step::If { then, otherwise, .. } => 2.0 + self.work(then) + self.work(otherwise),

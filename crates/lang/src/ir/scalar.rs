@@ -4,7 +4,7 @@ use std::fmt;
 
 use retune_graph::Elem;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Scalar {
     Bool,
     I8,
@@ -118,6 +118,11 @@ impl Type {
 
     fn of_tokens() -> impl Iterator<Item = Type> {
         ELEMS.into_iter().map(|(_, scalar, complex)| Type { scalar, complex })
+    }
+
+    pub fn of(elem: Elem) -> Type {
+        let (_, scalar, complex) = ELEMS.into_iter().find(|row| row.0 == elem).expect("every element has a type");
+        Type { scalar, complex }
     }
 
     pub fn elem(self) -> Option<Elem> {

@@ -24,8 +24,9 @@ impl Emitter<'_, '_> {
             }
             Convert => self.convert(a, self.body[to].scalar),
             Reinterpret => {
-                let (x, to) = (self.values(a, varies)[0], self.body[to].scalar);
-                vec![self.bitcast(if varies { vector_type(to) } else { scalar_type(to) }, x)]
+                let to = self.body[to].scalar;
+                let ty = if varies { vector_type(to) } else { scalar_type(to) };
+                self.values(a, varies).into_iter().map(|x| self.bitcast(ty, x)).collect()
             }
             ShiftLeft | ShiftRight if !self.varies(b) => {
                 let count = self.shared(b);

@@ -35,6 +35,7 @@ pub struct Emitter<'a, 'f> {
     /// The mask of the lanes that are running, wherever some may be idle.
     pub active: Option<Variable>,
     pub firing: Value,
+    pub firings: Value,
     pub fault: Block,
     pub countdown: Countdown,
 }
@@ -64,7 +65,7 @@ impl<'a, 'f> Emitter<'a, 'f> {
         body: &'a Body,
         variance: Variance,
         places: Vec<Place>,
-        firing: Value,
+        [firing, firings]: [Value; 2],
         fault: Block,
         countdown: Countdown,
     ) -> Self {
@@ -79,6 +80,7 @@ impl<'a, 'f> Emitter<'a, 'f> {
             exits,
             active: None,
             firing,
+            firings,
             fault,
             countdown,
         };

@@ -29,6 +29,7 @@ impl Emitter<'_, '_> {
                     self.regs[to.0] = self.compute(*to, *operator, arguments)
                 }
                 Step::Firing(to) => self.regs[to.0] = self.firing(*to),
+                Step::Firings(to) => self.regs[to.0] = vec![self.firings],
                 Step::Get(to, var) => self.regs[to.0] = self.get(*var),
                 Step::Set(var, from) => self.set(*var, *from),
                 Step::Load(access) => self.load(access),

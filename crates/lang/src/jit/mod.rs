@@ -1,6 +1,7 @@
-//! Compiles a body with Cranelift into one loop over firings and lanes, specialised to a slice's shapes.
+//! Compiles a body into one loop over firings and lanes, specialised to a slice's shapes. Cranelift does any body on any
+//! processor, and [`wide`] takes over what it can.
 //!
-//! A vector holds one value for each of [`WIDTH`] lanes, and every lane performs the scalar sequence, so the
+//! A vector holds one value for each of several lanes, and every lane performs the scalar sequence, so the
 //! bits are the interpreter's. Where lanes take different paths, both run, under a mask.
 #![allow(unsafe_code)] // Calls to generated code.
 
@@ -12,6 +13,7 @@ mod memory;
 mod nest;
 mod poll;
 mod variance;
+mod wide;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -28,9 +30,13 @@ use crate::addressing::{Shapes, local_bytes};
 use crate::ir::{Body, Home};
 use nest::Nest;
 use poll::{Poller, emit_trampoline, trampoline_signature};
+use wide::Wide;
 
 /// Cranelift's vectors have 128 bits. Wider values take two.
-pub const WIDTH: usize = 4;
+const WIDTH: usize = 4;
+
+/// The most lanes that any code has in a vector, and so the copies of each local array that it needs.
+pub const MAX_WIDTH: usize = wide::LANES;
 
 /// Tokens for each firing of a body, by port.
 #[derive(Clone, Debug)]
@@ -38,11 +44,17 @@ pub struct Rates {
     pub pops: Vec<u64>,
     pub peeks: Vec<u64>,
     pub pushes: Vec<u64>,
+    /// The tokens of each write that a firing can reach. Those beyond its push hold earlier results.
+    pub spans: Vec<u64>,
 }
 
 impl Rates {
     pub fn tokens_read(&self, port: usize, firings: u64) -> usize {
         (firings.saturating_sub(1) * self.pops[port] + self.peeks[port]) as usize
+    }
+
+    pub fn tokens_written(&self, port: usize, firings: u64) -> usize {
+        (firings.saturating_sub(1) * self.pushes[port] + self.spans[port]) as usize
     }
 }
 
@@ -64,26 +76,37 @@ pub enum Interruption {
     Abandoned,
 }
 
+/// How many firings the calls will be for.
+#[derive(Clone, Copy)]
+pub struct Calls {
+    pub max_firings: u64,
+    /// Whether each is for a multiple of [`Code::grain`], so that no code is needed for firings that are left over.
+    pub are_whole: bool,
+}
+
 pub struct Code {
-    entry: Entry,
-    /// The address of the function through which it polls.
-    trampoline: usize,
+    wide: Option<Wide>,
+    /// For all that `wide` leaves.
+    narrow: Option<Narrow>,
+    grain: u64,
     body: Arc<Body>,
     shapes: Shapes,
     rates: Rates,
-    /// Owns the machine code. The lock is only there to let threads share it.
-    module: Mutex<Option<JITModule>>,
 }
 
-impl Code {
-    /// No call will be for more than `max_firings`.
-    pub fn compile(
-        body: Arc<Body>,
-        shapes: &Shapes,
-        independent: &[String],
-        rates: &Rates,
-        max_firings: u64,
-    ) -> Code {
+/// Cranelift's code for a nest.
+struct Narrow {
+    entry: Entry,
+    /// The address of the function through which it polls.
+    trampoline: usize,
+    _code: Executable,
+}
+
+/// Owns machine code. The lock is only there to let threads share it.
+struct Executable(Mutex<Option<JITModule>>);
+
+impl Narrow {
+    fn compile(nest: &Nest<'_>) -> Narrow {
         let mut module = host_module();
         let call_conv = module.target_config().default_call_conv;
         let signature = Signature {
@@ -91,7 +114,6 @@ impl Code {
             returns: vec![AbiParam::new(I8).uext()],
             call_conv,
         };
-        let nest = Nest::new(&body, shapes, independent, rates, max_firings);
         let entry = define(&mut module, signature, |f| nest.emit(f));
         let trampoline = define(&mut module, trampoline_signature(), |f| emit_trampoline(f, call_conv));
         module.finalize_definitions().expect("memory for machine code");
@@ -99,23 +121,38 @@ impl Code {
         // SAFETY: the function was declared with this signature, in the host's calling convention.
         let entry = unsafe { std::mem::transmute::<*const u8, Entry>(module.get_finalized_function(entry)) };
         let trampoline = module.get_finalized_function(trampoline) as usize;
-        Code {
-            entry,
-            trampoline,
-            body,
-            shapes: shapes.clone(),
-            rates: rates.clone(),
-            module: Mutex::new(Some(module)),
-        }
+        Narrow { entry, trampoline, _code: Executable::new(module) }
+    }
+}
+
+impl Code {
+    pub fn compile(body: Arc<Body>, shapes: &Shapes, independent: &[String], rates: &Rates, calls: Calls) -> Code {
+        let nest = |width| Nest::new(&body, shapes, independent, rates, calls.max_firings, width);
+        let widest = nest(MAX_WIDTH);
+        let wide = Wide::compile(&widest);
+        let spans_firings = widest.levels.last().is_some_and(|level| level.len.is_none());
+        let (rest, grain) = match wide {
+            None => (Some(nest(WIDTH)), 1),
+            Some(_) if spans_firings && calls.are_whole => (None, MAX_WIDTH as u64),
+            Some(_) => (widest.remainder(MAX_WIDTH), 1),
+        };
+        let narrow = rest.map(|nest| Narrow::compile(&nest));
+        Code { wide, narrow, grain, body, shapes: shapes.clone(), rates: rates.clone() }
+    }
+
+    /// Every call must be for a multiple of this many firings.
+    pub fn grain(&self) -> u64 {
+        self.grain
     }
 
     pub fn run(
         &self,
-        firings: Range<u64>,
+        mut firings: Range<u64>,
         mut memory: Memory<'_, '_>,
         abandoned: &dyn Fn() -> bool,
     ) -> Result<(), Interruption> {
         let (shapes, count) = (&self.shapes, firings.end - firings.start);
+        assert!(count > 0 && count.is_multiple_of(self.grain), "{count} firings are not whole vectors");
         let state = memory.state[..shapes.state.as_ref().map_or(0, |shape| shape.bytes())].as_mut_ptr();
         // Taking each start from a slice of the length that the code will use proves that length.
         let starts = self.body.arrays.iter().map(|array| match &array.home {
@@ -123,24 +160,29 @@ impl Code {
                 [..self.rates.tokens_read(port, count) * shapes.reads[port].bytes()]
                 .as_ptr(),
             &Home::Write(port) => {
-                let tokens = (count * self.rates.pushes[port]) as usize;
+                let tokens = self.rates.tokens_written(port, count);
                 memory.writes[port][..tokens * shapes.writes[port].bytes()].as_mut_ptr()
             }
             &Home::Table(port) => memory.tables[port][..shapes.tables[port].bytes()].as_ptr(),
             Home::State(_) => state,
             Home::Local => memory
                 .locals
-                .split_off_mut(..local_bytes(array, WIDTH))
+                .split_off_mut(..local_bytes(array, MAX_WIDTH))
                 .expect("room for locals")
                 .as_mut_ptr(),
             Home::Constant(contents) => contents.as_ptr(),
         });
-        let starts: Vec<*const u8> = starts.collect();
-        let mut poller = Poller::new(self.trampoline, abandoned);
+        let mut starts: Vec<*const u8> = starts.collect();
+        if let Some(wide) = &self.wide {
+            // SAFETY: as below.
+            unsafe { wide.run(&mut starts, &mut firings, abandoned)? };
+        }
+        let Some(narrow) = self.narrow.as_ref().filter(|_| !firings.is_empty()) else { return Ok(()) };
+        let mut poller = Poller::new(narrow.trampoline, abandoned);
         // SAFETY: the code reaches only the elements of these arrays that their shapes and rates allow,
         // because each index in a body is proved or checked to be in range. It stores only to writes, state
-        // and locals, which are borrowed mutably. It assumes no alignment, and `self.module` keeps it alive.
-        match unsafe { (self.entry)(starts.as_ptr(), firings.start, count, &mut poller) } {
+        // and locals, which are borrowed mutably. It assumes no alignment, and `narrow` keeps it alive.
+        match unsafe { (narrow.entry)(starts.as_ptr(), firings.start, firings.end - firings.start, &mut poller) } {
             true => Ok(()),
             false if poller.has_given_up() => Err(Interruption::Abandoned),
             false => Err(Interruption::Fault),
@@ -148,10 +190,16 @@ impl Code {
     }
 }
 
-impl Drop for Code {
+impl Executable {
+    fn new(module: JITModule) -> Executable {
+        Executable(Mutex::new(Some(module)))
+    }
+}
+
+impl Drop for Executable {
     fn drop(&mut self) {
-        if let Ok(Some(module)) = self.module.get_mut().map(Option::take) {
-            // SAFETY: the code runs only while `self` is borrowed, and `entry` goes with `self`.
+        if let Ok(Some(module)) = self.0.get_mut().map(Option::take) {
+            // SAFETY: the code runs only while its owner is borrowed, and its entry goes with that owner.
             unsafe { module.free_memory() }
         }
     }

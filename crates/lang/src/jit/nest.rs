@@ -13,20 +13,22 @@ use crate::addressing::{Addressing, Shapes};
 use crate::ir::{Body, Home, Step, any_step};
 
 #[derive(Clone)]
-struct Level {
+pub struct Level {
     /// `None` for the firings, whose number is an argument.
-    len: Option<usize>,
+    pub len: Option<usize>,
     /// Bytes, for each array.
-    strides: Vec<usize>,
+    pub strides: Vec<usize>,
 }
 
 pub struct Nest<'a> {
-    body: &'a Body,
-    addressings: Vec<Addressing>,
+    pub body: &'a Body,
+    pub rates: &'a Rates,
+    pub addressings: Vec<Addressing>,
     /// Outermost first.
-    levels: Vec<Level>,
-    has_vectors: bool,
-    max_firings: u64,
+    pub levels: Vec<Level>,
+    /// Whether vectors run along the innermost level.
+    pub has_vectors: bool,
+    pub max_firings: u64,
 }
 
 /// Where the loops so far have got to.
@@ -40,12 +42,14 @@ struct Cursor {
 }
 
 impl<'a> Nest<'a> {
+    /// For vectors of `width` lanes.
     pub fn new(
         body: &'a Body,
         shapes: &Shapes,
         independent: &[String],
-        rates: &Rates,
+        rates: &'a Rates,
         max_firings: u64,
+        width: usize,
     ) -> Nest<'a> {
         let addressings =
             |width| body.arrays.iter().map(move |array| shapes.addressing(array, independent, width));
@@ -54,7 +58,8 @@ impl<'a> Nest<'a> {
             Home::Write(port) => addressing.strides[0] * rates.pushes[port] as usize,
             _ => 0,
         });
-        let mut levels = vec![Level { len: None, strides: per_firing.collect() }];
+        let loops_itself = any_step(&body.steps, &|step| matches!(step, Step::Firings(_)));
+        let mut levels = Vec::from_iter((!loops_itself).then(|| Level { len: None, strides: per_firing.collect() }));
         for (axis, len) in shapes.lane_counts(independent).into_iter().enumerate().filter(|&(_, len)| len > 1)
         {
             let strides: Vec<usize> = addressings(1).map(|addressing| addressing.lanes[axis]).collect();
@@ -63,13 +68,24 @@ impl<'a> Nest<'a> {
             levels.push(Level { len: Some(len * outer.and_then(|outer| outer.len).unwrap_or(1)), strides });
         }
         // Without state the firings are independent too, which serves streams of single numbers.
-        let is_wide = |level: &Level| level.len.map_or(shapes.state.is_none(), |len| len >= WIDTH);
+        let is_wide = |level: &Level| match level.len {
+            Some(len) => len >= width,
+            None => shapes.state.is_none() && (width == WIDTH || max_firings >= width as u64),
+        };
         let along = levels.iter().rposition(is_wide).filter(|&along| !levels[along].scatters(body));
         if let Some(along) = along {
             levels[along..].rotate_left(1);
         }
-        let addressings = addressings(if along.is_some() { WIDTH } else { 1 }).collect();
-        Nest { body, addressings, levels, has_vectors: along.is_some(), max_firings }
+        let addressings = addressings(if along.is_some() { width } else { 1 }).collect();
+        Nest { body, rates, addressings, levels, has_vectors: along.is_some(), max_firings }
+    }
+
+    /// The nest for the lanes that whole vectors of `width` leave over, or `None` if there can be none.
+    /// Local arrays keep their layout, of which fewer lanes are then used.
+    pub fn remainder(mut self, width: usize) -> Option<Nest<'a>> {
+        let innermost = self.levels.last_mut()?;
+        innermost.len = innermost.len.map(|len| len % width);
+        (innermost.len != Some(0)).then_some(self)
     }
 
     pub fn emit(&self, f: &mut FunctionBuilder<'_>) {
@@ -131,14 +147,14 @@ impl<'a> Nest<'a> {
         let places = cursor.pointers.iter().zip(self.addressings.clone()).zip(strides);
         let places =
             places.map(|((&pointer, addressing), lane)| Place { pointer, addressing, lane }).collect();
-        Emitter::new(f, self.body, variance, places, cursor.firing, cursor.fault, cursor.countdown)
+        Emitter::new(f, self.body, variance, places, [cursor.firing, cursor.firings], cursor.fault, cursor.countdown)
             .steps(&self.body.steps);
     }
 }
 
 impl Level {
     /// For a vector along this level.
-    fn lane_strides(&self, body: &Body) -> Vec<usize> {
+    pub fn lane_strides(&self, body: &Body) -> Vec<usize> {
         let arrays = body.arrays.iter().zip(&self.strides);
         arrays
             .map(|(array, &stride)| if array.home == Home::Local { array.ty.scalar.bytes() } else { stride })
@@ -152,6 +168,12 @@ impl Level {
             &body.steps,
             &|step| matches!(step, Step::Store(to) if to.index.iter().any(|reg| variance.regs[reg.0])),
         )
+    }
+
+    /// Moves the start of each array, and the number of the firing, on by so many turns.
+    pub fn skip(&self, turns: usize, starts: &mut [*const u8], firing: &mut u64) {
+        starts.iter_mut().zip(&self.strides).for_each(|(start, stride)| *start = start.wrapping_add(turns * stride));
+        *firing += if self.len.is_none() { turns as u64 } else { 0 };
     }
 
     fn advance(&self, f: &mut FunctionBuilder<'_>, cursor: &Cursor, by: Value) -> Cursor {

@@ -16,7 +16,7 @@ use super::emitter::UNALIGNED;
 use crate::ir::{Body, Reg, Step};
 
 /// The most [`Body::work`] that a loop may do without polling, and the work between two polls: 1 to 20 ms.
-const POLL_INTERVAL: f64 = (1 << 24) as f64;
+pub const POLL_INTERVAL: f64 = (1 << 24) as f64;
 
 /// What compiled code and its caller share during one call.
 #[repr(C)]
@@ -141,6 +141,17 @@ pub fn uncounted_work(body: &Body, steps: &[Step]) -> f64 {
             2.0 + uncounted_work(body, then) + uncounted_work(body, otherwise)
         }
         Step::Scope(_, steps) => uncounted_work(body, steps),
+        _ => body.work(std::slice::from_ref(step)),
+    };
+    steps.iter().map(work).sum()
+}
+
+/// The most work that these steps can do.
+pub fn worst_work(body: &Body, steps: &[Step]) -> f64 {
+    let work = |step: &Step| match step {
+        Step::Repeat { count, body: steps, .. } => body[*count].range.1.max(0) as f64 * (2.0 + worst_work(body, steps)),
+        Step::If { then, otherwise, .. } => 2.0 + worst_work(body, then) + worst_work(body, otherwise),
+        Step::Scope(_, steps) => worst_work(body, steps),
         _ => body.work(std::slice::from_ref(step)),
     };
     steps.iter().map(work).sum()

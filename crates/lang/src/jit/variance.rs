@@ -53,7 +53,7 @@ impl Search<'_> {
                     let varies = self.lane_strides[access.array.0] != 0 || self.any(&access.index);
                     access.parts.iter().for_each(|to| self.found.regs[to.0] = varies);
                 }
-                Step::Store(_) | Step::Clear(_) | Step::Check { .. } => {}
+                Step::Firings(_) | Step::Store(_) | Step::Clear(_) | Step::Check { .. } => {}
                 Step::If { test, then, otherwise } => {
                     let parted = if self.any(&[*test]) { here } else { parted };
                     self.visit(then, parted);

@@ -32,7 +32,7 @@ fn noise(generator: &mut Generator, shape: &Shape, tokens: usize) -> Bytes {
 /// Returns whether the program faulted.
 fn compare(seed: u64) -> bool {
     let mut generator = Generator::new(seed);
-    let lanes = [("a", generator.pick(&[1, 2, 5])), ("b", generator.pick(&[3, 4, 7, 8, 13]))];
+    let lanes = [("a", generator.pick(&[1, 2, 5, 17])), ("b", generator.pick(&[3, 4, 7, 13, 16, 37]))];
     let (lanes, k) = (&lanes[generator.pick(&[0, 1, 1, 2])..], generator.rng.random_range(1..4));
     let names = &["f", "g", "h"][..generator.pick(&[1, 1, 2, 3])];
     let has_state = names.len() == 1 && generator.rng.random();
@@ -54,7 +54,8 @@ fn compare(seed: u64) -> bool {
     let graph = chain(&token, &source, names, "t = \"STAGE.npy\"\n");
     let graph = graph.unwrap_or_else(|error| panic!("seed {seed}: {}", error.render()));
 
-    let tokens = (generator.rng.random_range(1..20) * turns - 1) * first[0] + first[1];
+    let most = if lanes.is_empty() { 70 } else { 20 };
+    let tokens = (generator.rng.random_range(1..most) * turns - 1) * first[0] + first[1];
     let input = noise(&mut generator, &graph[graph.inputs[0].stream].shape, tokens);
     let tables = graph.tables.iter().map(|table| noise(&mut generator, &table.shape, 1)).collect();
     let rig = Rig { graph, input, tables };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::{
-    Batch, Chain, Fault, Firing, Kernel, Op, Recipe, Shape, StreamId, Tokens, TokensMut, Window, gather,
+    Batch, Chain, Fault, Firing, Formula, Kernel, Op, Recipe, Shape, Signature, StreamId, Tokens, TokensMut, Window, gather,
 };
 use smallvec::SmallVec;
 
@@ -33,6 +33,11 @@ pub(crate) trait Bulk: Debug + Send + Sync + 'static {
     /// The aligned scratch that it needs for each real number on its ports, in its state and in its tables.
     fn scratch_per_number(&self) -> usize {
         0
+    }
+
+    /// See [`Op::formula`].
+    fn formula(&self, _ports: &Signature) -> Option<Formula> {
+        None
     }
 }
 
@@ -69,6 +74,10 @@ impl Op for BulkOp {
 
     fn seconds(&self) -> f64 {
         self.seconds
+    }
+
+    fn formula(&self, ports: &Signature) -> Option<Formula> {
+        self.bulk.formula(ports)
     }
 
     fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {

@@ -5,7 +5,7 @@ use retune_graph::{Definition, Diagnostic, Elem, Interval, Shape, Site};
 
 use super::axes::Pairing;
 use super::numeric::{Arithmetic, Array, Numbers, Typing, floating, parts, width};
-use super::scalar::Scalar;
+use super::scalar::{Primitive, Scalar};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Combine {

@@ -6,7 +6,7 @@ use num_integer::Integer;
 use retune_graph::{Definition, Diagnostic, Elem, Interval, Shape, Site};
 
 use super::numeric::{Arithmetic, Numbers, Typing, made_of, parts, width};
-use super::scalar::Scalar;
+use super::scalar::{Primitive, Scalar};
 
 /// With `u` the stream with `up - 1` zeros after each token, `y[m] = Σ h[j]·u[m·down + lead - j]`.
 #[derive(Clone, Copy, Debug)]

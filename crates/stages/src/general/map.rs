@@ -123,7 +123,7 @@ impl Arithmetic for Map {
             Map::Power if complex => each(read, result, |x| [power(x)]),
             Map::Power => each(read, result, |[x]| [x.times(x)]),
             Map::Magnitude if complex => each(read, result, |x| [power(x).root()]),
-            Map::Magnitude => each(read, result, |[x]| [if x > S::ZERO { x } else { S::ZERO.minus(x) }]),
+            Map::Magnitude => each(read, result, |[x]| [x.magnitude()]),
         }
     }
 }

@@ -12,3 +12,4 @@ pub(crate) mod reduce;
 pub(crate) mod reshape;
 mod running;
 mod scalar;
+mod trace;

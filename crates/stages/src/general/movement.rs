@@ -1,11 +1,12 @@
 //! Stages that only move bytes, in time or along one axis: `copy`, `decimate`, `repeat`, `select`, `split`
 //! and `join`.
 
-use retune_graph::{Axis, Definition, Diagnostic, Interval, Shape, Signal, Site};
+use retune_graph::{Axis, Definition, Diagnostic, Formula, Interval, Shape, Signal, Signature, Site};
 
 use super::axes::find_axis;
 use super::bulk::{Bulk, BulkOp, Work};
 use super::running::Picking;
+use super::trace;
 
 const MOST_WAYS: usize = 256;
 
@@ -202,6 +203,10 @@ pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
 }
 
 impl Bulk for Movement {
+    fn formula(&self, ports: &Signature) -> Option<Formula> {
+        Some(trace::moves(self, ports))
+    }
+
     fn run(&self, work: Work<'_, '_>) {
         let first = work.reads[0].shape;
         let (unit, rows) = match self.along {

@@ -5,11 +5,12 @@ use std::fmt::Debug;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use retune_graph::{Axis, Definition, Diagnostic, Elem, Fold, Interval, Shape, Signal, Site, Tokens};
+use retune_graph::{Axis, Definition, Diagnostic, Elem, Fold, Formula, Interval, Shape, Signal, Signature, Site, Tokens};
 use smallvec::SmallVec;
 
 use super::bulk::{Bulk, BulkOp, Work};
-use super::scalar::Scalar;
+use super::scalar::{Primitive, Scalar};
+use super::trace;
 
 /// Tokens as numbers, with the parts of a complex element side by side.
 pub(super) struct Array<'a, S> {
@@ -33,7 +34,7 @@ pub(super) trait Arithmetic: Debug + Send + Sync + 'static {
     fn run<S: Scalar>(&self, numbers: Numbers<'_, S>);
 
     /// A way to do one long firing in short steps, for a stage that writes `result` and computes in `S`.
-    fn fold<S: Scalar + Debug + Send + Sync>(
+    fn fold<S: Primitive>(
         &self,
         _: &Typing<'_>,
         _result: &Shape,
@@ -138,7 +139,7 @@ impl<'a> Typing<'a> {
         Ok(definition.write(push as u64, signal).independent(axes.iter().map(|axis| &axis.name)))
     }
 
-    fn define_in<S: Scalar + Debug + Send + Sync>(
+    fn define_in<S: Primitive>(
         &self,
         arithmetic: impl Arithmetic,
         result: &Shape,
@@ -185,9 +186,13 @@ struct Converting<A, S> {
     computed_in: PhantomData<S>,
 }
 
-impl<A: Arithmetic, S: Scalar + Debug + Send + Sync> Bulk for Converting<A, S> {
+impl<A: Arithmetic, S: Primitive> Bulk for Converting<A, S> {
     fn scratch_per_number(&self) -> usize {
         size_of::<S>()
+    }
+
+    fn formula(&self, ports: &Signature) -> Option<Formula> {
+        Some(trace::calculation(&self.arithmetic, ports, S::ELEM?, self.saturate))
     }
 
     fn run(&self, work: Work<'_, '_>) {
@@ -208,7 +213,7 @@ impl<A: Arithmetic, S: Scalar + Debug + Send + Sync> Bulk for Converting<A, S> {
 
 struct Scratch<'a, S>(&'a mut [S]);
 
-impl<'a, S: Scalar> Scratch<'a, S> {
+impl<'a, S: Primitive> Scratch<'a, S> {
     /// Room for the numbers in `bytes`.
     fn take(&mut self, shape: &Shape, bytes: &[u8]) -> &'a mut [S] {
         self.0.split_off_mut(..bytes.len() / shape.elem.real().bytes()).expect("the scratch has room")

@@ -8,7 +8,7 @@ use retune_graph::{Definition, Diagnostic, Fold, Number, Shape, Site};
 use super::axes::{Pairing, find_axis};
 use super::numeric::{Arithmetic, Array, Numbers, Typing, floating, parts, width};
 use super::running::Running;
-use super::scalar::Scalar;
+use super::scalar::{Primitive, Scalar};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Reduce {
@@ -81,7 +81,7 @@ impl Arithmetic for Reduce {
         self.finish(result, S::from_number(Number::Whole(terms as i128)));
     }
 
-    fn fold<S: Scalar + Debug + Send + Sync>(
+    fn fold<S: Primitive>(
         &self,
         typing: &Typing<'_>,
         result: &Shape,

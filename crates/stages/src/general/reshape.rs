@@ -1,10 +1,11 @@
 //! Stages that give the same elements other axes: `stack`, `unstack`, `reshape` and `transpose`.
 
-use retune_graph::{Axis, Definition, Diagnostic, Shape, Signal, Site};
+use retune_graph::{Axis, Definition, Diagnostic, Formula, Shape, Signal, Signature, Site};
 
 use super::axes::{Pairing, find_axis};
 use super::bulk::{Bulk, BulkOp, Work};
 use super::movement::Movement;
+use super::trace;
 
 fn with_axes(read: &Signal, axes: Vec<Axis>) -> Signal {
     Signal { shape: Shape { elem: read.shape.elem, axes }, bounds: read.bounds }
@@ -72,6 +73,10 @@ pub(crate) fn transpose(site: &Site<'_>) -> Result<Definition, Diagnostic> {
 struct Transpose;
 
 impl Bulk for Transpose {
+    fn formula(&self, ports: &Signature) -> Option<Formula> {
+        Some(trace::moves(self, ports))
+    }
+
     fn run(&self, work: Work<'_, '_>) {
         match work.reads[0].shape.elem.bytes() {
             1 => reorder::<1>(work),

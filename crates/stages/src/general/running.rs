@@ -9,7 +9,7 @@ use retune_graph::{
 
 use super::numeric::{Array, parts, width};
 use super::reduce::Reduce;
-use super::scalar::Scalar;
+use super::scalar::Primitive;
 
 /// How many numbers are converted at a time, to stay in cache.
 const BATCH_NUMBERS: usize = 4096;
@@ -26,7 +26,7 @@ pub(super) struct Running<S> {
     computed_in: PhantomData<S>,
 }
 
-impl<S: Scalar + Debug + Send + Sync> Running<S> {
+impl<S: Primitive> Running<S> {
     pub fn new(reduce: Reduce, read: Shape, result: Shape, saturate: bool, is_exact: bool) -> Running<S> {
         Running { reduce, read, result, saturate, is_exact, computed_in: PhantomData }
     }
@@ -54,7 +54,7 @@ impl<S: Scalar + Debug + Send + Sync> Running<S> {
     }
 }
 
-impl<S: Scalar + Debug + Send + Sync> Fold for Running<S> {
+impl<S: Primitive> Fold for Running<S> {
     fn partial(&self, parts: Parts) -> Option<Definition> {
         self.is_exact.then(|| self.define(parts, Step::Partial, self.values()))
     }
@@ -77,7 +77,7 @@ struct Stepper<S> {
     step: Step,
 }
 
-impl<S: Scalar + Debug + Send + Sync> Op for Stepper<S> {
+impl<S: Primitive> Op for Stepper<S> {
     fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
         let (Running { reduce, result, saturate, .. }, read) = (&self.running, firing.reads[0]);
         let TokensMut { shape, bytes: written } = &mut firing.writes[0];

@@ -1,18 +1,16 @@
 //! The five types that arithmetic is done in, and the ways into and out of them.
 
+use std::fmt::Debug;
+
 use retune_graph::{Elem, Number};
 
-pub(super) trait Scalar: bytemuck::Pod + PartialOrd {
+/// What a stage may do with numbers. It has no way to look at one, so it can also be run on symbols.
+pub(super) trait Scalar: Copy {
     const ZERO: Self;
     const LOWEST: Self;
     const HIGHEST: Self;
 
     fn from_number(number: Number) -> Self;
-    fn load(elem: Elem, bytes: &[u8], into: &mut [Self]);
-
-    /// Floats become integers by rounding half to even and saturating, with NaN giving zero.
-    /// Every NaN is stored as the same one, since processors and instruction orders differ in theirs.
-    fn store(from: &[Self], elem: Elem, saturate: bool, bytes: &mut [u8]);
 
     // Integers wrap, which is exact whenever the final result fits.
     fn plus(self, other: Self) -> Self;
@@ -21,22 +19,30 @@ pub(super) trait Scalar: bytemuck::Pod + PartialOrd {
     fn over(self, other: Self) -> Self;
     fn negated(self) -> Self;
     fn root(self) -> Self;
-
-    /// The nearest whole number. An integer is also held within `min..=max`; a float's cast does that.
-    fn whole_within(self, min: i128, max: i128) -> Self;
+    fn magnitude(self) -> Self;
 
     /// NaN if either is; `self` if they are equal.
-    fn greater(self, other: Self) -> Self {
-        if other > self || other.partial_cmp(&other).is_none() { other } else { self }
-    }
-
-    fn lesser(self, other: Self) -> Self {
-        if other < self || other.partial_cmp(&other).is_none() { other } else { self }
-    }
+    fn greater(self, other: Self) -> Self;
+    fn lesser(self, other: Self) -> Self;
 
     fn complex_times([a, b]: [Self; 2], [c, d]: [Self; 2]) -> [Self; 2] {
         [a.times(c).minus(b.times(d)), a.times(d).plus(b.times(c))]
     }
+}
+
+/// A type of real numbers.
+pub(super) trait Primitive: Scalar + bytemuck::Pod + Debug + Send + Sync {
+    /// `None` if no token has this type.
+    const ELEM: Option<Elem>;
+
+    fn load(elem: Elem, bytes: &[u8], into: &mut [Self]);
+
+    /// Floats become integers by rounding half to even and saturating, with NaN giving zero.
+    /// Every NaN is stored as the same one, since processors and instruction orders differ in theirs.
+    fn store(from: &[Self], elem: Elem, saturate: bool, bytes: &mut [u8]);
+
+    /// The nearest whole number. An integer is also held within `min..=max`; a float's cast does that.
+    fn whole_within(self, min: i128, max: i128) -> Self;
 }
 
 /// Expands `$integer` or `$float` with `$stored` naming the Rust type of `$elem`'s parts.
@@ -58,12 +64,28 @@ macro_rules! by_type {
     };
 }
 
-macro_rules! conversions {
+macro_rules! alike_for_all {
     () => {
         fn from_number(number: Number) -> Self {
             number.whole().map_or(number.real() as Self, |whole| whole as Self)
         }
 
+        fn magnitude(self) -> Self {
+            if self > Self::ZERO { self } else { Self::ZERO.minus(self) }
+        }
+
+        fn greater(self, other: Self) -> Self {
+            if other > self || other.partial_cmp(&other).is_none() { other } else { self }
+        }
+
+        fn lesser(self, other: Self) -> Self {
+            if other < self || other.partial_cmp(&other).is_none() { other } else { self }
+        }
+    };
+}
+
+macro_rules! conversions {
+    () => {
         fn load(elem: Elem, bytes: &[u8], into: &mut [Self]) {
             by_type!(
                 elem,
@@ -104,13 +126,13 @@ fn encode<S: Copy, const N: usize>(from: &[S], bytes: &mut [u8], convert: impl F
 }
 
 macro_rules! integer {
-    ($($type:ty),*) => {$(
+    ($($type:ty: $elem:expr),*) => {$(
         impl Scalar for $type {
             const ZERO: Self = 0;
             const LOWEST: Self = Self::MIN;
             const HIGHEST: Self = Self::MAX;
 
-            conversions!();
+            alike_for_all!();
 
             fn plus(self, other: Self) -> Self { self.wrapping_add(other) }
             fn minus(self, other: Self) -> Self { self.wrapping_sub(other) }
@@ -118,6 +140,12 @@ macro_rules! integer {
             fn over(self, _: Self) -> Self { unreachable!("division is done in floats") }
             fn negated(self) -> Self { self.wrapping_neg() }
             fn root(self) -> Self { unreachable!("roots are taken in floats") }
+        }
+
+        impl Primitive for $type {
+            const ELEM: Option<Elem> = $elem;
+
+            conversions!();
 
             fn whole_within(self, min: i128, max: i128) -> Self {
                 self.clamp(min.try_into().unwrap_or(Self::MIN), max.try_into().unwrap_or(Self::MAX))
@@ -127,13 +155,13 @@ macro_rules! integer {
 }
 
 macro_rules! float {
-    ($($type:ty),*) => {$(
+    ($($type:ty: $elem:expr),*) => {$(
         impl Scalar for $type {
             const ZERO: Self = 0.0;
             const LOWEST: Self = Self::NEG_INFINITY;
             const HIGHEST: Self = Self::INFINITY;
 
-            conversions!();
+            alike_for_all!();
 
             fn plus(self, other: Self) -> Self { self + other }
             fn minus(self, other: Self) -> Self { self - other }
@@ -141,10 +169,17 @@ macro_rules! float {
             fn over(self, other: Self) -> Self { self / other }
             fn negated(self) -> Self { -self }
             fn root(self) -> Self { self.sqrt() }
+        }
+
+        impl Primitive for $type {
+            const ELEM: Option<Elem> = $elem;
+
+            conversions!();
+
             fn whole_within(self, _: i128, _: i128) -> Self { self.round_ties_even() }
         }
     )*};
 }
 
-integer!(i32, i64, i128);
-float!(f32, f64);
+integer!(i32: Some(Elem::I32), i64: Some(Elem::I64), i128: None);
+float!(f32: Some(Elem::F32), f64: Some(Elem::F64));

@@ -1,0 +1,120 @@
+//! Compiles many small stages into one loop over their static schedule, with state and feedback in registers.
+//!
+//! A *period* is the least number of firings of each stage after which every stream between them is as full as before.
+//! One turn of the loop is one period, with all its firings inlined, so that splits, joins and reshapes cost nothing.
+//! Without state or feedback, periods are independent and vectors run across them. Otherwise the subgraph is *serial*.
+//!
+//! The loop does only whole periods in the steady state. Its caller fires stages one by one before and after it.
+
+mod calculate;
+mod inline;
+mod partition;
+mod stage;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use retune_graph::{Graph, Read, Slice, StageId, StreamId, TableId};
+
+use crate::addressing::local_bytes;
+use crate::jit::{Calls, Code, MAX_WIDTH, Memory};
+pub use crate::jit::Interruption;
+use inline::Inlined;
+use partition::Group;
+
+/// One call handles at most this many bytes, so that they are still in cache for the next stage.
+const CHUNK_BYTES: usize = 64 << 10;
+/// Or this much [`crate::ir::Body::work`] in each lane, so that a call needs no polling.
+const CHUNK_WORK: f64 = (1 << 22) as f64;
+
+pub struct Subgraph {
+    pub members: Vec<Member>,
+    pub imports: Vec<Import>,
+    pub products: Vec<Product>,
+    pub tables: Vec<TableId>,
+    /// The most periods in one call.
+    pub chunk: u64,
+    locals_bytes: usize,
+    code: Code,
+}
+
+#[derive(Clone, Copy)]
+pub struct Member {
+    pub stage: StageId,
+    /// In each period.
+    pub firings: u64,
+    /// How many firings it is ahead, so that its readers can peek.
+    pub lead: u64,
+}
+
+/// Tokens that the loop reads from memory. Period k sees the items of firing k of `read`, each `first` later.
+pub struct Import {
+    pub read: Read,
+    pub first: u64,
+}
+
+/// A stream that a member writes.
+#[derive(Clone, Copy)]
+pub struct Product {
+    pub stream: StreamId,
+    /// Period k writes `push` tokens, from number `first + k·push` on.
+    pub first: u64,
+    pub push: u64,
+    /// How many earlier tokens the period reads.
+    pub history: u64,
+    /// Otherwise its tokens stay in registers, and only the history is brought up to date at the end of a call.
+    pub is_stored: bool,
+}
+
+/// The subgraphs among these stages of a piece, for one slice, with writers before readers.
+pub fn subgraphs(graph: &Graph, stages: &[StageId], slice: &Slice) -> Vec<Subgraph> {
+    partition::groups(graph, stages, slice).iter().map(|group| Subgraph::compile(graph, group, slice)).collect()
+}
+
+impl Member {
+    /// Its first firing in a period.
+    pub fn firing(&self, period: u64) -> u64 {
+        self.lead + period * self.firings
+    }
+}
+
+impl Product {
+    /// Whether [`Subgraph::run`] needs a place for it.
+    pub fn has_port(&self) -> bool {
+        self.is_stored || self.history > 0
+    }
+}
+
+impl Subgraph {
+    fn compile(graph: &Graph, group: &Group, slice: &Slice) -> Subgraph {
+        let Inlined { body, shapes, rates, members, imports, products, tables, chunk } = inline::inline(graph, group, slice);
+        let locals_bytes = body.arrays.iter().map(|array| local_bytes(array, MAX_WIDTH)).sum();
+        let lanes: Vec<String> = group.lanes.iter().map(|axis| axis.name.clone()).collect();
+        let code = Code::compile(Arc::new(body), &shapes, &lanes, &rates, Calls { max_firings: chunk, are_whole: true });
+        Subgraph { members, imports, products, tables, chunk, locals_bytes, code }
+    }
+
+    /// Every call must be for a multiple of this many periods.
+    pub fn grain(&self) -> u64 {
+        self.code.grain()
+    }
+
+    pub fn scratch_bytes(&self) -> usize {
+        self.locals_bytes
+    }
+
+    /// `reads` has the items of each import. `writes` has the place of each product that has a port, starting with its
+    /// history, and then the state of each member that has one.
+    pub fn run(
+        &self,
+        periods: Range<u64>,
+        (reads, writes): (&[&[u8]], &mut [&mut [u8]]),
+        tables: &[Bytes],
+        scratch: &mut [u8],
+        abandoned: &dyn Fn() -> bool,
+    ) -> Result<(), Interruption> {
+        assert!(periods.end - periods.start <= self.chunk, "the loop was compiled for fewer periods");
+        self.code.run(periods, Memory { reads, writes, tables, state: &mut [], locals: scratch }, abandoned)
+    }
+}
