@@ -13,8 +13,11 @@ from types import EllipsisType
 from typing import Any, overload
 
 from numpy import angle, ceil, clip, conj, cos, exp, floor, isfinite, isnan, log, log2, log10, sin, sqrt
+from numpy import arccos as acos
+from numpy import arcsin as asin
+from numpy import arctan as atan
 from numpy import arctan2 as atan2
-from numpy import tan, tanh, trunc
+from numpy import hypot, tan, tanh, trunc
 
 from retune.written import Stage
 
@@ -22,7 +25,8 @@ from retune.written import Stage
 __all__ = [
     "stage", "Read", "Write", "State", "Table", "zeros", "firing",
     "i8", "i16", "i32", "i64", "u8", "u16", "u32", "u64", "f32", "f64", "ci8", "ci16", "ci32", "cf32", "cf64",
-    "sqrt", "exp", "log", "log2", "log10", "sin", "cos", "tan", "tanh", "atan2", "angle", "conj",
+    "sqrt", "exp", "log", "log2", "log10", "sin", "cos", "tan", "tanh",
+    "asin", "acos", "atan", "atan2", "hypot", "angle", "conj",
     "floor", "ceil", "trunc", "clip", "isnan", "isfinite", "pi", "tau", "e", "inf", "nan",
 ]
 # fmt: on
@@ -68,7 +72,7 @@ def Write(token: Element, *, push: int | str = 1) -> Any:
     """A stream that the stage writes, `push` tokens at each firing. They start as zeros."""
 
 
-def State(token: Element) -> Any:
+def State(token: Element | type[bool]) -> Any:
     """A value that lasts from one firing to the next, wherever the stage is moved.
 
     It starts as the parameter's default, which is a number for all its elements or a list, or else as zeros.
@@ -76,7 +80,7 @@ def State(token: Element) -> Any:
 
 
 def Table(token: Element) -> Any:
-    """Values that the program supplies, and that can be replaced while it runs."""
+    """Values that the program supplies, and that can be replaced while it runs. It may have a default."""
 
 
 def zeros(shape: int | tuple[int, ...], dtype: Element) -> Any:

@@ -41,12 +41,12 @@ class Stream:
     __iter__ = None
 
     def delayed(
-        self, tokens: int | str, initial: complex | None = None, token: Token | str | None = None
+        self, tokens: int | str, initial: ArrayLike | None = None, token: Token | str | None = None
     ) -> Stream:
         """This stream after some initial tokens, which a feedback loop needs in order to start.
 
         Args:
-            initial: Every element of those tokens; zero if not given.
+            initial: Every element of those tokens, or a list with a value for each token; zero if not given.
             token: The stream's type, in case a loop leaves it open.
         """
         if self._options:
@@ -98,6 +98,10 @@ class Program:
         if self._section("inputs").setdefault(name, str(token)) != str(token):
             raise ProgramError(f"the program already has another input called {name!r}")
         return self.stream(name)
+
+    def count(self) -> Stream:
+        """Adds the input `count`, whose tokens are 0, 1, 2 and so on. `run(count=1000)` says how many."""
+        return self.input("count", "u64")
 
     def stage(
         self, kind: str | Stage, /, *reads: Stream, name: str | None = None, **arguments: Any
@@ -238,6 +242,8 @@ class Program:
     def _run(self, given: dict[str, ArrayLike], threads: int) -> dict[str, Array]:
         loaded = self._check()
         inputs, outputs = tokens_by_name(loaded.inputs()), tokens_by_name(loaded.outputs())
+        if isinstance(count := given.get("count"), int | np.integer):
+            given = given | {"count": np.arange(count, dtype=np.uint64)}
         arrays = {
             name: conform(given[name], find(inputs, name, "input"), name, stream=True) for name in given
         }

@@ -7,7 +7,7 @@ use retune_formats::history::Folder;
 use retune_formats::npy::Writer;
 use retune_formats::overwrite::remove_provenance;
 use retune_formats::{Error, Reader};
-use retune_graph::{Endpoint, Position, Shape, TableId, TableVersion, suggest};
+use retune_graph::{COUNT, Endpoint, Position, Shape, TableId, TableVersion, suggest};
 use retune_stages::Loaded;
 
 use crate::overwrite::{
@@ -20,6 +20,9 @@ pub struct FileArgs {
     /// The .npy or .dada file of an input; each input needs one
     #[arg(long = "input", value_name = "NAME=FILE", value_parser = assignment)]
     inputs: Vec<(String, String)>,
+    /// For a program with no [inputs]: run it for this many tokens of `count`
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
     /// The file for an output; outputs without one are dropped
     #[arg(long = "output", value_name = "NAME=FILE.npy", value_parser = assignment)]
     outputs: Vec<(String, String)>,
@@ -46,10 +49,21 @@ impl FileArgs {
         let (inputs, outputs) =
             (paths(&self.inputs, &graph.inputs, "input")?, paths(&self.outputs, &graph.outputs, "output")?);
         for (Endpoint { name, stream }, path) in graph.inputs.iter().zip(&inputs) {
-            let Some(path) = path else {
-                bail!(help = format!("add --input {name}=FILE.npy"), "the input `{name}` has no file");
-            };
-            files.inputs.push(Reader::open(&[path], &graph[*stream].shape).into_diagnostic()?);
+            let shape = &graph[*stream].shape;
+            let counted = Reader::count(self.count.unwrap_or(0), shape).filter(|_| name == COUNT);
+            files.inputs.push(match (path, counted) {
+                (Some(path), _) => Reader::open(&[path], shape).into_diagnostic()?,
+                (None, Some(counted)) if self.count.is_some() => counted,
+                (None, Some(_)) => {
+                    bail!(help = "add --count 1000", "nothing says how long the program is to run")
+                }
+                (None, None) => {
+                    bail!(help = format!("add --input {name}=FILE.npy"), "the input `{name}` has no file")
+                }
+            });
+        }
+        if self.count.is_some() && !files.inputs.iter().any(|input| matches!(input, Reader::Count(_))) {
+            bail!(help = "leave out --count", "the program runs for as long as its input files last");
         }
         files.tables = match &self.history {
             Some(folder) => replay(&Folder(folder.clone()), loaded, &files.inputs)?,

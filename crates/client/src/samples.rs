@@ -46,6 +46,12 @@ impl Samples {
         Ok(Samples { origin, whole: whole.clone(), region: whole.region(slice) })
     }
 
+    /// The numbers from zero to just below `count`. `None` unless the tokens are single `u64`s.
+    pub fn count(count: u64, whole: &Shape) -> Option<Samples> {
+        let origin = Origin::File { reader: Reader::count(count, whole)?, holds_more: false };
+        Some(Samples { origin, whole: whole.clone(), region: whole.whole() })
+    }
+
     /// A function of the position, so sources with one seed agree however they are sliced or restarted.
     /// An input that is not a line of antennas gets noise.
     pub fn sky(seed: u64, input: usize, whole: &Shape, slice: &Slice, until: Option<u64>) -> Result<Samples> {

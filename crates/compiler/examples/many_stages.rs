@@ -41,7 +41,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let unfused = Style::from(Layout::Unfused).choices(&graph, &machines);
             let _ = Proposal::new(&graph, &unfused, &machines);
             let unfused = start.elapsed() - checked - planned;
-            println!("{count:6} {name:11} check {checked:8.1?}  best {planned:8.1?} ({pieces} pieces)  unfused {unfused:8.1?}");
+            println!(
+                "{count:6} {name:11} check {checked:8.1?}  best {planned:8.1?} ({pieces} pieces)  unfused {unfused:8.1?}"
+            );
         }
     }
     Ok(())

@@ -22,9 +22,7 @@ pub fn independent_axes(graph: &Graph, stages: &[StageId]) -> Vec<Axis> {
 /// The streams that `stages` write and that are outputs, or that other stages read.
 pub(crate) fn exports(graph: &Graph, stages: &[StageId]) -> Vec<StreamId> {
     let written = stages.iter().flat_map(|&stage| &graph[stage].writes).map(|write| write.stream);
-    written
-        .filter(|&stream| is_output(graph, stream) || is_read_outside(graph, stream, stages))
-        .collect()
+    written.filter(|&stream| is_output(graph, stream) || is_read_outside(graph, stream, stages)).collect()
 }
 
 /// Running totals of thin streams are cheap enough to keep twice. Their outputs are too rare to show in time that a
@@ -130,7 +128,8 @@ fn sequential(graph: &Graph, piece: &Piece) -> Result<(), String> {
 /// again below the floor, which it cannot if `stages` are a sequential piece.
 fn stranded(graph: &Graph, stages: &[StageId]) -> Option<StageId> {
     let mut stateless = stages.iter().copied().filter(|&stage| !graph[stage].is_sequential());
-    stateless.find(|&stage| graph[stage].writes.iter().any(|write| is_read_outside(graph, write.stream, stages)))
+    stateless
+        .find(|&stage| graph[stage].writes.iter().any(|write| is_read_outside(graph, write.stream, stages)))
 }
 
 /// Checks that a team's slices cover `whole` exactly once.

@@ -40,7 +40,8 @@ pub fn segments(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[Stag
             continue;
         }
         let next = |&stage: &StageId| {
-            follower(graph, stage).filter(|next| stages.binary_search(next).is_ok() && breaks.binary_search(&stage).is_err())
+            follower(graph, stage)
+                .filter(|next| stages.binary_search(next).is_ok() && breaks.binary_search(&stage).is_err())
         };
         let mut chain: Vec<StageId> = std::iter::successors(Some(first), next).take(MAX_CHAIN).collect();
         let recipe = graph[first].op.recipe(&Chain { graph, stages: &chain, slice });

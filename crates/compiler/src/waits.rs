@@ -47,7 +47,8 @@ pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[usize]) -> Result<Ve
     }
     for (piece, sources) in reads_from.iter().enumerate() {
         let unlike = |&&source: &&usize| plan.pieces[source].span != plan.pieces[piece].span;
-        if let Some(&source) = sources.iter().filter(unlike).find(|&&source| cycles[source] == cycles[piece]) {
+        if let Some(&source) = sources.iter().filter(unlike).find(|&&source| cycles[source] == cycles[piece])
+        {
             return Err(PlanError(format!(
                 "pieces `{}` and `{}` feed each other, so give them the same span",
                 name(source),
@@ -96,7 +97,8 @@ pub(crate) fn laps(plan: &Compiled, piece: usize) -> (Vec<usize>, u64) {
             plan.piece_of(read.stream).is_some_and(|from| from != own && round.contains(&from))
         };
         for read in graph[stage].reads.iter().filter(crosses) {
-            let allowed = (1..=fewest).take_while(|laps| slack.allows(stage, read, pieces[own].span.saturating_mul(*laps)));
+            let allowed = (1..=fewest)
+                .take_while(|laps| slack.allows(stage, read, pieces[own].span.saturating_mul(*laps)));
             fewest = allowed.last().unwrap_or(fewest);
         }
     }

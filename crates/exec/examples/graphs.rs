@@ -28,7 +28,9 @@ type Benchmark = (&'static str, &'static str, f64, fn(&mut Stages) -> String);
 
 const BENCHMARKS: [Benchmark; 15] = [
     ("one_pole", "f32", 2.0, |stages| feedback(stages, &[(1, "'scale', by = 0.5")])),
-    ("two_pole", "f32", 2.0, |stages| feedback(stages, &[(2, "'scale', by = -0.81"), (1, "'scale', by = 1.6")])),
+    ("two_pole", "f32", 2.0, |stages| {
+        feedback(stages, &[(2, "'scale', by = -0.81"), (1, "'scale', by = 1.6")])
+    }),
     ("soft_loop", "f32", 2.0, |stages| feedback(stages, &[(2, "'stages.py:soften'")])),
     ("analysis_bank", "f32", 1.25, analysis_bank),
     ("polyphase_bank", "f32", 1.25, polyphase_bank),
@@ -39,7 +41,9 @@ const BENCHMARKS: [Benchmark; 15] = [
     ("smoothers", "f32", 1.5, smoothers),
     ("flag", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:flag'", &["x"])),
     ("limit", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:limit'", &["x"])),
-    ("requantize", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:requantize'", &["x"])),
+    ("requantize", "cf32[antenna=16, channel=64]", 1.5, |stages| {
+        stages.add("'stages.py:requantize'", &["x"])
+    }),
     ("power", "ci8[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:power'", &["x"])),
     ("normalize", "f32[beam=16, channel=64]", 1.5, |stages| stages.add("'stages.py:normalize'", &["x"])),
 ];
@@ -74,7 +78,8 @@ fn h(filter: usize, tap: usize) -> f32 {
 
 /// Adds to the input what each of these stages made of the sum, so many tokens ago.
 fn feedback(stages: &mut Stages, paths: &[(usize, &str)]) -> String {
-    let fed = paths.iter().zip(1..).map(|((delay, _), at)| format!("{{ stream = 's{at}', delay = {delay} }}"));
+    let fed =
+        paths.iter().zip(1..).map(|((delay, _), at)| format!("{{ stream = 's{at}', delay = {delay} }}"));
     let sum = stages.add("'add'", &Vec::from_iter(["x".to_owned()].into_iter().chain(fed)));
     paths.iter().for_each(|(_, kind)| _ = stages.add(kind, &[&sum]));
     sum
@@ -107,7 +112,12 @@ fn subbands(stages: &mut Stages) -> String {
 }
 
 /// Splits the input, pairs wire i with wire i ^ mask for each mask in turn, and joins the wires.
-fn network(stages: &mut Stages, wires: usize, masks: &[usize], pair: fn(&mut Stages, [&str; 2]) -> [String; 2]) -> String {
+fn network(
+    stages: &mut Stages,
+    wires: usize,
+    masks: &[usize],
+    pair: fn(&mut Stages, [&str; 2]) -> [String; 2],
+) -> String {
     let mut streams = stages.split(wires);
     for mask in masks {
         for wire in (0..wires).filter(|wire| wire ^ mask > *wire) {
@@ -125,13 +135,18 @@ fn sort(stages: &mut Stages) -> String {
 }
 
 fn hadamard(stages: &mut Stages) -> String {
-    network(stages, 64, &[1, 2, 4, 8, 16, 32], |stages, reads| ["'add'", "'subtract'"].map(|kind| stages.add(kind, &reads)))
+    network(stages, 64, &[1, 2, 4, 8, 16, 32], |stages, reads| {
+        ["'add'", "'subtract'"].map(|kind| stages.add(kind, &reads))
+    })
 }
 
 fn pipeline(stages: &mut Stages) -> String {
     (0..100).fold("x".into(), |read, at| {
-        let scale = format!("'scale', by = {:?}, plus = {:?}", f64::from(1.0 + h(0, at)), f64::from(h(1, at)));
-        [&scale, "'magnitude'", "'scale', by = -0.75"].iter().fold(read, |read, kind| stages.add(kind, &[read]))
+        let scale =
+            format!("'scale', by = {:?}, plus = {:?}", f64::from(1.0 + h(0, at)), f64::from(h(1, at)));
+        [&scale, "'magnitude'", "'scale', by = -0.75"]
+            .iter()
+            .fold(read, |read, kind| stages.add(kind, &[read]))
     })
 }
 
@@ -165,10 +180,13 @@ fn main() -> Result<()> {
     let mut gcc = Command::new("gcc");
     // The last two let it use vectors for roots and comparisons, and change no result.
     gcc.args(["-O3", "-march=native", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math"]);
-    if !gcc.arg(in_bench("twins.c")).args(["-lm", "-o"]).arg(folder.path().join("twins")).status()?.success() {
+    if !gcc.arg(in_bench("twins.c")).args(["-lm", "-o"]).arg(folder.path().join("twins")).status()?.success()
+    {
         return Err("gcc failed".into());
     }
-    println!("graph           stages  ns a token: C    ours   times slower (range of {ROUNDS})  target  in units of one frame");
+    println!(
+        "graph           stages  ns a token: C    ours   times slower (range of {ROUNDS})  target  in units of one frame"
+    );
     let chosen = BENCHMARKS.iter().filter(|it| wanted.is_empty() || wanted.iter().any(|name| name == it.0));
     chosen.into_iter().try_for_each(|benchmark| compare(benchmark, folder.path()))
 }
@@ -187,19 +205,21 @@ fn compare(&(name, token, target, add_stages): &Benchmark, folder: &Path) -> Res
 
     let mut rounds = vec![];
     for _ in 0..ROUNDS {
-        let input = Part { name: Name { stream, tokens: 0..tokens, region: shape.whole() }, bytes: noise(shape) };
+        let input =
+            Part { name: Name { stream, tokens: 0..tokens, region: shape.whole() }, bytes: noise(shape) };
         let [x, y] = ["x", "y"].map(|file| folder.join(file));
         std::fs::write(&x, &input.bytes)?;
         let counts = [tokens.to_string(), PASSES.to_string()];
-        let printed = Command::new(folder.join("twins")).arg(name).args(counts).args([&x, &y]).output()?.stdout;
+        let printed =
+            Command::new(folder.join("twins")).arg(name).args(counts).args([&x, &y]).output()?.stdout;
         let (theirs, expected) = (String::from_utf8(printed)?.trim().parse::<f64>()?, std::fs::read(&y)?);
         let [ours, in_frames] = locals.each_ref().map(|local| {
             let pass = |take: &mut dyn FnMut(Part)| {
                 let start = processor_seconds();
                 let write = |_, part| {
- take(part);
- Ok::<_, ()>(())
-};
+                    take(part);
+                    Ok::<_, ()>(())
+                };
                 local.run(&stretch, &tables, |_| Ok(input.clone()), write).expect("no stage faults");
                 processor_seconds() - start
             };
@@ -214,6 +234,8 @@ fn compare(&(name, token, target, add_stages): &Benchmark, folder: &Path) -> Res
     let (ratio, theirs, ours, in_frames) = rounds[ROUNDS / 2];
     let [theirs, ours] = [theirs, ours].map(|seconds| seconds * 1e9 / tokens as f64);
     let (count, least, most) = (graph.stages.len(), rounds[0].0, rounds[ROUNDS - 1].0);
-    println!("{name:16}{count:6}{theirs:15.3}{ours:8.3}{ratio:10.2} ({least:.2} to {most:.2}){target:12.2}{in_frames:12.2}");
+    println!(
+        "{name:16}{count:6}{theirs:15.3}{ours:8.3}{ratio:10.2} ({least:.2} to {most:.2}){target:12.2}{in_frames:12.2}"
+    );
     Ok(())
 }

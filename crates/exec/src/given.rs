@@ -31,11 +31,14 @@ pub(crate) fn open_for(
     worker: &dyn Worker,
 ) -> Result<(Vec<Part>, Vec<Packed>), Stopped> {
     let graph = &*plan.graph;
-    let segments = LazyCell::new(|| segments(graph, &plan.plan.pieces[task.id.piece].stages, &task.slice, &[]));
+    let segments =
+        LazyCell::new(|| segments(graph, &plan.plan.pieces[task.id.piece].stages, &task.slice, &[]));
     let stays_packed = |value: &&Packed| {
-        let readers = || segments.iter().filter(|segment| {
-            graph[segment.first()].reads.iter().any(|read| read.stream == value.name.stream)
-        });
+        let readers = || {
+            segments.iter().filter(|segment| {
+                graph[segment.first()].reads.iter().any(|read| read.stream == value.name.stream)
+            })
+        };
         strip_rows(&value.body, value.len)
             .is_some_and(|row| row * value.name.token_count() as usize == value.len)
             && plan.piece_of(value.name.stream).is_none()

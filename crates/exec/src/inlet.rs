@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use retune_buffer::Buffer;
 use retune_compiler::Task;
-use retune_graph::{Graph, Name, Packed, Part, Read, gather};
+use retune_graph::{Elem, Graph, Name, Packed, Part, Read, gather};
 
 use crate::given::{Given, open};
 use crate::plain::Ports;
@@ -15,6 +15,7 @@ use crate::tape::Tape;
 pub(crate) struct Inlet {
     /// Its tokens are those of the current batch.
     pub window: Name,
+    elem: Elem,
     token_bytes: usize,
     /// Empty if the stream is written within the piece.
     given: Vec<Part>,
@@ -44,6 +45,7 @@ impl Inlet {
         let window = Name { stream: read.stream, tokens: 0..0, region: shape.region(&task.slice) };
         Inlet {
             token_bytes: window.region.elements() * shape.elem.bytes(),
+            elem: shape.elem,
             window,
             given: parts.into_iter().map(|part| delayed(part, read)).collect(),
             packed,
@@ -76,8 +78,7 @@ impl Inlet {
             .find(|part| part.name.region == self.window.region && part.name.contains(&self.window))?;
         let bytes =
             &part.bytes[(self.window.tokens.start - part.name.tokens.start) as usize * self.token_bytes..];
-        let element_bytes = self.token_bytes / self.window.region.elements();
-        bytes.as_ptr().addr().is_multiple_of(element_bytes).then(|| &bytes[..self.bytes()])
+        bytes.as_ptr().addr().is_multiple_of(self.elem.bytes()).then(|| &bytes[..self.bytes()])
     }
 
     /// The scratch that [`Inlet::copy`] needs, which is none if the window can be read in place.
@@ -89,7 +90,7 @@ impl Inlet {
     pub fn copy<'a>(&self, read: &Read, tape: Option<&Tape>, place: &'a mut [u8]) -> &'a [u8] {
         let (initial, tokens) = self.split(read);
         let (head, rest) = place[..self.bytes()].split_at_mut(initial as usize * self.token_bytes);
-        fill(head, read);
+        self.fill(head, read);
         match tape {
             _ if tokens.is_empty() => {}
             Some(tape) => rest.copy_from_slice(tape.tokens(&tokens)),
@@ -101,13 +102,17 @@ impl Inlet {
         &place[..self.bytes()]
     }
 
+    fn fill(&self, initial_tokens: &mut [u8], read: &Read) {
+        read.fill_initial(self.elem, self.window.tokens.start, initial_tokens.chunks_mut(self.token_bytes));
+    }
+
     /// Lists parts that cover the window.
     pub fn parts(&self, read: &Read, tape: Option<&Tape>) -> Ports<Part> {
         let mut parts = Ports::new();
         let (initial, tokens) = self.split(read);
         if initial > 0 {
             let mut buffer = Buffer::new(initial as usize * self.token_bytes);
-            fill(&mut buffer, read);
+            self.fill(&mut buffer, read);
             let tokens = self.window.tokens.start..self.window.tokens.start + initial;
             parts.push(Part { name: Name { tokens, ..self.window.clone() }, bytes: buffer.freeze() });
         }
@@ -123,12 +128,4 @@ impl Inlet {
 fn delayed(mut part: Part, read: &Read) -> Part {
     part.name.tokens = part.name.tokens.start + read.delay..part.name.tokens.end + read.delay;
     part
-}
-
-fn fill(initial_tokens: &mut [u8], read: &Read) {
-    if !initial_tokens.is_empty() {
-        initial_tokens
-            .chunks_exact_mut(read.initial.len())
-            .for_each(|element| element.copy_from_slice(&read.initial));
-    }
 }

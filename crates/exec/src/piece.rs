@@ -29,20 +29,33 @@ impl CompiledPiece {
     pub fn new(graph: &Graph, stages: &[StageId], slice: &Slice) -> CompiledPiece {
         let subgraphs = subgraphs(graph, stages, slice);
         let members = subgraphs.iter().flat_map(|subgraph| &subgraph.members).map(|member| member.stage);
-        let writers = members.clone().flat_map(|stage| &graph[stage].reads).filter_map(|read| graph.writer(read.stream));
+        let writers = members
+            .clone()
+            .flat_map(|stage| &graph[stage].reads)
+            .filter_map(|read| graph.writer(read.stream));
         let mut breaks: Vec<StageId> = members.chain(writers).collect();
         breaks.sort_unstable();
-        let loops = subgraphs.into_iter().map(|subgraph| Loop { subgraph, tables: Mutex::default() }).collect();
+        let loops =
+            subgraphs.into_iter().map(|subgraph| Loop { subgraph, tables: Mutex::default() }).collect();
         CompiledPiece { segments: segments(graph, stages, slice, &breaks), breaks, loops }
     }
 }
 
 impl Loop {
     /// These versions of the subgraph's tables. `read` is called only if they are not the ones at hand.
-    pub fn tables(&self, hashes: Vec<Hash>, read: impl Fn(TableId, &Hash) -> Option<Bytes>) -> Result<Arc<[Bytes]>, Stopped> {
+    pub fn tables(
+        &self,
+        hashes: Vec<Hash>,
+        read: impl Fn(TableId, &Hash) -> Option<Bytes>,
+    ) -> Result<Arc<[Bytes]>, Stopped> {
         let mut kept = lock(&self.tables);
         if kept.0 != hashes {
-            let contents = self.subgraph.tables.iter().zip(&hashes).map(|(&table, hash)| read(table, hash).ok_or(Stopped::NoTable(*hash)));
+            let contents = self
+                .subgraph
+                .tables
+                .iter()
+                .zip(&hashes)
+                .map(|(&table, hash)| read(table, hash).ok_or(Stopped::NoTable(*hash)));
             let contents = contents.collect::<Result<_, _>>()?;
             *kept = (hashes, contents);
         }

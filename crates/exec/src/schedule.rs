@@ -63,7 +63,8 @@ impl<'a> Schedule<'a> {
         let mut tapes: Vec<Option<Tape>> = graph.streams.iter().map(|_| None).collect();
         for step in &steps.all {
             for write in &graph[step.segment.last()].writes {
-                tapes[write.stream.0] = Some(open_tape(graph, task, given.parts, &steps, step, write, scratch));
+                tapes[write.stream.0] =
+                    Some(open_tape(graph, task, given.parts, &steps, step, write, scratch));
             }
         }
         Schedule { graph, task, given, steps, sweeps: vec![], tapes, scratch, worker }
@@ -71,7 +72,14 @@ impl<'a> Schedule<'a> {
 
     /// Lets a subgraph's loop do all the firings that it can.
     pub fn add_loop(&mut self, subgraph: &'a Subgraph, tables: Arc<[Bytes]>) {
-        self.sweeps.extend(Sweep::new(self.graph, (subgraph, tables), self.task, self.given, &mut self.steps, &self.tapes));
+        self.sweeps.extend(Sweep::new(
+            self.graph,
+            (subgraph, tables),
+            self.task,
+            self.given,
+            &mut self.steps,
+            &self.tapes,
+        ));
     }
 
     pub fn run(mut self, tile: u64, find_tools: &FindTools<'_>) -> Result<Vec<Part>, Halt> {
@@ -89,7 +97,8 @@ impl<'a> Schedule<'a> {
         let Schedule { task, given, mut steps, mut tapes, scratch, .. } = self;
         let results = results(graph, task, given.parts, &mut steps, &tapes);
         let written = steps.all.iter().flat_map(|step| &graph[step.segment.last()].writes);
-        scratch.tapes = written.rev().filter_map(|write| tapes[write.stream.0].take()?.into_buffer()).collect();
+        scratch.tapes =
+            written.rev().filter_map(|write| tapes[write.stream.0].take()?.into_buffer()).collect();
         Ok(results)
     }
 
@@ -110,9 +119,12 @@ impl<'a> Schedule<'a> {
             }
             for write in &graph[step.segment.last()].writes {
                 let tape = self.tapes[write.stream.0].as_mut().expect("every write has a tape");
-                tape.make_room((batch.end - batch.start) * write.push, || self.steps.first_read(graph, write.stream));
+                tape.make_room((batch.end - batch.start) * write.push, || {
+                    self.steps.first_read(graph, write.stream)
+                });
             }
-            let bench = Bench { tapes: &mut self.tapes, scratch: &mut self.scratch.kernel, worker: self.worker };
+            let bench =
+                Bench { tapes: &mut self.tapes, scratch: &mut self.scratch.kernel, worker: self.worker };
             let result = self.steps.all[index].run(graph, batch, bench);
             if self.worker.is_abandoned() {
                 return Err(Stopped::Abandoned);
@@ -130,7 +142,8 @@ impl<'a> Schedule<'a> {
             if batch.is_empty() {
                 continue;
             }
-            let bench = Bench { tapes: &mut self.tapes, scratch: &mut self.scratch.kernel, worker: self.worker };
+            let bench =
+                Bench { tapes: &mut self.tapes, scratch: &mut self.scratch.kernel, worker: self.worker };
             let result = sweep.run(self.graph, batch, &mut self.steps, bench);
             if self.worker.is_abandoned() {
                 return Err(Stopped::Abandoned.into());
@@ -187,9 +200,7 @@ fn results(
     let made = task.makes.iter().map(|name| tape(name).result(name.tokens.clone()));
     let carried = task.carry_out.iter().map(|name| {
         let buffer = match graph[name.stream].writer {
-            Writer::State(stage) => {
-                steps[stage].state.take().expect("a task carries only its own state")
-            }
+            Writer::State(stage) => steps[stage].state.take().expect("a task carries only its own state"),
             _ if is_passed_on(task, name) => {
                 return Part { name: name.clone(), bytes: assemble(given, name, Buffer::new) };
             }

@@ -75,7 +75,13 @@ impl<'a> IndexMut<StageId> for Steps<'a> {
 }
 
 impl<'a> Step<'a> {
-    pub fn new(graph: &Graph, segment: &'a Segment, firings: Range<u64>, task: &Task, given: Given) -> Step<'a> {
+    pub fn new(
+        graph: &Graph,
+        segment: &'a Segment,
+        firings: Range<u64>,
+        task: &Task,
+        given: Given,
+    ) -> Step<'a> {
         let stage = &graph[segment.first()];
         let state = stage.state.map(|state| match task.carry_in.iter().find(|name| name.stream == state) {
             None => Buffer::zeroed(graph[state].shape.sliced(&task.slice).bytes()),
@@ -85,7 +91,15 @@ impl<'a> Step<'a> {
                 buffer
             }
         });
-        Step { next: firings.start, limit: firings.end, segment, firings, state, tools: vec![], inlets: vec![] }
+        Step {
+            next: firings.start,
+            limit: firings.end,
+            segment,
+            firings,
+            state,
+            tools: vec![],
+            inlets: vec![],
+        }
     }
 
     pub fn is_open(&self) -> bool {

@@ -49,7 +49,8 @@ impl<'a> Sweep<'a> {
                 end = end.min(carried.saturating_add(history).checked_sub(first)? / push);
             }
         }
-        let count = Some(end.checked_sub(start)? / subgraph.grain() * subgraph.grain()).filter(|&it| it > 0)?;
+        let count =
+            Some(end.checked_sub(start)? / subgraph.grain() * subgraph.grain()).filter(|&it| it > 0)?;
         subgraph.members.iter().for_each(|member| steps[member.stage].limit = member.firing(start));
         let inlet = |Import { read, .. }: &Import| {
             let is_own = subgraph.products.iter().any(|product| product.stream == read.stream);
@@ -74,19 +75,31 @@ impl<'a> Sweep<'a> {
     pub fn batch(&self, graph: &Graph, steps: &Steps<'_>, tapes: &[Option<Tape>], reach: u64) -> Range<u64> {
         let (subgraph, next) = (self.subgraph, self.periods.start);
         let Member { stage, firings, .. } = subgraph.members[0];
-        let due = graph.first_firing_from(stage, Position(reach)).div_ceil(firings).saturating_add(subgraph.grain() - 1);
+        let due = graph
+            .first_firing_from(stage, Position(reach))
+            .div_ceil(firings)
+            .saturating_add(subgraph.grain() - 1);
         let written = subgraph.imports.iter().filter_map(|Import { read, first }| {
             let items = tapes[read.stream.0].as_ref()?.end() + read.delay;
             Some(items.checked_sub(first + read.peek).map_or(0, |spare| spare / read.pop + 1))
         });
         let end = written.fold(self.periods.end.min(self.first_period.saturating_add(due)), u64::min);
         let count = end.saturating_sub(next).min(subgraph.chunk) / subgraph.grain() * subgraph.grain();
-        let has_begun = || next > self.first_period || subgraph.members.iter().all(|it| steps[it.stage].next == it.firing(next));
+        let has_begun = || {
+            next > self.first_period
+                || subgraph.members.iter().all(|it| steps[it.stage].next == it.firing(next))
+        };
         if count > 0 && has_begun() { next..next + count } else { next..next }
     }
 
     /// Runs a [`Sweep::batch`].
-    pub fn run(&mut self, graph: &Graph, periods: Range<u64>, steps: &mut Steps<'_>, bench: Bench<'_>) -> Result<(), Interruption> {
+    pub fn run(
+        &mut self,
+        graph: &Graph,
+        periods: Range<u64>,
+        steps: &mut Steps<'_>,
+        bench: Bench<'_>,
+    ) -> Result<(), Interruption> {
         let (subgraph, Bench { tapes, scratch, worker }) = (self.subgraph, bench);
         let count = periods.end - periods.start;
         for (inlet, Import { read, first }) in self.inlets.iter_mut().zip(&subgraph.imports) {
@@ -113,8 +126,11 @@ impl<'a> Sweep<'a> {
             tape.make_room(tokens, || steps.first_read(graph, product.stream));
             tape.extend_after(product.history, tokens)
         });
-        let mut writes: Vec<&mut [u8]> = places.chain(states.iter_mut().map(|state| &mut state[..])).collect();
-        let reads = imports().zip(copies).filter_map(|((inlet, read), copy)| copy.or_else(|| inlet.in_place(read, tapes)));
+        let mut writes: Vec<&mut [u8]> =
+            places.chain(states.iter_mut().map(|state| &mut state[..])).collect();
+        let reads = imports()
+            .zip(copies)
+            .filter_map(|((inlet, read), copy)| copy.or_else(|| inlet.in_place(read, tapes)));
         let ports = (&reads.collect::<Vec<_>>()[..], &mut writes[..]);
         subgraph.run(periods.clone(), ports, &self.tables, locals, &|| worker.is_abandoned())?;
 
@@ -122,7 +138,10 @@ impl<'a> Sweep<'a> {
         stateful().zip(states).for_each(|(member, state)| steps[member.stage].state = Some(state));
         subgraph.members.iter().for_each(|member| steps[member.stage].next = member.firing(periods.end));
         for product in subgraph.products.iter().filter(|product| !product.is_stored) {
-            tapes[product.stream.0].as_mut().expect("every write has a tape").skip(count * product.push, product.history);
+            tapes[product.stream.0]
+                .as_mut()
+                .expect("every write has a tape")
+                .skip(count * product.push, product.history);
         }
         self.periods.start = periods.end;
         Ok(())

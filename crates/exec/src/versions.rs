@@ -66,7 +66,11 @@ impl<'a> Versions<'a> {
     }
 
     /// The hashes of a subgraph's tables, if its members have firings and all of those use the same versions.
-    pub fn unchanging(&self, subgraph: &Subgraph, firings: impl Fn(StageId) -> Range<u64>) -> Option<Vec<Hash>> {
+    pub fn unchanging(
+        &self,
+        subgraph: &Subgraph,
+        firings: impl Fn(StageId) -> Range<u64>,
+    ) -> Option<Vec<Hash>> {
         let mut used = BTreeMap::new();
         for stage in subgraph.members.iter().map(|member| member.stage) {
             for &table in &self.graph[stage].tables {

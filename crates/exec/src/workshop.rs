@@ -10,7 +10,8 @@ use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::{Compiled, Segment, Task, segments};
 use retune_graph::{
-    Fault, Graph, Kernel, Name, Packed, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId, TableId, Worker,
+    Fault, Graph, Kernel, Name, Packed, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId, TableId,
+    Worker,
 };
 
 use crate::given::{self, Given};
@@ -88,7 +89,11 @@ impl Workshop {
             let (graph, stages) = (&*plan.graph, &plan.plan.pieces[piece].stages);
             let slot = self.piece_slot(stages, slice);
             let breaks = ready(&slot).map(|compiled| compiled.breaks.clone()).unwrap_or_default();
-            used.extend(segments(graph, stages, slice, &breaks).iter().flat_map(|it| lasting_keys(graph, it, slice, tables)));
+            used.extend(
+                segments(graph, stages, slice, &breaks)
+                    .iter()
+                    .flat_map(|it| lasting_keys(graph, it, slice, tables)),
+            );
             pieces.insert((stages.clone(), slice.clone()), slot);
         }
         std::mem::swap(&mut pieces, &mut lock(&self.pieces));
@@ -176,12 +181,15 @@ impl Workshop {
         let mut loops = &usual.loops[..];
         loop {
             let chosen = shorter.as_ref().unwrap_or(&usual.segments).iter();
-            let steps = chosen.map(|segment| Step::new(graph, segment, firings(segment), task, given)).collect();
+            let steps =
+                chosen.map(|segment| Step::new(graph, segment, firings(segment), task, given)).collect();
             let mut schedule = Schedule::new(graph, task, given, Steps::new(graph, steps), scratch, worker);
             for one in loops {
                 // The rare task in which a table changes leaves those stages to their own kernels.
                 if let Some(hashes) = versions.unchanging(&one.subgraph, |stage| plan.firings(task, stage)) {
-                    let read = |table: TableId, hash: &Hash| sliced(tables, hash, &graph[table].shape, graph[table].shape.region(&task.slice));
+                    let read = |table: TableId, hash: &Hash| {
+                        sliced(tables, hash, &graph[table].shape, graph[table].shape.region(&task.slice))
+                    };
                     schedule.add_loop(&one.subgraph, one.tables(hashes, read)?);
                 }
             }
@@ -197,7 +205,13 @@ impl Workshop {
         lock(&self.pieces).entry((stages.to_vec(), slice.clone())).or_default().clone()
     }
 
-    fn compile(&self, slot: &Slot<CompiledPiece>, graph: &Graph, stages: &[StageId], slice: &Slice) -> Result<Arc<CompiledPiece>, Stopped> {
+    fn compile(
+        &self,
+        slot: &Slot<CompiledPiece>,
+        graph: &Graph,
+        stages: &[StageId],
+        slice: &Slice,
+    ) -> Result<Arc<CompiledPiece>, Stopped> {
         self.fill(slot, || Ok(CompiledPiece::new(graph, stages, slice)))
     }
 
@@ -287,7 +301,11 @@ impl Key {
 }
 
 /// What a slot holds. If that must first be built or waited for, the worker lends its core meanwhile.
-fn built<T>(slot: &Slot<T>, worker: &dyn Worker, build: impl Fn() -> Result<Arc<T>, Stopped>) -> Result<Arc<T>, Stopped> {
+fn built<T>(
+    slot: &Slot<T>,
+    worker: &dyn Worker,
+    build: impl Fn() -> Result<Arc<T>, Stopped>,
+) -> Result<Arc<T>, Stopped> {
     let mut found = ready(slot).map(Ok);
     if found.is_none() && !worker.is_abandoned() {
         worker.stand_aside(&mut || found = Some(build()));

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytes::Bytes;
-use retune_graph::Shape;
+use retune_graph::{Elem, Shape};
 
 use crate::{Error, Problem, dada, npy};
 
@@ -12,6 +12,8 @@ use crate::{Error, Problem, dada, npy};
 pub enum Reader {
     Npy(npy::Reader),
     Dada(dada::Reader),
+    /// No file, but so many `u64` numbers from zero.
+    Count(u64),
 }
 
 impl Reader {
@@ -27,10 +29,16 @@ impl Reader {
         }
     }
 
+    /// The numbers below `count`, if tokens of this shape can be counted.
+    pub fn count(count: u64, shape: &Shape) -> Option<Reader> {
+        (*shape == Shape::new(Elem::U64, &[])).then_some(Reader::Count(count))
+    }
+
     pub fn tokens(&self) -> u64 {
         match self {
             Reader::Npy(reader) => reader.tokens(),
             Reader::Dada(reader) => reader.tokens(),
+            Reader::Count(count) => *count,
         }
     }
 
@@ -38,6 +46,7 @@ impl Reader {
         let token_bytes = match self {
             Reader::Npy(reader) => return reader.read(tokens),
             Reader::Dada(reader) => reader.token_bytes,
+            Reader::Count(_) => size_of::<u64>() as u64,
         };
         let mut bytes = vec![0; ((tokens.end - tokens.start) * token_bytes) as usize];
         self.read_into(tokens.start, &mut bytes).map(|()| bytes.into())
@@ -48,6 +57,14 @@ impl Reader {
         match self {
             Reader::Npy(reader) => reader.read_into(first, into),
             Reader::Dada(reader) => reader.read_into(first, into),
+            Reader::Count(_) => {
+                into.as_chunks_mut()
+                    .0
+                    .iter_mut()
+                    .zip(first..)
+                    .for_each(|(token, number)| *token = number.to_le_bytes());
+                Ok(())
+            }
         }
     }
 }

@@ -40,7 +40,7 @@ pub struct ReadPort {
 
 #[derive(Clone, Debug)]
 pub struct WritePort {
-    /// Readers call the stream `stage.name`, or `stage.0` and so on if it has none. A lone write is `stage`.
+    /// Readers call the stream `stage.name`, or `stage.0` and so on if it has none. A lone write is also just `stage`.
     pub name: Option<String>,
     pub push: u64,
     pub signal: Signal,
@@ -72,7 +72,7 @@ impl Definition {
         }
     }
 
-    /// Declares the next read.
+    /// Declares the next read. In a program file, one that pops nothing is left out.
     pub fn read(mut self, pop: u64, peek: u64) -> Definition {
         self.reads.push(ReadPort { pop, peek, stride: Stride::Even });
         self
@@ -126,6 +126,12 @@ impl Definition {
             Some(name) => format!("{stage}.{name}"),
             None => format!("{stage}.{index}"),
         })
+    }
+
+    /// The longer name of a lone write that has a name of its own.
+    pub fn alias(&self, stage: &str) -> Option<String> {
+        let [write] = &self.writes[..] else { return None };
+        Some(format!("{stage}.{}", write.name.as_ref()?))
     }
 
     pub fn independent(mut self, axes: impl IntoIterator<Item = impl Into<String>>) -> Definition {

@@ -34,9 +34,17 @@ pub struct Calculation {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Term {
-    Read { port: usize, number: usize },
-    Table { port: usize, number: usize },
-    State { number: usize },
+    Read {
+        port: usize,
+        number: usize,
+    },
+    Table {
+        port: usize,
+        number: usize,
+    },
+    State {
+        number: usize,
+    },
     Constant(Number),
     /// The ends of the type: infinities, for a float.
     Lowest,
@@ -63,7 +71,9 @@ impl Term {
     pub fn operands(self) -> impl Iterator<Item = usize> {
         use Term::*;
         let operands = match self {
-            Add(a, b) | Subtract(a, b) | Multiply(a, b) | Divide(a, b) | Greater(a, b) | Lesser(a, b) => [Some(a), Some(b)],
+            Add(a, b) | Subtract(a, b) | Multiply(a, b) | Divide(a, b) | Greater(a, b) | Lesser(a, b) => {
+                [Some(a), Some(b)]
+            }
             Negate(a) | Root(a) | Magnitude(a) => [Some(a), None],
             Read { .. } | Table { .. } | State { .. } | Constant(_) | Lowest | Highest => [None, None],
         };

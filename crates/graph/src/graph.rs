@@ -111,7 +111,7 @@ pub struct Read {
     pub peek: u64,
     pub stride: Stride,
     pub delay: u64,
-    /// One element, which fills every initial token.
+    /// The element that fills each initial token in turn, or only one if they are all alike.
     pub initial: Vec<u8>,
 }
 

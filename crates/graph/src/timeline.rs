@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Graph, Name, Read, StageId, StreamId, Stride, Writer};
+use crate::{Elem, Graph, Name, Read, StageId, StreamId, Stride, Writer};
 
 /// A chunk of held tokens spans this many frames, or more if there would be too many.
 /// Each task copies the newest chunk, and names all the others.
@@ -45,6 +45,15 @@ impl Read {
             Stride::Even => firing.saturating_mul(self.pop),
             Stride::Last => firing.saturating_mul(self.pop).saturating_add(self.pop - 1),
             Stride::Parts(parts) => parts.start(firing),
+        }
+    }
+
+    /// Fills `tokens` with the initial tokens from number `first` on.
+    pub fn fill_initial<'a>(&self, elem: Elem, first: u64, tokens: impl Iterator<Item = &'a mut [u8]>) {
+        let elements = self.initial.chunks(elem.bytes());
+        let skipped = first as usize % elements.len();
+        for (token, element) in tokens.zip(elements.cycle().skip(skipped)) {
+            token.chunks_exact_mut(element.len()).for_each(|place| place.copy_from_slice(element));
         }
     }
 

@@ -57,7 +57,8 @@ impl Addressing {
     /// Where each part of each element lies, for the lane with this number among `counts` on each independent axis.
     pub fn offsets(&self, array: &Array, counts: &[usize], lane: usize) -> Vec<usize> {
         let first = self.offset + offset_of_point(lane, counts, &self.lanes);
-        let elements = (0..array.elements()).map(|at| first + offset_of_point(at, &array.dims, &self.strides));
+        let elements =
+            (0..array.elements()).map(|at| first + offset_of_point(at, &array.dims, &self.strides));
         elements.flat_map(|start| (0..array.ty.parts()).map(move |part| start + part * self.part)).collect()
     }
 }

@@ -63,7 +63,9 @@ impl<'a> Copier<'a> {
     /// Appends the firing of `body` whose number is in `firing`. An array with no target gets a new one like itself.
     pub fn body(&mut self, body: &Body, firing: Reg, targets: Vec<Option<Target>>) {
         let arrays = body.arrays.iter().zip(targets).enumerate().map(|(id, (array, target))| {
-            target.unwrap_or_else(|| self.target(array, array.home == Home::Local && fits_variables(body, ArrayId(id))))
+            target.unwrap_or_else(|| {
+                self.target(array, array.home == Home::Local && fits_variables(body, ArrayId(id)))
+            })
         });
         let mut renaming = Renaming {
             body,
@@ -136,13 +138,21 @@ impl<'a> Copier<'a> {
             Step::If { test, then, otherwise } => {
                 let test = self.reg(*test, renaming);
                 if let Some(truth) = self.builder.known(test) {
-                    return if truth == 0 { otherwise } else { then }.iter().for_each(|it| self.copy(it, renaming));
+                    return if truth == 0 { otherwise } else { then }
+                        .iter()
+                        .for_each(|it| self.copy(it, renaming));
                 }
-                Step::If { test, then: self.block(then, renaming), otherwise: self.block(otherwise, renaming) }
+                Step::If {
+                    test,
+                    then: self.block(then, renaming),
+                    otherwise: self.block(otherwise, renaming),
+                }
             }
             Step::Repeat { counter, count, body } => {
                 let count = self.reg(*count, renaming);
-                if let Some(turns) = self.builder.known(count).filter(|&turns| self.unrolls && turns <= MAX_UNROLLED_TURNS) {
+                if let Some(turns) =
+                    self.builder.known(count).filter(|&turns| self.unrolls && turns <= MAX_UNROLLED_TURNS)
+                {
                     for turn in 0..turns {
                         renaming.regs[counter.0] = Some(self.builder.constant(Scalar::I64, turn));
                         body.iter().for_each(|step| self.copy(step, renaming));

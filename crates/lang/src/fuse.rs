@@ -25,13 +25,17 @@ pub fn fuse(links: &[Link<'_>]) -> Fusion {
     let mut fuser = Fuser { links, builder: Builder::default() };
     let last = links[links.len() - 1].body;
     let writes = last.arrays.iter().enumerate().filter(|(_, array)| matches!(array.home, Home::Write(_)));
-    let writes: Vec<(&Array, Target)> =
-        writes.map(|(id, array)| (array, fuser.copier().target(array, fits_variables(last, ArrayId(id))))).collect();
+    let writes: Vec<(&Array, Target)> = writes
+        .map(|(id, array)| (array, fuser.copier().target(array, fits_variables(last, ArrayId(id)))))
+        .collect();
     let targets: Vec<Target> = writes.iter().map(|(_, target)| target.clone()).collect();
 
     let (firing, zero) = (fuser.builder.reg(Scalar::I64), fuser.builder.constant(Scalar::I64, 0));
     fuser.builder.push(Step::Firing(firing));
-    targets.iter().filter(|target| matches!(target, Target::Variables(_))).for_each(|t| fuser.copier().clear(t));
+    targets
+        .iter()
+        .filter(|target| matches!(target, Target::Variables(_)))
+        .for_each(|t| fuser.copier().clear(t));
     fuser.stage(links.len() - 1, firing, zero, &targets);
 
     let mut partial_writes = vec![];
@@ -82,9 +86,10 @@ impl Fuser<'_> {
                 Target::Array { id: self.builder.array(array.clone()), shift }
             })),
             Home::Write(port) => Some(writes[port].clone()),
-            Home::Table(port) => {
-                Some(self.copier().target(&Array { home: Home::Table(tables_before + port), ..array.clone() }, false))
-            }
+            Home::Table(port) => Some(
+                self.copier()
+                    .target(&Array { home: Home::Table(tables_before + port), ..array.clone() }, false),
+            ),
             Home::Local | Home::State(_) | Home::Constant(_) => None,
         });
         let targets = targets.collect();

@@ -173,7 +173,9 @@ impl<'a> Interpreter<'a> {
         let reads = stage.reads.iter().map(|read| {
             let items = read.items(&(index..index + 1));
             let initial = items.end.min(read.delay).saturating_sub(items.start) as usize;
-            let initial = read.initial.repeat(initial * graph[read.stream].shape.elements());
+            let shape = &graph[read.stream].shape;
+            let mut initial = vec![0; initial * shape.bytes()];
+            read.fill_initial(shape.elem, items.start, initial.chunks_mut(shape.bytes()));
             let tokens = items.start.saturating_sub(read.delay)..items.end.saturating_sub(read.delay);
             Aligned::joining(&initial, self.queues[read.stream.0].get(tokens))
         });

@@ -21,11 +21,14 @@ const PARTLY_FED_HELP: &str =
 pub struct Feed {
     input: String,
     /// Append a .npy file, or the .dada files of one observation. If their last feed was interrupted, go on with it
-    #[arg(long, value_name = "FILE", num_args = 1.., group = "samples", required_unless_present_any = ["sky", "close"])]
+    #[arg(long, value_name = "FILE", num_args = 1.., group = "samples", required_unless_present_any = ["sky", "count", "close"])]
     from: Vec<PathBuf>,
     /// Feed the synthetic sky with this seed; for an input that is not antennas, noise
     #[arg(long, value_name = "SEED", group = "samples")]
     sky: Option<u64>,
+    /// Feed the numbers from 0 to just below this, as the input `count` of a program with no [inputs]
+    #[arg(long, value_name = "N", group = "samples")]
+    count: Option<u64>,
     /// Stop the sky once the stream is this long [default: never]
     #[arg(long, value_name = "SAMPLES", requires = "sky", conflicts_with = "from")]
     until: Option<u64>,
@@ -52,20 +55,25 @@ impl Feed {
             let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
             let (slice, range) = (self.slice.slice()?, self.slice.first_axis(&self.input, shape)?);
             let options = SourceOptions { range, ..SourceOptions::default() };
-            if self.from.is_empty() && self.sky.is_none() {
+            if self.from.is_empty() && self.sky.is_none() && self.count.is_none() {
                 let close = async { client.source(&self.input, options).await?.close().await };
                 return waiting(&client, close).await.into_diagnostic();
             }
             // A file that will not do must not cost a running source its place.
-            let samples = match self.sky {
-                None => Samples::files(&self.from, shape, &slice),
-                Some(seed) => Samples::sky(seed, input, shape, &slice, self.until),
+            let samples = match (self.sky, self.count.map(|count| Samples::count(count, shape))) {
+                (_, Some(Some(counted))) => Ok(counted),
+                (_, Some(None)) => {
+                    bail!(help = "use --from or --sky", "`{}` is {shape}, not a count", self.input)
+                }
+                (None, None) => Samples::files(&self.from, shape, &slice),
+                (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
             };
             let samples = samples.into_diagnostic()?;
             let headers = samples.observation();
             let source = waiting(&client, client.source(&self.input, options)).await;
             let position = match self.at {
                 Some(at) => FeedPosition::At(at),
+                None if self.count.is_some() => FeedPosition::At(0),
                 None if self.again => FeedPosition::AppendAgain,
                 None => FeedPosition::Append,
             };

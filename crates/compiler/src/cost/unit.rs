@@ -176,7 +176,10 @@ impl<'a> Sampler<'a> {
 
     fn front(&mut self, position: Position) -> Rc<Front> {
         let graph = &*self.plan.graph;
-        self.fronts.entry(position).or_insert_with(|| Rc::new(graph.front(position, &graph.open_ends()))).clone()
+        self.fronts
+            .entry(position)
+            .or_insert_with(|| Rc::new(graph.front(position, &graph.open_ends())))
+            .clone()
     }
 
     fn work(&mut self, piece: usize, unit: u64) -> Option<Work> {
@@ -204,7 +207,13 @@ impl<'a> Sampler<'a> {
 
     /// How many of these tokens each frame or unit has, and whether they are on the first holder of `home`.
     /// Their reader's unit starts at `near`.
-    fn origins(&mut self, stream: StreamId, tokens: Range<u64>, near: u64, home: Option<u64>) -> Vec<(u64, bool)> {
+    fn origins(
+        &mut self,
+        stream: StreamId,
+        tokens: Range<u64>,
+        near: u64,
+        home: Option<u64>,
+    ) -> Vec<(u64, bool)> {
         /// The rest count as one, so that an absurd plan cannot stall the model.
         const MOST: usize = 1024;
         let (plan, graph) = (self.plan, &*self.plan.graph);
@@ -213,11 +222,13 @@ impl<'a> Sampler<'a> {
         let (mut next, mut number, mut origins) = (tokens.start, near / span, Vec::new());
         while next < tokens.end {
             let mut has_next = |&number: &u64| {
-                (self.written_before(stream, number, span)..self.written_before(stream, number + 1, span)).contains(&next)
+                (self.written_before(stream, number, span)..self.written_before(stream, number + 1, span))
+                    .contains(&next)
             };
             let nearby = [number, number + 1, number.saturating_sub(1)].into_iter().find(&mut has_next);
             number = nearby.unwrap_or_else(|| graph.position_of(stream, next).0 / span);
-            let end = if origins.len() < MOST { self.written_before(stream, number + 1, span) } else { tokens.end };
+            let end =
+                if origins.len() < MOST { self.written_before(stream, number + 1, span) } else { tokens.end };
             let end = end.clamp(next + 1, tokens.end);
             let at_home = home.is_some_and(|home| match writer {
                 // The first holder of a frame holds the next one too.

@@ -78,7 +78,8 @@ impl<'a> Groups<'a> {
             let id = StageId(index);
             let readers = || stage.writes.iter().flat_map(|write| &graph[write.stream].readers).copied();
             let writers = stage.reads.iter().filter_map(|read| writer(graph, read.stream));
-            let others = |stages: Vec<StageId>| stages.into_iter().filter(|&it| it != id).map(|it| it.0).collect();
+            let others =
+                |stages: Vec<StageId>| stages.into_iter().filter(|&it| it != id).map(|it| it.0).collect();
             Group {
                 stages: vec![id],
                 is_sequential: stage.is_sequential(),
@@ -88,7 +89,8 @@ impl<'a> Groups<'a> {
                 neighbours: [others(writers.collect()), others(readers().collect())],
             }
         });
-        let mut groups = Groups { graph, group_of: (0..graph.stages.len()).collect(), groups: alone.collect() };
+        let mut groups =
+            Groups { graph, group_of: (0..graph.stages.len()).collect(), groups: alone.collect() };
         for (index, stage) in graph.stages.iter().enumerate() {
             if let Some(first) = stage.on_loop.filter(|first| first.0 != index) {
                 groups.unite(groups.group_of[first.0], index);
@@ -114,7 +116,9 @@ impl<'a> Groups<'a> {
         let mut pairs = Vec::new();
         for stream in streams {
             let readers = &graph[stream].readers;
-            pairs.extend(writer(graph, stream).iter().flat_map(|&from| readers.iter().map(move |&to| (from, to))));
+            pairs.extend(
+                writer(graph, stream).iter().flat_map(|&from| readers.iter().map(move |&to| (from, to))),
+            );
             pairs.extend(readers.windows(2).map(|pair| (pair[0], pair[1])));
         }
         // One merge can clear the way for another that was refused.
@@ -129,7 +133,8 @@ impl<'a> Groups<'a> {
     /// Merges the groups of two stages, unless that would make an unsound plan or `wanted` objects.
     pub fn join(&mut self, a: StageId, b: StageId, wanted: impl Fn(&Merge<'_>) -> bool) -> bool {
         let numbers @ [a, b] = [a, b].map(|stage| self.group_of[stage.0]);
-        let merge = Merge { first: &self.groups[a], second: &self.groups[b], numbers, group_of: &self.group_of };
+        let merge =
+            Merge { first: &self.groups[a], second: &self.groups[b], numbers, group_of: &self.group_of };
         let is_allowed = a != b
             && wanted(&merge)
             && !merge.strands_a_stage()

@@ -134,7 +134,8 @@ impl Style {
 
     fn fuse(&self, graph: &Graph) -> Vec<Vec<StageId>> {
         let (mut groups, repeats) = (Groups::new(graph), repeating_edges(graph));
-        let repeats_frames = |merge: &Merge| repeats.iter().any(|&(a, b)| merge.contains(a) && merge.contains(b));
+        let repeats_frames =
+            |merge: &Merge| repeats.iter().any(|&(a, b)| merge.contains(a) && merge.contains(b));
         groups.merge(|merge| match self.layout {
             _ if merge.is_sequential() || repeats_frames(merge) => false,
             Layout::Dealt | Layout::Fetched => true,
@@ -151,7 +152,13 @@ impl Style {
     }
 
     /// `all_seconds` gives the arithmetic of the whole graph for one position.
-    fn split(&self, graph: &Graph, stages: &[StageId], machines: &Machines, all_seconds: impl Fn() -> f64) -> Split {
+    fn split(
+        &self,
+        graph: &Graph,
+        stages: &[StageId],
+        machines: &Machines,
+        all_seconds: impl Fn() -> f64,
+    ) -> Split {
         let team = if is_sequential(graph, stages) {
             sequential_team(graph, stages, machines, all_seconds())
         } else {
@@ -175,7 +182,8 @@ impl Style {
 
 /// The writers and readers that, if fused, would compute several frames again for thin tokens that are cheap to fetch.
 fn repeating_edges(graph: &Graph) -> Vec<(StageId, StageId)> {
-    let reads = graph.stages.iter().enumerate().flat_map(|(at, it)| it.reads.iter().map(move |read| (at, read)));
+    let reads =
+        graph.stages.iter().enumerate().flat_map(|(at, it)| it.reads.iter().map(move |read| (at, read)));
     let long = reads.filter(|(_, read)| {
         graph.positions_seen(read) > graph.frame + graph.frame / 2 && graph.is_thin(read.stream)
     });
@@ -254,7 +262,8 @@ fn spread_loop(graph: &Arc<Graph>, pieces: &mut Vec<(Vec<StageId>, u64)>, index:
     if stages.len() == 1 || stages.iter().any(|&stage| graph[stage].on_loop.is_none()) {
         return;
     }
-    let seconds: Vec<f64> = stages.iter().map(|&stage| seconds_per_position(graph, &[stage], machines)).collect();
+    let seconds: Vec<f64> =
+        stages.iter().map(|&stage| seconds_per_position(graph, &[stage], machines)).collect();
     let reads = stages.iter().flat_map(|&stage| &graph[stage].reads);
     let slack: f64 = reads.map(|read| read.delay as f64 / ratio(graph[read.stream].rate)).sum();
     let unit_overhead = machines.prices.task + 2.0 * machines.prices.message;
@@ -274,7 +283,9 @@ fn spread_loop(graph: &Arc<Graph>, pieces: &mut Vec<(Vec<StageId>, u64)>, index:
     };
     let most = stages.len().min(machines.nodes.len().max(2));
     let mut counts = std::iter::successors(Some(most), |&count| (count > 2).then(|| count.div_ceil(2)));
-    if let Some(cut) = counts.find_map(|count| (1..=MAX_LAPS_FOR_A_PIECE).rev().find_map(|laps| cut(count, laps))) {
+    if let Some(cut) =
+        counts.find_map(|count| (1..=MAX_LAPS_FOR_A_PIECE).rev().find_map(|laps| cut(count, laps)))
+    {
         *pieces = cut;
     }
 }

@@ -67,7 +67,8 @@ impl Local {
     /// For a stretch that starts at zero. Nobody waits for single outputs, so small frames are taken several at a time.
     pub fn for_whole(graph: Arc<Graph>, threads: usize, stretch: &Stretch) -> Local {
         let endpoints = graph.inputs.iter().chain(&graph.outputs).map(|endpoint| &graph[endpoint.stream]);
-        let bytes: f64 = endpoints.map(|it| it.shape.bytes() as f64 * it.rate.count as f64 / it.rate.per as f64).sum();
+        let bytes: f64 =
+            endpoints.map(|it| it.shape.bytes() as f64 * it.rate.count as f64 / it.rate.per as f64).sum();
         let units = if threads > 1 { MIN_UNITS_PER_THREAD * threads } else { 1 };
         let span = (MAX_UNIT_BYTES / bytes).min(stretch.positions.end.0 as f64 / units as f64);
         let doublings = (span / graph.frame as f64).log2().max(0.0) as i8;

@@ -30,9 +30,9 @@ def window(x: Read(f32[...], pop=2, peek=5), t: Table(f32["tap=5"]), y: Write(f3
     z[0] = i16(y[0]) + i16(firing() & 1023) // 3
 
 @stage
-def track(x: Read(f32[...]), y: Write(f32[...]), last: State(f32[...]) = 2, seen: State(u8[...]) = 250):
-    seen += 1
-    y[0] = last - x[0] if seen & 1 == 0 else last
+def track(x: Read(f32[...]), y: Write(f32[...]), last: State(f32[...]) = 2, seen: State(u8[...]) = 250, on: State(bool[...]) = True):
+    seen, on = seen + 1, not on
+    y[0] = last - x[0] if on and seen > 9 else last
     last = x[0] if isfinite(x[0]) else last * 0.5
 
 @stage
@@ -106,6 +106,7 @@ impl Generator {
     fn read(&mut self, name: &str) -> String {
         match self.pick(&[0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 20, 300]) {
             0 => format!("'{name}'"),
+            3 => format!("{{ stream = '{name}', delay = 3, initial = [5, 0, 7] }}"),
             delay => format!("{{ stream = '{name}', delay = {delay}, initial = 3 }}"),
         }
     }
@@ -141,13 +142,18 @@ impl Generator {
                 let kind = self.pick(&["add", "subtract", "multiply", "divide", "maximum", "minimum"]);
                 vec![format!("kind = '{kind}', overflow = 'saturate', {both}")]
             }
-            3 => vec![format!("kind = 'join', {}{both}", self.pick(&["", "lengths = [3, 3], ", "axis = 'a', "]))],
+            3 => vec![format!(
+                "kind = 'join', {}{both}",
+                self.pick(&["", "lengths = [3, 3], ", "axis = 'a', "])
+            )],
             4 => {
                 let (length, delay) = (self.rng.random_range(1..4), self.pick(&[1, 1, 2, 3, 7, 40, 260]));
                 let back = format!("{{ stream = 's{}', delay = {delay}, initial = 1 }}", at + length);
                 let kind = self.pick(&["add", "subtract", "maximum"]);
-                let mut stages = vec![format!("kind = '{kind}', overflow = 'saturate', from = [{from}, {back}]")];
-                stages.extend((at..at + length).map(|before| format!("{}, from = 's{before}'", self.plain())));
+                let mut stages =
+                    vec![format!("kind = '{kind}', overflow = 'saturate', from = [{from}, {back}]")];
+                stages
+                    .extend((at..at + length).map(|before| format!("{}, from = 's{before}'", self.plain())));
                 stages
             }
             _ => {
@@ -161,10 +167,17 @@ impl Generator {
                     format!("'fir', taps = {}, decimate = {n}", 3 * n + 1),
                     format!("'fir', taps = 4, complex = true, type = '{elem}'"),
                     format!("'resample', up = 3, down = {n}, taps = 7"),
-                    format!("'{}', over = {n}, overflow = 'saturate'", self.pick(&["sum", "mean", "max", "min"])),
-                    format!("'{}', overflow = 'saturate'", self.pick(&["power", "magnitude", "real", "imag"])),
+                    format!(
+                        "'{}', over = {n}, overflow = 'saturate'",
+                        self.pick(&["sum", "mean", "max", "min"])
+                    ),
+                    format!(
+                        "'{}', overflow = 'saturate'",
+                        self.pick(&["power", "magnitude", "real", "imag"])
+                    ),
                     self.pick(&["'split', ways = 2", "'split', ways = 2, axis = 'a'", "'unstack'"]).into(),
-                    self.pick(&["'transpose', axes = ['b', 'a']", "'select', axis = 'a', indices = [1, 0]"]).into(),
+                    self.pick(&["'transpose', axes = ['b', 'a']", "'select', axis = 'a', indices = [1, 0]"])
+                        .into(),
                     self.pick(&["'sum', axis = 'b'", "'own.py:window', t = 1"]).into(),
                 ];
                 vec![format!("kind = {}, from = {from}", kinds.choose(&mut self.rng).unwrap())]
@@ -206,7 +219,9 @@ fn compiled_subgraphs_match_the_reference_under_random_plans() {
         let inputs = vec![noise(&mut rng, &graph[graph.inputs[0].stream].shape, positions, seed % 2 == 0)];
         let tables = graph.tables.iter().map(|table| {
             let starts = [0, rng.random_range(1..2 * positions)];
-            starts.map(|from| TableVersion::new(Position(from), noise(&mut rng, &table.shape, 1, false))).into()
+            starts
+                .map(|from| TableVersion::new(Position(from), noise(&mut rng, &table.shape, 1, false)))
+                .into()
         });
         let tables: Vec<Vec<TableVersion>> = tables.collect();
         let expected = retune_reference::run(&graph, &tables, &inputs).unwrap();
@@ -218,7 +233,12 @@ fn compiled_subgraphs_match_the_reference_under_random_plans() {
     });
 }
 
-fn run(local: &Local, stretch: &Stretch, input: &Bytes, tables: &Vec<Vec<TableVersion>>) -> Result<Vec<Vec<u8>>, LocalError<()>> {
+fn run(
+    local: &Local,
+    stretch: &Stretch,
+    input: &Bytes,
+    tables: &Vec<Vec<TableVersion>>,
+) -> Result<Vec<Vec<u8>>, LocalError<()>> {
     let graph = &local.plan().graph;
     let stream = graph.inputs[0].stream;
     let name = Name { stream, tokens: 0..stretch.ends[0], region: graph[stream].shape.whole() };
@@ -257,7 +277,10 @@ fn random_graphs_have_every_kind_of_subgraph() {
 fn a_fault_within_a_subgraph_is_the_one_that_the_reference_reports() {
     let stages = ["s0 = { kind = 'copy', from = 'x' }", "s1 = { kind = 'own.py:share', from = 's0' }"];
     let graph = Arc::new(build("inputs.x = 'i32'", &stages.map(String::from)).unwrap());
-    assert_eq!(retune_lang::subgraphs(&graph, &[StageId(0), StageId(1)], &Slice::default())[0].members.len(), 2);
+    assert_eq!(
+        retune_lang::subgraphs(&graph, &[StageId(0), StageId(1)], &Slice::default())[0].members.len(),
+        2
+    );
     let input: Bytes = (-500..500i32).flat_map(i32::to_le_bytes).collect();
     let expected = retune_reference::run(&graph, &[], std::slice::from_ref(&input)).unwrap_err();
     let found = run(&Local::new(graph.clone(), 1), &Stretch::whole(&graph, vec![1000]), &input, &vec![]);

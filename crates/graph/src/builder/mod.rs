@@ -24,7 +24,7 @@ use crate::{
 pub struct Edge {
     pub stream: String,
     pub delay: u64,
-    /// One element, which fills every initial token. Zero if empty.
+    /// See [`Read::initial`]. Zero if empty.
     pub initial: Vec<u8>,
     pub span: Span,
 }
@@ -162,14 +162,22 @@ impl Builder {
                 return Err(Diagnostic::new(format!("two streams are called `{}`", stream.name)));
             }
         }
+        let lone_writes = graph.stages.iter().zip(&self.stages).filter_map(|(stage, declared)| {
+            Some((declared.definition.alias(&declared.name)?, stage.writes[0].stream))
+        });
+        let aliases: BTreeMap<String, StreamId> = lone_writes.collect();
         let find = |name: &str, span: &Span| {
-            names.get(name).copied().ok_or_else(|| unknown_stream(name, span, names.keys().copied()))
+            names
+                .get(name)
+                .or(aliases.get(name))
+                .copied()
+                .ok_or_else(|| unknown_stream(name, span, names.keys().copied()))
         };
         for (stage, declared) in graph.stages.iter_mut().zip(&self.stages) {
             for (edge, port) in declared.edges.iter().zip(&declared.definition.reads) {
                 let stream = find(&edge.stream, &edge.span)?;
                 let mut initial = edge.initial.clone();
-                initial.resize(graph.streams[stream.0].shape.elem.bytes(), 0);
+                initial.resize(initial.len().max(graph.streams[stream.0].shape.elem.bytes()), 0);
                 let ReadPort { pop, peek, stride } = *port;
                 stage.reads.push(Read { stream, pop, peek, stride, delay: edge.delay, initial });
             }

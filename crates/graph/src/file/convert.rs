@@ -190,3 +190,27 @@ pub(crate) fn element(value: &Value, elem: Elem, parameters: &Parameters) -> Res
     }
     Ok(Element { bytes, bounds: bounds.into_iter().reduce(Interval::union).unwrap_or(room) })
 }
+
+/// One element for all of `delay` initial tokens, or a list with one for each. For complex tokens, two numbers are one element.
+pub(crate) fn initial_elements(
+    value: &Value,
+    elem: Elem,
+    delay: u64,
+    parameters: &Parameters,
+) -> Result<Element, Diagnostic> {
+    let value = parameters.resolve(value);
+    let is_one_complex = |items: &&[Value]| {
+        elem.is_complex() && items.len() == 2 && items.iter().all(|it| it.list().is_none())
+    };
+    let Some(items) = value.list().filter(|items| !is_one_complex(items)) else {
+        return element(value, elem, parameters);
+    };
+    if items.len() as u64 != delay || items.is_empty() {
+        return Err(Diagnostic::new(format!("expected a value for each of {delay} initial tokens"))
+            .at(value.span.clone(), format!("this is a list of {}", items.len()))
+            .help("give one value for them all, or list as many as `delay`, the oldest first"));
+    }
+    let elements = items.iter().map(|item| element(item, elem, parameters)).collect::<Result<Vec<_>, _>>()?;
+    let bounds = elements.iter().map(|it| it.bounds).reduce(Interval::union).expect("it is not empty");
+    Ok(Element { bytes: elements.into_iter().flat_map(|it| it.bytes).collect(), bounds })
+}

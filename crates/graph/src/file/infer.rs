@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Library;
-use super::convert::element;
+use super::convert::initial_elements;
 use super::outline::{Outline, ReadOutline, StageOutline};
 use super::tables::{self, Contents, Listed};
 use crate::ancestry::Ancestry;
@@ -67,15 +67,42 @@ pub(crate) fn define_all(
     }
 }
 
+/// For each stage, whether it is left out because only reads that pop nothing lead from it to an output.
+pub(crate) fn switched_off(outline: &Outline, defined: &[Defined]) -> Vec<bool> {
+    let numbers: BTreeMap<&str, usize> =
+        outline.stages.iter().map(|stage| stage.name.as_str()).zip(0..).collect();
+    let writer = |stream: &String| numbers.get(stream.split('.').next()?).copied();
+    let upstream = |reads: &dyn Fn(usize) -> Vec<usize>| {
+        let (mut found, mut open) = (
+            vec![false; defined.len()],
+            Vec::from_iter(outline.outputs.iter().filter_map(|it| writer(&it.1))),
+        );
+        while let Some(stage) = open.pop() {
+            if !std::mem::replace(&mut found[stage], true) {
+                open.extend(reads(stage));
+            }
+        }
+        found
+    };
+    let named = upstream(&|stage| {
+        outline.stages[stage].reads.iter().filter_map(|read| writer(&read.stream)).collect()
+    });
+    let needed =
+        upstream(&|stage| defined[stage].edges.iter().filter_map(|edge| writer(&edge.stream)).collect());
+    named.into_iter().zip(needed).map(|(is_named, is_needed)| is_named && !is_needed).collect()
+}
+
 /// Each stage comes when its reads are all known; or else when the unknown ones are feedback that can be guessed.
 fn order(outline: &Outline, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>, Diagnostic> {
-    let above = Ancestry::new(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
+    let above =
+        Ancestry::new(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
     let (mut order, mut unplaced) = (vec![], BTreeSet::from_iter(0..writers.len()));
     while order.len() < writers.len() {
         let open = || unplaced.iter().copied();
         let unknown = |stage: usize| {
             let reads = writers[stage].iter().zip(&outline.stages[stage].reads);
-            reads.filter_map(|(writer, read)| Some((writer.filter(|writer| unplaced.contains(writer))?, read)))
+            reads
+                .filter_map(|(writer, read)| Some((writer.filter(|writer| unplaced.contains(writer))?, read)))
         };
         let feedback = |stage: &usize| unknown(*stage).all(|(writer, _)| above.feeds(*stage, writer));
         let stated = |stage: &usize| unknown(*stage).all(|(_, read)| read.token.is_some());
@@ -105,6 +132,8 @@ impl<'a> Inference<'a> {
             let next = self.define(stage, &known, &signals)?;
             let names = next.definition.stream_names(&self.outline.stages[stage].name);
             signals.extend(names.zip(next.definition.writes.iter().map(|write| write.signal.clone())));
+            let alias = next.definition.alias(&self.outline.stages[stage].name);
+            signals.extend(alias.map(|alias| (alias, next.definition.writes[0].signal.clone())));
             defined[stage] = Some(next);
         }
         Ok((defined.into_iter().flatten().collect(), signals))
@@ -139,8 +168,10 @@ impl<'a> Inference<'a> {
 
     /// Makes a read's edge, and widens `signal` to take in its initial tokens.
     fn edge(&self, read: &ReadOutline, signal: &mut Signal) -> Result<Edge, Diagnostic> {
-        let initial =
-            read.initial.as_ref().map(|value| element(value, signal.shape.elem, &self.outline.parameters));
+        let initial = read
+            .initial
+            .as_ref()
+            .map(|value| initial_elements(value, signal.shape.elem, read.delay, &self.outline.parameters));
         let (initial, bounds) =
             initial.transpose()?.map_or((vec![], Interval::exactly(0)), |e| (e.bytes, e.bounds));
         if read.delay > 0 {
@@ -156,7 +187,7 @@ impl<'a> Inference<'a> {
         &mut self,
         stage: &StageOutline,
         reads: &[Signal],
-        edges: Vec<Edge>,
+        mut edges: Vec<Edge>,
     ) -> Result<Defined, Diagnostic> {
         let site = Site {
             name: &stage.name,
@@ -170,10 +201,13 @@ impl<'a> Inference<'a> {
             includes: &self.program.includes,
             asked: Default::default(),
         };
-        let definition = (self.library)(&site)?;
+        let mut definition = (self.library)(&site)?;
         if definition.reads.len() != reads.len() {
             return Err(site.wrong_read_count(definition.reads.len()));
         }
+        let mut ports = definition.reads.iter();
+        edges.retain(|_| ports.next().is_some_and(|port| port.pop > 0));
+        definition.reads.retain(|port| port.pop > 0);
         check_definition(&definition).map_err(|error| error.at(stage.span.clone(), ""))?;
         let tables =
             definition.tables.iter().map(|port| tables::choose(&site, port, self.program, &mut self.listed));

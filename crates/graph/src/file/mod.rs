@@ -10,6 +10,7 @@ mod tree;
 
 pub use convert::{FromValue, MAX_COUNT};
 pub use expression::Number;
+pub use outline::COUNT;
 pub use parameters::Parameters;
 pub use tables::Contents;
 pub(crate) use tree::Section;
@@ -60,14 +61,18 @@ fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
             builder.every(positions as u64);
         }
     }
-    for (stage, defined) in outline.stages.iter().zip(infer::define_all(program, &outline, library)?) {
+    let defined = infer::define_all(program, &outline, library)?;
+    let switched_off = infer::switched_off(&outline, &defined);
+    for ((stage, defined), is_off) in outline.stages.iter().zip(defined).zip(switched_off) {
         let names = defined.tables.iter().map(|(name, _)| name.clone()).collect();
-        builder.at(stage.span.clone()).stage_with_tables(
-            &stage.name,
-            defined.definition,
-            defined.edges,
-            names,
-        );
+        if !is_off {
+            builder.at(stage.span.clone()).stage_with_tables(
+                &stage.name,
+                defined.definition,
+                defined.edges,
+                names,
+            );
+        }
         for (name, first) in defined.tables {
             contents.entry(name).or_insert(first);
         }

@@ -9,6 +9,9 @@ use crate::{Diagnostic, Program, Shape, Span, suggest};
 
 const MOST_READS: usize = 256;
 
+/// The input of a program that declares none. Its tokens are the `u64` numbers from zero.
+pub const COUNT: &str = "count";
+
 pub(crate) struct Outline {
     pub parameters: Parameters,
     pub parameter_names: Section,
@@ -53,7 +56,11 @@ impl Outline {
         let parameters = Parameters::new(&parameter_names, &program.defines)?;
         let frame =
             file.get("frame").map(|value| Ok((usize::from_value(value, &parameters)?, value.span.clone())));
-        let inputs = required(&file, "inputs", "[inputs]\nsamples = \"f32[channel=16]\"", program)?;
+        let is_counted = file.get("inputs").is_none() && file.get("stages").is_some();
+        let inputs = match is_counted {
+            true => tree::implied(COUNT, "u64"),
+            false => required(&file, "inputs", "[inputs]\nsamples = \"f32[channel=16]\"", program)?,
+        };
         let stages = required(&file, "stages", "[stages.magnitude]\nfrom = \"samples\"", program)?;
         let outputs = required(&file, "outputs", "[outputs]\nlevels = \"magnitude\"", program)?;
         if let Some((stage, input)) = stages.entries().iter().find_map(|s| Some((s, inputs.entry(&s.key)?))) {
@@ -72,7 +79,7 @@ impl Outline {
             stages: stages
                 .entries()
                 .iter()
-                .map(|entry| stage(entry, &parameters))
+                .map(|entry| stage(entry, &parameters, is_counted))
                 .collect::<Result<_, _>>()?,
             tables: file.names_under("tables")?,
             outputs: values(&outputs, &parameters)?,
@@ -150,13 +157,16 @@ fn input(entry: &Entry, parameters: &Parameters) -> Result<InputOutline, Diagnos
     })
 }
 
-fn stage(entry: &Entry, parameters: &Parameters) -> Result<StageOutline, Diagnostic> {
+/// In a program that `is_counted`, a stage with no `from` reads the count.
+fn stage(entry: &Entry, parameters: &Parameters, is_counted: bool) -> Result<StageOutline, Diagnostic> {
     let arguments = entry.value.section(&format!("[stages.{}]", entry.key))?.clone();
     let (kind, kind_span) = match arguments.get("kind") {
         Some(kind) => (String::from_value(kind, parameters)?, kind.span.clone()),
         None => (entry.key.clone(), entry.span.clone()),
     };
-    let reads = arguments.get("from").map_or(&[][..], |from| parameters.resolve(from).items());
+    let count = is_counted.then(|| Value { span: entry.span.clone(), data: Data::Text(COUNT.into()) });
+    let reads =
+        arguments.get("from").or(count.as_ref()).map_or(&[][..], |from| parameters.resolve(from).items());
     if reads.is_empty() || reads.len() > MOST_READS {
         let slip = crate::nearest("from", arguments.keys()).and_then(|key| arguments.entry(key));
         return Err(Diagnostic::new(format!("`{}` must read from 1 to {MOST_READS} streams", entry.key))

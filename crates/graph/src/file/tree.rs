@@ -53,6 +53,12 @@ pub(crate) fn parse(text: &str) -> Result<Section, Diagnostic> {
     section(table.into_inner())
 }
 
+/// A section with one entry, which the file does not spell out.
+pub(crate) fn implied(key: &str, text: &str) -> Section {
+    let value = Value { span: Span::default(), data: Data::Text(text.into()) };
+    Section([Entry { key: key.into(), span: Span::default(), value }].into())
+}
+
 fn section(table: DeTable<'_>) -> Result<Section, Diagnostic> {
     let entries = table.into_iter().map(|(key, value)| {
         Ok(Entry { span: key.span(), key: key.into_inner().into_owned(), value: convert(value)? })

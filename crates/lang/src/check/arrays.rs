@@ -28,6 +28,10 @@ impl Checker<'_> {
         &self.b.body[view.array].dims[view.index.len()..]
     }
 
+    fn element_type(&self, view: &View) -> Type {
+        if self.truths.contains(&view.array) { Type::real(Scalar::Bool) } else { self.b.body[view.array].ty }
+    }
+
     /// Gives the next index. Only a literal counts from the end, so that a slip in arithmetic is a fault.
     pub(super) fn index(&mut self, mut view: View, number: Number) -> Checked<View> {
         let name = &view.name;
@@ -69,7 +73,10 @@ impl Checker<'_> {
             index: view.index.clone(),
             parts: parts.clone(),
         }));
-        Number::of(parts)
+        let is_truth = self.truths.contains(&view.array);
+        Number::of(
+            parts.into_iter().map(|part| if is_truth { self.b.convert(part, Scalar::Bool) } else { part }),
+        )
     }
 
     pub(super) fn store(&mut self, view: &View, number: Number) -> Checked<()> {
@@ -83,14 +90,15 @@ impl Checker<'_> {
             let message = format!("`{name}` takes {} indices, not {}", array.dims.len(), view.index.len());
             return Err(self.error(message, "assign to one element at a time; a write's first index is time"));
         }
-        let parts = self.coerce(number, array.ty)?.parts().collect();
+        let (held_as, number) = (array.ty.scalar, self.coerce(number, self.element_type(view))?);
+        let parts = number.parts().map(|part| self.b.convert(part, held_as)).collect();
         self.b.push(Step::Store(Access { array: view.array, index: view.index.clone(), parts }));
         Ok(())
     }
 
     /// An annotation on an assignment cannot change the type of the array that it stores into.
     pub(super) fn expect_element_type(&self, view: &View, declared: Option<Type>) -> Checked<()> {
-        let ty = self.b.body[view.array].ty;
+        let ty = self.element_type(view);
         match declared.filter(|&declared| declared != ty) {
             None => Ok(()),
             Some(other) => {
@@ -121,9 +129,10 @@ impl Checker<'_> {
     /// A list outside any function is a constant. One inside is a fresh local array.
     pub(super) fn list(&mut self, items: &[Number]) -> Checked<View> {
         if items.is_empty() {
-            return Err(
-                self.error("a list cannot be empty or grow", "make an array with `zeros(length, f32)`")
-            );
+            return Err(self.error(
+                "a list cannot be empty or grow",
+                "in a function write `zeros(8, f32)`, and outside one `[f(i) for i in range(8)]`",
+            ));
         }
         let ty = self.common_type(items)?;
         let items = items.iter().map(|&item| self.coerce(item, ty)).collect::<Checked<Vec<_>>>()?;

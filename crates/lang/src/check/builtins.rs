@@ -22,6 +22,9 @@ const ROUNDINGS: [(&str, Operator); 4] =
 const OTHERS: [&str; 12] =
     ["abs", "min", "max", "clip", "sqrt", "conj", "angle", "isnan", "isfinite", "len", "zeros", "firing"];
 
+const NUMPY_NAMES: [(&str, &str); 4] =
+    [("arcsin", "asin"), ("arccos", "acos"), ("arctan", "atan"), ("arctan2", "atan2")];
+
 /// The functions' names.
 pub fn names() -> impl Iterator<Item = &'static str> {
     OTHERS.into_iter().chain(ROUNDINGS.map(|row| row.0)).chain(Function::ALL.iter().map(|row| row.1))
@@ -47,7 +50,7 @@ impl Checker<'_> {
     }
 
     pub(super) fn builtin(&mut self, name: &str, arguments: Vec<Value>) -> Checked<Value> {
-        let name = if name == "arctan2" { "atan2" } else { name };
+        let name = NUMPY_NAMES.iter().find(|row| row.0 == name).map_or(name, |row| row.1);
         if !names().any(|known| known == name) && Type::named(name).is_none() {
             return Err(self.unknown(name));
         }

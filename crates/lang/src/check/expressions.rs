@@ -67,6 +67,7 @@ impl Checker<'_> {
             Expr::Tuple(tuple) => {
                 return tuple.iter().map(|item| self.value(item)).collect::<Checked<_>>().map(Value::Tuple);
             }
+            Expr::ListComp(list) => return self.comprehension(list).map(Value::Array),
             Expr::List(list) => {
                 let items = list.iter().map(|item| self.operand(item)).collect::<Checked<Vec<_>>>()?;
                 return self.list(&items).map(Value::Array);

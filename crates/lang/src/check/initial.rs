@@ -26,7 +26,7 @@ impl Checker<'_> {
     }
 
     /// Lists are taken apart here, because elsewhere in the language they cannot be nested.
-    fn fill_from_source(&mut self, view: View, source: &Expr) -> Checked<()> {
+    pub(super) fn fill_from_source(&mut self, view: View, source: &Expr) -> Checked<()> {
         self.at(source, |this| match source {
             Expr::List(list) => this.fill_rows(view, &list.elts, Self::fill_from_source),
             _ => this.value(source).and_then(|value| this.fill(view, &value)),

@@ -1,5 +1,6 @@
 //! From Python source to a checked body. Types are inferred, calls inlined and checks inserted in one pass.
 
+mod ahead;
 mod arithmetic;
 mod arrays;
 mod builtins;
@@ -22,7 +23,7 @@ use retune_graph::{Definition, Diagnostic, Site};
 use ruff_python_ast::StmtFunctionDef;
 use ruff_text_size::{Ranged, TextRange};
 
-use crate::ir::{Builder, Reg, Step, Var};
+use crate::ir::{ArrayId, Builder, Reg, Step, Var};
 use names::{Frame, Value};
 
 /// Limits that keep a hostile file from exhausting a node that checks it.
@@ -70,6 +71,10 @@ struct Checker<'a> {
     turns: u64,
     /// What is left of the budget for loops whose length is not.
     fuel: Var,
+    /// What is left of the time for arrays that are computed ahead.
+    polls_left: usize,
+    /// The states of type `bool`, which are kept as `u8`.
+    truths: Vec<ArrayId>,
 }
 
 impl<'a> Checker<'a> {
@@ -90,6 +95,8 @@ impl<'a> Checker<'a> {
             budget: loops::USUAL_BUDGET,
             turns: 0,
             fuel,
+            polls_left: ahead::MAX_POLLS,
+            truths: vec![],
         }
     }
 

@@ -1,13 +1,13 @@
 //! The annotations `Read(...)`, `Write(...)`, `State(...)` and `Table(...)`, and the shapes that they stand for.
 
-use retune_graph::{Axis, Shape, Site};
+use retune_graph::{Axis, Elem, Shape, Site};
 use ruff_python_ast::{Expr, ExprCall, ParameterWithDefault};
 
 use super::builtins::builtin_name;
 use super::expressions::items;
 use super::names::{Binding, Value};
 use super::{Checked, Checker, subset};
-use crate::ir::Type;
+use crate::ir::{Scalar, Type};
 
 const MOST_ELEMENTS: usize = 1 << 30;
 
@@ -23,7 +23,7 @@ pub struct Port<'a> {
     pub name: &'a str,
     pub role: Role,
     pub call: &'a ExprCall,
-    /// What follows `=`. Only a state may have it.
+    /// What follows `=`. Only a state or a table may have it.
     pub initial: Option<&'a Expr>,
 }
 
@@ -62,7 +62,8 @@ impl Checker<'_> {
         axes: &mut Axes,
     ) -> Checked<(Type, Shape)> {
         let (ty, entries) = self.entries(port)?;
-        let elem = ty.elem().ok_or_else(|| self.error(format!("tokens cannot be {ty}"), "use `u8`"))?;
+        let elem = ty.elem().or((port.role == Role::State && ty.scalar == Scalar::Bool).then_some(Elem::U8));
+        let elem = elem.ok_or_else(|| self.error(format!("tokens cannot be {ty}"), "use `u8`"))?;
         let given = read.map(|read| &site.reads[read].shape);
         if let Some(given) = given.filter(|_| axes.others.is_none()) {
             let start = entries.iter().position(|entry| matches!(entry, Entry::Others));

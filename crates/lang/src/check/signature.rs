@@ -23,6 +23,8 @@ struct Declared<'a> {
     step: usize,
     /// The tokens that it sees.
     window: usize,
+    /// Of a table.
+    default: Option<Arc<[u8]>>,
 }
 
 impl<'a> Checker<'a> {
@@ -51,14 +53,23 @@ impl<'a> Checker<'a> {
         let lanes = lanes.iter().map(|axis| axis.len).product();
         let written = Written { body: Arc::new(self.b.body), independent: independent.clone(), lanes };
         let definition = Definition { state, ..Definition::new(written).independent(independent) };
-        Ok(declared.into_iter().fold(definition, |definition, Declared { port, shape, step, window, .. }| {
-            match port.role {
+        // A stage with no read fires once for each token of the stream that it is given, and does not see them.
+        let is_source = declared.iter().all(|it| it.port.role != Role::Read);
+        let definition = if is_source { definition.read(1, 1) } else { definition };
+        Ok(declared.into_iter().fold(
+            definition,
+            |definition, Declared { port, shape, step, window, default, .. }| match port.role {
                 Role::Read => definition.read(step as u64, window as u64),
                 Role::Write => definition.write(step as u64, shape).named(port.name),
-                Role::Table => definition.table(port.name, shape),
+                Role::Table => match default {
+                    Some(bytes) => {
+                        definition.table(port.name, shape).default_contents(move || bytes.to_vec())
+                    }
+                    None => definition.table(port.name, shape),
+                },
                 Role::State => definition,
-            }
-        }))
+            },
+        ))
     }
 
     /// Sets the budget, and returns the axes that the decorator says are independent.
@@ -135,12 +146,10 @@ impl<'a> Checker<'a> {
     ) -> Checked<Vec<Declared<'a>>> {
         ports.sort_by_key(|port| port.role);
         let count = |role| ports.iter().filter(|port| port.role == role).count();
-        if count(Role::Read) == 0 || count(Role::Write) == 0 {
-            return Err(
-                self.error("a stage needs a read and a write", "give it `x: Read(f32), y: Write(f32)`")
-            );
+        if count(Role::Write) == 0 {
+            return Err(self.error("a stage needs a write", "give it `y: Write(f32)`"));
         }
-        if count(Role::Read) != site.reads.len() {
+        if count(Role::Read).max(1) != site.reads.len() {
             let names: Vec<&str> = ports[..count(Role::Read)].iter().map(|port| port.name).collect();
             let message = format!("`{}` reads {} streams, not {}", site.name, names.len(), site.reads.len());
             return Err(site.error(message, format!("in `from`, list one for each of: {}", names.join(", "))));
@@ -149,7 +158,10 @@ impl<'a> Checker<'a> {
         for (at, port) in ports.into_iter().enumerate() {
             let read = (port.role == Role::Read).then_some(at);
             let (ty, shape) = self.at(port.call, |this| this.shape(site, &port, read, axes))?;
-            declared.push(Declared { port, ty, shape, step: 1, window: 1 });
+            let default = port.initial.filter(|_| port.role == Role::Table);
+            let default =
+                default.map(|it| self.at(it, |this| this.table_default(ty, &shape, it))).transpose()?;
+            declared.push(Declared { port, ty, shape, step: 1, window: 1, default });
         }
         for Declared { port, step, window, .. } in &mut declared {
             let [taken, seen] = match port.role {
@@ -188,11 +200,11 @@ impl<'a> Checker<'a> {
             Role::Read => {
                 "for tokens before the stream's first, give the read a `delay` and an `initial` in the program"
             }
-            Role::Table => "give the table's contents as an argument of the stage, in the program",
+            Role::Table => return Ok(()),
             Role::Write => "a write starts as zeros at each firing; assign to it in the function",
         };
         Err(self.error(
-            format!("`{}` cannot have a default, as only a `State` or an argument can", port.name),
+            format!("`{}` cannot have a default, as only a `State`, a `Table` or an argument can", port.name),
             help,
         ))
     }
@@ -210,12 +222,14 @@ impl<'a> Checker<'a> {
                 Role::Table => Home::Table(number),
                 Role::State => Home::State(slots),
             };
-            let array = Array { home, ty: *ty, dims: time.into_iter().chain(seen).collect() };
+            let held_as = Type::of(shape.elem);
+            let array = Array { home, ty: held_as, dims: time.into_iter().chain(seen).collect() };
             if port.role == Role::State {
                 (slots, slot_bytes) =
                     (slots + array.elements() * ty.parts(), slot_bytes.max(ty.scalar.bytes()));
             }
             let view = self.new_array(port.name, array);
+            self.truths.extend((ty.scalar == Scalar::Bool).then_some(view.array));
             if let Some(initial) = port.initial {
                 self.at(initial, |this| this.port_default(port, view.clone(), initial))?;
             }

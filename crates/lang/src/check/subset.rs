@@ -85,7 +85,10 @@ fn refuse_statement(statement: &Stmt, at_top: bool) -> Refusal {
         Stmt::FunctionDef(_) | Stmt::Import(_) | Stmt::ImportFrom(_) => return None,
         Stmt::Assign(_) | Stmt::AnnAssign(_) => return None,
         Stmt::Expr(statement) if statement.value.is_string_literal_expr() => return None,
-        _ if at_top => ("this outside a function", "a file of stages holds imports, constants and functions"),
+        _ if at_top => (
+            "this outside a function",
+            "a file of stages holds imports, functions and constants; compute a list as `[f(i) for i in range(8)]`",
+        ),
         Stmt::For(each) if each.is_async || !each.orelse.is_empty() => ("this kind of `for`", "set a flag"),
         Stmt::While(each) if !each.orelse.is_empty() => ("`else` after a loop", "set a flag"),
         Stmt::AugAssign(assign) if assign.op == Operator::MatMult => ("`@`", USE_A_LOOP),
@@ -113,9 +116,11 @@ fn refuse_expression(expression: &Expr) -> Refusal {
         Expr::NumberLiteral(_) | Expr::BooleanLiteral(_) | Expr::StringLiteral(_) => return None,
         Expr::NoneLiteral(_) | Expr::EllipsisLiteral(_) | Expr::List(_) | Expr::Tuple(_) => return None,
         Expr::Slice(_) => ("slices", USE_A_LOOP),
-        Expr::ListComp(_) | Expr::SetComp(_) | Expr::DictComp(_) | Expr::Generator(_) => {
-            ("comprehensions", "make an array with `zeros`, and fill it in a `for` loop")
-        }
+        Expr::ListComp(_) => return None,
+        Expr::SetComp(_) | Expr::DictComp(_) | Expr::Generator(_) => (
+            "comprehensions other than lists",
+            "write a `for` loop, or outside a function `[f(i) for i in range(8)]`",
+        ),
         Expr::Lambda(_) => ("`lambda`", "write a function with `def`"),
         Expr::Dict(_) | Expr::Set(_) => ("dictionaries or sets", "use a list or a table"),
         _ => ("this kind of expression", SEE_GUIDE),

@@ -46,6 +46,10 @@ maths! {
     Cos: cos cosf (x);
     Tan: tan tanf (x);
     Tanh: tanh tanhf (x);
+    Asin: asin asinf (x);
+    Acos: acos acosf (x);
+    Atan: atan atanf (x);
+    Hypot: hypot hypotf (x, y);
     Atan2: atan2 atan2f (y, x);
     Pow: pow powf (x, y);
 }

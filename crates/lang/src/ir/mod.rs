@@ -188,7 +188,9 @@ pub fn for_each_step(steps: &[Step], visit: &mut impl FnMut(&Step)) {
     for step in steps {
         visit(step);
         match step {
-            Step::If { then, otherwise, .. } => [then, otherwise].into_iter().for_each(|it| for_each_step(it, visit)),
+            Step::If { then, otherwise, .. } => {
+                [then, otherwise].into_iter().for_each(|it| for_each_step(it, visit))
+            }
             Step::Repeat { body, .. } | Step::Scope(_, body) => for_each_step(body, visit),
             _ => {}
         }

@@ -121,7 +121,8 @@ impl Type {
     }
 
     pub fn of(elem: Elem) -> Type {
-        let (_, scalar, complex) = ELEMS.into_iter().find(|row| row.0 == elem).expect("every element has a type");
+        let (_, scalar, complex) =
+            ELEMS.into_iter().find(|row| row.0 == elem).expect("every element has a type");
         Type { scalar, complex }
     }
 

@@ -126,7 +126,13 @@ impl Narrow {
 }
 
 impl Code {
-    pub fn compile(body: Arc<Body>, shapes: &Shapes, independent: &[String], rates: &Rates, calls: Calls) -> Code {
+    pub fn compile(
+        body: Arc<Body>,
+        shapes: &Shapes,
+        independent: &[String],
+        rates: &Rates,
+        calls: Calls,
+    ) -> Code {
         let nest = |width| Nest::new(&body, shapes, independent, rates, calls.max_firings, width);
         let widest = nest(MAX_WIDTH);
         let wide = Wide::compile(&widest);
@@ -182,7 +188,9 @@ impl Code {
         // SAFETY: the code reaches only the elements of these arrays that their shapes and rates allow,
         // because each index in a body is proved or checked to be in range. It stores only to writes, state
         // and locals, which are borrowed mutably. It assumes no alignment, and `narrow` keeps it alive.
-        match unsafe { (narrow.entry)(starts.as_ptr(), firings.start, firings.end - firings.start, &mut poller) } {
+        match unsafe {
+            (narrow.entry)(starts.as_ptr(), firings.start, firings.end - firings.start, &mut poller)
+        } {
             true => Ok(()),
             false if poller.has_given_up() => Err(Interruption::Abandoned),
             false => Err(Interruption::Fault),

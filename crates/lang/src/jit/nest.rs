@@ -59,7 +59,8 @@ impl<'a> Nest<'a> {
             _ => 0,
         });
         let loops_itself = any_step(&body.steps, &|step| matches!(step, Step::Firings(_)));
-        let mut levels = Vec::from_iter((!loops_itself).then(|| Level { len: None, strides: per_firing.collect() }));
+        let mut levels =
+            Vec::from_iter((!loops_itself).then(|| Level { len: None, strides: per_firing.collect() }));
         for (axis, len) in shapes.lane_counts(independent).into_iter().enumerate().filter(|&(_, len)| len > 1)
         {
             let strides: Vec<usize> = addressings(1).map(|addressing| addressing.lanes[axis]).collect();
@@ -147,8 +148,16 @@ impl<'a> Nest<'a> {
         let places = cursor.pointers.iter().zip(self.addressings.clone()).zip(strides);
         let places =
             places.map(|((&pointer, addressing), lane)| Place { pointer, addressing, lane }).collect();
-        Emitter::new(f, self.body, variance, places, [cursor.firing, cursor.firings], cursor.fault, cursor.countdown)
-            .steps(&self.body.steps);
+        Emitter::new(
+            f,
+            self.body,
+            variance,
+            places,
+            [cursor.firing, cursor.firings],
+            cursor.fault,
+            cursor.countdown,
+        )
+        .steps(&self.body.steps);
     }
 }
 
@@ -172,7 +181,10 @@ impl Level {
 
     /// Moves the start of each array, and the number of the firing, on by so many turns.
     pub fn skip(&self, turns: usize, starts: &mut [*const u8], firing: &mut u64) {
-        starts.iter_mut().zip(&self.strides).for_each(|(start, stride)| *start = start.wrapping_add(turns * stride));
+        starts
+            .iter_mut()
+            .zip(&self.strides)
+            .for_each(|(start, stride)| *start = start.wrapping_add(turns * stride));
         *firing += if self.len.is_none() { turns as u64 } else { 0 };
     }
 

@@ -149,7 +149,9 @@ pub fn uncounted_work(body: &Body, steps: &[Step]) -> f64 {
 /// The most work that these steps can do.
 pub fn worst_work(body: &Body, steps: &[Step]) -> f64 {
     let work = |step: &Step| match step {
-        Step::Repeat { count, body: steps, .. } => body[*count].range.1.max(0) as f64 * (2.0 + worst_work(body, steps)),
+        Step::Repeat { count, body: steps, .. } => {
+            body[*count].range.1.max(0) as f64 * (2.0 + worst_work(body, steps))
+        }
         Step::If { then, otherwise, .. } => 2.0 + worst_work(body, then) + worst_work(body, otherwise),
         Step::Scope(_, steps) => worst_work(body, steps),
         _ => body.work(std::slice::from_ref(step)),

@@ -11,7 +11,9 @@ impl Builder {
         let scalar = Type::of(calculation.computed_in).scalar;
         let zero = self.constant(scalar, 0);
         match term {
-            Term::Read { .. } | Term::Table { .. } | Term::State { .. } => unreachable!("the caller fetches these"),
+            Term::Read { .. } | Term::Table { .. } | Term::State { .. } => {
+                unreachable!("the caller fetches these")
+            }
             Term::Constant(number) => self.number(scalar, number),
             Term::Lowest if scalar.is_float() => self.bits(scalar, scalar.float_bits(f64::NEG_INFINITY)),
             Term::Highest if scalar.is_float() => self.bits(scalar, scalar.float_bits(f64::INFINITY)),

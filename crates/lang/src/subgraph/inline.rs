@@ -127,7 +127,8 @@ fn members(graph: &Graph, group: &Group) -> Vec<Member> {
         for reader in (0..members.len()).rev() {
             for read in &graph[members[reader].stage].reads {
                 let Some(writer) = inner_writer(graph, group, read) else { continue };
-                let seen = (members[reader].lead * read.pop + read.peek - read.pop).saturating_sub(read.delay);
+                let seen =
+                    (members[reader].lead * read.pop + read.peek - read.pop).saturating_sub(read.delay);
                 let lead = seen.div_ceil(graph.push(read.stream)).max(members[writer].lead);
                 raised |= std::mem::replace(&mut members[writer].lead, lead) != lead;
             }
@@ -145,7 +146,9 @@ fn schedule(graph: &Graph, group: &Group, slice: &Slice) -> (Inlined, Vec<Port>)
         tables.extend(&stage.tables);
         for read in stage.reads.iter().filter(|read| inner_writer(graph, group, read).is_none()) {
             let mut items = read.items(&(member.firing(0)..member.firing(1)));
-            if let Some(known) = imports.iter().position(|it| is_same_source(&it.read, read)).map(|at| imports.remove(at)) {
+            if let Some(known) =
+                imports.iter().position(|it| is_same_source(&it.read, read)).map(|at| imports.remove(at))
+            {
                 items = items.start.min(known.first)..items.end.max(known.first + known.read.peek);
             }
             let read = Read { pop: member.firings * read.pop, peek: items.end - items.start, ..read.clone() };
@@ -153,7 +156,8 @@ fn schedule(graph: &Graph, group: &Group, slice: &Slice) -> (Inlined, Vec<Port>)
         }
         for write in &stage.writes {
             let (stream, first) = (write.stream, member.lead * write.push);
-            let (mut history, mut is_stored) = (0, graph.outputs.iter().any(|output| output.stream == stream));
+            let (mut history, mut is_stored) =
+                (0, graph.outputs.iter().any(|output| output.stream == stream));
             for &reader in &graph[stream].readers {
                 let lead = members.binary_search_by_key(&reader, |it| it.stage).map(|at| members[at].lead);
                 for read in graph[reader].reads.iter().filter(|read| read.stream == stream) {
@@ -163,7 +167,8 @@ fn schedule(graph: &Graph, group: &Group, slice: &Slice) -> (Inlined, Vec<Port>)
                     }
                 }
             }
-            is_stored |= history as usize * in_lane(&graph[stream].shape, slice, &group.lanes).numbers() > MAX_HISTORY_IN_REGISTERS;
+            is_stored |= history as usize * in_lane(&graph[stream].shape, slice, &group.lanes).numbers()
+                > MAX_HISTORY_IN_REGISTERS;
             products.push(Product { stream, first, push: member.firings * write.push, history, is_stored });
         }
     }
@@ -172,8 +177,12 @@ fn schedule(graph: &Graph, group: &Group, slice: &Slice) -> (Inlined, Vec<Port>)
 
     // Each write with its stream, the tokens that it moves on by, and the earlier ones that it reaches.
     let ported = products.iter().enumerate().filter(|(_, it)| it.has_port());
-    let ported = ported.map(|(at, it)| (Port::Product(at), it.stream, if it.is_stored { it.push } else { 0 }, it.history));
-    let states = members.iter().enumerate().filter_map(|(at, it)| Some((Port::State(at), graph[it.stage].state?, 0, 1)));
+    let ported = ported
+        .map(|(at, it)| (Port::Product(at), it.stream, if it.is_stored { it.push } else { 0 }, it.history));
+    let states = members
+        .iter()
+        .enumerate()
+        .filter_map(|(at, it)| Some((Port::State(at), graph[it.stage].state?, 0, 1)));
     let writes: Vec<_> = ported.chain(states).collect();
     let shapes = Shapes {
         reads: imports.iter().map(|it| graph[it.read.stream].shape.sliced(slice)).collect(),
@@ -190,7 +199,8 @@ fn schedule(graph: &Graph, group: &Group, slice: &Slice) -> (Inlined, Vec<Port>)
     let ports = shapes.reads.iter().zip(&rates.pops).chain(shapes.writes.iter().zip(&rates.pushes));
     let bytes: usize = ports.map(|(shape, &tokens)| shape.bytes() * tokens as usize).sum();
     let chunk = (CHUNK_BYTES / bytes).min((CHUNK_WORK / group.size.period_work()) as usize);
-    let chunk = if group.lanes.is_empty() { chunk.max(1).next_multiple_of(MAX_WIDTH) } else { chunk.max(1) } as u64;
+    let chunk =
+        if group.lanes.is_empty() { chunk.max(1).next_multiple_of(MAX_WIDTH) } else { chunk.max(1) } as u64;
     let inlined = Inlined { body: Body::default(), shapes, rates, members, imports, products, tables, chunk };
     (inlined, writes.into_iter().map(|it| it.0).collect())
 }
@@ -229,8 +239,10 @@ impl Inliner<'_> {
                 (Home::Write(at), Some((rates.pushes[at], rates.spans[at])))
             }
         };
-        let dims = time.map(|(_, span)| span as usize).into_iter().chain(token.axes.iter().map(|axis| axis.len));
-        let array = Array { home, ty: Type { scalar, complex: token.elem.is_complex() }, dims: dims.collect() };
+        let dims =
+            time.map(|(_, span)| span as usize).into_iter().chain(token.axes.iter().map(|axis| axis.len));
+        let array =
+            Array { home, ty: Type { scalar, complex: token.elem.is_complex() }, dims: dims.collect() };
         let (mut index, mut rest) = (vec![], number / array.ty.parts());
         for &len in array.dims.iter().rev() {
             index.insert(0, self.builder.constant(Scalar::I64, (rest % len) as i128));
@@ -256,7 +268,8 @@ impl Inliner<'_> {
     fn load(&mut self, port: Port, scalar: Scalar, number: usize, moves_on: bool) -> Reg {
         let held_as = Self::access_type(port, scalar);
         let access = self.access(port, held_as, number, moves_on);
-        let parts: Vec<Reg> = (0..self.builder.body[access.array].ty.parts()).map(|_| self.builder.reg(held_as)).collect();
+        let parts: Vec<Reg> =
+            (0..self.builder.body[access.array].ty.parts()).map(|_| self.builder.reg(held_as)).collect();
         let wanted = parts[number % parts.len()];
         self.builder.push(Step::Load(Access { parts, ..access }));
         self.reinterpret(wanted, scalar)
@@ -280,7 +293,8 @@ impl Inliner<'_> {
         if !(is_computed && scalar.is_float()) {
             return reg;
         }
-        let (is_nan, nan) = (self.builder.apply(Unequal, &[reg, reg]), self.builder.bits(scalar, scalar.nan()));
+        let (is_nan, nan) =
+            (self.builder.apply(Unequal, &[reg, reg]), self.builder.bits(scalar, scalar.nan()));
         self.builder.apply(Select, &[is_nan, nan, reg])
     }
 
@@ -303,7 +317,8 @@ impl Inliner<'_> {
     fn whole_period(&mut self) {
         let mut updates = vec![];
         for at in 0..self.parts.products.len() {
-            let (port, Product { push, history, is_stored, .. }) = (Port::Product(at), self.parts.products[at]);
+            let (port, Product { push, history, is_stored, .. }) =
+                (Port::Product(at), self.parts.products[at]);
             let token = self.token(port);
             let [new, old] = [push, history].map(|tokens| tokens as usize * token.numbers());
             let Type { scalar, .. } = Type::of(token.elem);
@@ -342,7 +357,8 @@ impl Inliner<'_> {
             let parts = Type::of(self.token(port).elem).parts();
             if number.is_multiple_of(parts) {
                 let is_computed = self.is_computed(port);
-                let values = (number..number + parts).map(|it| Value { reg: self.builder.get(self.carried_at[&(port, it)]), is_computed });
+                let values = (number..number + parts)
+                    .map(|it| Value { reg: self.builder.get(self.carried_at[&(port, it)]), is_computed });
                 let values: Vec<Value> = values.collect();
                 self.store(port, number, &values, false);
             }
@@ -357,7 +373,9 @@ impl Inliner<'_> {
         let scalar = Type::of(token.elem).scalar;
         let value = match port {
             // A request can pass through thousands of stages.
-            Port::Product(at) if number >= 0 => stacker::maybe_grow(64 << 10, 1 << 20, || self.produce(at, number as usize)),
+            Port::Product(at) if number >= 0 => {
+                stacker::maybe_grow(64 << 10, 1 << 20, || self.produce(at, number as usize))
+            }
             Port::Product(at) => {
                 let old = self.parts.products[at].history as usize * token.numbers();
                 let number = (old as i64 + number) as usize;
@@ -380,7 +398,8 @@ impl Inliner<'_> {
         let member = self.writer(product);
         let (stage, inlinable) = &self.group.stages[member];
         let stream = self.parts.products[product].stream;
-        let write = self.graph[*stage].writes.iter().position(|it| it.stream == stream).expect("it is the writer");
+        let write =
+            self.graph[*stage].writes.iter().position(|it| it.stream == stream).expect("it is the writer");
         let (token, push) = &inlinable.ports.writes[write];
         let each = token.numbers() * push;
         let firing = (number / each) as u64;
@@ -401,7 +420,12 @@ impl Inliner<'_> {
             let at = self.product_of[&read.stream];
             (Port::Product(at), self.parts.products[at].first + read.delay)
         } else {
-            let at = self.parts.imports.iter().position(|it| is_same_source(&it.read, read)).expect("it is imported");
+            let at = self
+                .parts
+                .imports
+                .iter()
+                .position(|it| is_same_source(&it.read, read))
+                .expect("it is imported");
             (Port::Import(at), self.parts.imports[at].first)
         };
         let token = read.first_item(lead + firing) as i64 - origin as i64;
@@ -428,16 +452,23 @@ impl Inliner<'_> {
             };
             self.fired[member] = firing + 1;
             for (write, regs) in self.graph[*stage].writes.iter().zip(written) {
-                let (port, first) = (Port::Product(self.product_of[&write.stream]), firing as i64 * regs.len() as i64);
-                self.values.extend(regs.into_iter().zip(first..).map(|(reg, at)| ((port, at), Value { reg, is_computed: true })));
+                let (port, first) =
+                    (Port::Product(self.product_of[&write.stream]), firing as i64 * regs.len() as i64);
+                self.values.extend(
+                    regs.into_iter()
+                        .zip(first..)
+                        .map(|(reg, at)| ((port, at), Value { reg, is_computed: true })),
+                );
             }
         }
     }
 
     fn calculate(&mut self, member: usize, firing: u64, calculation: &Calculation) -> Vec<Reg> {
         let ports = &self.group.stages[member].1.ports;
-        let (working, state) = (Type::of(calculation.computed_in).scalar, ports.state.as_ref().map_or(Elem::U8, |it| it.elem));
-        let state_var = |this: &mut Self, number| this.carried(Port::State(member), number, Type::of(state).scalar);
+        let (working, state) =
+            (Type::of(calculation.computed_in).scalar, ports.state.as_ref().map_or(Elem::U8, |it| it.elem));
+        let state_var =
+            |this: &mut Self, number| this.carried(Port::State(member), number, Type::of(state).scalar);
         let mut values: Vec<Reg> = vec![self.turn; calculation.terms.len()];
         // Operands are fetched where they are first used, so that few are alive at once.
         let mut is_fetched = vec![false; values.len()];
@@ -464,7 +495,11 @@ impl Inliner<'_> {
             self.builder.push(Step::Set(var, value));
         }
         let elem = ports.writes[0].0.elem;
-        calculation.results.iter().map(|&at| self.builder.stored_as(values[at], elem, calculation.saturates)).collect()
+        calculation
+            .results
+            .iter()
+            .map(|&at| self.builder.stored_as(values[at], elem, calculation.saturates))
+            .collect()
     }
 
     /// Copies a written body once for each point on the independent axes that are not lanes.
@@ -479,7 +514,8 @@ impl Inliner<'_> {
         let Member { firings, lead, .. } = self.parts.members[member];
         let passed = self.builder.with(Multiply, self.period, firings.into());
         let number = self.builder.with(Add, passed, (lead + firing).into());
-        let mut written: Vec<Vec<Reg>> = ports.writes.iter().map(|(shape, push)| vec![number; shape.numbers() * push]).collect();
+        let mut written: Vec<Vec<Reg>> =
+            ports.writes.iter().map(|(shape, push)| vec![number; shape.numbers() * push]).collect();
         let mut is_used = vec![false; body.arrays.len()];
         for_each_step(&body.steps, &mut |step| {
             if let Step::Load(access) | Step::Store(access) = step {
@@ -495,7 +531,11 @@ impl Inliner<'_> {
                     continue;
                 }
                 let scalar = array.ty.scalar;
-                let size = if let Home::State(_) = array.home { shapes.state.as_ref().map_or(1, |it| it.elem.bytes()) } else { scalar.bytes() };
+                let size = if let Home::State(_) = array.home {
+                    shapes.state.as_ref().map_or(1, |it| it.elem.bytes())
+                } else {
+                    scalar.bytes()
+                };
                 let offsets = shapes.addressing(array, short_axes, 1).offsets(array, &counts, point);
                 let vars = offsets.into_iter().map(|offset| offset / size).map(|at| {
                     let first = match array.home {

@@ -18,8 +18,8 @@ use bytes::Bytes;
 use retune_graph::{Graph, Read, Slice, StageId, StreamId, TableId};
 
 use crate::addressing::local_bytes;
-use crate::jit::{Calls, Code, MAX_WIDTH, Memory};
 pub use crate::jit::Interruption;
+use crate::jit::{Calls, Code, MAX_WIDTH, Memory};
 use inline::Inlined;
 use partition::Group;
 
@@ -69,7 +69,10 @@ pub struct Product {
 
 /// The subgraphs among these stages of a piece, for one slice, with writers before readers.
 pub fn subgraphs(graph: &Graph, stages: &[StageId], slice: &Slice) -> Vec<Subgraph> {
-    partition::groups(graph, stages, slice).iter().map(|group| Subgraph::compile(graph, group, slice)).collect()
+    partition::groups(graph, stages, slice)
+        .iter()
+        .map(|group| Subgraph::compile(graph, group, slice))
+        .collect()
 }
 
 impl Member {
@@ -88,10 +91,17 @@ impl Product {
 
 impl Subgraph {
     fn compile(graph: &Graph, group: &Group, slice: &Slice) -> Subgraph {
-        let Inlined { body, shapes, rates, members, imports, products, tables, chunk } = inline::inline(graph, group, slice);
+        let Inlined { body, shapes, rates, members, imports, products, tables, chunk } =
+            inline::inline(graph, group, slice);
         let locals_bytes = body.arrays.iter().map(|array| local_bytes(array, MAX_WIDTH)).sum();
         let lanes: Vec<String> = group.lanes.iter().map(|axis| axis.name.clone()).collect();
-        let code = Code::compile(Arc::new(body), &shapes, &lanes, &rates, Calls { max_firings: chunk, are_whole: true });
+        let code = Code::compile(
+            Arc::new(body),
+            &shapes,
+            &lanes,
+            &rates,
+            Calls { max_firings: chunk, are_whole: true },
+        );
         Subgraph { members, imports, products, tables, chunk, locals_bytes, code }
     }
 

@@ -75,7 +75,8 @@ struct Partition<'a> {
 
 pub fn groups(graph: &Graph, stages: &[StageId], slice: &Slice) -> Vec<Group> {
     let inlinables: Vec<_> = stages.iter().map(|&stage| Inlinable::of(graph, stage, slice)).collect();
-    let mut partition = Partition { graph, stages, inlinables, knots: vec![], knot_of: vec![0; stages.len()] };
+    let mut partition =
+        Partition { graph, stages, inlinables, knots: vec![], knot_of: vec![0; stages.len()] };
     partition.tie_knots();
     partition.bridge_serial_knots();
     (0..partition.knots.len()).for_each(|knot| partition.place(knot));
@@ -90,14 +91,21 @@ impl<'a> Partition<'a> {
         reader.reads.iter().filter_map(move |read| {
             let writer = graph.writer(read.stream)?;
             let is_feedback = reader.on_loop.is_some() && reader.on_loop == graph[writer].on_loop;
-            stages.binary_search(&writer).ok().filter(|_| !(is_feedback && has_long_delay(read))).map(|it| (read, it))
+            stages
+                .binary_search(&writer)
+                .ok()
+                .filter(|_| !(is_feedback && has_long_delay(read)))
+                .map(|it| (read, it))
         })
     }
 
     /// The same for a knot, with the knots of the writers, and without the reads that stay within it.
     fn knot_edges(&self, knot: usize) -> Vec<(&'a Read, usize)> {
         let edges = self.knots[knot].stages.iter().flat_map(|&place| self.edges(place));
-        edges.map(|(read, writer)| (read, self.knot_of[writer])).filter(|&(_, writer)| writer != knot).collect()
+        edges
+            .map(|(read, writer)| (read, self.knot_of[writer]))
+            .filter(|&(_, writer)| writer != knot)
+            .collect()
     }
 
     fn lanes(&self, place: usize) -> Option<&[Axis]> {
@@ -105,16 +113,24 @@ impl<'a> Partition<'a> {
     }
 
     fn tie_knots(&mut self) {
-        let writers: Vec<Vec<usize>> = (0..self.stages.len()).map(|place| self.edges(place).map(|it| it.1).collect()).collect();
+        let writers: Vec<Vec<usize>> =
+            (0..self.stages.len()).map(|place| self.edges(place).map(|it| it.1).collect()).collect();
         for (index, stages) in components(&writers).into_iter().enumerate() {
             let size = |&place: &usize| {
-                let (periods, inlinable) = (self.graph[self.stages[place]].rate, self.inlinables[place].as_ref()?);
+                let (periods, inlinable) =
+                    (self.graph[self.stages[place]].rate, self.inlinables[place].as_ref()?);
                 let work_per_position = inlinable.work * periods.count as f64 / periods.per as f64;
                 (self.lanes(place) == self.lanes(stages[0])).then_some(Size { periods, work_per_position })
             };
-            let size = stages.iter().map(size).collect::<Option<Vec<_>>>().and_then(|sizes| Size::of(sizes.into_iter()));
+            let size = stages
+                .iter()
+                .map(size)
+                .collect::<Option<Vec<_>>>()
+                .and_then(|sizes| Size::of(sizes.into_iter()));
             let first = stages[0];
-            let is_serial = stages.len() > 1 || writers[first].contains(&first) || self.graph[self.stages[first]].state.is_some();
+            let is_serial = stages.len() > 1
+                || writers[first].contains(&first)
+                || self.graph[self.stages[first]].state.is_some();
             stages.iter().for_each(|&place| self.knot_of[place] = index);
             self.knots.push(Knot { stages, size, is_serial, level: 0, parent: index });
         }
@@ -122,11 +138,14 @@ impl<'a> Partition<'a> {
 
     /// A serial loop waits for its own results, so light stages between its parts come almost free.
     fn bridge_serial_knots(&mut self) {
-        let is_light = |knot: &Knot| knot.size.is_some_and(|size| knot.is_serial || size.period_work() <= MAX_BRIDGE_WORK);
+        let is_light = |knot: &Knot| {
+            knot.size.is_some_and(|size| knot.is_serial || size.period_work() <= MAX_BRIDGE_WORK)
+        };
         let mut follows: Vec<bool> = self.knots.iter().map(|knot| knot.is_serial && is_light(knot)).collect();
         let mut precedes = follows.clone();
         for knot in 0..self.knots.len() {
-            follows[knot] |= is_light(&self.knots[knot]) && self.knot_edges(knot).iter().any(|it| follows[it.1]);
+            follows[knot] |=
+                is_light(&self.knots[knot]) && self.knot_edges(knot).iter().any(|it| follows[it.1]);
         }
         for knot in (0..self.knots.len()).rev() {
             for (_, writer) in self.knot_edges(knot) {
@@ -138,7 +157,10 @@ impl<'a> Partition<'a> {
 
     fn are_alike(&self, a: usize, b: usize) -> bool {
         let [a, b] = [a, b].map(|it| &self.knots[it]);
-        a.size.is_some() && b.size.is_some() && a.is_serial == b.is_serial && self.lanes(a.stages[0]) == self.lanes(b.stages[0])
+        a.size.is_some()
+            && b.size.is_some()
+            && a.is_serial == b.is_serial
+            && self.lanes(a.stages[0]) == self.lanes(b.stages[0])
     }
 
     fn root(&mut self, mut knot: usize) -> usize {
@@ -152,7 +174,9 @@ impl<'a> Partition<'a> {
     /// Makes one group of a knot's and those of `others`, unless it would be too large.
     fn merge(&mut self, knot: usize, others: Vec<usize>) -> bool {
         let roots: BTreeSet<usize> = others.into_iter().chain([knot]).map(|it| self.root(it)).collect();
-        let Some(size) = Size::of(roots.iter().filter_map(|&root| self.knots[root].size)) else { return false };
+        let Some(size) = Size::of(roots.iter().filter_map(|&root| self.knots[root].size)) else {
+            return false;
+        };
         let first = *roots.first().expect("the knot has a root");
         roots.iter().for_each(|&root| self.knots[root].parent = first);
         self.knots[first].size = Some(size);
@@ -166,16 +190,26 @@ impl<'a> Partition<'a> {
             true => !has_long_delay(read),
             false => read.delay == 0 && read.peek == read.pop,
         };
-        let levels = edges.iter().map(|&(read, writer)| self.knots[writer].level + usize::from(!(can_be_inner(read) && self.are_alike(knot, writer))));
+        let levels = edges.iter().map(|&(read, writer)| {
+            self.knots[writer].level + usize::from(!(can_be_inner(read) && self.are_alike(knot, writer)))
+        });
         let level = levels.max().unwrap_or(0);
-        let writers = edges.iter().map(|it| it.1).filter(|&writer| self.knots[writer].level == level).collect();
+        let writers =
+            edges.iter().map(|it| it.1).filter(|&writer| self.knots[writer].level == level).collect();
         self.knots[knot].level = level + usize::from(!self.merge(knot, writers));
 
         // Readers of one stream share its loads, as the filters of a bank do.
         let graph = self.graph;
-        for read in self.knots[knot].stages.clone().into_iter().flat_map(|place| &graph[self.stages[place]].reads) {
-            let readers = graph[read.stream].readers.iter().rev().filter_map(|it| self.stages.binary_search(it).ok());
-            let is_peer = |&other: &usize| other < knot && self.knots[other].level == self.knots[knot].level && self.are_alike(knot, other);
+        for read in
+            self.knots[knot].stages.clone().into_iter().flat_map(|place| &graph[self.stages[place]].reads)
+        {
+            let readers =
+                graph[read.stream].readers.iter().rev().filter_map(|it| self.stages.binary_search(it).ok());
+            let is_peer = |&other: &usize| {
+                other < knot
+                    && self.knots[other].level == self.knots[knot].level
+                    && self.are_alike(knot, other)
+            };
             if let Some(peer) = readers.map(|place| self.knot_of[place]).find(is_peer) {
                 self.merge(knot, vec![peer]);
             }
@@ -190,11 +224,15 @@ impl<'a> Partition<'a> {
         let mut roots: Vec<(&Knot, Vec<usize>)> = self.knots.iter().zip(places).collect();
         roots.sort_by_key(|(knot, _)| knot.level);
         let groups = roots.into_iter().filter_map(|(knot, places)| {
-            let stages = places.into_iter().map(|place| Some((self.stages[place], self.inlinables[place].take()?)));
+            let stages =
+                places.into_iter().map(|place| Some((self.stages[place], self.inlinables[place].take()?)));
             let (size, stages) = (knot.size?, stages.collect::<Option<Vec<_>>>()?);
             let first = &stages.first()?.1;
             // Its own kernel is the same loop.
-            let gains_nothing = stages.len() == 1 && matches!(first.form, Form::Written(..)) && !first.lanes.is_empty() && !knot.is_serial;
+            let gains_nothing = stages.len() == 1
+                && matches!(first.form, Form::Written(..))
+                && !first.lanes.is_empty()
+                && !knot.is_serial;
             let lanes = first.lanes.clone();
             (!gains_nothing).then_some(Group { lanes, stages, is_serial: knot.is_serial, size })
         });

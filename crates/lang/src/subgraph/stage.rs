@@ -59,13 +59,17 @@ impl Inlinable {
             return None;
         }
         let moved: usize = streams().map(|(shape, tokens)| shape.numbers() * tokens).sum();
-        if moved + ports.tables.iter().chain(&ports.state).map(Shape::numbers).sum::<usize>() > MAX_FIRING_NUMBERS {
+        if moved + ports.tables.iter().chain(&ports.state).map(Shape::numbers).sum::<usize>()
+            > MAX_FIRING_NUMBERS
+        {
             return None;
         }
         let (form, work) = match Written::of(stage) {
             Some(written) => unroll(written, &ports.writes[0].0)?,
             None => match stage.op.formula(&ports)? {
-                Formula::Moves(moves) => (Form::Moves(Some(moves).filter(|_| moved <= MAX_MOVED_NUMBERS)?), moved as f64 / 4.0),
+                Formula::Moves(moves) => {
+                    (Form::Moves(Some(moves).filter(|_| moved <= MAX_MOVED_NUMBERS)?), moved as f64 / 4.0)
+                }
                 Formula::Arithmetic(calculation) => {
                     let work = calculation.terms.len().saturating_sub(moved).max(1);
                     (Form::Arithmetic(calculation), work as f64)
@@ -83,7 +87,10 @@ fn unroll(written: &Written, token: &Shape) -> Option<(Form, f64)> {
     let work = written.body.work(&written.body.steps);
     let body = (work <= MAX_WRITTEN_WORK).then(|| unrolled(&written.body))?;
     let stays_in_memory = |id: usize| matches!(body.arrays[id].home, Home::Local | Home::Constant(_));
-    let is_fit = (0..body.arrays.len()).all(|id| stays_in_memory(id) || !has_computed_index(&body, ArrayId(id)));
+    let is_fit =
+        (0..body.arrays.len()).all(|id| stays_in_memory(id) || !has_computed_index(&body, ArrayId(id)));
     // Its loads and stores, which `work` counts, will mostly disappear.
-    is_fit.then(|| (Form::Written(body, short.map(|axis| axis.name.clone()).collect()), work / 2.0 * copies as f64))
+    is_fit.then(|| {
+        (Form::Written(body, short.map(|axis| axis.name.clone()).collect()), work / 2.0 * copies as f64)
+    })
 }

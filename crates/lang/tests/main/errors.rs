@@ -108,7 +108,8 @@ fn nothing_is_accepted_and_then_ignored() {
     refuses(&stage("y: Write(f32) = 1"), "`y` cannot have a default");
     refuses(&stage("y: Write(f32, push=1, push=2)"), "");
     let ports = [
-        ("t: Table(f32) = 1", "`t` cannot have a default"),
+        ("t: Table(f32['tap=3']) = [1, 2]", "takes 3 values here, not a list of 2"),
+        ("t: Table(i8['tap=3']) = [6 // i for i in range(3)]", "division by zero"),
         ("s: State(i8) = 300", "300 does not fit in i8"),
         ("s: State(i8) = 0.5", "expected i8"),
         ("s: State(f32) = [1, 2]", "takes one number here, not a list of 2"),

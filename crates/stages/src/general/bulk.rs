@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::{
-    Batch, Chain, Fault, Firing, Formula, Kernel, Op, Recipe, Shape, Signature, StreamId, Tokens, TokensMut, Window, gather,
+    Batch, Chain, Fault, Firing, Formula, Kernel, Op, Recipe, Shape, Signature, StreamId, Tokens, TokensMut,
+    Window, gather,
 };
 use smallvec::SmallVec;
 

@@ -130,6 +130,10 @@ pub(crate) fn split(site: &Site<'_>) -> Result<Definition, Diagnostic> {
         .map(|name| find_axis(site, "axis", &name, &read.shape))
         .transpose()?;
     let whole = axis.map(|axis| read.shape.axes[axis].len);
+    if site.optional::<Vec<u64>>("lengths")?.is_some_and(|lens| lens.contains(&0)) {
+        let help = "leave that length out; a branch that makes its own tokens can be driven by any stream of the right rate";
+        return Err(site.argument_error("lengths", "a stream with no tokens could drive nothing", help));
+    }
     let lens: Vec<usize> = match (site.optional::<usize>("ways")?, site.optional::<Vec<usize>>("lengths")?) {
         (Some(ways @ 2..=MOST_WAYS), None) => vec![whole.map_or(1, |whole| whole / ways); ways],
         (None, Some(lens)) if (2..=MOST_WAYS).contains(&lens.len()) => lens,
@@ -178,8 +182,18 @@ pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     }
     let lens = match name {
         Some(_) => site.reads.iter().map(|read| len(&read.shape)).collect(),
-        None => site.optional("lengths")?.unwrap_or(vec![1; ways]),
+        None => site
+            .optional::<Vec<u64>>("lengths")?
+            .map_or(vec![1; ways], |all| all.iter().map(|&it| it as usize).collect()),
     };
+    let taken: Vec<usize> = lens.iter().copied().filter(|&len| len > 0).collect();
+    if taken.is_empty() {
+        return Err(site.argument_error(
+            "lengths",
+            "this takes nothing from any read",
+            "make one length 1 or more",
+        ));
+    }
     if lens.len() != ways {
         return Err(site.argument_error(
             "lengths",
@@ -187,7 +201,7 @@ pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
             "give one for each read",
         ));
     }
-    let moves = starts(&lens)
+    let moves = starts(&taken)
         .map(|(way, start, len)| Move { from: (way, 0), to: (0, start), len, times: 1 })
         .collect();
     let total: usize = lens.iter().sum();
@@ -199,7 +213,7 @@ pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let push = if name.is_some() { 1 } else { total };
     result.shape.axes.splice(..0, name.map(|name| Axis { name, len: ways }));
     let reads: Vec<_> = lens.iter().map(|&len| (len, len)).collect();
-    Ok(define(site, Along::Time(lens), moves, &reads).write(push as u64, result))
+    Ok(define(site, Along::Time(taken), moves, &reads).write(push as u64, result))
 }
 
 impl Bulk for Movement {

@@ -5,7 +5,9 @@ use std::fmt::Debug;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use retune_graph::{Axis, Definition, Diagnostic, Elem, Fold, Formula, Interval, Shape, Signal, Signature, Site, Tokens};
+use retune_graph::{
+    Axis, Definition, Diagnostic, Elem, Fold, Formula, Interval, Shape, Signal, Signature, Site, Tokens,
+};
 use smallvec::SmallVec;
 
 use super::bulk::{Bulk, BulkOp, Work};
@@ -34,11 +36,7 @@ pub(super) trait Arithmetic: Debug + Send + Sync + 'static {
     fn run<S: Scalar>(&self, numbers: Numbers<'_, S>);
 
     /// A way to do one long firing in short steps, for a stage that writes `result` and computes in `S`.
-    fn fold<S: Primitive>(
-        &self,
-        _: &Typing<'_>,
-        _result: &Shape,
-    ) -> Option<Arc<dyn Fold>> {
+    fn fold<S: Primitive>(&self, _: &Typing<'_>, _result: &Shape) -> Option<Arc<dyn Fold>> {
         None
     }
 }
@@ -139,12 +137,7 @@ impl<'a> Typing<'a> {
         Ok(definition.write(push as u64, signal).independent(axes.iter().map(|axis| &axis.name)))
     }
 
-    fn define_in<S: Primitive>(
-        &self,
-        arithmetic: impl Arithmetic,
-        result: &Shape,
-        steps: f64,
-    ) -> Definition {
+    fn define_in<S: Primitive>(&self, arithmetic: impl Arithmetic, result: &Shape, steps: f64) -> Definition {
         let fold = arithmetic.fold::<S>(self, result);
         let converting = Converting { arithmetic, saturate: self.saturates(), computed_in: PhantomData::<S> };
         Definition { fold, ..Definition::new(BulkOp::new(converting, steps)) }

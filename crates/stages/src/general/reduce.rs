@@ -81,11 +81,7 @@ impl Arithmetic for Reduce {
         self.finish(result, S::from_number(Number::Whole(terms as i128)));
     }
 
-    fn fold<S: Primitive>(
-        &self,
-        typing: &Typing<'_>,
-        result: &Shape,
-    ) -> Option<Arc<dyn Fold>> {
+    fn fold<S: Primitive>(&self, typing: &Typing<'_>, result: &Shape) -> Option<Arc<dyn Fold>> {
         let (read, is_exact) = (typing.read(0).clone(), typing.float.is_none());
         Some(Arc::new(Running::<S>::new(*self, read, result.clone(), typing.saturates(), is_exact)))
     }

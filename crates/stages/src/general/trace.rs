@@ -50,13 +50,23 @@ impl Scalar for Symbol {
     }
 }
 
-pub(super) fn calculation(arithmetic: &impl Arithmetic, ports: &Signature, computed_in: Elem, saturates: bool) -> Formula {
+pub(super) fn calculation(
+    arithmetic: &impl Arithmetic,
+    ports: &Signature,
+    computed_in: Elem,
+    saturates: bool,
+) -> Formula {
     TERMS.set(CONSTANTS.into());
-    let symbols = |count: usize, term: &dyn Fn(usize) -> Term| Vec::from_iter((0..count).map(|number| record(term(number))));
+    let symbols = |count: usize, term: &dyn Fn(usize) -> Term| {
+        Vec::from_iter((0..count).map(|number| record(term(number))))
+    };
     let reads = ports.reads.iter().enumerate();
-    let reads = reads.map(|(port, (shape, peek))| (shape, symbols(shape.numbers() * peek, &|number| Term::Read { port, number })));
+    let reads = reads.map(|(port, (shape, peek))| {
+        (shape, symbols(shape.numbers() * peek, &|number| Term::Read { port, number }))
+    });
     let tables = ports.tables.iter().enumerate();
-    let tables = tables.map(|(port, shape)| (shape, symbols(shape.numbers(), &|number| Term::Table { port, number })));
+    let tables =
+        tables.map(|(port, shape)| (shape, symbols(shape.numbers(), &|number| Term::Table { port, number })));
     let given: Vec<_> = reads.chain(tables).collect();
     let arrays: Vec<_> = given.iter().map(|(shape, numbers)| Array { shape, numbers }).collect();
     let (reads, tables) = arrays.split_at(ports.reads.len());
@@ -77,11 +87,25 @@ pub(super) fn moves(bulk: &impl Bulk, ports: &Signature) -> Formula {
     };
     let given: Vec<_> = ports.reads.iter().zip(0..).map(|(read, port)| labelled(read, port)).collect();
     let mut made: Vec<_> = ports.writes.iter().map(|write| labelled(write, 0)).collect();
-    let reads: Vec<_> = given.iter().map(|(shape, labels)| Tokens { shape, bytes: bytemuck::cast_slice(labels) }).collect();
-    let mut writes: Vec<_> = made.iter_mut().map(|(shape, labels)| TokensMut { shape, bytes: bytemuck::cast_slice_mut(labels) }).collect();
-    bulk.run(Work { first: 0, count: 1, reads: &reads, writes: &mut writes, state: None, tables: &[], scratch: &mut [] });
+    let reads: Vec<_> =
+        given.iter().map(|(shape, labels)| Tokens { shape, bytes: bytemuck::cast_slice(labels) }).collect();
+    let mut writes: Vec<_> = made
+        .iter_mut()
+        .map(|(shape, labels)| TokensMut { shape, bytes: bytemuck::cast_slice_mut(labels) })
+        .collect();
+    bulk.run(Work {
+        first: 0,
+        count: 1,
+        reads: &reads,
+        writes: &mut writes,
+        state: None,
+        tables: &[],
+        scratch: &mut [],
+    });
 
     let parts = 1 + usize::from(ports.writes[0].0.elem.is_complex());
-    let numbers = |&[port, element]: &[u32; 2]| (0..parts).map(move |part| (port as usize, element as usize * parts + part));
+    let numbers = |&[port, element]: &[u32; 2]| {
+        (0..parts).map(move |part| (port as usize, element as usize * parts + part))
+    };
     Formula::Moves(made.iter().map(|(_, labels)| labels.iter().flat_map(numbers).collect()).collect())
 }

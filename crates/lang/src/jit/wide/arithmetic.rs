@@ -42,7 +42,9 @@ fn binary_codes(operator: Operator, scalar: Scalar) -> Option<[Code; 2]> {
         (Or, _) => [EVEX_Vpord_zmm_k1z_zmm_zmmm512b32; 2],
         (Xor, _) => [EVEX_Vpxord_zmm_k1z_zmm_zmmm512b32; 2],
         (ShiftLeft, _) => [EVEX_Vpsllvd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpsllvq_zmm_k1z_zmm_zmmm512b64],
-        (ShiftRight, _) if scalar.is_signed() => [EVEX_Vpsravd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpsravq_zmm_k1z_zmm_zmmm512b64],
+        (ShiftRight, _) if scalar.is_signed() => {
+            [EVEX_Vpsravd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpsravq_zmm_k1z_zmm_zmmm512b64]
+        }
         (ShiftRight, _) => [EVEX_Vpsrlvd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpsrlvq_zmm_k1z_zmm_zmmm512b64],
         _ => return None,
     })
@@ -90,7 +92,13 @@ impl Assembler {
     }
 
     /// For an operator of one argument, `b` is ignored.
-    pub fn apply(&mut self, operator: Operator, scalar: Scalar, a: &[VReg], b: &[VReg]) -> Result<Lanes, Unsupported> {
+    pub fn apply(
+        &mut self,
+        operator: Operator,
+        scalar: Scalar,
+        a: &[VReg],
+        b: &[VReg],
+    ) -> Result<Lanes, Unsupported> {
         if scalar == Scalar::Bool {
             let code = match operator {
                 And => VEX_Kandw_kr_kr_kr,
@@ -109,15 +117,23 @@ impl Assembler {
             Unequal => vec![self.compare(UNEQUAL, scalar, a, b)],
             Negate => self.with(Xor, scalar, a, sign),
             Abs => self.with(And, scalar, a, sign - 1),
-            Sqrt => self.each(sized(scalar, [EVEX_Vsqrtps_zmm_k1z_zmmm512b32_er, EVEX_Vsqrtpd_zmm_k1z_zmmm512b64_er]), a),
+            Sqrt => self.each(
+                sized(scalar, [EVEX_Vsqrtps_zmm_k1z_zmmm512b32_er, EVEX_Vsqrtpd_zmm_k1z_zmmm512b64_er]),
+                a,
+            ),
             Round => self.round(scalar, a, 0),
             Floor => self.round(scalar, a, 1),
             Ceil => self.round(scalar, a, 2),
             Trunc => self.round(scalar, a, 3),
             Reinterpret => a.to_vec(),
             _ => {
-                let result = self.pairwise(sized(scalar, binary_codes(operator, scalar).ok_or(Unsupported)?), a, b);
-                if matches!(operator, Add | Subtract | Multiply | ShiftLeft) { self.wrap(scalar, result) } else { result }
+                let result =
+                    self.pairwise(sized(scalar, binary_codes(operator, scalar).ok_or(Unsupported)?), a, b);
+                if matches!(operator, Add | Subtract | Multiply | ShiftLeft) {
+                    self.wrap(scalar, result)
+                } else {
+                    result
+                }
             }
         })
     }
@@ -130,17 +146,25 @@ impl Assembler {
 
     fn round(&mut self, scalar: Scalar, a: &[VReg], mode: i32) -> Lanes {
         const NO_EXCEPTION: i32 = 8;
-        let code = sized(scalar, [EVEX_Vrndscaleps_zmm_k1z_zmmm512b32_imm8_sae, EVEX_Vrndscalepd_zmm_k1z_zmmm512b64_imm8_sae]);
+        let code = sized(
+            scalar,
+            [EVEX_Vrndscaleps_zmm_k1z_zmmm512b32_imm8_sae, EVEX_Vrndscalepd_zmm_k1z_zmmm512b64_imm8_sae],
+        );
         a.iter().map(|&x| self.pure(VECTOR, op!(code, x, mode | NO_EXCEPTION))).collect()
     }
 
     fn compare(&mut self, predicate: i32, scalar: Scalar, a: &[VReg], b: &[VReg]) -> VReg {
         let codes = match scalar {
-            _ if scalar.is_float() => [EVEX_Vcmpps_kr_k1_zmm_zmmm512b32_imm8_sae, EVEX_Vcmppd_kr_k1_zmm_zmmm512b64_imm8_sae],
-            _ if scalar.is_signed() => [EVEX_Vpcmpd_kr_k1_zmm_zmmm512b32_imm8, EVEX_Vpcmpq_kr_k1_zmm_zmmm512b64_imm8],
+            _ if scalar.is_float() => {
+                [EVEX_Vcmpps_kr_k1_zmm_zmmm512b32_imm8_sae, EVEX_Vcmppd_kr_k1_zmm_zmmm512b64_imm8_sae]
+            }
+            _ if scalar.is_signed() => {
+                [EVEX_Vpcmpd_kr_k1_zmm_zmmm512b32_imm8, EVEX_Vpcmpq_kr_k1_zmm_zmmm512b64_imm8]
+            }
             _ => [EVEX_Vpcmpud_kr_k1_zmm_zmmm512b32_imm8, EVEX_Vpcmpuq_kr_k1_zmm_zmmm512b64_imm8],
         };
-        let masks = a.iter().zip(b).map(|(&x, &y)| self.pure(MASK, op!(sized(scalar, codes), x, y, predicate)));
+        let masks =
+            a.iter().zip(b).map(|(&x, &y)| self.pure(MASK, op!(sized(scalar, codes), x, y, predicate)));
         match masks.collect::<Vec<_>>()[..] {
             [low, high] => self.pure(MASK, op!(VEX_Kunpckbw_kr_kr_kr, high, low)),
             ref only => only[0],
@@ -155,21 +179,35 @@ impl Assembler {
 
     pub fn select(&mut self, scalar: Scalar, test: VReg, then: &[VReg], otherwise: &[VReg]) -> Lanes {
         if scalar == Scalar::Bool {
-            let (kept, rest) = (self.both(test, then[0]), self.pure(MASK, op!(VEX_Kandnw_kr_kr_kr, test, otherwise[0])));
+            let (kept, rest) =
+                (self.both(test, then[0]), self.pure(MASK, op!(VEX_Kandnw_kr_kr_kr, test, otherwise[0])));
             return vec![self.either(kept, rest)];
         }
-        let code = sized(scalar, [EVEX_Vpblendmd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpblendmq_zmm_k1z_zmm_zmmm512b64]);
+        let code =
+            sized(scalar, [EVEX_Vpblendmd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpblendmq_zmm_k1z_zmm_zmmm512b64]);
         let halves = self.masks(test, scalar).into_iter().zip(then.iter().zip(otherwise));
-        halves.map(|(mask, (&then, &otherwise))| self.pure(VECTOR, op!(code, otherwise, then).masked(Some(mask)))).collect()
+        halves
+            .map(|(mask, (&then, &otherwise))| {
+                self.pure(VECTOR, op!(code, otherwise, then).masked(Some(mask)))
+            })
+            .collect()
     }
 
     /// `a` where it is greater than `b`, and otherwise `b`. For floats.
     pub fn maximum(&mut self, scalar: Scalar, a: &[VReg], b: &[VReg]) -> Lanes {
-        self.pairwise(sized(scalar, [EVEX_Vmaxps_zmm_k1z_zmm_zmmm512b32_sae, EVEX_Vmaxpd_zmm_k1z_zmm_zmmm512b64_sae]), a, b)
+        self.pairwise(
+            sized(scalar, [EVEX_Vmaxps_zmm_k1z_zmm_zmmm512b32_sae, EVEX_Vmaxpd_zmm_k1z_zmm_zmmm512b64_sae]),
+            a,
+            b,
+        )
     }
 
     pub fn minimum(&mut self, scalar: Scalar, a: &[VReg], b: &[VReg]) -> Lanes {
-        self.pairwise(sized(scalar, [EVEX_Vminps_zmm_k1z_zmm_zmmm512b32_sae, EVEX_Vminpd_zmm_k1z_zmm_zmmm512b64_sae]), a, b)
+        self.pairwise(
+            sized(scalar, [EVEX_Vminps_zmm_k1z_zmm_zmmm512b32_sae, EVEX_Vminpd_zmm_k1z_zmm_zmmm512b64_sae]),
+            a,
+            b,
+        )
     }
 
     /// Replaces every NaN by the one that is stored.
@@ -187,12 +225,20 @@ impl Assembler {
     pub fn field(&mut self, scalar: Scalar, words: VReg, start: usize) -> VReg {
         let spare = 32 - scalar.bits() as i32;
         let at_top = self.shift_up(words, spare - 8 * start as i32);
-        let down = if scalar.is_signed() { EVEX_Vpsrad_zmm_k1z_zmmm512b32_imm8 } else { EVEX_Vpsrld_zmm_k1z_zmmm512b32_imm8 };
+        let down = if scalar.is_signed() {
+            EVEX_Vpsrad_zmm_k1z_zmmm512b32_imm8
+        } else {
+            EVEX_Vpsrld_zmm_k1z_zmmm512b32_imm8
+        };
         self.pure(VECTOR, op!(down, at_top, spare))
     }
 
     pub fn shift_up(&mut self, words: VReg, bits: i32) -> VReg {
-        if bits == 0 { words } else { self.pure(VECTOR, op!(EVEX_Vpslld_zmm_k1z_zmmm512b32_imm8, words, bits)) }
+        if bits == 0 {
+            words
+        } else {
+            self.pure(VECTOR, op!(EVEX_Vpslld_zmm_k1z_zmmm512b32_imm8, words, bits))
+        }
     }
 
     /// Each half of a vector, at the start of one.
@@ -222,12 +268,26 @@ impl Assembler {
                 self.truncate(F64, to, &double)
             }
             (F32 | F64, _) => self.truncate(from, to, a),
-            (_, F32) if is_double(from) => self.narrow(by_sign(EVEX_Vcvtqq2ps_ymm_k1z_zmmm512b64_er, EVEX_Vcvtuqq2ps_ymm_k1z_zmmm512b64_er), a),
-            (_, F64) if is_double(from) => self.each(by_sign(EVEX_Vcvtqq2pd_zmm_k1z_zmmm512b64_er, EVEX_Vcvtuqq2pd_zmm_k1z_zmmm512b64_er), a),
-            (_, F32) => self.each(by_sign(EVEX_Vcvtdq2ps_zmm_k1z_zmmm512b32_er, EVEX_Vcvtudq2ps_zmm_k1z_zmmm512b32_er), a),
-            (_, F64) => self.widen(by_sign(EVEX_Vcvtdq2pd_zmm_k1z_ymmm256b32_er, EVEX_Vcvtudq2pd_zmm_k1z_ymmm256b32_er), a),
+            (_, F32) if is_double(from) => self.narrow(
+                by_sign(EVEX_Vcvtqq2ps_ymm_k1z_zmmm512b64_er, EVEX_Vcvtuqq2ps_ymm_k1z_zmmm512b64_er),
+                a,
+            ),
+            (_, F64) if is_double(from) => self.each(
+                by_sign(EVEX_Vcvtqq2pd_zmm_k1z_zmmm512b64_er, EVEX_Vcvtuqq2pd_zmm_k1z_zmmm512b64_er),
+                a,
+            ),
+            (_, F32) => self.each(
+                by_sign(EVEX_Vcvtdq2ps_zmm_k1z_zmmm512b32_er, EVEX_Vcvtudq2ps_zmm_k1z_zmmm512b32_er),
+                a,
+            ),
+            (_, F64) => self.widen(
+                by_sign(EVEX_Vcvtdq2pd_zmm_k1z_ymmm256b32_er, EVEX_Vcvtudq2pd_zmm_k1z_ymmm256b32_er),
+                a,
+            ),
             _ => match (is_double(from), is_double(to)) {
-                (false, true) => self.widen(by_sign(EVEX_Vpmovsxdq_zmm_k1z_ymmm256, EVEX_Vpmovzxdq_zmm_k1z_ymmm256), a),
+                (false, true) => {
+                    self.widen(by_sign(EVEX_Vpmovsxdq_zmm_k1z_ymmm256, EVEX_Vpmovzxdq_zmm_k1z_ymmm256), a)
+                }
                 (true, false) => {
                     let low_words = self.narrow(EVEX_Vpmovqd_ymmm256_k1z_zmm, a);
                     self.wrap(to, low_words)
@@ -250,11 +310,14 @@ impl Assembler {
         };
         let is_number = self.compare(EQUAL, from, a, a);
         let halves = self.masks(is_number, from).into_iter().zip(raised);
-        let mut whole: Lanes = halves.map(|(mask, x)| self.pure(VECTOR, op!(sized(from, codes), x).masked(Some(mask)))).collect();
+        let mut whole: Lanes = halves
+            .map(|(mask, x)| self.pure(VECTOR, op!(sized(from, codes), x).masked(Some(mask))))
+            .collect();
         if is_double(from) && !is_double(to) {
             whole = self.narrow(EVEX_Vpmovqd_ymmm256_k1z_zmm, &whole);
         }
-        let (is_too_large, most) = (self.compare(LESS_OR_EQUAL, from, &beyond, a), self.splat(to, most as u64));
+        let (is_too_large, most) =
+            (self.compare(LESS_OR_EQUAL, from, &beyond, a), self.splat(to, most as u64));
         self.select(to, is_too_large, &most, &whole)
     }
 }

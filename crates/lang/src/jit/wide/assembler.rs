@@ -235,25 +235,38 @@ impl Assembler {
         let kept: HashMap<Label, Vec<bool>> = kept.collect();
         for block in &mut self.blocks {
             block.parameters.retain(|it| is_live[it.vreg()]);
-            block.instructions.retain(|it| !matches!(it, Instruction::Plain(_, Some(to)) if !is_live[to.vreg()]));
+            block
+                .instructions
+                .retain(|it| !matches!(it, Instruction::Plain(_, Some(to)) if !is_live[to.vreg()]));
             if let Some(Instruction::Jump(label, arguments)) = block.instructions.last_mut() {
                 let mut kept = kept[label].iter();
                 arguments.retain(|_| kept.next() == Some(&true));
             }
         }
-        Listing { blocks: self.blocks, registers: self.registers, labels: self.labels, constants: self.constants }
+        Listing {
+            blocks: self.blocks,
+            registers: self.registers,
+            labels: self.labels,
+            constants: self.constants,
+        }
     }
 
     /// For each register, whether some effect depends on it.
     fn liveness(&self) -> Vec<bool> {
-        let parameters: HashMap<Label, &[VReg]> = self.blocks.iter().map(|it| (it.label, &it.parameters[..])).collect();
+        let parameters: HashMap<Label, &[VReg]> =
+            self.blocks.iter().map(|it| (it.label, &it.parameters[..])).collect();
         let (mut sources, mut open) = (vec![vec![]; self.registers], vec![]);
         for instruction in self.blocks.iter().flat_map(|block| &block.instructions) {
             match instruction {
-                Instruction::Plain(operation, Some(result)) => sources[result.vreg()].extend(operation.uses()),
+                Instruction::Plain(operation, Some(result)) => {
+                    sources[result.vreg()].extend(operation.uses())
+                }
                 Instruction::Plain(operation, None) => open.extend(operation.uses()),
                 Instruction::Jump(label, arguments) => {
-                    parameters[label].iter().zip(arguments).for_each(|(to, &from)| sources[to.vreg()].push(from));
+                    parameters[label]
+                        .iter()
+                        .zip(arguments)
+                        .for_each(|(to, &from)| sources[to.vreg()].push(from));
                 }
                 _ => {}
             }

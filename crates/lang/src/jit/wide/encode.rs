@@ -49,7 +49,11 @@ pub fn encode(listing: &Listing) -> Encoded {
 
     let mut code: Vec<Machine> = CALLEE_SAVED.map(|it| valid(Machine::with1(Push_r64, it))).into();
     for (register, field) in [(CONSTANTS, offset_of!(Call, constants)), (SPILLS, offset_of!(Call, spills))] {
-        code.push(valid(Machine::with2(Mov_r64_rm64, register, MemoryOperand::with_base_displ(CALL, field as i64))));
+        code.push(valid(Machine::with2(
+            Mov_r64_rm64,
+            register,
+            MemoryOperand::with_base_displ(CALL, field as i64),
+        )));
     }
     for (index, block) in listing.blocks.iter().enumerate() {
         let next = listing.blocks.get(index + 1).map(|block| block.label);
@@ -66,7 +70,12 @@ pub fn encode(listing: &Listing) -> Encoded {
             match flow.instructions[inst.index()] {
                 Instruction::Plain(operation, result) => {
                     if is_gather(operation) {
-                        code.push(valid(Machine::with3(VEX_Kxnorw_kr_kr_kr, GATHER_MASK, Register::K0, Register::K0)));
+                        code.push(valid(Machine::with3(
+                            VEX_Kxnorw_kr_kr_kr,
+                            GATHER_MASK,
+                            Register::K0,
+                            Register::K0,
+                        )));
                     }
                     code.push(assign(operation, result.is_some(), allocated.inst_allocs(inst)));
                 }
@@ -77,7 +86,10 @@ pub fn encode(listing: &Listing) -> Encoded {
                     code.extend(go_to(*otherwise));
                 }
                 Instruction::Return => {
-                    code.extend([valid(Machine::with2(Mov_r32_imm32, Register::EAX, 1)), jump(Jmp_rel32_64, exit)]);
+                    code.extend([
+                        valid(Machine::with2(Mov_r32_imm32, Register::EAX, 1)),
+                        jump(Jmp_rel32_64, exit),
+                    ]);
                 }
             }
         }
@@ -107,7 +119,9 @@ fn jump(code: Code, label: Label) -> Machine {
 
 fn allocatable() -> MachineEnv {
     let reserved = [Register::RSP, CALL, CONSTANTS, SPILLS].map(|it| it as usize - Register::RAX as usize);
-    let set = |class: RegClass, numbers: Vec<usize>| numbers.into_iter().fold(PRegSet::empty(), |set, it| set.with(PReg::new(it, class)));
+    let set = |class: RegClass, numbers: Vec<usize>| {
+        numbers.into_iter().fold(PRegSet::empty(), |set, it| set.with(PReg::new(it, class)))
+    };
     let mut by_class = [PRegSet::empty(); 3];
     by_class[GENERAL as usize] = set(GENERAL, (0..16).filter(|it| !reserved.contains(it)).collect());
     by_class[VECTOR as usize] = set(VECTOR, (0..32).collect());
@@ -135,7 +149,8 @@ fn view(register: PReg, kind: Kind) -> Register {
 }
 
 fn is_gather(operation: &Operation) -> bool {
-    let by_vector = |it: &Argument| matches!(it, Argument::Memory(at) if at.index.is_some_and(|it| it.class() == VECTOR));
+    let by_vector =
+        |it: &Argument| matches!(it, Argument::Memory(at) if at.index.is_some_and(|it| it.class() == VECTOR));
     operation.arguments.iter().any(by_vector)
 }
 
@@ -153,7 +168,9 @@ fn assign(operation: &Operation, has_result: bool, allocations: &[Allocation]) -
     }
     if operation.mask.is_some() {
         machine.set_op_mask(next(Kind::None));
-        machine.set_zeroing_masking(has_result && operation.code.op_code().can_use_zeroing_masking() && !is_blend(operation));
+        machine.set_zeroing_masking(
+            has_result && operation.code.op_code().can_use_zeroing_masking() && !is_blend(operation),
+        );
     } else if is_gather(operation) {
         machine.set_op_mask(GATHER_MASK);
     }
@@ -162,7 +179,10 @@ fn assign(operation: &Operation, has_result: bool, allocations: &[Allocation]) -
         match *argument {
             Argument::Register(_) => machine.set_op_register(place, next(kind)),
             Argument::Immediate(value) => {
-                machine.set_op_kind(place, if kind == Kind::imm8 { OpKind::Immediate8 } else { OpKind::Immediate32to64 });
+                machine.set_op_kind(
+                    place,
+                    if kind == Kind::imm8 { OpKind::Immediate8 } else { OpKind::Immediate32to64 },
+                );
                 machine.set_immediate_i32(place, value);
             }
             Argument::Memory(address) => {

@@ -60,8 +60,15 @@ pub struct Lowering<'a> {
 }
 
 impl<'a> Lowering<'a> {
-    pub fn new(assembler: &'a mut Assembler, body: &'a Body, variance: Variance, places: Vec<Place>, [firing, firings]: [VReg; 2]) -> Self {
-        let zeros = body.vars.iter().enumerate().map(|(var, &scalar)| (Slot::Var(var), assembler.splat(scalar, 0)));
+    pub fn new(
+        assembler: &'a mut Assembler,
+        body: &'a Body,
+        variance: Variance,
+        places: Vec<Place>,
+        [firing, firings]: [VReg; 2],
+    ) -> Self {
+        let zeros =
+            body.vars.iter().enumerate().map(|(var, &scalar)| (Slot::Var(var), assembler.splat(scalar, 0)));
         Lowering {
             slots: zeros.collect(),
             assembler,
@@ -92,7 +99,8 @@ impl<'a> Lowering<'a> {
                 Step::Set(var, from) => {
                     let (mut value, slot) = (self.lanes(*from), Slot::Var(var.0));
                     if let Some(active) = self.active() {
-                        value = self.assembler.select(self.body.vars[var.0], active, &value, &self.slots[&slot]);
+                        value =
+                            self.assembler.select(self.body.vars[var.0], active, &value, &self.slots[&slot]);
                     }
                     self.slots.insert(slot, value);
                 }
@@ -126,7 +134,9 @@ impl<'a> Lowering<'a> {
     fn lanes(&mut self, reg: Reg) -> Lanes {
         match (self.body[reg].constant, self.scalars[reg.0]) {
             (Some(bits), _) => self.assembler.splat(self.body[reg].scalar, bits),
-            (_, Some(scalar)) => vec![self.assembler.pure(VECTOR, op!(EVEX_Vpbroadcastq_zmm_k1z_r64, scalar)); 2],
+            (_, Some(scalar)) => {
+                vec![self.assembler.pure(VECTOR, op!(EVEX_Vpbroadcastq_zmm_k1z_r64, scalar)); 2]
+            }
             _ => self.vectors[reg.0].clone(),
         }
     }
@@ -146,7 +156,8 @@ impl<'a> Lowering<'a> {
             let numbers: Vec<u8> = (0..LANES as u64).flat_map(u64::to_le_bytes).collect();
             let later: Lanes = numbers.chunks(VECTOR_BYTES).map(|half| self.assembler.vector(half)).collect();
             let first = self.lanes(to);
-            (self.vectors[to.0], self.scalars[to.0]) = (self.assembler.apply(Add, Scalar::I64, &first, &later)?, None);
+            (self.vectors[to.0], self.scalars[to.0]) =
+                (self.assembler.apply(Add, Scalar::I64, &first, &later)?, None);
         }
         Ok(())
     }
@@ -155,8 +166,12 @@ impl<'a> Lowering<'a> {
         let (a, b) = (arguments[0], arguments[arguments.len().min(2) - 1]);
         let (from, result) = (self.body[a].scalar, self.body[to].scalar);
         let is_scalar = |reg: Reg| self.scalars[reg.0].is_some() || self.body[reg].constant.is_some();
-        let on_scalars = [(Add, Add_r64_rm64), (Subtract, Sub_r64_rm64), (Multiply, Imul_r64_rm64), (And, And_r64_rm64)];
-        if let Some(&(_, code)) = on_scalars.iter().find(|it| it.0 == operator && from == Scalar::I64 && is_scalar(a) && is_scalar(b)) {
+        let on_scalars =
+            [(Add, Add_r64_rm64), (Subtract, Sub_r64_rm64), (Multiply, Imul_r64_rm64), (And, And_r64_rm64)];
+        if let Some(&(_, code)) = on_scalars
+            .iter()
+            .find(|it| it.0 == operator && from == Scalar::I64 && is_scalar(a) && is_scalar(b))
+        {
             let (a, b) = (self.scalar(a), self.scalar(b));
             self.scalars[to.0] = Some(self.assembler.pure(GENERAL, op!(code, b).seeded(a)));
             return Ok(());
@@ -183,7 +198,13 @@ impl<'a> Lowering<'a> {
     }
 
     /// No instruction divides integers, but an `f64` quotient truncates to the right one if the dividend fits.
-    fn divide(&mut self, operator: Operator, dividend: Reg, x: &[VReg], y: &[VReg]) -> Result<Lanes, Unsupported> {
+    fn divide(
+        &mut self,
+        operator: Operator,
+        dividend: Reg,
+        x: &[VReg],
+        y: &[VReg],
+    ) -> Result<Lanes, Unsupported> {
         let (scalar, (least, most)) = (self.body[dividend].scalar, self.body[dividend].range);
         if most.max(-least) >= 1 << 52 {
             return Err(Unsupported);
@@ -217,7 +238,11 @@ impl<'a> Lowering<'a> {
         if offset + LANES * lane > MAX_OFFSET {
             return Err(Unsupported);
         }
-        let window = if has_phase { (offset / lane * lane).min(extent.map_or(offset, |it| it - lane)) } else { offset };
+        let window = if has_phase {
+            (offset / lane * lane).min(extent.map_or(offset, |it| it - lane))
+        } else {
+            offset
+        };
         Ok(Location {
             scalar: array.ty.scalar,
             window: Address::new(Base::Register(pointer), window),
@@ -235,10 +260,17 @@ impl<'a> Lowering<'a> {
         }
         let own: Vec<u8> = (0..LANES).flat_map(|lane| ((lane * from.lane) as u32).to_le_bytes()).collect();
         let mut offsets = vec![self.assembler.vector(&own)];
-        let dims = self.places[access.array.0].addressing.strides.clone().into_iter().zip(&self.body[access.array].dims);
+        let dims = self.places[access.array.0]
+            .addressing
+            .strides
+            .clone()
+            .into_iter()
+            .zip(&self.body[access.array].dims);
         for (&reg, (stride, len)) in access.index.iter().zip(dims) {
             if self.variance.regs[reg.0] {
-                let index = Some(self.lanes(reg)).filter(|_| stride * len <= MAX_OFFSET / access.index.len()).ok_or(Unsupported)?;
+                let index = Some(self.lanes(reg))
+                    .filter(|_| stride * len <= MAX_OFFSET / access.index.len())
+                    .ok_or(Unsupported)?;
                 let index = self.assembler.convert(Scalar::I64, Scalar::I32, &index);
                 let bytes = self.assembler.with(Multiply, Scalar::I32, &index, stride as u64);
                 offsets = self.assembler.apply(Add, Scalar::I32, &offsets, &bytes)?;
@@ -293,11 +325,12 @@ impl<'a> Lowering<'a> {
         let (array, place) = (&self.body[id], &self.places[id.0]);
         let (start, bytes) = (place.pointer, array.elements() * array.ty.parts() * place.addressing.part);
         let (zeros, end) = (self.assembler.splat(Scalar::I32, 0), self.assembler.integer(bytes as u64));
-        let Ok(()) = self.assembler.count_to::<std::convert::Infallible>(end, VECTOR_BYTES, |assembler, offset| {
-            let to = Address { index: Some(offset), ..Address::new(Base::Register(start), 0) };
-            assembler.store_planar(Scalar::I32, to, &zeros, None);
-            Ok(())
-        });
+        let Ok(()) =
+            self.assembler.count_to::<std::convert::Infallible>(end, VECTOR_BYTES, |assembler, offset| {
+                let to = Address { index: Some(offset), ..Address::new(Base::Register(start), 0) };
+                assembler.store_planar(Scalar::I32, to, &zeros, None);
+                Ok(())
+            });
     }
 
     fn active(&self) -> Option<VReg> {
@@ -325,7 +358,9 @@ impl<'a> Lowering<'a> {
         for_each_step(steps, &mut |step| match step {
             Step::Set(var, _) => _ = changed.insert(Slot::Var(var.0)),
             Step::Scope(label, _) => _ = own.insert(label.0),
-            Step::Leave(label) if !own.contains(&label.0) => changed.extend([Slot::Active, Slot::Waiting(label.0)]),
+            Step::Leave(label) if !own.contains(&label.0) => {
+                changed.extend([Slot::Active, Slot::Waiting(label.0)])
+            }
             _ => {}
         });
         changed.into_iter().collect()
@@ -338,7 +373,10 @@ impl<'a> Lowering<'a> {
     fn assign(&mut self, slots: &[Slot], values: &[VReg]) {
         let mut values = values.iter();
         for slot in slots {
-            self.slots.get_mut(slot).expect("it has a value").fill_with(|| *values.next().expect("a value for each"));
+            self.slots
+                .get_mut(slot)
+                .expect("it has a value")
+                .fill_with(|| *values.next().expect("a value for each"));
         }
     }
 
@@ -348,7 +386,11 @@ impl<'a> Lowering<'a> {
         let mut sides = [test, failed].map(|mask| self.among_active(mask));
         for (mask, steps) in sides.iter_mut().zip([then, otherwise]) {
             self.set_active(Some(*mask));
-            if self.body.work(steps) < WORTH_SKIPPING { self.steps(steps)? } else { self.unless_idle(*mask, steps)? }
+            if self.body.work(steps) < WORTH_SKIPPING {
+                self.steps(steps)?
+            } else {
+                self.unless_idle(*mask, steps)?
+            }
             *mask = self.running();
         }
         let may_leave = [then, otherwise].iter().any(|steps| self.changed_by(steps).contains(&Slot::Active));
@@ -383,7 +425,8 @@ impl<'a> Lowering<'a> {
         let (before, waiting) = (self.active(), Slot::Waiting(label));
         self.slots.insert(waiting, vec![self.assembler.mask(0)]);
         self.steps(steps)?;
-        let leaves_outer = self.changed_by(steps).iter().any(|&it| matches!(it, Slot::Waiting(_)) && it != waiting);
+        let leaves_outer =
+            self.changed_by(steps).iter().any(|&it| matches!(it, Slot::Waiting(_)) && it != waiting);
         let (stayed, left) = (self.running(), self.slots[&waiting][0]);
         let after = if leaves_outer { Some(self.assembler.either(stayed, left)) } else { before };
         self.set_active(after);
@@ -443,7 +486,12 @@ impl Assembler {
     }
 
     /// Emits a loop that counts from zero while below `end`, and carries nothing else from turn to turn.
-    pub fn count_to<E>(&mut self, end: VReg, step: usize, body: impl FnOnce(&mut Self, VReg) -> Result<(), E>) -> Result<(), E> {
+    pub fn count_to<E>(
+        &mut self,
+        end: VReg,
+        step: usize,
+        body: impl FnOnce(&mut Self, VReg) -> Result<(), E>,
+    ) -> Result<(), E> {
         let ([head, turn, after], zero) = ([(); 3].map(|()| self.label()), self.integer(0));
         self.push(Instruction::Jump(head, vec![zero]));
         let (at, available) = (self.start(head, &[zero])[0], self.available());

@@ -69,7 +69,9 @@ impl Assembler {
                 vec![self.field(scalar, words, phase % 4)]
             }
             (1 | 2, None) => return Err(Unsupported),
-            (size, Some(phase)) => from.strided(from.window)?.into_iter().map(|it| self.load_phase(it, phase / size)).collect(),
+            (size, Some(phase)) => {
+                from.strided(from.window)?.into_iter().map(|it| self.load_phase(it, phase / size)).collect()
+            }
             (_, None) => from.strided(from.window)?.into_iter().map(|it| self.load_exactly(it)).collect(),
         })
     }
@@ -80,7 +82,9 @@ impl Assembler {
             Scalar::U8 => Movzx_r32_rm8,
             Scalar::I16 => Movsx_r32_rm16,
             Scalar::U16 => Movzx_r32_rm16,
-            _ if is_double(scalar) => return vec![self.fresh(VECTOR, op!(EVEX_Vpbroadcastq_zmm_k1z_xmmm64, address)); 2],
+            _ if is_double(scalar) => {
+                return vec![self.fresh(VECTOR, op!(EVEX_Vpbroadcastq_zmm_k1z_xmmm64, address)); 2];
+            }
             _ => return vec![self.fresh(VECTOR, op!(EVEX_Vpbroadcastd_zmm_k1z_xmmm32, address))],
         };
         let word = self.fresh(GENERAL, op!(extend, address));
@@ -104,7 +108,10 @@ impl Assembler {
             8 => (EVEX_Vpgatherdq_zmm_k1_vm32y, self.halves(offsets).to_vec()),
             _ => return Err(Unsupported),
         };
-        Ok(offsets.into_iter().map(|it| self.fresh(VECTOR, op!(code, Address { index: Some(it), ..start }))).collect())
+        Ok(offsets
+            .into_iter()
+            .map(|it| self.fresh(VECTOR, op!(code, Address { index: Some(it), ..start })))
+            .collect())
     }
 
     /// Stores lanes that are neighbours in memory: those of `mask`, if there is one.
@@ -117,7 +124,9 @@ impl Assembler {
         };
         let masks = mask.map(|mask| self.masks(mask, scalar));
         for (half, &vector) in value.iter().enumerate() {
-            self.effect(op!(code, to.plus(half * VECTOR_BYTES), vector).masked(masks.as_ref().map(|it| it[half])));
+            self.effect(
+                op!(code, to.plus(half * VECTOR_BYTES), vector).masked(masks.as_ref().map(|it| it[half])),
+            );
         }
     }
 
@@ -127,7 +136,9 @@ impl Assembler {
         for (place, field) in fields.iter().enumerate() {
             let low_bits = self.with(And, Scalar::U32, field, (1 << scalar.bits()) - 1);
             let placed = self.shift_up(low_bits[0], place as i32 * scalar.bits() as i32);
-            words = Some(words.map_or(placed, |words| self.apply(Or, Scalar::U32, &[words], &[placed]).expect("it is supported")[0]));
+            words = Some(words.map_or(placed, |words| {
+                self.apply(Or, Scalar::U32, &[words], &[placed]).expect("it is supported")[0]
+            }));
         }
         words.expect("a word has fields")
     }
@@ -139,13 +150,19 @@ impl Assembler {
             1 => count,
             stride => self.pure(GENERAL, op!(Imul_r64_rm64_imm32, count, stride)),
         };
-        Ok(self.pure(GENERAL, op!(Lea_r64_m, Address { index: Some(bytes), ..Address::new(Base::Register(pointer), 0) })))
+        Ok(self.pure(
+            GENERAL,
+            op!(Lea_r64_m, Address { index: Some(bytes), ..Address::new(Base::Register(pointer), 0) }),
+        ))
     }
 }
 
 impl PendingStores {
     pub fn new(location: Location) -> PendingStores {
-        PendingStores { window: Location { phase: location.phase.map(|_| 0), ..location }, by_phase: BTreeMap::new() }
+        PendingStores {
+            window: Location { phase: location.phase.map(|_| 0), ..location },
+            by_phase: BTreeMap::new(),
+        }
     }
 
     pub fn covers(&self, location: Location) -> bool {
@@ -164,14 +181,21 @@ impl PendingStores {
         let (to, scalar) = (self.window, self.window.scalar);
         if !self.is_full() {
             for (phase, value) in self.by_phase {
-                let halves = to.strided(to.window.plus(phase)).ok().filter(|_| scalar.bytes() >= 4).ok_or(Unsupported)?;
+                let halves = to
+                    .strided(to.window.plus(phase))
+                    .ok()
+                    .filter(|_| scalar.bytes() >= 4)
+                    .ok_or(Unsupported)?;
                 halves.into_iter().zip(value).for_each(|(to, vector)| assembler.store_exactly(to, vector));
             }
             return Ok(());
         }
         let mut phases: Vec<Lanes> = self.by_phase.into_values().collect();
         if scalar.bytes() < 4 {
-            phases = phases.chunks(4 / scalar.bytes()).map(|fields| vec![assembler.pack(scalar, fields)]).collect();
+            phases = phases
+                .chunks(4 / scalar.bytes())
+                .map(|fields| vec![assembler.pack(scalar, fields)])
+                .collect();
         }
         if to.lane == 2 {
             assembler.store_planar(Scalar::U16, to.window, &phases[0], None);

@@ -84,15 +84,20 @@ impl Wide {
         let listing = emit(nest, &rows, &lanes).ok()?.finish();
         let encoded = encode::encode(&listing);
         let mut module = host_module();
-        let id = module.declare_anonymous_function(&module.make_signature()).expect("a function without a name");
-        module.define_function_bytes(id, VECTOR_BYTES as u64, &encoded.code, &[]).expect("memory for machine code");
+        let id =
+            module.declare_anonymous_function(&module.make_signature()).expect("a function without a name");
+        module
+            .define_function_bytes(id, VECTOR_BYTES as u64, &encoded.code, &[])
+            .expect("memory for machine code");
         module.finalize_definitions().expect("memory for machine code");
         let address = module.get_finalized_function(id);
         let constants = listing.constants.chunks(VECTOR_BYTES);
         Some(Wide {
             // SAFETY: `encode` makes a function of this type, in the System V convention, which is C's here.
             entry: unsafe { std::mem::transmute::<*const u8, unsafe extern "C" fn(&Call) -> bool>(address) },
-            constants: constants.map(|it| Vector(std::array::from_fn(|at| it.get(at).copied().unwrap_or(0)))).collect(),
+            constants: constants
+                .map(|it| Vector(std::array::from_fn(|at| it.get(at).copied().unwrap_or(0))))
+                .collect(),
             spill_slots: encoded.spill_slots,
             outer,
             rows,
@@ -107,13 +112,20 @@ impl Wide {
     ///
     /// # Safety
     /// Each of `starts` must lead to all that the nest reaches of its array in these firings.
-    pub unsafe fn run(&self, starts: &mut [*const u8], firings: &mut Range<u64>, abandoned: &dyn Fn() -> bool) -> Result<(), Interruption> {
+    pub unsafe fn run(
+        &self,
+        starts: &mut [*const u8],
+        firings: &mut Range<u64>,
+        abandoned: &dyn Fn() -> bool,
+    ) -> Result<(), Interruption> {
         let len = |level: &Level| level.len.unwrap_or((firings.end - firings.start) as usize);
         let lanes = len(&self.lanes) / LANES * LANES;
         let (mut spills, mut pointers) = (Vec::<Vector>::with_capacity(self.spill_slots), starts.to_vec());
         for point in 0..self.outer.iter().map(len).product() {
             let rows = (0..len(&self.rows)).step_by(self.rows_in_a_call);
-            for (row, lane) in rows.flat_map(|row| (0..lanes).step_by(self.lanes_in_a_call).map(move |it| (row, it))) {
+            for (row, lane) in
+                rows.flat_map(|row| (0..lanes).step_by(self.lanes_in_a_call).map(move |it| (row, it)))
+            {
                 if point + row + lane > 0 && abandoned() {
                     return Err(Interruption::Abandoned);
                 }
@@ -147,27 +159,35 @@ impl Wide {
 
 fn emit(nest: &Nest<'_>, rows: &Level, lanes: &Level) -> Result<Assembler, Unsupported> {
     let (body, mut assembler) = (nest.body, Assembler::new());
-    let field = |assembler: &mut Assembler, offset| assembler.fresh(GENERAL, op!(Mov_r64_rm64, Address::new(Base::Call, offset)));
+    let field = |assembler: &mut Assembler, offset| {
+        assembler.fresh(GENERAL, op!(Mov_r64_rm64, Address::new(Base::Call, offset)))
+    };
     let row_count = field(&mut assembler, offset_of!(Call, rows));
     assembler.count_to(row_count, 1, |assembler, row| {
         let lane_count = field(assembler, offset_of!(Call, lanes));
         assembler.count_to(lane_count, LANES, |assembler, lane| {
-            let [starts, mut firing, firings] = [offset_of!(Call, starts), offset_of!(Call, firing), offset_of!(Call, firings)].map(|it| field(assembler, it));
+            let [starts, mut firing, firings] =
+                [offset_of!(Call, starts), offset_of!(Call, firing), offset_of!(Call, firings)]
+                    .map(|it| field(assembler, it));
             for (level, at) in [(rows, row), (lanes, lane)] {
                 firing = assembler.advance(firing, at, usize::from(level.len.is_none()))?;
             }
             let (strides, mut places) = (lanes.lane_strides(body), vec![]);
             for (index, (array, addressing)) in body.arrays.iter().zip(nest.addressings.clone()).enumerate() {
-                let start = assembler.fresh(GENERAL, op!(Mov_r64_rm64, Address::new(Base::Register(starts), 8 * index)));
+                let start = assembler
+                    .fresh(GENERAL, op!(Mov_r64_rm64, Address::new(Base::Register(starts), 8 * index)));
                 let offset = assembler.integer(addressing.offset as u64);
                 let start = assembler.advance(start, offset, usize::from(addressing.offset > 0))?;
                 let start = assembler.advance(start, row, rows.strides[index])?;
                 let pointer = assembler.advance(start, lane, lanes.strides[index])?;
                 let extent = match array.home {
-                    Home::Read(port) if lanes.len.is_none() => Some(nest.rates.peeks[port] as usize * addressing.strides[0]),
+                    Home::Read(port) if lanes.len.is_none() => {
+                        Some(nest.rates.peeks[port] as usize * addressing.strides[0])
+                    }
                     _ => None,
                 };
-                let is_in_step = nest.levels.iter().all(|level| level.strides[index].is_multiple_of(strides[index]));
+                let is_in_step =
+                    nest.levels.iter().all(|level| level.strides[index].is_multiple_of(strides[index]));
                 places.push(Place { pointer, addressing, lane: strides[index], is_in_step, extent });
             }
             let variance = Variance::of(body, &strides, lanes.len.is_none());

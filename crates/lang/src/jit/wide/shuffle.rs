@@ -41,7 +41,9 @@ impl Assembler {
         if from.stride % 2 == 1 || from.stride > MAX_TRANSPOSED_STRIDE {
             return self.load_within(from, phase, lanes * from.stride);
         }
-        let halves = [0, lanes * half].map(|first| self.load_phase(Strided { start: from.at(first), stride: half, ..from }, phase % half));
+        let halves = [0, lanes * half].map(|first| {
+            self.load_phase(Strided { start: from.at(first), stride: half, ..from }, phase % half)
+        });
         self.permute(from.size, halves, (0..lanes).map(|lane| 2 * lane + phase / half))
     }
 
@@ -67,7 +69,8 @@ impl Assembler {
         let (lanes, half) = (to.lanes(), phases.len() / 2);
         if phases.len() % 2 == 1 {
             for first in (0..lanes * phases.len()).step_by(lanes) {
-                let picks: Vec<_> = (first..first + lanes).map(|at| (phases[at % phases.len()], at / phases.len())).collect();
+                let picks: Vec<_> =
+                    (first..first + lanes).map(|at| (phases[at % phases.len()], at / phases.len())).collect();
                 let vector = self.pick(to.size, &picks);
                 self.effect(op!(EVEX_Vmovdqu32_zmmm512_k1z_zmm, to.at(first), vector));
             }
@@ -75,7 +78,9 @@ impl Assembler {
         }
         for side in 0..2 {
             let zip = (0..lanes).map(|at| at % 2 * lanes + side * lanes / 2 + at / 2);
-            let zipped: Vec<VReg> = (0..half).map(|at| self.permute(to.size, [phases[at], phases[half + at]], zip.clone())).collect();
+            let zipped: Vec<VReg> = (0..half)
+                .map(|at| self.permute(to.size, [phases[at], phases[half + at]], zip.clone()))
+                .collect();
             self.store_phases(Strided { start: to.at(side * lanes * half), stride: half, ..to }, &zipped);
         }
     }
@@ -95,23 +100,36 @@ impl Assembler {
 
     /// A vector whose lanes are these lanes of these vectors.
     fn pick(&mut self, size: usize, picks: &[(VReg, usize)]) -> VReg {
-        let (mut result, mut places): (VReg, Vec<usize>) = (picks[0].0, picks.iter().map(|it| it.1).collect());
+        let (mut result, mut places): (VReg, Vec<usize>) =
+            (picks[0].0, picks.iter().map(|it| it.1).collect());
         let mut merged = vec![result];
         for &(source, _) in picks {
             if !merged.contains(&source) {
                 merged.push(source);
-                let pattern = picks.iter().zip(&places).map(|(it, &place)| if it.0 == source { picks.len() + it.1 } else { place });
+                let pattern = picks
+                    .iter()
+                    .zip(&places)
+                    .map(|(it, &place)| if it.0 == source { picks.len() + it.1 } else { place });
                 result = self.permute(size, [result, source], pattern);
                 places = (0..picks.len()).collect();
             }
         }
-        if places.iter().copied().eq(0..picks.len()) { result } else { self.permute(size, [result; 2], places.into_iter()) }
+        if places.iter().copied().eq(0..picks.len()) {
+            result
+        } else {
+            self.permute(size, [result; 2], places.into_iter())
+        }
     }
 
     /// Picks lanes from two vectors, numbered through both.
     fn permute(&mut self, size: usize, [a, b]: [VReg; 2], pattern: impl Iterator<Item = usize>) -> VReg {
-        let bytes: Vec<u8> = pattern.flat_map(|lane| (lane as u64).to_le_bytes().into_iter().take(size)).collect();
-        let code = if size == 4 { EVEX_Vpermi2d_zmm_k1z_zmm_zmmm512b32 } else { EVEX_Vpermi2q_zmm_k1z_zmm_zmmm512b64 };
+        let bytes: Vec<u8> =
+            pattern.flat_map(|lane| (lane as u64).to_le_bytes().into_iter().take(size)).collect();
+        let code = if size == 4 {
+            EVEX_Vpermi2d_zmm_k1z_zmm_zmmm512b32
+        } else {
+            EVEX_Vpermi2q_zmm_k1z_zmm_zmmm512b64
+        };
         let key = op!(code, a, b, Argument::from(self.constant(&bytes)));
         self.unless_known(key, |this| {
             let indices = this.vector(&bytes);

@@ -2,6 +2,7 @@
 
 mod accepted;
 mod fuzz;
+mod meanings;
 mod mistakes;
 
 use std::path::Path;
