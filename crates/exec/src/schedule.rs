@@ -88,7 +88,7 @@ impl<'a> Schedule<'a> {
             if self.steps.all.iter().all(|step| step.goal(graph, reach) >= step.firings.end) {
                 // Feedback can have too little slack for whole periods, though it has enough for single firings.
                 assert!(!self.sweeps.is_empty(), "the segments of {:?} wait on each other", self.task);
-                self.sweeps.remove(0).release(&mut self.steps);
+                self.sweeps.remove(0).release(&mut self.steps, &mut self.tapes);
             }
             reach = reach.saturating_add(tile);
             // Round a loop, a segment gets only as far as the initial tokens let it, so it takes many turns.
@@ -138,20 +138,22 @@ impl<'a> Schedule<'a> {
     fn turn_of_sweeps(&mut self, reach: u64) -> Result<bool, Halt> {
         let mut moved = false;
         for sweep in &mut self.sweeps {
-            let batch = sweep.batch(self.graph, &self.steps, &self.tapes, reach);
-            if batch.is_empty() {
-                continue;
+            while let batch = sweep.batch(self.graph, &self.steps, &self.tapes, reach)
+                && !batch.is_empty()
+            {
+                let bench =
+                    Bench { tapes: &mut self.tapes, scratch: &mut self.scratch.kernel, worker: self.worker };
+                let result = sweep.run(self.graph, batch, &mut self.steps, bench);
+                if self.worker.is_abandoned() {
+                    return Err(Stopped::Abandoned.into());
+                }
+                result.or(Err(Halt::FaultInLoop))?;
+                moved = true;
             }
-            let bench =
-                Bench { tapes: &mut self.tapes, scratch: &mut self.scratch.kernel, worker: self.worker };
-            let result = sweep.run(self.graph, batch, &mut self.steps, bench);
-            if self.worker.is_abandoned() {
-                return Err(Stopped::Abandoned.into());
-            }
-            result.or(Err(Halt::FaultInLoop))?;
-            moved = true;
         }
-        self.sweeps.extract_if(.., |sweep| sweep.is_done()).for_each(|sweep| sweep.release(&mut self.steps));
+        self.sweeps
+            .extract_if(.., |sweep| sweep.is_done())
+            .for_each(|sweep| sweep.release(&mut self.steps, &mut self.tapes));
         Ok(moved)
     }
 }

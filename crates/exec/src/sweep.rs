@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_compiler::Task;
-use retune_graph::{Graph, Position};
+use retune_graph::{Graph, Position, StageId};
 use retune_lang::{Import, Interruption, Member, Product, Subgraph};
 
 use crate::given::Given;
@@ -23,6 +23,10 @@ pub(crate) struct Sweep<'a> {
     periods: Range<u64>,
     first_period: u64,
     inlets: Vec<Inlet>,
+    /// The few products and members that each batch touches. The others catch up when the loop ends.
+    ported: Vec<Product>,
+    stateful: Vec<StageId>,
+    reading_tapes: Vec<Member>,
 }
 
 impl<'a> Sweep<'a> {
@@ -57,7 +61,27 @@ impl<'a> Sweep<'a> {
             Inlet::new(graph, read, is_own, task, given, false)
         };
         let inlets = subgraph.imports.iter().map(inlet).collect();
-        Some(Sweep { subgraph, tables, periods: start..start + count, first_period: start, inlets })
+        let ported: Vec<Product> = subgraph.products.iter().copied().filter(Product::has_port).collect();
+        let streams =
+            subgraph.imports.iter().map(|it| it.read.stream).chain(ported.iter().map(|it| it.stream));
+        let readers = streams.flat_map(|stream| &graph[stream].readers);
+        let members =
+            readers.filter_map(|it| subgraph.members.binary_search_by_key(it, |member| member.stage).ok());
+        Some(Sweep {
+            subgraph,
+            tables,
+            periods: start..start + count,
+            first_period: start,
+            inlets,
+            reading_tapes: members.map(|at| subgraph.members[at]).collect(),
+            ported,
+            stateful: subgraph
+                .members
+                .iter()
+                .map(|it| it.stage)
+                .filter(|&it| graph[it].state.is_some())
+                .collect(),
+        })
     }
 
     pub fn is_done(&self) -> bool {
@@ -65,9 +89,18 @@ impl<'a> Sweep<'a> {
     }
 
     /// Leaves the rest to the members' own steps.
-    pub fn release(&self, steps: &mut Steps<'_>) {
+    pub fn release(self, steps: &mut Steps<'_>, tapes: &mut [Option<Tape>]) {
+        let done = self.periods.start - self.first_period;
         for member in &self.subgraph.members {
-            steps[member.stage].limit = steps[member.stage].firings.end;
+            let step = &mut steps[member.stage];
+            step.limit = step.firings.end;
+            if done > 0 {
+                step.next = member.firing(self.periods.start);
+            }
+        }
+        for product in self.subgraph.products.iter().filter(|product| !product.is_stored && done > 0) {
+            let tape = tapes[product.stream.0].as_mut().expect("every write has a tape");
+            tape.skip(done * product.push, product.history);
         }
     }
 
@@ -116,11 +149,11 @@ impl<'a> Sweep<'a> {
         });
         let copies: Vec<_> = copies.collect();
 
-        let ported = || subgraph.products.iter().filter(|product| product.has_port());
+        let ported = || self.ported.iter();
         let taken = ported().map(|product| tapes[product.stream.0].take().expect("every write has a tape"));
         let mut taken: Vec<Tape> = taken.collect();
-        let stateful = || subgraph.members.iter().filter(|member| graph[member.stage].state.is_some());
-        let mut states: Vec<_> = stateful().filter_map(|member| steps[member.stage].state.take()).collect();
+        let mut states: Vec<_> =
+            self.stateful.iter().filter_map(|&stage| steps[stage].state.take()).collect();
         let places = taken.iter_mut().zip(ported()).map(|(tape, product)| {
             let tokens = if product.is_stored { count * product.push } else { 0 };
             tape.make_room(tokens, || steps.first_read(graph, product.stream));
@@ -135,14 +168,8 @@ impl<'a> Sweep<'a> {
         subgraph.run(periods.clone(), ports, &self.tables, locals, &|| worker.is_abandoned())?;
 
         ported().zip(taken).for_each(|(product, tape)| tapes[product.stream.0] = Some(tape));
-        stateful().zip(states).for_each(|(member, state)| steps[member.stage].state = Some(state));
-        subgraph.members.iter().for_each(|member| steps[member.stage].next = member.firing(periods.end));
-        for product in subgraph.products.iter().filter(|product| !product.is_stored) {
-            tapes[product.stream.0]
-                .as_mut()
-                .expect("every write has a tape")
-                .skip(count * product.push, product.history);
-        }
+        self.stateful.iter().zip(states).for_each(|(&stage, state)| steps[stage].state = Some(state));
+        self.reading_tapes.iter().for_each(|member| steps[member.stage].next = member.firing(periods.end));
         self.periods.start = periods.end;
         Ok(())
     }

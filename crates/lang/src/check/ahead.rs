@@ -8,7 +8,7 @@ use ruff_python_ast::{Expr, ExprListComp};
 
 use super::arrays::View;
 use super::builtins::builtin_name;
-use super::names::{Frame, Value};
+use super::names::Value;
 use super::numbers::Number;
 use super::{Checked, Checker};
 use crate::interpret::interpret;
@@ -75,7 +75,7 @@ impl Checker<'_> {
     /// The contents of a table whose parameter has a default.
     pub(super) fn table_default(&mut self, ty: Type, shape: &Shape, default: &Expr) -> Checked<Arc<[u8]>> {
         // As in Python, a default sees the file's names and not the function's parameters.
-        let frame = std::mem::replace(&mut self.frame, Frame::default());
+        let frame = std::mem::take(&mut self.frame);
         let dims = shape.axes.iter().map(|axis| axis.len).collect();
         let bytes = self.compute_ahead(ty, dims, |this, view| this.fill_from_source(view, default))?;
         self.frame = frame;

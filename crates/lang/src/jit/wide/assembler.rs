@@ -193,17 +193,13 @@ impl Assembler {
         result
     }
 
+    /// Computes a value that depends only on its arguments, unless it is at hand.
     pub fn pure(&mut self, class: RegClass, operation: Operation) -> VReg {
-        self.unless_known(operation.clone(), |this| this.fresh(class, operation))
-    }
-
-    /// The value that `key` stands for, which `compute` makes if it is not at hand.
-    pub fn unless_known(&mut self, key: Operation, compute: impl FnOnce(&mut Self) -> VReg) -> VReg {
-        if let Some(&known) = self.available.0.get(&key) {
+        if let Some(&known) = self.available.0.get(&operation) {
             return known;
         }
-        let result = compute(self);
-        self.available.0.insert(key, result);
+        let result = self.fresh(class, operation.clone());
+        self.available.0.insert(operation, result);
         result
     }
 

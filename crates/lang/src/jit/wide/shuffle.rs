@@ -5,7 +5,7 @@
 use iced_x86::Code::*;
 use regalloc2::VReg;
 
-use super::assembler::{Address, Argument, Assembler, VECTOR, VECTOR_BYTES, op};
+use super::assembler::{Address, Assembler, VECTOR, VECTOR_BYTES, op};
 
 /// Beyond this, a transposition passes over more vectors than it saves.
 const MAX_TRANSPOSED_STRIDE: usize = 128;
@@ -126,14 +126,12 @@ impl Assembler {
         let bytes: Vec<u8> =
             pattern.flat_map(|lane| (lane as u64).to_le_bytes().into_iter().take(size)).collect();
         let code = if size == 4 {
-            EVEX_Vpermi2d_zmm_k1z_zmm_zmmm512b32
+            EVEX_Vpermt2d_zmm_k1z_zmm_zmmm512b32
         } else {
-            EVEX_Vpermi2q_zmm_k1z_zmm_zmmm512b64
+            EVEX_Vpermt2q_zmm_k1z_zmm_zmmm512b64
         };
-        let key = op!(code, a, b, Argument::from(self.constant(&bytes)));
-        self.unless_known(key, |this| {
-            let indices = this.vector(&bytes);
-            this.fresh(VECTOR, op!(code, a, b).seeded(indices))
-        })
+        let pattern = self.constant(&bytes);
+        let indices = self.pure(VECTOR, op!(EVEX_Vmovdqu32_zmm_k1z_zmmm512, pattern));
+        self.pure(VECTOR, op!(code, indices, b).seeded(a))
     }
 }
