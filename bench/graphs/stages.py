@@ -51,3 +51,13 @@ def power(x: Read(ci8[...], pop=16), y: Write(i32[...])):
 def normalize(x: Read(f32[...]), mean: State(f32[...]), y: Write(f32[...])):
     y[0] = (x[0] - mean) / max(mean, 1)
     mean += (x[0] - mean) / 64
+
+
+@stage
+def churn(x: Read(f32["k"]), y: Write(f32["k"]), turns: int):
+    """Heavy work on a token whose elements all depend on each other, so that it cannot be split along its axis."""
+    value = x[0, 0]
+    for k in range(len(x[0])):
+        for _ in range(turns):
+            value = 0.5 * sin(value + x[0, k])
+        y[0, k] = value

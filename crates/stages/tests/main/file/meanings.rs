@@ -14,7 +14,7 @@ def squares(y: Write(i32)):
     y[0] = SQUARES[firing() % 4]
 
 @stage
-def weigh(x: Read(i32, pop=2), t: Table(i32['tap=2']) = [10**i for i in range(2)], *, y: Write(i32)):
+def weigh(x: Read(i32, pop=2), t: Table(i32['tap=2']) = [1 + 9 * i for i in range(2)], *, y: Write(i32)):
     y[0] = x[0] * t[0] + x[1] * t[1]
 
 @stage
