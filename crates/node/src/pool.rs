@@ -400,7 +400,7 @@ mod tests {
         while !lock(&pool.shared.cores).is_idle() {
             thread::sleep(Duration::from_millis(1));
         }
-        let WorkerTime { elapsed, processor, granted } = pool.time();
+        let WorkerTime { elapsed, processor, granted, .. } = pool.time();
         assert!(processor.is_zero() && granted >= PROBE_TIME / 2 && elapsed >= granted);
     }
 }

@@ -95,10 +95,12 @@ impl Timesheet {
         let elapsed = to.clock - from.clock;
         let granted = thread.max(to.process.saturating_sub(from.process) / self.cores).min(elapsed);
         let processor = if purpose == Purpose::Task { thread } else { Duration::ZERO };
+        let probing = thread - processor;
         let mut total = lock(&self.total);
         total.elapsed += elapsed;
         total.processor += processor;
         total.granted += granted;
-        WorkerTime { elapsed, processor, granted }
+        total.probing += probing;
+        WorkerTime { elapsed, processor, granted, probing }
     }
 }

@@ -58,6 +58,13 @@ pub struct Meters {
     pub disk_busy: Duration,
 }
 
+impl Meters {
+    /// The processor time that went neither to tasks nor to probes. Most of it is the cost of traffic.
+    pub fn overhead(&self) -> Duration {
+        self.processor.saturating_sub(self.workers.processor).saturating_sub(self.workers.probing)
+    }
+}
+
 /// Summed over all tasks, with those that were abandoned and those that still run.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerTime {
@@ -66,4 +73,6 @@ pub struct WorkerTime {
     /// What the machine gave the process on a worker's core: the task's own time, and that of the node's
     /// other threads. A node that is busy receiving is not a slow node.
     pub granted: Duration,
+    /// Processor time that an idle node has spent on measuring its own speed.
+    pub probing: Duration,
 }

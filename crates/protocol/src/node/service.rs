@@ -56,7 +56,9 @@ impl Throughput {
     /// The estimate goes by about the last `memory` bytes.
     pub fn moved(&mut self, now: Time, bytes: usize, memory: usize) {
         let Some(since) = self.busy_since.replace(now) else { return };
-        let longest = self.time_for(8 * bytes).map_or(Duration::MAX, |time| time.max(MAX_SAMPLE));
+        // A sender's pause must not count in full. But a small block may have shared its wait with large ones.
+        let longest =
+            self.time_for((8 * bytes).max(memory / 2)).map_or(Duration::MAX, |time| time.max(MAX_SAMPLE));
         let (seconds, bytes) = ((now - since).min(longest).as_secs_f64(), bytes.max(1) as f64);
         self.seconds_per_byte.record(seconds / bytes, bytes, memory as f64);
     }
@@ -133,7 +135,7 @@ impl Processor {
             let weight = elapsed.div_f64(self.cores).min(MAX_SAMPLE).as_secs_f64();
             self.speed.record(speed, weight, SPEED_MEMORY.as_secs_f64());
         }
-        let outside = meters.processor.saturating_sub(new.processor);
+        let outside = meters.overhead();
         let (then, stored_then) = std::mem::replace(&mut self.overhead_from, (outside, stored_bytes));
         // Only while input arrives. What a node does at other times is no cost of a frame.
         if stored_bytes > stored_then {

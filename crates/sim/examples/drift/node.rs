@@ -213,7 +213,9 @@ impl ModelNode {
             (it.is_abandoned, it.can_go_on(&self.built), std::cmp::Reverse(it.work.priority))
         });
         let Some(running) = self.running.last_mut().filter(|it| it.can_go_on(&self.built)) else {
-            return spend(&mut self.probe, seconds);
+            let spent = spend(&mut self.probe, seconds);
+            self.meters.workers.probing += Duration::from_secs_f64(spent);
+            return spent;
         };
         self.probe = 0.0;
         let spent = spend(&mut running.left, seconds);

@@ -16,7 +16,7 @@ use self::level::Level;
 pub(crate) use self::level::{LARGE_CHANGE, MEMORY, NOISE};
 pub use self::node::{Cause, Slowness};
 use self::node::{NodeModel, Norms, Rates};
-use crate::numbers::{apart, median, since};
+use crate::numbers::{apart, median};
 use crate::{Situation, Usage};
 
 /// A link or a disk is ample if it has this many times the rate that a usual processor can keep up with.
@@ -50,9 +50,8 @@ impl Model {
             self.nodes.insert(id, NodeModel::new(usage));
             return;
         };
-        let (new, old) = (&usage.meters, &node.latest().meters);
         self.overhead.seconds +=
-            since(new.processor, old.processor) - since(new.workers.processor, old.workers.processor);
+            usage.meters.overhead().as_secs_f64() - node.latest().meters.overhead().as_secs_f64();
         self.overhead.stored_bytes += usage.disk_bytes.saturating_sub(node.latest().disk_bytes) as f64;
         node.observe(now, usage, &self.norms);
     }
@@ -72,7 +71,11 @@ impl Model {
         let speed = rates.speed.unwrap_or(1.0);
         let cores = median(at.machines.nodes.iter().map(|node| node.cores as f64)).unwrap_or(1.0);
         // A node stores two frames for each that it computes.
-        self.norms = Norms { rates, costs, ample: AMPLE * 2.0 * speed * cores / predicted.seconds_per_byte };
+        self.norms = Norms {
+            rates,
+            costs,
+            ample: AMPLE * 2.0 * rates.speed.unwrap_or(0.0) * cores / predicted.seconds_per_byte,
+        };
         let units = at.plan.plan.pieces.iter().zip(&predicted.piece_seconds).map(|(piece, seconds)| {
             let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
             seconds * piece.span as f64 / shards as f64

@@ -140,13 +140,19 @@ impl NodeModel {
         // Receiving and writing take processor time, so on a slow processor they say nothing of the link or the disk.
         if self.relative_speed(norms) >= SLOW_PROCESSOR {
             // An idle node repeats its last rates, and one bad transfer must not count many times over.
-            let has_stored = usage.disk_bytes > self.latest.disk_bytes;
-            disk_rate.filter(|_| has_stored).into_iter().for_each(|rate| self.disk.record(now, rate));
+            // Before any input has come, the disk has been timed only on tables.
+            let has_stored = usage.disk_bytes > self.latest.disk_bytes && link_rate.is_some();
             // The node times only its input, which shares the link with the answers of other nodes.
             let received = usage.meters.received_bytes.saturating_sub(self.latest.meters.received_bytes);
             let carried = received as f64 / since(usage.clock, self.latest.clock);
             let link_rate = link_rate.filter(|rate| has_stored || carried * NOISE > *rate);
-            link_rate.into_iter().for_each(|rate| self.link.record(now, rate.max(carried)));
+            let samples = [link_rate.map(|rate| rate.max(carried)), disk_rate.filter(|_| has_stored)];
+            for (level, sample) in [&mut self.link, &mut self.disk].into_iter().zip(samples) {
+                match sample {
+                    Some(rate) => level.record(now, rate),
+                    None => level.repeat(now),
+                }
+            }
         }
         self.latest.clone_from(usage);
         let since = self.slowness.map_or(now, |old| old.since);
