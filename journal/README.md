@@ -46,7 +46,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
-- [The tuner](tuner.md): shares follow the present, and switches go by what a node can be depended on for.
+- [The tuner](tuner.md): it chooses structure only, by the nodes' own rates, and switches once staying has lost what a switch costs.
 - [Full links](full-links.md): every cure for a straggler took a full link for one, and answered with more traffic.
 
 ## Processes

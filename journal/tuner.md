@@ -1,95 +1,65 @@
 # The tuner
 
-**The problem.** Follow a node that slows down within seconds, and do nothing for a day under noise that, over any two
-seconds, looks just the same.
+2027-01-04. The tuner chooses structure only, and goes by the rates that nodes measure for the dealer. It switches once staying has
+lost as much as a switch costs, and undoes a switch that fails. It has 31 tuned constants, where it had 81.
 
-## Two moves instead of one
+**The problem.** The first tuner also balanced input, by *shares*. Its whole gain on the main job came from those, with no switch, and most of
+its code guessed at slow links and disks from how long sources waited. It guessed badly: it blamed the neighbours of a bad link, and rated
+a plan at 19.5 GB/s on links that allowed 1.9. Once frames were dealt late, shares had nothing left to do.
 
-The standard chain's best plan names no node, and the holders of a frame already take its work from each other. So nearly all
-that a change of speed calls for is new shares of input, which cost one entry in the view. We let those follow the present, and
-make a switch go by what a node can be *depended on* for. Shares do sometimes change under noise, and the tables count them.
+## What is left for a switch
 
-## The naive rule
+Less than we expected, because a node that is dealt no frames has its whole processor for its shard. So a slowdown matters only once the
+node is slower than the part of the work that is fixed to it.
 
-Mean speeds over a short window, the best plan for those, and a threshold on the predicted gain
-(`crates/tuner/tests/main/naive.rs`). It is even told the true costs. Both rules ran in a closed loop on speeds recorded from
-real nodes (`crates/tuner/traces`). Each cell is switches + changes of shares.
+| program | work in kernels with state | what a third of the nodes at 0.15 speed did to a plan that used them |
+|---|--:|---|
+| the search chain, with 64 beams of 16 antennas and 4 spectra an output | 3% | nothing that a switch could mend |
+| `heavy-search.toml` | 28% | from 180 MB/s to 30 |
 
-| trace | chain | naive: 2 s, 10% | naive: 10 s, 25% | the tuner |
-|---|---|--:|--:|--:|
-| pauses, 76 s | standard | 0 + 70 | 0 + 6 | 0 + 6 |
-| | search | 42 + 2 | 14 + 3 | 0 + 4 |
-| crowded cores, 185 s | standard | 0 + 146 | 0 + 24 | 0 + 43 |
-| | search | 98 + 10 | 68 + 4 | 0 + 43 |
-| drift, 72 s | standard | 0 + 68 | 0 + 14 | 0 + 27 |
-| | search | 40 + 2 | 35 + 0 | 0 + 27 |
+Our first scenario slowed two thirds of the nodes, and in the model the tuner reached only 0.93 to 0.98 of the best frozen plan: when most
+nodes are slow, so is the best plan. A switch gains where a *minority* becomes bad and holds fixed work. `scenarios/tuner/phases.toml` has that.
 
-On the search chain the naive rule moves the baseline to whichever node looks fastest, every two seconds: the gain that it sees
-comes from the shares, but it credits the whole proposal. A longer window and a higher threshold hardly help. The tuner compares a
-new plan with the old one *at its best shares*, and that alone removes most of the thrash.
+The naive rule (mean speeds over 2 s, and any gain of 3%) used to switch 40 to 98 times on the recorded traces of the search chain. With dealing it
+makes no switch there, and 1 to 5 with heavy state, so it is no longer kept as a control.
 
-Our own first version (7a4c69d) thrashed too. It mended any share that was 25% off, and made 7 changes in 10 s on equal nodes,
-because one task's processor time varies that much with what shares its core. That part of speed is now averaged, and only the
-part of a core that a node is granted may jump.
+## One estimate
 
-It thrashed a second time, where we had thought changes free. Under a plan whose teams are the limit, the best shares swing with every noisy speed. On twelve crowded
-machines they flipped between 1% and 14% four times a second, for forecast gains of 0 to 17%, and each change has every standing request routed again. A change must now promise a gain to be made at once.
-In the drift model, over 14 seeds, mean p99 delay went from 1.36 to 1.38 s on the main job, from 1.58 to 1.39 s on the search chain, and from 1.78 to 1.83 s with slow arithmetic, where 10 seeds held in place of 13.
-
-It thrashed a third time, on processors without AVX-512. A node whose task would take over 0.6 s had its latest speed squared, which
-doubles the noise, and with slower kernels that is half of the nodes. Only a test on such a machine showed it. The tests now pin the kernels'
-costs (`KernelCosts::pin`), and replay the traces with those of every instruction set, whatever the processor has.
-
-| the penalty goes by | changes of shares on the crowded trace: AVX-512, AVX2, portable | drift model at 0.8 and 0.95 GB/s: mean p99 | repeated work |
-|---|--:|--:|--:|
-| the latest speed | 41, 80, 96 | 1.77 s, 1.92 s | 2.4%, 2.3% |
-| the expected speed | 43, 53, 60 | not run | |
-| **the dependable speed** | 41, 46, 43 | 1.60 s, 1.93 s | 2.3%, 2.1% |
-| nothing: no penalty | 41, 40, 41 | 1.60 s, 1.96 s | 3.2%, 3.0% |
-
-The model ran `scenarios/main.toml --kernels 3.6 --seeds 8`. With AVX-512's costs, at 2.6 GB/s, its figures did not change.
-
-## Links and disks
-
-A node with a bad link looks idle and fast, and a link that nobody fills shows no limit. What we tried, on 12 nodes with every link
-or disk limited and then one cut to a fifth:
-
-| rule | what happened |
+| choice | what happened |
 |---|---|
-| Late receipts, then blame by the counters (7a4c69d) | In overload it blamed the disks of half the nodes, which were in memory. On link-bound machines shares swung between 0.2% and 18%. |
-| And the *wait* must stand out from a good node's (abcdd73) | The right link was found in 4 s. But its neighbours queued, their waits stood out too, and most were blamed in turn: 51 s to recover. |
-| The *rate* must stand out, with the same small share for the slow node | Not run alone: with the rule before, the slow node's rare frames already made p99 2.6 s. A holder gets two frames in a row. |
-| The rate must stand out, and a node too slow for a frame is only on trial | Delay under 2 s after 7 s for a link, and 9 s for a disk. |
+| The median of a link's rates | On a crowded machine, uncapped links read anything from 70 to 1,200 MB/s, and sound ones were blamed. |
+| **Their upper quartile** | A transfer can only be held up, so the noise is all on one side. |
+| Add the answers that arrive while input is timed | One answer can be many times a block. A link of 10 MB/s read 14 to 29. |
+| **Take the greater of the timed rate and all that the link carried** | Both are lower bounds. |
+| Count a rate only when the node has stored something | A capped node is soon dealt nothing, so it was named after 18 s. |
+| **Let two samples that agree count again each second** | One bad transfer still counts only once. |
 
-The last row did not hold where a frame takes nearly half a second on a *good* link: there recovery took 35 to 56 s. [Full links](full-links.md) has the cause.
+A slow processor receives slowly, and such a node came back with a link of 65 MB/s on its record. Links and disks are now not rated while the processor is slow.
 
-A probe must cost nothing, or it has to be rare, and then recovery is slow. Hence the trial: the slow node gets a third copy, and
-is measured as before.
+A node that was stopped for 95% of the time looked sound at a light load, because its few tasks fitted between its stops. It now counts the time before each very late tick as stopped.
 
-We subtracted the processor's part from a disk's busy time, to keep from blaming a disk in memory. On a node that was also
-fetching input this made a slow disk look mended. Now nothing is subtracted, and a disk that does twice what the processors can
-take in is never blamed.
+Idle nodes probed their speed only while frames were dealt. When the stream stood waiting for a better plan, recovered nodes went unnoticed, so they now probe for 10 s more.
+The probes' time was also taken for the cost of traffic, which lowered the forecast by 40% at a light load.
 
-Limits that hold for all nodes alike count in the choice of plan, but not in the shares. They may be one shared disk, and equal shares
-would then only burden the slow processors.
+## When to switch
 
-## What new shares gain
+The rule is that of ski rental. It replaced a least gain, a payback time and two waiting times.
 
-Delivery cannot show it: a cluster that keeps up delivers what comes in, and holders take work from a node whose share is too large. So `why` gives what the old and the new shares could carry
-by the nodes' timings 5 s later, with the real output beside it. A mean over those seconds was tried first. It began with the very samples that had caused the change, so shares for a slowdown
-that passed at once were "seen" to gain 98%, when they lost.
+- Nodes that slow down together are believed a moment apart. A plan made for the first of them used the rest, and needed a second switch. Plans are now made for the levels that nodes are about to have.
+- Any swing of a quarter counted as a recovery, so noise before a real fall held the real recovery down for a minute. Only large swings count now.
+- A plan on probation was "undone" because the nodes under it had slowed. Probation now ends when the nodes explain the shortfall.
+- After a failure the tuner tried the same structure with each other span, and then every other structure, one every 18 s. Lessons now ignore spans, and failures back off.
 
-## What a day of noise showed
+A switch cannot save what is already in flight. When the old plan has become ten times slower, a second of such work takes ten to drain.
 
-- One pause in 400 lasts the 3 s that mark a node down. Any plan that named it switched twice, about every three minutes. A silent node
-  now keeps its shards for 3.5 s more, and a returning one causes a switch only for a gain. With 1.5 s more, two pauses in a row still caused two switches in a day.
-- The simulator at first charged a pause to the task as processor time. That is wrong for a stopped process, and we mended it. But it
-  is what a stopped virtual machine does, and it caused 8 switches in 18 minutes. So one task now counts for at most 2.5 times the usual.
-- A second of backlog was taken to mean that a plan was at its limit, even where one unit takes a second. A sound switch was then undone.
-- What a structure had cost was forgotten after an hour, so a plan that the model flatters would have been tried hourly. It now gets
-  another chance only from a plan that cannot keep up.
+## The search
 
-## The model
+It used to pick the best layout at its plain settings, and then vary only that one. A loop with heavy stages then got `unfused` (252 MB/s), although
+`dealt` with other settings was rated at 313. Each layout is now searched by itself. For 1,000 nodes a decision takes 0.36 s, where it took 0.14.
+
+Work that is divided in advance may fill only 85% of a node in the model. Without that, a plan that fixes everything to nodes tied with a dealt one, and then lost 15% to noise.
+
+## The cost model, as first fitted
 
 On a busy machine real costs were 1.4 to 2 times the compiler's guesses, and not evenly. A fit over 31 plans on crowded cores gave 0.52 core-s for a GB
 stored and 0.39 for a GB at either end of an exchange, where we had guessed 0.3 and 0.2. One figure a second cannot settle several prices, and a fused plan
@@ -111,8 +81,6 @@ took it out, since placement then no longer kept unequal nodes busy.
 
 The model could not tell tiles apart. On the wide receiver a unit took 6.9, 5.4, 6.0, 7.0 and 9.8 ms with 1/16, 1/4, 1, 4 and 16 times our tile, and the model said 9.9 or 10.0 for
 all. A tile that outgrows the cache for no kernel's sake now has a price. Two other programs were within 4% from a quarter of the tile upwards.
-
-Where a team was the limit, input went to whichever node had most room: 98% of it, once. Shares are now as even as 1% of the rate allows.
 
 A search that insisted on a faster plan tried all 92 styles whenever there was none: 1 s for 1,000 nodes, against 0.15 s without that.
 
