@@ -53,11 +53,14 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     Ok(shell.run().await)
 }
 
+/// Each block on disk, with the length of its body.
+type Recovered = Vec<(Label, usize)>;
+
 /// The labels are `None` if any cannot be read. The store has checked them, so another version must have written it.
 fn recover(
     settings: &Settings,
     memo: &retune_store::Memo,
-) -> retune_store::Result<(Store, Option<Vec<Label>>, Option<Memo>)> {
+) -> retune_store::Result<(Store, Option<Recovered>, Option<Memo>)> {
     let (store, found) = Store::open(&settings.dir, settings.disk_bytes)?;
     if let Some(path) = &found.set_aside {
         let path = path.display();
@@ -68,7 +71,8 @@ fn recover(
     if found.damaged {
         tracing::warn!("the store is damaged; what is missing will be copied from other nodes");
     }
-    let labels = found.labels.iter().map(|(label, _)| Label::decode(label)).collect();
+    let labels =
+        found.labels.iter().map(|(label, len)| Some((Label::decode(label)?, *len as usize))).collect();
     let memo = match memo.load() {
         Err(retune_store::Error::Corrupt) => {
             tracing::warn!("the memo is damaged, so this node will believe any controller");

@@ -34,6 +34,8 @@ pub struct NodeReport {
     /// Blocks of any kind that are on its disk, and whose last read failed.
     pub unreadable_copies: u64,
     pub stored_bytes: u64,
+    /// How much more that would be if no block were packed.
+    pub saved_bytes: u64,
     /// The part of the memory budget in use.
     pub memory_bytes: u64,
     /// Peers that have not answered for seconds.

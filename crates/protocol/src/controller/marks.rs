@@ -22,8 +22,6 @@ const WINDOW: Duration = ms(2500);
 const BEST_EFFORT_WINDOWS: u64 = 2;
 /// So many units may be asked for whether or not their input is near.
 const IDLE_UNITS: u64 = 256;
-/// A node holds two frames' worth for its share, and some more when a partner is slow or gone.
-const COPIES: f64 = 2.4;
 /// Nodes with failing disks take turns of this length at saving a snapshot, when no others are left.
 const TROUBLED_SAVER_TIMEOUT: Duration = ms(2000);
 
@@ -260,12 +258,9 @@ impl Controller {
         // The limit never falls, so it must leave room for whichever sources may still come.
         let needs = StorageNeeds::new(graph, view, self.source_widths(), Unopened::SourcePerIndex);
         let shares = view.placements.0.last().map_or(&[][..], |placement| &placement.shares);
-        let total: f64 = shares.iter().map(|&(_, share)| f64::from(share)).sum();
-        let fits = shares.iter().filter(|&&(_, share)| share > 0).filter_map(|&(node, share)| {
-            let room = needs.positions_on(&view.roster.get(node)?.profile);
-            Some((room / (COPIES * f64::from(share) / total).min(1.0)) as u64)
-        });
-        let fits = fits.min().unwrap_or(0).min(1 << 50);
+        let nodes = shares.iter().filter_map(|&(node, share)| Some((&view.roster.get(node)?.profile, share)));
+        let saved = shares.iter().filter_map(|&(node, _)| Some(self.report(node)?.saved_bytes as f64));
+        let fits = needs.window(nodes, saved.sum()).min(1 << 50);
 
         let wanted_from = self.flow.trail.kept_from(view.run.as_ref().map_or(Duration::ZERO, |run| run.keep));
         let kept_from = wanted_from.max(marks.ingested.0.saturating_sub(fits / 2)) / graph.frame;

@@ -10,8 +10,12 @@ use crate::block::TABLE_CHUNK;
 use crate::frames::input_width;
 use crate::view::{Profile, TableEntry, View};
 
-/// The part of each disk that input may fill. The rest is for repair, and for blocks that are being replaced.
-const DISK_SHARE: f64 = 0.75;
+/// The part of each disk that blocks may fill. The rest is the node's headroom.
+const DISK_SHARE: f64 = 0.95;
+/// Of that, at least this part is left for copies on spares, and for more versions of tables.
+const MIN_RESERVE: f64 = 1.0 / 12.0;
+/// Advice on the size of disks leaves the rest of them to spare.
+const ADVISED_FILL: f64 = 0.75;
 /// The part of a node's memory that keeping track of its blocks may take. Plans leave twice this unused.
 const INDEX_SHARE: f64 = 0.125;
 
@@ -71,9 +75,24 @@ impl StorageNeeds {
         }
     }
 
-    /// How many positions of input a node has room for, with slack to spare.
-    pub fn positions_on(&self, profile: &Profile) -> f64 {
-        self.on_disk(profile.disk_bytes as f64 * DISK_SHARE).min(self.in_memory(profile))
+    /// How many positions of input the nodes can hold twice over, and still restore the copies of any one of them.
+    ///
+    /// Each node takes its share, which the dealer sees to. Input that has yet to come may not pack at all, so only
+    /// the `saved_bytes` that packing has saved on the disks so far are counted on.
+    pub fn window<'a>(
+        &self,
+        nodes: impl Iterator<Item = (&'a Profile, u32)> + Clone,
+        saved_bytes: f64,
+    ) -> u64 {
+        let shares = || nodes.clone().map(|(_, share)| f64::from(share));
+        let total: f64 = shares().sum();
+        let left = total - shares().fold(total * MIN_RESERVE, f64::max);
+        let windows = nodes.clone().map(|(profile, share)| {
+            let held = (2.0 * f64::from(share) / left).min(1.0 / (1.0 - MIN_RESERVE));
+            let on_disk = self.on_disk(profile.disk_bytes as f64 * DISK_SHARE) / held;
+            (on_disk + saved_bytes / 2.0 / self.disk_per_position).min(self.in_memory(profile) / held) as u64
+        });
+        windows.min().unwrap_or(0)
     }
 
     /// Fails with advice if `nodes` cannot hold two copies of so many positions even with no slack, or only
@@ -90,7 +109,7 @@ impl StorageNeeds {
         let two_hold_all = rooms.get(1).is_some_and(|&second| second >= positions as f64);
         if !two_hold_all && rooms.iter().skip(1).sum::<f64>() < needed {
             let each = needed / rooms.len().saturating_sub(1).max(2) as f64;
-            let megabytes = ((each * self.disk_per_position + self.fixed_disk) / DISK_SHARE / 1e6).ceil();
+            let megabytes = ((each * self.disk_per_position + self.fixed_disk) / ADVISED_FILL / 1e6).ceil();
             return Err(format!(
                 "the nodes' disks are too small for this program; give each --disk {megabytes}MB or more"
             ));
@@ -120,4 +139,30 @@ pub(super) fn table_bytes(footprint: Footprint, entry: &TableEntry) -> u64 {
     let (whole, rest) = (entry.bytes / TABLE_CHUNK, entry.bytes % TABLE_CHUNK);
     let last = if rest > 0 { footprint.on_disk(rest) } else { 0 };
     (whole as u64).saturating_mul(footprint.on_disk(TABLE_CHUNK)).saturating_add(last)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The part of the disks' total size that a backlog may take, counted once and unpacked.
+    fn backlog(nodes: usize, saved: f64) -> f64 {
+        let needs = StorageNeeds { disk_per_position: 1.0, memory_per_position: 0.0, fixed_disk: 0.0 };
+        let (profile, total) = (Profile { disk_bytes: 1 << 30, ..Profile::default() }, (nodes << 30) as f64);
+        needs.window(std::iter::repeat_n((&profile, 1000), nodes), saved * total) as f64 / total
+    }
+
+    #[test]
+    fn two_copies_of_the_window_fit_the_disks_that_are_left_when_one_is_lost() {
+        for nodes in [3, 4, 12, 200] {
+            let left = DISK_SHARE * (nodes - 1) as f64 / nodes as f64;
+            assert!(2.0 * backlog(nodes, 0.0) <= left, "{nodes}");
+        }
+        assert!(backlog(12, 0.0) > 0.435);
+    }
+
+    #[test]
+    fn what_packing_has_saved_is_room_for_more() {
+        assert!((backlog(12, 0.2) - backlog(12, 0.0) - 0.1).abs() < 1e-6);
+    }
 }

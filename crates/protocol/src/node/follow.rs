@@ -99,9 +99,9 @@ impl Node {
         let me = view.roster.find(&self.profile.name).filter(|&me| view.roster[me].boot == self.boot);
         let recovered = me.map_or(Vec::new(), |_| std::mem::take(&mut self.chores.recovered));
         let (current, old): (Vec<_>, Vec<_>) =
-            recovered.into_iter().partition(|label| view.run_id() == Some(label.run));
+            recovered.into_iter().partition(|(label, _)| view.run_id() == Some(label.run));
         self.holdings.recover(current);
-        self.holdings.out.extend(old.into_iter().map(Effect::Free));
+        self.holdings.out.extend(old.into_iter().map(|(label, _)| Effect::Free(label)));
         self.up.me = me;
         me.is_some()
     }

@@ -39,4 +39,9 @@ impl Headroom {
         total_bytes <= self.far_input_bytes
             || ((!is_settled || total_bytes <= self.near_copy_bytes) && is_near())
     }
+
+    /// The same for a version of a table that has no position yet, and so holds nothing up.
+    pub fn admits_staged(&self, total_bytes: u64) -> bool {
+        total_bytes <= self.far_input_bytes
+    }
 }

@@ -25,6 +25,8 @@ pub(super) struct Holdings {
     pub cached_bytes: usize,
     pub writing_bytes: usize,
     pub held_bytes: u64,
+    /// What that would be if no block were packed.
+    unpacked_bytes: u64,
     pub out: VecDeque<Effect>,
 }
 
@@ -35,9 +37,15 @@ pub(super) struct Held {
     pub partner: Option<Holder>,
     /// The version of our roster when it was synced.
     pub arrived: u64,
+    /// Of the form in which it rests, which may be packed.
+    body_len: usize,
 }
 
 impl Held {
+    pub fn new(item: Item, body_len: usize) -> Held {
+        Held { item, partner: None, arrived: 0, body_len: body_len.min(item.label.len) }
+    }
+
     /// The partner, if its word still stands.
     pub fn live_partner(&self, up: &Uplink) -> Option<NodeId> {
         self.partner.filter(|&partner| up.view().roster.vouches_for(partner)).map(|partner| partner.node)
@@ -57,10 +65,10 @@ impl Holdings {
     }
 
     /// Takes in what was found on disk. None of it is known to be settled until a partner says so.
-    pub fn recover(&mut self, mut labels: Vec<Label>) {
-        labels.sort_unstable();
-        for label in labels {
-            let held = Held { item: Item { label, settled: 0 }, partner: None, arrived: 0 };
+    pub fn recover(&mut self, mut found: Vec<(Label, usize)>) {
+        found.sort_unstable();
+        for (label, body_len) in found {
+            let held = Held::new(Item { label, settled: 0 }, body_len);
             if self.held.contains_key(&label.key) {
                 // The later of two blocks replaces the earlier only once it has been read, as it may be damaged.
                 self.quarantine.insert(held);
@@ -68,6 +76,11 @@ impl Holdings {
                 self.keep(held);
             }
         }
+    }
+
+    /// The disk that packing saves.
+    pub fn saved_bytes(&self) -> u64 {
+        self.unpacked_bytes - self.held_bytes
     }
 
     pub fn quarantine(&self) -> &Quarantine {
@@ -119,8 +132,7 @@ impl Holdings {
             None => {
                 self.writing_bytes += self.footprint.in_memory(bytes.len());
                 self.out.push_back(Effect::Write(label, bytes.clone()));
-                let held =
-                    Held { item: Item { label, settled: settled.min(label.len) }, partner: None, arrived: 0 };
+                let held = Held::new(Item { label, settled: settled.min(label.len) }, bytes.len());
                 writes.push(Writing { held, bytes, owed: from.into_iter().collect() });
             }
         }
@@ -157,7 +169,8 @@ impl Holdings {
             new.item.settled = new.item.settled.max(old.settled.min(label.len));
             self.free(old.label);
         }
-        self.held_bytes += self.footprint.on_disk(label.len);
+        self.held_bytes += self.footprint.on_disk(new.body_len);
+        self.unpacked_bytes += self.footprint.on_disk(label.len);
         self.held.insert(label.key, new);
         // The store has replaced an unreadable copy of this very block, so that one must not be freed.
         self.quarantine.remove(label);
@@ -176,9 +189,10 @@ impl Holdings {
 
     /// Stops counting on a block, and leaves it on the disk.
     fn take(&mut self, label: Label) -> Option<Held> {
-        self.held.get(&label.key).filter(|held| held.item.label == label)?;
+        let body_len = self.held.get(&label.key).filter(|held| held.item.label == label)?.body_len;
         self.uncache(label.key);
-        self.held_bytes -= self.footprint.on_disk(label.len);
+        self.held_bytes -= self.footprint.on_disk(body_len);
+        self.unpacked_bytes -= self.footprint.on_disk(label.len);
         self.held.remove(&label.key)
     }
 

@@ -76,6 +76,12 @@ impl Node {
         if !self.is_within_run(label) {
             return Err(Refusal::NotNow);
         }
+        if let Key::Table { hash, .. } = label.key
+            && self.up.view().tables.iter().all(|entry| entry.hash != hash || entry.from.is_none())
+            && self.holdings.bytes_with(label).is_some_and(|total| !self.headroom.admits_staged(total))
+        {
+            return Err(Refusal::NotNow);
+        }
         let (Key::Input { frame, source }, Some(run)) = (label.key, &self.up.outlook.run) else {
             return Ok(());
         };

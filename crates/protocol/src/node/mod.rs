@@ -96,8 +96,14 @@ pub struct Node {
 }
 
 impl Node {
-    /// `recovered` is what the store found on disk.
-    pub fn new(profile: Profile, memo: Option<Memo>, recovered: Vec<Label>, build: Build, seed: u64) -> Node {
+    /// `recovered` is what the store found on disk, with the length of each body.
+    pub fn new(
+        profile: Profile,
+        memo: Option<Memo>,
+        recovered: Vec<(Label, usize)>,
+        build: Build,
+        seed: u64,
+    ) -> Node {
         let mut up = Uplink::new(build, seed);
         up.head = memo.unwrap_or_default().head;
         Node {
@@ -331,7 +337,8 @@ impl StateMachine for Node {
         self.work.processor.tick(now, self.up.next_tick());
         self.up.tick(now);
         self.digest();
-        self.work.tick(&mut self.up, &self.holdings, &self.demand);
+        let incoming_bytes = self.intake.waiting_bytes(u64::MAX) + self.holdings.writing_bytes / 2;
+        self.work.tick(&mut self.up, &self.holdings, &self.demand, incoming_bytes);
         for sender in self.intake.tick(self.up.now) {
             self.up.send(sender, Message::Pong { version: self.up.view().version() });
         }

@@ -118,7 +118,7 @@ mod tests {
     fn fail_for_a_minute(error: ReadError) -> (Option<Time>, usize) {
         let label = Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, 1, b"samples");
         let (mut quarantine, mut damaged_at, mut reads) = (Quarantine::default(), None, 0);
-        quarantine.insert(Held { item: Item { label, settled: 0 }, partner: None, arrived: 0 });
+        quarantine.insert(Held::new(Item { label, settled: 0 }, label.len));
         for now in (0..60_000).step_by(25).map(ms) {
             for label in quarantine.due(now) {
                 reads += 1;

@@ -18,13 +18,13 @@ pub(crate) fn beat_interval(nodes: usize) -> Duration {
 
 pub(super) struct Chores {
     /// Found on disk, and not yet looked at.
-    pub recovered: Vec<Label>,
+    pub recovered: Vec<(Label, usize)>,
     remembered: (Head, Time),
     next_join: Time,
 }
 
 impl Chores {
-    pub fn new(head: Head, recovered: Vec<Label>) -> Chores {
+    pub fn new(head: Head, recovered: Vec<(Label, usize)>) -> Chores {
         Chores { recovered, remembered: (head, Time::ZERO), next_join: Time::ZERO }
     }
 }
@@ -71,6 +71,7 @@ impl Node {
             newest_frame: self.holdings.newest_frame(),
             single_copies,
             unreadable_copies: self.holdings.quarantine().items().count() as u64,
+            saved_bytes: self.holdings.saved_bytes(),
             stored_bytes: self.holdings.held_bytes,
             memory_bytes: (in_use + self.kernels.resident_bytes) as u64,
             silent: self.up.peers.accused(self.up.now),

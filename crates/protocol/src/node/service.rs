@@ -14,7 +14,7 @@ use crate::machine::ms;
 use crate::report::{Meters, Service, Station};
 
 /// A node can slow down at a stroke, so its speed is taken over only this much busy time.
-const SPEED_MEMORY: Duration = ms(200);
+const SPEED_MEMORY: Duration = ms(80);
 /// No sample counts for longer than this. A pause is then one bad sample, and not a lasting slowdown.
 const MAX_SAMPLE: Duration = ms(60);
 /// Below this speed an idle node keeps measuring itself, or nobody would see it recover.
@@ -199,12 +199,13 @@ mod tests {
     }
 
     #[test]
-    fn a_slowdown_shows_within_half_a_second_and_a_long_pause_hardly_at_all() {
+    fn a_slowdown_shows_within_a_quarter_of_a_second_and_a_long_pause_is_forgotten_as_soon() {
         let mut processor = Processor::new(1);
         (0..20).for_each(|_| book(&mut processor, 50, 50));
         book(&mut processor, 3000, 20);
-        assert!(processor.speed() > 0.7);
-        (0..10).for_each(|_| book(&mut processor, 50, 15));
+        (0..5).for_each(|_| book(&mut processor, 50, 50));
+        assert!(processor.speed() > 0.9);
+        (0..5).for_each(|_| book(&mut processor, 50, 15));
         assert!(processor.speed() < 0.4 && processor.is_slow());
     }
 

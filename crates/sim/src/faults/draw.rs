@@ -72,7 +72,7 @@ pub fn draw(scenario: &Scenario, chance: &mut Chance) -> Vec<(When, Fault)> {
     if apart.odds(0.2) {
         faults.push((apart.pick(&faults).0, misleading(scenario.nodes, apart)));
     }
-    let apart = &mut Chance::new(scenario.seed, 14);
+    let apart = &mut Chance::new(scenario.seed, 16);
     if apart.odds(0.1) {
         let huge = Abuse::HugeField(apart.pick(&[Right::Read, Right::Feed, Right::Control]));
         let abuse = apart.pick(&[huge, Abuse::ParkedRequests, Abuse::UnreadAnswers, Abuse::FalseClaims]);

@@ -91,7 +91,7 @@ impl NodeShell {
             node: Node::new(
                 profile,
                 image.memo,
-                image.blocks.keys().copied().collect(),
+                image.blocks.iter().map(|(&label, body)| (label, body.len())).collect(),
                 build,
                 world.chance.number(),
             ),

@@ -196,9 +196,9 @@ impl Work {
         jobs.filter_map(|job| Some(self.entries.get(job)?.contest.as_ref()?.frame))
     }
 
-    pub fn tick(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand) {
+    pub fn tick(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand, incoming_bytes: usize) {
         self.puller.tick(up);
-        self.contest(up, holdings, demand);
+        self.contest(up, holdings, demand, incoming_bytes);
     }
 
     /// Returns false if there is no such task within our bounds. `is_first` if the asker relies on us first of all,

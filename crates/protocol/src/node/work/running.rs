@@ -27,7 +27,6 @@ pub(in crate::node) struct Tally {
     pub pieces: BTreeMap<(u64, usize), PieceUsage>,
     pub busy: Duration,
     pub wasted: Duration,
-    pub takeovers: u64,
     pub fault: Option<Fault>,
 }
 
@@ -107,13 +106,14 @@ impl Work {
         let running = self.running.values().map(|started| self.cost(started.job)).sum();
         let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
         let ready = ready.filter(|(_, job)| self.entries[job].contest.is_none());
-        let left = if is_busy && running > 0.0 { self.processor.left_of(running) } else { 0.0 };
+        let left = if is_busy { self.processor.left_of(running) } else { 0.0 };
         left + ready.map(|&(_, job)| self.cost(job)).sum::<f64>()
     }
 
     /// For each of these holders' tasks, the time until we have run all of them that are ours, up to that one.
-    pub(super) fn finishes(&self, jobs: impl Iterator<Item = Job>) -> Vec<Duration> {
-        let costs = jobs.scan(0.0, |queued, job| {
+    /// Input that is on its way takes its processor time first.
+    pub(super) fn finishes(&self, jobs: impl Iterator<Item = Job>, incoming_bytes: usize) -> Vec<Duration> {
+        let costs = jobs.scan(self.processor.overhead(incoming_bytes), |queued, job| {
             let entry = &self.entries[&job];
             if entry.is_queued() {
                 *queued += self.cost(job);
@@ -156,6 +156,7 @@ impl Work {
         let ticket = self.next_ticket;
         self.enter(up, job, Phase::Running { ticket });
         self.running.insert(ticket, Started { job, priority });
+        self.bid_at_start(up, job);
         let entry = &self.entries[&job];
         self.lanes.get_mut(&entry.lane(job)).expect("it is admitted").served = up.now;
         let (plan, task) = (entry.plan.clone(), entry.task.clone());

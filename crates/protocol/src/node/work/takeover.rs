@@ -79,6 +79,11 @@ impl Contest {
         self.runnable.is_some()
     }
 
+    fn bid(&mut self, up: &mut Uplink, job: Job, left: Duration) {
+        (self.finish, self.next_bid, self.has_bid) = (Some(up.now + left), up.now + bid_interval(left), true);
+        tell_others(up, self.frame, job, Some(left));
+    }
+
     /// Returns whether to leave the task to the bidder.
     fn hear(&mut self, now: Time, node: NodeId, left: Option<Duration>) -> bool {
         let new = Rival { node, heard: now, left };
@@ -133,11 +138,17 @@ impl Work {
     }
 
     /// Bids for the tasks that are ours, and takes over one that is late. Call with every tick.
-    pub(super) fn contest(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand) {
+    pub(super) fn contest(
+        &mut self,
+        up: &mut Uplink,
+        holdings: &Holdings,
+        demand: &Demand,
+        incoming_bytes: usize,
+    ) {
         let (now, hedging) = (up.now, up.outlook.run.as_ref().is_some_and(|run| run.hedging));
         let mut queue: Vec<(Priority, Job)> = self.contested.iter().copied().take(MAX_CONTESTED).collect();
         queue.retain(|(_, job)| self.entries[job].phase != Phase::Failed);
-        let finishes = self.finishes(queue.iter().map(|&(_, job)| job));
+        let finishes = self.finishes(queue.iter().map(|&(_, job)| job), incoming_bytes);
 
         for (&(_, job), &left) in queue.iter().zip(&finishes) {
             let entry = self.entries.get_mut(&job).expect("contested tasks exist");
@@ -152,8 +163,7 @@ impl Work {
             let is_taken = entry.phase == Phase::Gathering && contest.has_bid && now < entry.since + SLACK;
             contest.finish = (is_queued || is_taken).then_some(now + left);
             if hedging && contest.finish.is_some() && now >= contest.next_bid {
-                (contest.next_bid, contest.has_bid) = (now + bid_interval(left), true);
-                bid(up, contest.frame, job, Some(left));
+                contest.bid(up, job, left);
             }
         }
 
@@ -188,14 +198,23 @@ impl Work {
         }
     }
 
+    /// Were we to stop before the next tick, the other holder would not know that there is anything to wait for.
+    pub(super) fn bid_at_start(&mut self, up: &mut Uplink, job: Job) {
+        let left = self.finishes([job].into_iter(), 0)[0];
+        let is_worth_a_message =
+            left >= BID_INTERVALS.0 && up.outlook.run.as_ref().is_some_and(|run| run.hedging);
+        let contest = self.entries.get_mut(&job).and_then(|entry| entry.contest.as_mut());
+        if let Some(contest) = contest.filter(|contest| is_worth_a_message && !contest.has_bid) {
+            contest.bid(up, job, left);
+        }
+    }
+
     fn take_over(&mut self, up: &mut Uplink, job: Job, left: Duration) {
         let entry = self.entries.get_mut(&job).expect("contested tasks exist");
         let contest = entry.contest.as_mut().expect("they have a contest");
         tracing::debug!(frame = contest.frame, ?left, theirs = ?contest.rival.map(|it| it.left(up.now)), "took over");
-        (contest.rival, contest.finish) = (None, Some(up.now + left));
-        (contest.next_bid, contest.has_bid) = (up.now + bid_interval(left), true);
-        bid(up, contest.frame, job, Some(left));
-        self.tally.takeovers += 1;
+        contest.rival = None;
+        contest.bid(up, job, left);
         self.enter(up, job, Phase::Waiting);
     }
 
@@ -204,12 +223,12 @@ impl Work {
         if let Some(contest) = &self.entries[&job].contest
             && (contest.has_bid || up.outlook.candidates(contest.frame).first().copied() != up.me)
         {
-            bid(up, contest.frame, job, None);
+            tell_others(up, contest.frame, job, None);
         }
     }
 }
 
-fn bid(up: &mut Uplink, frame: u64, job: Job, left: Option<Duration>) {
+fn tell_others(up: &mut Uplink, frame: u64, job: Job, left: Option<Duration>) {
     let Some((run, by)) = up.view().run_id().zip(up.me) else { return };
     for node in up.outlook.candidates(frame).into_iter().filter(|&node| node != by) {
         up.send(Link::Node(node), Message::Bid(Bid { run, job, by, left }));
