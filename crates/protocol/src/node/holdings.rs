@@ -320,7 +320,7 @@ mod tests {
 
     fn with_unreadable(bytes: Bytes) -> Holdings {
         let mut holdings = Holdings::default();
-        holdings.recover(vec![label(&bytes)]);
+        holdings.recover(vec![(label(&bytes), bytes.len())]);
         assert!(holdings.read_failed(label(&bytes), ReadError::Checksum));
         holdings
     }
@@ -368,7 +368,7 @@ mod tests {
     #[test]
     fn after_a_restart_the_earlier_block_is_kept_until_the_later_has_been_read() {
         let mut holdings = Holdings::default();
-        holdings.recover(vec![label(&LONG), label(&SHORT)]);
+        holdings.recover(vec![(label(&LONG), LONG.len()), (label(&SHORT), SHORT.len())]);
         holdings.read_failed(label(&LONG), ReadError::Io);
         assert_eq!(freed(&mut holdings), []);
         holdings.read_succeeded(label(&LONG), LONG);

@@ -1,0 +1,101 @@
+# Dealing late
+
+2027-01-04. A dealer in the leading controller gives each frame, about 0.15 s before it is due, to the node that would finish it first.
+Receivers grant blocks oldest first, and a frame's second holder takes a task over when the first one's bid shows it to be late.
+This replaced dealing by shares, and with it stealing, claims, overtaking, turns, trials and forwarding (last seen at b53ab27).
+
+## The problem
+
+A frame was bound to its holders seconds ahead, by shares that the tuner revised about once a second. Output is in order, so the
+unluckiest frame set everybody's delay. [Drift](drift.md) and [full links](full-links.md) record the remedies for
+that, each of which detected a slow node in its own way. Real machines still held only 55% of what raw TCP allows two copies.
+
+## The design
+
+**One estimate.** A node times its own link, disk and processor while each is busy (`node/service.rs`). It reports the seconds of work
+that wait at each, and the seconds that a frame takes. The dealer, the bids, the tuner and `status` all go by that.
+
+**The dealer** (`controller/dealer/`) adds to each report what it has dealt since, and takes the earliest finish. The previous frame's
+node is the second holder, so look-ahead stays local. Three things come before the earliest finish: a node must be meant to get input,
+must not have its share of a backlog on its disk already, and must be able to *store* the frame nearly as soon as any other.
+Without the last, a node that has recovered would be given a backlog's worth of frames at once, and sources would be refused.
+
+The dealer hears only from nodes: the newest frame that any of them has granted says how far the stream has got. It speaks to all
+followers once a round, which is 20 ms up to 50 nodes and 200 ms at 500. So its load does not depend on the frame rate.
+
+**Deals are advice** (`deals.rs`). They are announced at once, and written to the control store with the next commit.
+A process whose questions the dealer has not answered within 0.1 s asks a node, and after 0.4 s goes by the committed ring. A dealer that
+finds sources ahead of it leaves those frames to the ring. Of two dealers the later term wins. If processes disagree all the same,
+blocks land in the wrong place and ordinary repair moves them.
+
+**Grants** (`node/intake.rs`). A source offers a block, and sends it when the node grants it. A node has 8 MiB in flight at most,
+and 1 MiB from one sender. A longer block is granted whole and counts as 1 MiB, so nothing has to be cut up and joined again.
+
+**Bids** (`node/work/takeover.rs`). The first holder tells the second when it expects to be done. The second takes over if it would be
+0.15 s sooner, and if the task would otherwise get older than those of its own that it displaces. Silence counts three times over.
+
+## What it gained on real machines
+
+Sixteen nodes of 4 cores and 32 sources of 2, encrypted, on disk, at 0dac276. Raw TCP from the same senders to the same receivers carried
+7.62 GB/s before the trials and 7.75 after, so two copies allow 3.8 to 3.9. Input was not packed, so these are the links' own bytes.
+
+| dealing | input | of raw TCP | held for | median delay | p99 |
+|---|--:|--:|--:|--:|--:|
+| by queue, with grants | 3.24 GB/s | 84 to 85% | 60 s, three seeds | 0.45 to 0.46 s | **0.64, 0.66, 0.75 s** |
+| the same | 3.70 | 96% | 25 s | 0.84 s | 1.37 s |
+| by queue, without grants (`--dealing push`) | 3.24 | 85% | refused, twice | 3.1, 5.8 s | 4.2, 7.0 s |
+| by a fixed ring, with grants (`--dealing ring`) | 3.24 | 85% | delay grew | 1.8 s | 2.4 s |
+| by queue, with grants, packed to 77% | 4.30 | 87% | 25 s | 0.40 s | 0.53 s |
+
+Neither half is enough alone. The two controls stay as options of `submit` and `bench`.
+
+One trial at 70% had three faults in turn. Nothing was refused, and p99 over all 75 s was 0.66 s.
+
+| fault | worst delay in any second |
+|---|--:|
+| one link cut to a fifth for 18 s | 0.89 s |
+| one link with 15 ms of delay and 0.7% loss, for 18 s | 0.71 s |
+| a node killed | 0.62 s |
+
+The busiest controller used 0.09 to 0.13 of a core. [performance.md](../docs/performance.md) has the main job, and [tiles](tiles.md) the wide nodes.
+
+## Options that lost
+
+These were weighed and not built.
+
+| option | why not |
+|---|---|
+| Commit each deal before announcing it | It needs no gossip and no terms. But every sync of the control store would be on the path of every frame, and on one machine that store shares a disk with the blocks. |
+| Keep no record, and have a new leader ask the nodes what they hold | A node that answers late looks empty, and its whole backlog would be copied. |
+| Leave late tasks to whoever asked for them | It needs no bids. But the asker knows neither queue, so in a backlog every frame of every busy node looks late. It remains as a last resort, and for shards of teams, which have no second holder. |
+| Send first copies before second ones | Nothing is computed from a block until it is on two nodes, so a first copy alone hastens nothing. |
+
+## Settings, in the model
+
+`cargo run --release -p retune-sim --example drift -- scenarios/main.toml --rates 2.1,2.5 --seeds 6 --noise 0.1` runs the production state machines on
+modelled processors. Its figures are no results. The rates are about 0.6 and 0.72 of its undisturbed one. Each row includes those above it, except the last two.
+
+| change | mean p99 at 2.1 GB/s | at 2.5 |
+|---|--:|--:|
+| speed taken over 200 ms of work | 0.81 s | 1.32 s |
+| over 70 ms (**taken**, as 80) | 0.74 | 1.37 |
+| take over for a gain of 80 ms, not 150 | 0.77, with three times the repeated work | 1.37 |
+| a peer is silent after 100 ms, not 200 | 0.72 | 1.35 |
+| deal 60 ms later | 0.72 | 1.37 |
+| try slow nodes a third as often | 0.71 | 1.47 |
+
+We kept 200 ms for silence, because that is what ran on real links, where one lost packet takes as long.
+
+**Wrong guesses.** We expected the late frames to be those of paused nodes. Most were on a node that had just slowed down: its bids were two or three
+times too hopeful until its estimate caught up, so its partner never stepped in. Counting the processor time of incoming blocks in a bid, and
+bidding as a task starts, moved p99 by only 0.01 s.
+
+**What limits it now** is the processors. When all four drifting nodes are at their slowest, the cluster has 77% of its undisturbed capacity. So
+near 0.75 the slow nodes must work too, and a frame takes one of them three times as long as a quick one. In the model that alone is 0.8 s.
+Only sharing one task between both holders would shorten it.
+
+## Full disks
+
+Because the dealer keeps each node to its share of a backlog, ingress no longer needs a third of the disks as slack. The window is now what fits twice
+into 95% of the disks with one node lost: 43.5% of their total on twelve nodes, less tables, where it was 31%. What packing has saved on
+blocks that are stored counts as room as well. `tests/python/test_backlog.py` fills twelve disks with one source withheld, kills a node and sees its copies restored.
