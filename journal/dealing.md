@@ -97,5 +97,6 @@ Only sharing one task between both holders would shorten it.
 ## Full disks
 
 Because the dealer keeps each node to its share of a backlog, ingress no longer needs a third of the disks as slack. The window is now what fits twice
-into 95% of the disks with one node lost: 43.5% of their total on twelve nodes, less tables, where it was 31%. What packing has saved on
+into 93% of the disks with one node lost: 42.6% of their total on twelve nodes, less tables, where it was 31%. What packing has saved on
 blocks that are stored counts as room as well. `tests/python/test_backlog.py` fills twelve disks with one source withheld, kills a node and sees its copies restored.
+At 95%, which is where nodes stop taking copies, that left five blocks single.

@@ -10,8 +10,8 @@ use crate::block::TABLE_CHUNK;
 use crate::frames::input_width;
 use crate::view::{Profile, TableEntry, View};
 
-/// The part of each disk that blocks may fill. The rest is the node's headroom.
-const DISK_SHARE: f64 = 0.95;
+/// The part of each disk that blocks are meant to fill. The rest is the node's headroom of 5%, and slack.
+const DISK_SHARE: f64 = 0.93;
 /// Of that, at least this part is left for copies on spares, and for more versions of tables.
 const MIN_RESERVE: f64 = 1.0 / 12.0;
 /// Advice on the size of disks leaves the rest of them to spare.
@@ -158,7 +158,7 @@ mod tests {
             let left = DISK_SHARE * (nodes - 1) as f64 / nodes as f64;
             assert!(2.0 * backlog(nodes, 0.0) <= left, "{nodes}");
         }
-        assert!(backlog(12, 0.0) > 0.435);
+        assert!(backlog(12, 0.0) > 0.425);
     }
 
     #[test]
