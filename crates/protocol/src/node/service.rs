@@ -45,12 +45,25 @@ pub(super) struct Throughput {
     seconds_per_byte: Average,
     /// Since when it has been busy without finishing anything.
     busy_since: Option<Time>,
+    /// The seconds and bytes of the present stretch of transfers, and the rate of the last one.
+    stretch: (f64, f64),
+    rate: Option<f64>,
+    /// How many bytes make a stretch that ends in idleness long enough to count.
+    min_stretch: f64,
 }
 
 impl Throughput {
     /// Call whenever it may have become busy or idle.
     pub fn set_busy(&mut self, now: Time, is_busy: bool) {
         self.busy_since = self.busy_since.or(Some(now)).filter(|_| is_busy);
+        if !is_busy && self.stretch.1 >= self.min_stretch {
+            self.end_stretch();
+        }
+    }
+
+    fn end_stretch(&mut self) {
+        let (seconds, bytes) = std::mem::take(&mut self.stretch);
+        self.rate = (seconds > 0.0).then(|| bytes / seconds).or(self.rate);
     }
 
     /// The estimate goes by about the last `memory` bytes.
@@ -61,11 +74,17 @@ impl Throughput {
             self.time_for((8 * bytes).max(memory / 2)).map_or(Duration::MAX, |time| time.max(MAX_SAMPLE));
         let (seconds, bytes) = ((now - since).min(longest).as_secs_f64(), bytes.max(1) as f64);
         self.seconds_per_byte.record(seconds / bytes, bytes, memory as f64);
+        (self.stretch, self.min_stretch) =
+            ((self.stretch.0 + seconds, self.stretch.1 + bytes), memory as f64 / 4.0);
+        if self.stretch.1 >= 4.0 * memory as f64 {
+            self.end_stretch();
+        }
     }
 
-    /// Bytes a second.
+    /// Bytes a second, over a whole stretch of transfers. The moving average will not do for that: blocks share the
+    /// link, so the first to end seem slow and the last seem fast.
     pub fn rate(&self) -> Option<f64> {
-        Some(self.seconds_per_byte.get()?.recip()).filter(|rate| rate.is_finite())
+        self.rate
     }
 
     fn time_for(&self, bytes: usize) -> Option<Duration> {
@@ -222,6 +241,16 @@ mod tests {
         assert!(run(&mut processor, 3000, 0) < 0.3);
         let stopped = (0..30).map(|_| run(&mut processor, 950, 5)).last().unwrap();
         assert!((0.9..0.97).contains(&stopped), "{stopped}");
+    }
+
+    #[test]
+    fn blocks_that_share_a_link_show_its_whole_rate() {
+        let mut link = Throughput::default();
+        link.set_busy(ms(0), true);
+        link.moved(ms(20), 1000, 4000);
+        link.moved(ms(40), 3000, 4000);
+        link.set_busy(ms(40), false);
+        assert_eq!(link.rate(), Some(100_000.0));
     }
 
     #[test]

@@ -21,6 +21,8 @@ use crate::{Situation, Usage};
 
 /// A link or a disk is ample if it has this many times the rate that a usual processor can keep up with.
 const AMPLE: f64 = 2.0;
+/// Input comes in bursts, so a link cannot be kept full. This part of its rate is what clusters were seen to use.
+const USABLE_LINK: f64 = 0.85;
 
 pub(crate) struct Model {
     nodes: BTreeMap<NodeId, NodeModel>,
@@ -120,7 +122,8 @@ impl Model {
         let nodes = known.nodes.iter().zip(rates).map(|(node, own)| Machine {
             speed: even(own.speed, usual.speed, NOISE).unwrap_or(node.speed),
             // A transfer is timed with the noise of both its ends.
-            link_rate: even(own.link, usual.link, LARGE_CHANGE).unwrap_or(node.link_rate),
+            link_rate: even(own.link, usual.link, LARGE_CHANGE)
+                .map_or(node.link_rate, |rate| USABLE_LINK * rate),
             disk_rate: even(own.disk, usual.disk, LARGE_CHANGE).unwrap_or(node.disk_rate),
             ..node.clone()
         });

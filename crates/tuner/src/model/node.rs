@@ -19,6 +19,8 @@ const MOSTLY_STOPPED: f64 = 0.5;
 /// A transfer can be held up by its sender or by a busy processor, but nothing makes it faster than the link or the
 /// disk. So their rates go by this quantile of the samples, and not by the median.
 const TRAFFIC_QUANTILE: f64 = 0.75;
+/// A node's first tasks of a piece find cold caches, so it is compared with others only after this many.
+const MIN_TASKS: u64 = 8;
 
 /// An epoch, and a piece of its plan.
 pub(super) type PieceId = (u64, usize);
@@ -125,7 +127,7 @@ impl NodeModel {
     }
 
     pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
-        let compared = usage.pieces.iter().filter_map(|piece| {
+        let compared = usage.pieces.iter().filter(|piece| piece.tasks >= MIN_TASKS).filter_map(|piece| {
             Some((piece.work * norms.costs.get(&(piece.epoch, piece.piece))?, piece.work * piece.cost))
         });
         let (usual, own) = compared.fold((0.0, 0.0), |sums, it| (sums.0 + it.0, sums.1 + it.1));

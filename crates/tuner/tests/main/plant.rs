@@ -14,6 +14,8 @@ const STEP: f64 = 0.25;
 const PREPARATION: f64 = 1.0;
 /// How much dearer every stage is than it claims, for the tuner to find out.
 const DEARER: f64 = 1.3;
+/// The part of a link's rate that bursts of input leave in use.
+const USABLE_LINK: f64 = 0.85;
 /// As in a node's own estimate of a task's cost.
 const TASKS_REMEMBERED: f64 = 8.0;
 
@@ -134,6 +136,7 @@ impl Plant {
                 let (work, busy) = (positions * predicted.piece_busy[index], predicted.piece_busy[index]);
                 (piece.epoch, piece.piece, piece.work) = (self.epoch, index, piece.work + work);
                 if work > 0.0 {
+                    piece.tasks += 1;
                     let cost = predicted.piece_seconds[index] / busy / it.efficiency;
                     piece.cost += (cost - piece.cost) / if piece.cost > 0.0 { TASKS_REMEMBERED } else { 1.0 };
                 }
@@ -189,7 +192,7 @@ impl Plant {
 pub fn truth(graph: &Graph, conditions: &[Condition]) -> Machines {
     let nodes = conditions.iter().zip(0..).map(|(it, id)| Machine {
         speed: it.granted * it.efficiency,
-        link_rate: it.link,
+        link_rate: USABLE_LINK * it.link,
         disk_rate: it.disk,
         ..Machine::usual(NodeId(id))
     });
