@@ -51,6 +51,7 @@ class Cluster:
         tune: bool = True,
         layout: str | None = None,
         subscriptions: str | Sequence[str] = "default",
+        fill_after: float | None = None,
     ) -> None:
         """Starts a program, and returns when it is running.
 
@@ -61,11 +62,14 @@ class Cluster:
             layout: The first plan's, such as "corner-turn"; by default the best.
             subscriptions: Every output is held for each of these until it has been read.
                 One that is written "NAME=OUTPUT" holds only that output.
+            fill_after: Zeros stand in for a source that stays away for so many seconds; see `fill`.
         """
         if fixed_tables and lead is not None:
             raise ValueError("fixed tables have no lead; give one or the other")
         wait = None if lead is None else timedelta(seconds=lead)
-        self._client.submit(program._check(), fixed_tables, wait, tune, layout, _listed(subscriptions))
+        absence = None if fill_after is None else timedelta(seconds=fill_after)
+        names = _listed(subscriptions)
+        self._client.submit(program._check(), fixed_tables, wait, tune, layout, names, absence)
 
     def source(self, input: str, part: range | None = None) -> Source:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it."""
@@ -80,6 +84,13 @@ class Cluster:
             source.send(tokens)
             if close:
                 source.close()
+
+    def fill(self, input: str, part: range | None = None) -> None:
+        """Records zeros in place of an absent source, until it is opened again and rejoins at the live position.
+
+        Nothing that was acknowledged changes. `status()["run"]["filled"]` lists the zeros.
+        """
+        self._client.fill(input, None if part is None else _ends(part))
 
     def read(
         self,

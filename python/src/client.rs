@@ -45,10 +45,12 @@ impl Client {
         tune: bool,
         layout: Option<String>,
         subscriptions: Vec<String>,
+        fill_after: Option<Duration>,
     ) -> PyResult<()> {
         let (usual, first_plan) = (SubmitOptions::default(), switch_to(layout, vec![]));
         let lead = lead.unwrap_or(usual.lead);
-        let options = SubmitOptions { fixed_tables, lead, tune, first_plan, subscriptions, ..usual };
+        let options =
+            SubmitOptions { fixed_tables, lead, tune, first_plan, subscriptions, fill_after, ..usual };
         wait(py, self.0.submit(&program.0, options)).map(drop)
     }
 
@@ -84,6 +86,10 @@ impl Client {
 
     fn switch(&self, py: Python<'_>, layout: Option<String>, without: Vec<String>) -> PyResult<u64> {
         wait(py, self.0.switch(switch_to(layout, without))).map(|(epoch, _)| epoch)
+    }
+
+    fn fill(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<()> {
+        wait(py, self.0.declare_absent(input, range.map(|(start, end)| start..end)))
     }
 
     fn tune(&self, py: Python<'_>, on: bool) -> PyResult<()> {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use retune_graph::{Shape, Slice};
+use retune_protocol::status::Filled;
 use retune_protocol::view::RunId;
 use retune_protocol::{Consumer as StateMachine, Delivery};
 use retune_shell::build;
@@ -99,6 +100,15 @@ impl Consumer {
         self.missed = Some(self.position..first).filter(|missed| !missed.is_empty());
         self.position = first + count;
         Ok(delivery)
+    }
+
+    /// The input that is zeros because its source was absent, as far as is known yet. That may trail the outputs
+    /// by a moment, but not those that have been [committed](Consumer::commit). `None` once the run is stopped.
+    pub fn filled(&self) -> Option<Vec<Filled>> {
+        self.driver.look(|consumer| {
+            let outlook = consumer.outlook();
+            (outlook.view.run_id() == Some(self.run)).then(|| outlook.filled())
+        })
     }
 
     /// The tokens that the last call of [`Consumer::next`] passed over. Only a best-effort consumer misses any.

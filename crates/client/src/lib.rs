@@ -27,6 +27,7 @@ mod driver;
 mod endpoint;
 mod error;
 mod feed;
+mod filler;
 pub mod gateway;
 mod history;
 mod recording;

@@ -1,5 +1,6 @@
 //! Feeding one slice of one input.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -38,6 +39,7 @@ pub struct Source {
     shape: Shape,
     note: String,
     strays: Vec<Range<u64>>,
+    filled: Vec<Range<u64>>,
     packing: Packing,
     position: u64,
     begun: bool,
@@ -78,8 +80,8 @@ impl Client {
         let found = driver.until_or_alone(self.patience, |source| Ok(sound(source)?.found())).await;
         let found = found.map_err(|error| error.giving_up(driver.act(StateMachine::withdraw_requests)))?;
         let receipts = Receipts(Arc::new(driver));
-        let Found { extent, strays, note } = found;
-        Ok(Source { receipts, shape, note, strays, packing, position: extent, begun: false })
+        let Found { extent, strays, filled, note } = found;
+        Ok(Source { receipts, shape, note, strays, filled, packing, position: extent, begun: false })
     }
 }
 
@@ -102,6 +104,11 @@ impl Source {
     /// Tokens that an earlier source left beyond a gap. They keep their content like all others.
     pub fn strays(&self) -> &[Range<u64>] {
         &self.strays
+    }
+
+    /// Tokens that are zeros for ever, because this slice had no source at the time.
+    pub fn filled(&self) -> &[Range<u64>] {
+        &self.filled
     }
 
     pub fn receipts(&self) -> Receipts {
@@ -213,6 +220,12 @@ impl Receipts {
     /// Every token before this is safe.
     pub fn acknowledged(&self) -> u64 {
         self.0.look(StateMachine::acknowledged)
+    }
+
+    /// Waits until the source can no longer go on, and says why.
+    pub async fn failure(&self) -> Error {
+        let Err(error) = self.0.until(|source| sound(source).map(|_| None::<Infallible>)).await;
+        error
     }
 
     /// Waits until the source can take another frame.

@@ -33,6 +33,8 @@ pub struct SubmitOptions {
     pub subscriptions: Vec<String>,
     /// How long input is kept after it is needed, as far as the disks allow.
     pub keep: Duration,
+    /// Zeros stand in for any source that stays away for this long, whatever the program says.
+    pub fill_after: Option<Duration>,
 }
 
 impl Default for SubmitOptions {
@@ -46,6 +48,7 @@ impl Default for SubmitOptions {
             first_plan: Switch::default(),
             subscriptions: vec![DEFAULT_SUBSCRIPTION.into()],
             keep: Duration::ZERO,
+            fill_after: None,
         }
     }
 }
@@ -53,8 +56,17 @@ impl Default for SubmitOptions {
 impl Client {
     /// Returns once the tables are safe on the nodes and the first plan runs.
     pub async fn submit(&self, loaded: &Loaded, options: SubmitOptions) -> Result<RunId> {
-        let SubmitOptions { fixed_tables, lead, hedging, dealing, tune, first_plan, subscriptions, keep } =
-            options;
+        let SubmitOptions {
+            fixed_tables,
+            lead,
+            hedging,
+            dealing,
+            tune,
+            first_plan,
+            subscriptions,
+            keep,
+            fill_after,
+        } = options;
         let program = loaded.program.clone();
         if program.includes.values().chain([&program.text]).map(String::len).sum::<usize>() > PROGRAM_BYTES {
             let problem = format!("the program is over {PROGRAM_BYTES} bytes; move its tables to .npy files");
@@ -70,7 +82,9 @@ impl Client {
 
         let id = RunId(rand::random());
         let lead = (!fixed_tables && !tables.is_empty()).then_some(lead);
-        let run = Run { id, program, lead, hedging, keep, dealing };
+        let stated = program.fill_timeouts().map_err(Box::new)?;
+        let fill_after = stated.into_iter().map(|stated| fill_after.or(stated)).collect();
+        let run = Run { id, program, lead, hedging, keep, dealing, fill_after };
         let submission = Submission { run, tables: tables.clone(), subscriptions, first_plan, tune };
         self.order(Request::Submit(submission)).await?;
         for (entry, bytes) in tables.iter().zip(contents) {

@@ -81,6 +81,13 @@ impl Request {
         use Request::*;
         match self {
             Stop { .. } | Tune { .. } | Status | Why | Open { .. } => Ok(()),
+            DeclareAbsent { .. } | Probe { .. } => Ok(()),
+            Fill { gaps, .. } => {
+                at_most("the number of gaps to fill", gaps.len(), MAX_FILLS)?;
+                let bounds = gaps.iter().flat_map(|gap| [gap.start, gap.end]);
+                bounds.take((2 * gaps.len()).saturating_sub(1)).try_for_each(check_token)
+            }
+            Rejoin { at, .. } => check_token(*at),
             Submit(submission) => check_submission(submission),
             Switch(switch) => check_switch(switch),
             StageTable { entry, .. } => check_table(entry),
@@ -199,6 +206,7 @@ fn check_submission(submission: &Submission) -> Checked {
     let Submission { run, tables, subscriptions, first_plan, .. } = submission;
     at_most("the size of the program in bytes", encoded_bytes(run), MAX_PROGRAM_BYTES)?;
     check_duration(run.keep.max(run.lead.unwrap_or_default()))?;
+    run.fill_after.iter().flatten().copied().try_for_each(check_duration)?;
     tables.iter().try_for_each(check_table)?;
     subscriptions.iter().try_for_each(|(name, _)| check_subscription_name(name))?;
     check_switch(first_plan)

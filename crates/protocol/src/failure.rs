@@ -17,6 +17,16 @@ pub enum Failure {
     #[error("a later source has taken over this part of the input")]
     Fenced,
     #[error(
+        "this source was taken to be absent, so zeros are recorded for all that it had not had acknowledged; \
+         open it again to rejoin at the live position"
+    )]
+    Absent,
+    #[error(
+        "tokens {first}..{end} were filled with zeros while their source was absent, and a position keeps its \
+         content for ever; go on after them"
+    )]
+    Filled { first: u64, end: u64 },
+    #[error(
         "the cluster already has other bytes for tokens {first}..{end}, and a position keeps its content for ever; \
          send the same bytes, or open the source again to go on after them"
     )]

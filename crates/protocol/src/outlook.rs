@@ -10,7 +10,8 @@ use crate::Nodes;
 use crate::deals::DealLog;
 use crate::frames::{first_frame_needed, snapshot_interval, snapshot_names};
 use crate::limits::MAX_TOKEN;
-use crate::view::{RunId, View};
+use crate::status::Filled;
+use crate::view::{OPEN_END, RunId, View};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
 pub type Build = fn(&Program) -> Result<Arc<Graph>, String>;
@@ -96,6 +97,20 @@ impl Outlook {
     pub(crate) fn base(&self, epoch: u64) -> Position {
         let entry = self.view.plans.log.iter().skip(1).find(|entry| entry.epoch == epoch);
         entry.map_or(Position(0), |entry| entry.cut).max(self.view.marks.floor)
+    }
+
+    /// The input that is zeros, because its source was absent.
+    pub fn filled(&self) -> Vec<Filled> {
+        let Some(run) = &self.run else { return Vec::new() };
+        let filled = self.view.sources.iter().flat_map(|source| {
+            source.fills.ranges().map(|tokens| Filled {
+                input: run.graph.inputs[source.input].name.clone(),
+                range: (source.range.start, source.range.end),
+                first: tokens.start,
+                end: Some(tokens.end).filter(|&end| end != OPEN_END),
+            })
+        });
+        filled.collect()
     }
 
     /// The nodes that should hold a frame: the one that computes it, its second holder, and a spare.

@@ -115,6 +115,8 @@ pub struct SourceReport {
     pub source: SourceId,
     pub incarnation: u32,
     pub acknowledged: u64,
+    /// Whether it is waiting for the cluster, and so is not to blame if it falls behind.
+    pub is_busy: bool,
     /// The first frame that it has not begun to send.
     pub next_frame: u64,
 }

@@ -4,6 +4,7 @@
 //! and only on the run that it was meant for.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use retune_compiler::Plan;
 use retune_graph::{Position, Slice};
@@ -59,14 +60,25 @@ pub enum Request {
         node: String,
         accept_loss: bool,
     },
+    /// Has zeros recorded for the sources of `range`, until each is opened again.
+    DeclareAbsent {
+        input: usize,
+        range: Range<usize>,
+    },
     Status,
     Why,
+    /// How the sources of exactly this range are getting on, in every input. It is cheap enough to ask often.
+    Probe {
+        range: Range<usize>,
+    },
 
     /// Starts a new incarnation of the source of `range`, which is along the input's first axis.
+    /// A filler is let in only while the source is absent.
     Open {
         run: RunId,
         input: usize,
         range: Range<usize>,
+        is_filler: bool,
     },
     /// The incarnation has surveyed the nodes, and asks for leave to write.
     Adopt {
@@ -74,6 +86,20 @@ pub enum Request {
         source: SourceId,
         incarnation: u32,
         adoption: Adoption,
+    },
+    /// A filler has adopted all that it found, and these are the gaps. The last is open-ended.
+    Fill {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        gaps: Vec<Range<u64>>,
+    },
+    /// A real source has adopted all that a filler left, so the open fill ends at token `at`.
+    Rejoin {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        at: u64,
     },
     /// Leaves a note for the next incarnation, and perhaps ends the stream at `acknowledged`.
     Mark {
@@ -115,6 +141,24 @@ pub struct Adoption {
     pub extent: u64,
     /// The roster's version, if the survey could finish only because nodes are written off in it.
     pub write_offs: Option<u64>,
+}
+
+/// What a standby needs in order to tell whether the active source has failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub sources: Vec<SourceProgress>,
+    /// Whether a sound source could store more now: there is room, and no node has gone quiet or is in doubt.
+    pub can_store: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SourceProgress {
+    pub input: usize,
+    pub acknowledged: u64,
+    /// How long ago its present incarnation last reported. `None` if that is not connected.
+    pub silence: Option<Duration>,
+    pub is_absent: bool,
+    pub has_ended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -167,6 +211,7 @@ pub enum Reply {
     },
     Status(Box<Status>),
     Why(Vec<Decision>),
+    Probed(Probe),
     /// The request is so old that the controller no longer knows whether it was carried out. It never will be again.
     OutcomeUnknown,
 }
@@ -174,7 +219,7 @@ pub enum Reply {
 impl Request {
     /// Whether it changes nothing.
     pub fn is_query(&self) -> bool {
-        matches!(self, Request::Status | Request::Why)
+        matches!(self, Request::Status | Request::Why | Request::Probe { .. })
     }
 
     /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a ledger.
@@ -185,8 +230,8 @@ impl Request {
     pub fn right(&self) -> Right {
         use Request::*;
         match self {
-            Status | Why => Right::Watch,
-            Open { .. } | Adopt { .. } | Mark { .. } => Right::Feed,
+            Status | Why | Probe { .. } => Right::Watch,
+            Open { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => Right::Feed,
             Subscribe { .. } | Confirm { .. } => Right::Read,
             _ => Right::Control,
         }

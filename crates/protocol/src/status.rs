@@ -72,6 +72,8 @@ pub struct RunStatus {
     /// The epoch that nodes are preparing, if a switch is under way.
     pub preparing: Option<u64>,
     pub sources: Vec<SourceStatus>,
+    /// The input that is zeros, because its source was absent.
+    pub filled: Vec<Filled>,
     pub subscriptions: Vec<SubscriptionStatus>,
     pub fault: Option<String>,
 }
@@ -99,6 +101,27 @@ pub struct SourceStatus {
     pub acknowledged: u64,
     pub end: Option<u64>,
     pub connected: bool,
+    /// Whether zeros are being recorded in its place.
+    pub absent: bool,
+}
+
+/// Tokens of one source that are zeros for ever.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filled {
+    pub input: String,
+    /// Along the input's first axis.
+    pub range: (usize, usize),
+    pub first: u64,
+    /// The token at which the source rejoined, once it has.
+    pub end: Option<u64>,
+}
+
+impl std::fmt::Display for Filled {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Filled { input, range: (start, stop), first, end } = self;
+        let tokens = end.map_or(format!("from token {first} on"), |end| format!("in tokens {first}..{end}"));
+        write!(f, "`{input}` {start}..{stop} is filled with zeros {tokens}, because its source was absent")
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

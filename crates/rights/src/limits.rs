@@ -118,6 +118,8 @@ pub const MAX_PLANS_BYTES: usize = 5 * MAX_PLAN_BYTES + 20 * KIB;
 pub const MAX_PLACEMENTS_BYTES: usize = 70 * KIB;
 /// About 1,200 sources that feed files, or 2,500 that leave no note.
 pub const MAX_SOURCES_BYTES: usize = 224 * KIB;
+/// The stretches of zeros that the view remembers, of all sources. Those whose input is freed make way for new ones.
+pub const MAX_FILLS: usize = 1024;
 /// About 1,200 table versions. Expired ones are forgotten to make room.
 pub const MAX_TABLES_BYTES: usize = 128 * KIB;
 /// About 1,000 subscriptions with short names.

@@ -69,6 +69,12 @@ pub struct Tally {
     pub missed: u64,
     /// Of the switches in calm scenarios.
     pub smoothness: Smoothness,
+    /// Fillers that were started, their tokens that were computed from, and sources refused for sending those.
+    pub fillers: u64,
+    pub zeros: u64,
+    pub late_sources: u64,
+    /// The most stretches of zeros that one source had.
+    pub most_fills: usize,
     /// The most nodes that one node had links to at once, counting those that it dialled.
     pub most_peers: usize,
     /// In bytes, of the messages that list blocks or nodes.
@@ -164,6 +170,10 @@ impl Tally {
         self.outputs += other.outputs;
         self.missed += other.missed;
         self.smoothness = self.smoothness.worst(other.smoothness);
+        self.fillers += other.fillers;
+        self.zeros += other.zeros;
+        self.late_sources += other.late_sources;
+        self.most_fills = self.most_fills.max(other.most_fills);
         self.most_peers = self.most_peers.max(other.most_peers);
         self.largest_message = self.largest_message.max(other.largest_message);
         self.later_pages += other.later_pages;

@@ -25,13 +25,14 @@ function showState(tone, state) {
 }
 
 // What is down needs a person's attention, even while nothing waits for it.
-function absences({ nodes, store_members }) {
+function absences({ nodes, store_members, run }) {
   const line = (all, state, what) => {
     const names = all.filter(it => it.state === state).map(it => it.name);
     const listed = names.slice(0, MAX_NAMED).join(", ") + (names.length > MAX_NAMED ? ", …" : "");
     return names.length ? [`${counted(names.length, what)} ${state}: ${listed}`] : [];
   };
-  return [...line(nodes, "down", "node"), ...line(nodes, "silent", "node"), ...line(store_members, "down", "etcd member")];
+  const filled = (run?.sources ?? []).filter(it => it.absent).map(it => ({ name: `${it.input} ${it.range.join("..")}`, state: "filled with zeros" }));
+  return [...line(filled, "filled with zeros", "source"), ...line(nodes, "down", "node"), ...line(nodes, "silent", "node"), ...line(store_members, "down", "etcd member")];
 }
 
 function showHeader(status, mayControl) {
@@ -56,7 +57,7 @@ function showClients(run) {
   const subscriptions = (run?.subscriptions ?? []).map(it =>
     row(presence(it), `${it.output} to ${it.name}`, it.best_effort ? "best effort" : `${delay(it.delay_seconds)} behind`));
   const sources = (run?.sources ?? []).toSorted((a, b) => a.acknowledged - b.acknowledged || a.range[0] - b.range[0]).map(it =>
-    row(it.end === null ? presence(it) : pill("", "closed"), `${it.input} ${it.range.join("..")}`, counted(it.acknowledged, "token")));
+    row(it.absent ? pill("warn", "zeros") : it.end === null ? presence(it) : pill("", "closed"), `${it.input} ${it.range.join("..")}`, counted(it.acknowledged, "token")));
   $("#clients ul").replaceChildren(...subscriptions, ...sources);
 }
 

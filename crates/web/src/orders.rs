@@ -238,6 +238,7 @@ impl Submission {
             tune: self.tune.unwrap_or(usual.tune),
             first_plan: self.first_plan.switch(&loaded.graph)?,
             subscriptions: self.subscriptions.unwrap_or(usual.subscriptions),
+            fill_after: None,
         };
         Ok((loaded, options))
     }

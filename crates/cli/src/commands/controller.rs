@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
+use retune_client::{Client, ClusterFile};
 use retune_controller::store::Store;
 use retune_net::{Listener, Security};
 use retune_node::host_name;
@@ -66,10 +67,20 @@ impl Controller {
                 }
             };
             let address = known_as(listener.address());
+            start_fillers(file, address.clone());
             let Err(error) = retune_controller::serve(listener, security, address, store).await;
             Err(error).into_diagnostic()
         })
     }
+}
+
+/// Fills absent sources from a thread of its own, so that zeros never delay the controller.
+fn start_fillers(file: ClusterFile, address: String) {
+    std::thread::spawn(move || {
+        let Err(error) =
+            runtime(async { Ok(Client::new(&file).into_diagnostic()?.fill_absent_sources(&address).await) });
+        tracing::error!(%error, "this controller cannot fill absent sources");
+    });
 }
 
 /// An address at which we listen, as others would know it.

@@ -71,13 +71,17 @@ impl Feed {
             let samples = samples.into_diagnostic()?;
             let headers = samples.observation();
             let source = waiting(&client, client.source(&self.input, options)).await;
+            let source = source.into_diagnostic()?;
+            if let Some(filled) = source.filled().last().filter(|filled| filled.end == source.position()) {
+                eprintln!("note: tokens {filled:?} were filled with zeros while this source was absent");
+            }
             let position = match self.at {
                 Some(at) => FeedPosition::At(at),
                 None if self.count.is_some() => FeedPosition::At(0),
                 None if self.again => FeedPosition::AppendAgain,
                 None => FeedPosition::Append,
             };
-            let feeding = match Feeding::begin(source.into_diagnostic()?, samples, position).await {
+            let feeding = match Feeding::begin(source, samples, position).await {
                 Err(error @ Error::AlreadyFed) => bail!(help = ALREADY_FED_HELP, "{error}"),
                 Err(error @ Error::PartlyFed { .. }) => bail!(help = PARTLY_FED_HELP, "{error}"),
                 feeding => feeding.into_diagnostic()?,

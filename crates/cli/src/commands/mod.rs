@@ -8,6 +8,7 @@ mod down;
 mod drain;
 mod dump;
 mod feed;
+mod fill;
 mod forget;
 mod gateway;
 mod init;
@@ -69,6 +70,8 @@ enum Command {
     Feed(feed::Feed),
     /// Receive SPEAD over UDP from digitisers, and feed it to an input
     Gateway(gateway::Gateway),
+    /// Record flagged zeros in place of an absent source, until it returns
+    Fill(fill::Fill),
     /// Write an output to a file, until the stream ends
     Read(read::Read),
     /// Save a recent stretch of an input
@@ -120,6 +123,7 @@ impl Cli {
             Command::Submit(command) => command.run(&self.cluster),
             Command::Feed(command) => command.run(&self.cluster),
             Command::Gateway(command) => command.run(&self.cluster),
+            Command::Fill(command) => command.run(&self.cluster),
             Command::Read(command) => command.run(&self.cluster),
             Command::Dump(command) => command.run(&self.cluster),
             Command::Status(command) => command.run(&self.cluster),

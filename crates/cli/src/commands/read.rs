@@ -68,6 +68,7 @@ impl Read {
             let bar = byte_counter(None);
             let report = |event| match event {
                 RecordingEvent::Written { bytes } => bar.inc(bytes),
+                RecordingEvent::Filled(filled) => bar.suspend(|| eprintln!("note: {filled}")),
                 RecordingEvent::Missed(tokens) => {
                     bar.suspend(|| eprintln!("missed tokens {tokens:?} of `{}`", self.output))
                 }

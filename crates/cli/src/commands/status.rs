@@ -6,6 +6,8 @@ use retune_client::status::{self, NodeStatus, RunStatus, StoreMember, StoreMembe
 use crate::cluster::ClusterArgs;
 use crate::text::{bytes, columns, print};
 
+const MAX_LISTED_FILLS: usize = 8;
+
 #[derive(clap::Args)]
 pub struct Status {
     /// Print everything, for programs to read
@@ -78,6 +80,14 @@ fn summary(run: &RunStatus) -> Vec<String> {
         run.plans.iter().map(|plan| format!("epoch {} from {}: {}", plan.epoch, plan.cut, plan.summary)),
     );
     lines.extend(run.preparing.map(|epoch| format!("epoch {epoch} is being prepared")));
+    // All that are still open, and the latest few of the others.
+    let (open, mut closed): (Vec<_>, Vec<_>) = run.filled.iter().partition(|filled| filled.end.is_none());
+    closed.sort_by_key(|filled| filled.end);
+    let older = closed.len().saturating_sub(MAX_LISTED_FILLS);
+    lines.extend(
+        (older > 0).then(|| format!("{older} earlier stretches are filled with zeros; --json lists them")),
+    );
+    lines.extend(closed[older..].iter().chain(&open).map(ToString::to_string));
     lines.extend(run.fault.iter().map(|fault| format!("halted: {fault}")));
     lines
 }
@@ -85,7 +95,11 @@ fn summary(run: &RunStatus) -> Vec<String> {
 fn clients(run: &RunStatus) -> Vec<String> {
     let presence = |connected| if connected { "connected" } else { "away" }.to_string();
     let sources = run.sources.iter().map(|source| {
-        let state = source.end.map_or(presence(source.connected), |_| "closed".into());
+        let state = match source.end {
+            Some(_) => "closed".into(),
+            None if source.absent => "absent, filled with zeros".into(),
+            None => presence(source.connected),
+        };
         [
             format!("{} {}..{}", source.input, source.range.0, source.range.1),
             source.acknowledged.to_string(),

@@ -28,6 +28,9 @@ pub struct Submit {
     /// Keep input for this long after it is needed, as far as the disks allow
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "0")]
     keep: Duration,
+    /// Record flagged zeros for a source that stays away for this long [default: as the program says, or never]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    fill_after: Option<Duration>,
     /// Start with the tuner paused
     #[arg(long)]
     no_tune: bool,
@@ -54,6 +57,7 @@ impl Submit {
             first_plan: self.plan.switch(&loaded.graph)?,
             subscriptions: self.subscriptions,
             keep: self.keep,
+            fill_after: self.fill_after,
         };
         cluster.with_client(async |client| match waiting(&client, client.submit(&loaded, options)).await {
             Err(retune_client::Error::Program(diagnostic)) => bail!(*diagnostic),

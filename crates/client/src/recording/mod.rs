@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use retune_formats::{Observation, filterbank};
+use retune_protocol::status::Filled;
 use tokio::time::{Instant, timeout_at};
 
 use self::provenance::{Fingerprint, Lock, Provenance};
@@ -33,14 +34,16 @@ pub enum RecordingEvent {
     },
     /// A best-effort subscription did not get these tokens.
     Missed(Range<u64>),
+    /// Zeros have begun to stand in for a source, or that source has returned.
+    Filled(Filled),
 }
 
 pub struct Recording {
     consumer: Consumer,
     sink: Sink,
     first: u64,
-    /// The provenance of a file that has no tokens yet, and so no fingerprint.
-    unfinished: Option<(PathBuf, Provenance)>,
+    /// A pipe has none.
+    provenance: Option<(PathBuf, Provenance)>,
     _lock: Option<Lock>,
 }
 
@@ -59,7 +62,7 @@ impl Recording {
             first: consumer.position(),
             consumer,
             sink: Sink::Pipe(Box::new(pipe)),
-            unfinished: None,
+            provenance: None,
             _lock: None,
         })
     }
@@ -92,19 +95,20 @@ impl Recording {
             }
         };
         let path = target.path();
-        let ours = |first, fingerprint| Provenance {
+        let ours = |first| Provenance {
             run: run.clone(),
             output: output.into(),
             first,
             slice: slice.clone(),
-            fingerprint,
+            fingerprint: None,
+            filled: Vec::new(),
         };
 
         let lock = Lock::take(path)?;
-        let is_ours = |found: &Provenance| *found == ours(found.first, found.fingerprint.clone());
+        let is_ours = |found: &Provenance| found.run == run && found.output == output && found.slice == slice;
         let is_replaced = |found: &Provenance| is_ours(found) && !target.matches(found.fingerprint.as_ref());
         let found = Provenance::read(path).filter(|found| !lock.is_file_empty() && !is_replaced(found));
-        let (consumer, sink, first) = match found {
+        let (consumer, sink, mut provenance) = match found {
             Some(found) if is_ours(&found) => {
                 let subscriptions = client.view().subscriptions;
                 let own =
@@ -112,7 +116,7 @@ impl Recording {
                 let confirmed = own.map_or(u64::MAX, |own| own.confirmed.saturating_sub(found.first));
                 let (sink, tokens) = target.resume(found.first, confirmed)?;
                 options.from = Some(found.first + tokens);
-                (client.consumer(output, options).await?, sink, found.first)
+                (client.consumer(output, options).await?, sink, found)
             }
             _ => {
                 if let Some(occupied) = target.occupied().filter(|_| !force) {
@@ -126,15 +130,22 @@ impl Recording {
                 // In this order, no crash leaves a provenance that describes other contents.
                 Provenance::remove(path)?;
                 let sink = target.create(first)?;
-                ours(first, None).write(path)?;
-                (consumer, sink, first)
+                ours(first).write(path)?;
+                (consumer, sink, ours(first))
             }
         };
         if consumer.run().to_string() != run {
             return Err(retune_protocol::Failure::Stopped.into());
         }
-        let unfinished = (consumer.position() == first).then(|| (path.into(), ours(first, None)));
-        Ok(Recording { consumer, sink, first, unfinished, _lock: Some(lock) })
+        let first = provenance.first;
+        provenance.fingerprint.take_if(|_| consumer.position() == first);
+        Ok(Recording {
+            consumer,
+            sink,
+            first,
+            provenance: Some((path.into(), provenance)),
+            _lock: Some(lock),
+        })
     }
 
     /// The number of the first token in the file or pipe.
@@ -144,8 +155,24 @@ impl Recording {
 
     /// Returns at the end of the stream.
     pub async fn run(self, mut report: impl FnMut(RecordingEvent)) -> Result<()> {
-        let Recording { mut consumer, mut sink, mut unfinished, _lock, .. } = self;
+        let Recording { mut consumer, mut sink, first, mut provenance, _lock } = self;
         consumer.confirm(consumer.position());
+        let mut known = Vec::new();
+        let mut note_fills = async |consumer: &Consumer, provenance: &mut Option<(PathBuf, Provenance)>| {
+            let Some(filled) = consumer.filled() else { return Ok(Vec::new()) };
+            let news = filled
+                .iter()
+                .filter(|it| !known.contains(*it))
+                .cloned()
+                .map(RecordingEvent::Filled)
+                .collect();
+            if let Some((path, provenance)) = provenance.as_mut().filter(|_| filled != known) {
+                provenance.record_fills(&filled);
+                provenance.write_apart(path).await?;
+            }
+            known = filled;
+            Ok::<Vec<RecordingEvent>, Error>(news)
+        };
         let mut sync_at = None;
         let outcome = loop {
             let next = match sync_at {
@@ -159,29 +186,30 @@ impl Recording {
             match next {
                 Some(Ok(Some(delivery))) => {
                     report(RecordingEvent::Written { bytes: delivery.bytes.len() as u64 });
-                    let unfinished = unfinished.take();
-                    let append = move |sink: &mut Sink| {
-                        if let Some((path, provenance)) = unfinished {
-                            let fingerprint = Some(Fingerprint::of(&delivery.bytes));
-                            Provenance { fingerprint, ..provenance }.write(&path)?;
-                        }
-                        sink.append(&delivery.bytes)
-                    };
-                    sink = sink.apart(append).await?;
+                    if let Some((path, provenance)) = provenance.as_mut().filter(|_| delivery.first == first)
+                    {
+                        provenance.fingerprint = Some(Fingerprint::of(&delivery.bytes));
+                        provenance.write_apart(path).await?;
+                    }
+                    sink = sink.apart(move |sink| sink.append(&delivery.bytes)).await?;
                     sync_at.get_or_insert(Instant::now() + SYNC_EVERY);
                 }
                 Some(end) => break end.map(drop),
                 None => {
+                    note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
                     sink = sink.apart(Sink::sync).await?;
                     consumer.confirm(consumer.position());
                     sync_at = None;
                 }
             }
         };
+        note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
         sink.apart(Sink::sync).await?;
         outcome?;
         consumer.confirm(consumer.position());
-        consumer.commit().await
+        consumer.commit().await?;
+        note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
+        Ok(())
     }
 }
 

@@ -7,14 +7,16 @@ use std::path::{Path, PathBuf};
 use retune_formats::durable::replace;
 use retune_formats::overwrite::{is_locked, provenance_path, remove_provenance};
 use retune_graph::Slice;
+use retune_protocol::status::Filled;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use super::failed;
 use crate::{Error, Result};
 
 const MAX_FINGERPRINT_BYTES: usize = 1 << 20;
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Provenance {
     pub run: String,
     pub output: String,
@@ -23,6 +25,9 @@ pub(super) struct Provenance {
     pub slice: Slice,
     /// It is written just before the first token.
     pub fingerprint: Option<Fingerprint>,
+    /// The input of the run that is zeros, because its source was absent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub filled: Vec<Filled>,
 }
 
 /// A digest of a file's first tokens, which shows if somebody has put other contents under its name.
@@ -42,6 +47,19 @@ impl Fingerprint {
 impl Provenance {
     pub fn read(path: &Path) -> Option<Provenance> {
         toml::from_str(&std::fs::read_to_string(provenance_path(path)).ok()?).ok()
+    }
+
+    /// Brings the list up to date with the cluster's, which forgets its oldest entries in the end. An open fill
+    /// that is no longer listed turned out to be empty.
+    pub fn record_fills(&mut self, current: &[Filled]) {
+        self.filled.retain(|old| old.end.is_some() && !current.contains(old));
+        self.filled.extend_from_slice(current);
+    }
+
+    /// Writes on another thread, so that a slow disk does not hold up the consumer's links.
+    pub async fn write_apart(&self, path: &Path) -> Result<()> {
+        let (provenance, path) = (self.clone(), path.to_owned());
+        spawn_blocking(move || provenance.write(&path)).await.expect("writing panicked")
     }
 
     pub fn remove(path: &Path) -> Result<()> {

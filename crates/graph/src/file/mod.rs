@@ -45,6 +45,12 @@ impl Program {
         Ok(Outline::parse(self).map_err(|error| self.locate(error))?.parameters)
     }
 
+    /// For each input, how long a source may stay away before zeros take the place of its tokens. `None` for never.
+    pub fn fill_timeouts(&self) -> Result<Vec<Option<std::time::Duration>>, Diagnostic> {
+        let outline = Outline::parse(self).map_err(|error| self.locate(error))?;
+        Ok(outline.inputs.iter().map(|input| input.fill_after).collect())
+    }
+
     /// Says that an error's places are in this program's text.
     pub fn locate(&self, error: Diagnostic) -> Diagnostic {
         error.in_file(&self.file, &self.text)

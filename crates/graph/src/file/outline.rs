@@ -1,6 +1,7 @@
 //! The sections of a program file, checked as far as they can be before any kind of stage is consulted.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use super::tree::{self, Data, Entry, Section};
 use super::{FromValue, Parameters, Value};
@@ -28,6 +29,7 @@ pub(crate) struct InputOutline {
     pub token: Shape,
     /// The positions from one token to the next, if the program states them.
     pub every: Option<usize>,
+    pub fill_after: Option<Duration>,
 }
 
 pub(crate) struct StageOutline {
@@ -140,21 +142,32 @@ fn values<T: FromValue>(
 }
 
 fn input(entry: &Entry, parameters: &Parameters) -> Result<InputOutline, Diagnostic> {
-    let (token, every) = match &entry.value.data {
+    let (token, every, fill_after) = match &entry.value.data {
         Data::Section(section) => {
-            section.allow(&["token", "every"], "an input has no")?;
+            section.allow(&["token", "every", "fill_after"], "an input has no")?;
             let example = "{ token = \"f32[channel=16]\", every = 8 }";
             let token = section.get("token").ok_or_else(|| entry.value.expected("a token", example))?;
-            (token, section.get("every"))
+            (token, section.get("every"), section.get("fill_after"))
         }
-        _ => (&entry.value, None),
+        _ => (&entry.value, None, None),
     };
     Ok(InputOutline {
         name: entry.key.clone(),
         span: entry.value.span.clone(),
         token: Shape::from_value(token, parameters)?,
         every: every.map(|every| usize::from_value(every, parameters)).transpose()?,
+        fill_after: fill_after.map_or(Ok(None), |value| timeout(value, parameters))?,
     })
+}
+
+/// A number of seconds, or "never".
+fn timeout(value: &Value, parameters: &Parameters) -> Result<Option<Duration>, Diagnostic> {
+    if String::from_value(value, parameters).is_ok_and(|word| word == "never") {
+        return Ok(None);
+    }
+    let timeout = Duration::try_from_secs_f64(f64::from_value(value, parameters)?).ok();
+    let timeout = timeout.filter(|timeout| !timeout.is_zero());
+    timeout.map(Some).ok_or_else(|| value.expected("a positive number of seconds, or \"never\"", "2.5"))
 }
 
 /// In a program that `is_counted`, a stage with no `from` reads the count.

@@ -9,7 +9,7 @@ use super::Controller;
 use crate::Link;
 use crate::bounds::{Checked, at_most};
 use crate::request::Request;
-use crate::view::{Profile, SourceEntry, Subscription, TableEntry, View};
+use crate::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, View};
 
 /// Whether the view would stay within its budgets if the request were carried out.
 pub(super) fn check_room(view: &View, request: &Request) -> Checked {
@@ -26,11 +26,12 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
             let whole = Slice::default();
             check_subscriptions(submission.subscriptions.iter().map(|(name, _)| (name, &whole)))
         }
-        Open { input, range, .. } => {
+        Open { input, range, .. } | DeclareAbsent { input, range } => {
             let is_known = view.sources.iter().any(|old| old.input == *input && old.range == *range);
             sources(if is_known { 0 } else { SourceEntry::BASE_BYTES })
         }
         Adopt { .. } => sources(SourceEntry::ADOPTION_BYTES),
+        Fill { gaps, .. } => sources(gaps.len() * Fills::ENTRY_BYTES),
         Mark { source, note, .. } => {
             sources(note.len().saturating_sub(view.sources.get(*source).map_or(0, |old| old.note.len())))
         }
@@ -41,7 +42,7 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
         // Expired versions make way for a new one, and plans are checked as they are made.
         StageTable { .. } | Switch(_) => Ok(()),
         Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } | Status | Why => Ok(()),
-        Confirm { .. } | Unsubscribe { .. } => Ok(()),
+        Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Probe { .. } => Ok(()),
     }
 }
 

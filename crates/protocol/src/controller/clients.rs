@@ -13,7 +13,7 @@ use crate::frames::{frame_tokens, input_width};
 use crate::machine::ms;
 use crate::outlook::Running;
 use crate::report::{ClientReport, ConsumerReport};
-use crate::request::{Adoption, Reply};
+use crate::request::{Adoption, Probe, Reply, SourceProgress};
 use crate::view::{RunId, SourceEntry, Subscription};
 
 const CLIENT_SILENT: std::time::Duration = ms(2000);
@@ -33,6 +33,30 @@ impl Controller {
     /// have become a source.
     pub(super) fn clients_have_reported_since(&self, time: crate::Time) -> bool {
         self.clients.values().all(|client| client.heard > time || self.now >= client.heard + CLIENT_SILENT)
+    }
+
+    pub(super) fn probe(&self, range: &Range<usize>) -> Result<Probe, String> {
+        let (view, run) = (self.view(), self.current(None)?);
+        let sources = view.sources.iter().enumerate().filter(|(_, entry)| entry.range == *range);
+        let sources = sources.map(|(source, entry)| {
+            let is_it = |client: &&Client| {
+                matches!(&client.report, ClientReport::Source(report)
+                    if (report.run, report.source, report.incarnation) == (run.id, source, entry.incarnation))
+            };
+            SourceProgress {
+                input: entry.input,
+                acknowledged: self.acknowledged(run, source),
+                silence: self.clients.values().filter(is_it).map(|client| self.now - client.heard).min(),
+                is_absent: entry.is_absent,
+                has_ended: entry.end.is_some(),
+            }
+        });
+        let sources: Vec<_> = sources.collect();
+        let has_room =
+            |it: &SourceProgress| it.acknowledged < run.graph.input_before(it.input, view.marks.limit);
+        let are_nodes_sound =
+            view.roster.in_doubt().next().is_none() && view.roster.alive().all(|node| !self.is_quiet(node));
+        Ok(Probe { can_store: are_nodes_sound && sources.iter().all(has_room), sources })
     }
 
     /// The consumers that the stream has reached. Only these bear on cuts, rates and the retiring of plans.
@@ -79,6 +103,9 @@ impl Controller {
             {
                 let believed = source.acknowledged.min(self.credible(source.source));
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
+                if source.is_busy || believed > *acknowledged {
+                    self.flow.absences.excuse(self.now, source.source);
+                }
                 *acknowledged = believed.max(*acknowledged);
                 let frame = self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
                 let next_frame = source.next_frame.min(self.flow.frontier.position().0 / frame);
@@ -91,8 +118,9 @@ impl Controller {
         }
     }
 
-    pub(super) fn open(&mut self, run: RunId, input: usize, range: Range<usize>) -> Outcome {
-        let graph = &self.current(Some(run))?.graph;
+    /// The source of exactly this range, if there is one. A range that overlaps another source's is refused.
+    pub(super) fn find_source(&self, input: usize, range: &Range<usize>) -> Result<Option<SourceId>, String> {
+        let graph = &self.current(None)?.graph;
         let (name, width) = graph
             .inputs
             .get(input)
@@ -101,51 +129,57 @@ impl Controller {
         if range.is_empty() || range.end > width {
             return Err(format!("cannot feed {range:?} of `{name}`, whose first axis is 0..{width}"));
         }
+        let sources = &self.view().sources;
+        let old = sources
+            .iter()
+            .position(|source| source.input == input && overlap(&source.range, range).is_some());
+        match old.map(|old| &sources[old].range).filter(|&theirs| theirs != range) {
+            Some(theirs) => Err(format!(
+                "`{name}` already has a source for {theirs:?}; a later one must take exactly that, or none of it"
+            )),
+            None => Ok(old),
+        }
+    }
+
+    pub(super) fn add_source(&mut self, input: usize, range: Range<usize>) -> Result<SourceId, String> {
+        self.check_new_source(input, range.len())?;
+        edit!(self, sources).push(SourceEntry::new(input, range));
+        Ok(self.view().sources.len() - 1)
+    }
+
+    pub(super) fn open(&mut self, run: RunId, input: usize, range: Range<usize>, is_filler: bool) -> Outcome {
+        self.current(Some(run))?;
+        let old = self.find_source(input, &range)?;
+        if is_filler && !old.is_some_and(|old| self.view().sources[old].is_absent) {
+            return Err("the source is not absent".into());
+        }
         // A first incarnation surveys nobody. Only a node's joining shows that our store has not forgotten others.
         if self.reports.is_empty() {
             return Ok(None);
         }
-        let sources = &self.view().sources;
-        let old = sources
-            .iter()
-            .position(|source| source.input == input && overlap(&source.range, &range).is_some());
-        if let Some(theirs) = old.map(|old| &sources[old].range).filter(|&theirs| *theirs != range) {
-            return Err(format!(
-                "`{name}` already has a source for {theirs:?}; a later one must take exactly that, or none of it"
-            ));
-        }
-        let source = old.unwrap_or(sources.len());
-        if old.is_none() {
-            self.check_new_source(input, range.len())?;
-            let (adoptions, note) = Default::default();
-            edit!(self, sources).push(SourceEntry {
-                input,
-                range,
-                incarnation: 1,
-                adoptions,
-                note,
-                last_mark: 0,
-                acknowledged: 0,
-                end: None,
-            });
-        } else {
-            let entry = &mut edit!(self, sources)[source];
-            (entry.incarnation, entry.last_mark) = (entry.incarnation + 1, 0);
-        }
+        let source = old.map_or_else(|| self.add_source(input, range), Ok)?;
+        let entry = &mut edit!(self, sources)[source];
+        (entry.incarnation, entry.last_mark, entry.is_absent) = (entry.incarnation + 1, 0, is_filler);
+        self.flow.absences.excuse(self.now, source);
         // Now, so that the adoption which follows finds room in the view as soon as input has been freed.
         let first_frame = self.view().marks.first_frame;
         edit!(self, sources).iter_mut().for_each(|entry| entry.trim_adoptions(first_frame));
         Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
     }
 
-    fn source(&self, run: RunId, source: SourceId, incarnation: u32) -> Result<&SourceEntry, String> {
+    pub(super) fn source(
+        &self,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+    ) -> Result<&SourceEntry, String> {
         self.current(Some(run))?;
         let entry = self.view().sources.get(source).filter(|entry| entry.incarnation == incarnation);
         entry.ok_or_else(|| crate::Failure::Fenced.to_string())
     }
 
     /// No source is let beyond the limit, and to believe one that says so would set the nodes endless work.
-    fn vouched(
+    pub(super) fn vouched(
         &self,
         run: RunId,
         source: SourceId,
@@ -224,6 +258,7 @@ impl Controller {
         (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
         entry.last_mark = id;
         entry.end = entry.end.or(end.then_some(entry.acknowledged));
+        entry.is_absent &= entry.end.is_none();
         DONE
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use retune_graph::Position;
 
+use super::absence::Absences;
 use super::frontier::Frontier;
 use super::trail::Trail;
 use crate::Time;
@@ -24,6 +25,7 @@ pub(super) struct Flow {
     pub delivery: Gauge,
     pub trail: Trail,
     pub arrivals: Arrivals,
+    pub absences: Absences,
 }
 
 impl Flow {

@@ -113,6 +113,7 @@ impl Controller {
         }
         self.move_limit(run, &mut marks);
         self.move_horizon(run, &mut marks);
+        marks.live_frame = self.live_frame(run);
         marks.window = self.window(run, &marks);
         marks.fault = marks.fault.or_else(|| {
             self.view().roster.alive().find_map(|node| self.report(node)?.fault.clone()).map(shortened)

@@ -3,6 +3,7 @@
 //! One is made for each term of leadership, from what the control store holds. All else that it knows, it
 //! learns again from reports within a second.
 
+mod absence;
 mod admission;
 mod clients;
 mod dealer;
@@ -347,8 +348,11 @@ impl StateMachine for Controller {
 
     fn tick(&mut self, now: Time) {
         self.now = self.now.max(now);
-        self.check_members(self.now.saturating_sub(self.next_tick + TICK));
+        let pause = self.now.saturating_sub(self.next_tick + TICK);
+        self.check_members(pause);
+        self.flow.absences.discount(pause);
         self.next_tick = self.now + TICK;
+        self.notice_absences();
         self.move_marks();
         self.deal();
         self.advance_switch();

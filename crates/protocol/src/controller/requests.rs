@@ -76,7 +76,11 @@ impl Controller {
             }
             Request::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
             Request::Why => return Ok(Some(Reply::Why(self.why()))),
-            Request::Open { run, input, range } => self.open(run, input, range),
+            Request::Probe { range } => return Ok(Some(Reply::Probed(self.probe(&range)?))),
+            Request::DeclareAbsent { input, range } => self.declare_absent(input, range),
+            Request::Open { run, input, range, is_filler } => self.open(run, input, range, is_filler),
+            Request::Fill { run, source, incarnation, gaps } => self.fill(run, source, incarnation, &gaps),
+            Request::Rejoin { run, source, incarnation, at } => self.rejoin(run, source, incarnation, at),
             Request::Adopt { run, source, incarnation, adoption } => {
                 self.adopt(run, source, incarnation, adoption)
             }

@@ -108,9 +108,11 @@ impl Controller {
             incarnation: source.incarnation,
             acknowledged: self.acknowledged(run, id),
             end: source.end,
-            connected: self
-                .clients()
-                .any(|report| matches!(report, ClientReport::Source(report) if report.source == id)),
+            absent: source.is_absent,
+            connected: !source.is_absent
+                && self
+                    .clients()
+                    .any(|report| matches!(report, ClientReport::Source(report) if report.source == id)),
         });
         let subscriptions = view.subscriptions.iter().map(|subscription| SubscriptionStatus {
             name: subscription.name.clone(),
@@ -143,6 +145,7 @@ impl Controller {
             plans: plans.collect(),
             preparing: view.plans.proposed.as_ref().map(|entry| entry.epoch),
             sources: sources.collect(),
+            filled: self.log.draft.filled(),
             subscriptions,
             fault: view.marks.fault.as_ref().map(ToString::to_string),
         }

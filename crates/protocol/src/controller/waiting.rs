@@ -135,6 +135,10 @@ impl Controller {
             sources.filter(|source| source.acknowledged < run.bounds.ends[input]).filter_map(|source| {
                 let ((start, end), at) = (source.range, position(input, source.acknowledged));
                 let trouble = match source.connected {
+                    _ if source.absent && has_stopped && at < furthest => {
+                        "is absent, and not yet filled".into()
+                    }
+                    _ if source.absent => return None,
                     false if has_stopped => format!("has gone away at token {}", source.acknowledged),
                     _ if at + lag < furthest => format!("is at position {at} of {furthest}"),
                     _ => return None,

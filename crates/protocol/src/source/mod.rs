@@ -5,29 +5,36 @@
 
 mod copies;
 mod draft;
+mod filling;
 mod mark;
 mod opening;
 mod survey;
 mod writer;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
 pub use self::draft::Draft;
+use self::filling::Filling;
 use self::mark::Mark;
 use self::opening::Phase;
 use self::writer::Writer;
 use crate::block::{Key, Refusal};
 use crate::client::Client;
 use crate::failure::{Failure, check_run};
+use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::report::{ClientReport, SourceReport};
 use crate::rounds::Rounds;
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
-use crate::{Message, Packing};
+use crate::{Message, Packing, Time};
+
+/// A source that a node has fenced waits this long for the view, in order to tell its caller why.
+const FENCE_VIEW_TIMEOUT: Duration = ms(500);
 
 /// What earlier incarnations left.
 #[derive(Clone, Debug)]
@@ -36,6 +43,8 @@ pub struct Found {
     pub extent: u64,
     /// The tokens that exist beyond a gap, in order, and frame by frame.
     pub strays: Vec<Range<u64>>,
+    /// The tokens that are zeros because the source was absent. Sending any of them is refused.
+    pub filled: Vec<Range<u64>>,
     pub note: String,
 }
 
@@ -48,6 +57,10 @@ pub struct Source {
     run: Option<RunId>,
     phase: Phase,
     mark: Mark,
+    is_filler: bool,
+    filling: Filling,
+    /// When a node first said that a later incarnation has begun. The view will say whose that is.
+    fenced_at: Option<Time>,
     rounds: Rounds,
     /// Whether anything has happened that could let it go on.
     stirred: bool,
@@ -72,10 +85,19 @@ impl Source {
             run: None,
             phase: Phase::Opening(None),
             mark: Mark::Done,
+            is_filler: false,
+            filling: Filling::Undecided,
+            fenced_at: None,
             rounds: Rounds::default(),
             stirred: true,
             failure: None,
         }
+    }
+
+    /// One that writes zeros for an absent source, as far as the others have got, until it is fenced.
+    /// It takes no tokens.
+    pub fn filler(input: &str, range: Range<usize>, most_bytes: usize, build: Build, seed: u64) -> Source {
+        Source { is_filler: true, ..Source::new(input, Some(range), most_bytes, build, seed) }
     }
 
     pub fn with_packing(self, packing: Packing) -> Source {
@@ -102,10 +124,10 @@ impl Source {
 
     /// `None` until the source may be used.
     pub fn found(&self) -> Option<Found> {
-        let writer = self.writer().filter(|writer| writer.has_adopted)?;
-        let note =
-            self.up.view().sources.get(writer.id.source).map_or(String::new(), |entry| entry.note.clone());
-        Some(Found { extent: writer.extent, strays: writer.strays(), note })
+        let writer = self.writer().filter(|_| self.filling == Filling::Done)?;
+        let entry = self.up.view().sources.get(writer.id.source)?;
+        let (note, filled) = (entry.note.clone(), entry.fills.ranges().collect());
+        Some(Found { extent: writer.extent, strays: writer.strays(), filled, note })
     }
 
     /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
@@ -126,7 +148,7 @@ impl Source {
     }
 
     pub fn has_room(&self) -> bool {
-        self.writer().is_some_and(|writer| writer.has_adopted && writer.has_room(self.most_bytes))
+        self.writer().is_some_and(|writer| self.filling == Filling::Done && writer.has_room(self.most_bytes))
     }
 
     /// The tokens to the end of the current frame. Pushing exactly a frame saves a copy.
@@ -171,6 +193,9 @@ impl Source {
     fn advance(&mut self) -> Result<(), Failure> {
         let Some(run) = check_run(&self.up, &mut self.run)? else { return Ok(()) };
         self.take_over(run)?;
+        if self.fenced_at.is_some_and(|since| self.up.now > since + FENCE_VIEW_TIMEOUT) {
+            return Err(Failure::Fenced);
+        }
         let (up, Phase::Writing(writer)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
         if let Some(end) = up.view().sources[writer.id.source].end.filter(|&end| writer.cursor > end) {
             return Err(Failure::Refused(format!("the stream was closed after {end} tokens")));
@@ -181,6 +206,7 @@ impl Source {
             self.phase = Phase::Opening(None);
             return Ok(());
         }
+        self.settle_fills()?;
         self.leave_mark()
     }
 }
@@ -212,7 +238,7 @@ impl Client for Source {
             }
             (Message::Stored { label, receipt }, Phase::Writing(writer)) => {
                 match label.incarnation > writer.id.incarnation {
-                    true => self.failure = Some(Failure::Fenced),
+                    true => _ = self.fenced_at.get_or_insert(self.up.now),
                     false => writer.copies.stored(self.up.now, node, label, receipt),
                 }
             }
@@ -221,7 +247,7 @@ impl Client for Source {
             }
             (Message::Refused { label, why }, Phase::Writing(writer)) => match (why, label.key) {
                 _ if label.incarnation != writer.id.incarnation => {}
-                (Refusal::Fenced, _) => self.failure = Some(Failure::Fenced),
+                (Refusal::Fenced, _) => _ = self.fenced_at.get_or_insert(self.up.now),
                 (Refusal::Different, Key::Input { frame, .. }) => {
                     let Range { start: first, end } = writer.id.tokens(frame);
                     self.failure = Some(Failure::Different { first, end });
@@ -245,15 +271,16 @@ impl Client for Source {
     }
 
     fn report(&mut self) -> ClientReport {
-        let (Phase::Writing(writer), None) = (&mut self.phase, &self.failure) else {
+        let Some(id) = self.phase.identity().filter(|_| self.failure.is_none()) else {
             return ClientReport::Nothing;
         };
         ClientReport::Source(SourceReport {
-            run: writer.id.run,
-            source: writer.id.source,
-            incarnation: writer.id.incarnation,
-            acknowledged: writer.settled,
-            next_frame: writer.copies.next_frame(),
+            run: id.run,
+            source: id.source,
+            incarnation: id.incarnation,
+            acknowledged: self.writer().map_or(0, |writer| writer.settled),
+            is_busy: self.filling != Filling::Done || self.writer().is_some_and(Writer::is_sending),
+            next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
         })
     }
 

@@ -16,17 +16,24 @@ pub(super) enum Phase {
     Writing(Box<Writer>),
 }
 
+impl Phase {
+    pub fn identity(&self) -> Option<&Identity> {
+        match self {
+            Phase::Opening(_) => None,
+            Phase::Surveying(id, _) => Some(id),
+            Phase::Adopting(_, writer) | Phase::Writing(writer) => Some(&writer.id),
+        }
+    }
+}
+
 impl Source {
     /// Goes through as many phases as it can. In any of them, it fails once a later incarnation has begun.
     pub(super) fn take_over(&mut self, run: RunId) -> Result<(), Failure> {
         self.open(run)?;
-        let id = match &self.phase {
-            Phase::Opening(_) => return Ok(()),
-            Phase::Surveying(id, _) => id,
-            Phase::Adopting(_, writer) | Phase::Writing(writer) => &writer.id,
-        };
-        if self.up.view().sources[id.source].incarnation != id.incarnation {
-            return Err(Failure::Fenced);
+        let Some(id) = self.phase.identity() else { return Ok(()) };
+        let entry = &self.up.view().sources[id.source];
+        if entry.incarnation != id.incarnation {
+            return Err(if entry.is_absent { Failure::Absent } else { Failure::Fenced });
         }
         self.survey()?;
         if let Phase::Adopting(request, _) = self.phase
@@ -44,12 +51,14 @@ impl Source {
         let graph = up.outlook.run.as_ref().expect("the run was checked").graph.clone();
         let input = find_endpoint("input", &graph.inputs, &self.input)?;
         let range = self.range.clone().unwrap_or(0..input_width(&graph, input));
-        let id = *request.get_or_insert_with(|| up.request(Request::Open { run, input, range }));
+        let id = *request.get_or_insert_with(|| {
+            up.request(Request::Open { run, input, range, is_filler: self.is_filler })
+        });
         let Some(Reply::Opened { source, incarnation }) = granted(up, id)? else { return Ok(()) };
         let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());
         let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
         let id = Identity { run, graph, input, source, incarnation, token_bytes, packing: self.packing };
-        self.phase = Phase::Surveying(id, Survey::default());
+        (self.phase, self.fenced_at) = (Phase::Surveying(id, Survey::default()), None);
         Ok(())
     }
 

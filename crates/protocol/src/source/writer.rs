@@ -67,17 +67,28 @@ pub(super) struct Writer {
     begun: u64,
     /// Frames, or their beginnings, in order.
     sealed: VecDeque<(u64, Draft)>,
+    /// The last frame of zeros that it wrote, which serves for the next too.
+    zeros: Option<Draft>,
 }
 
 impl Writer {
     /// Returns the writer, and the first frame that it may write.
-    pub fn new(id: Identity, found: BTreeMap<u64, Finding>, view: &View) -> Result<(Writer, u64), Failure> {
+    pub fn new(
+        id: Identity,
+        mut found: BTreeMap<u64, Finding>,
+        view: &View,
+    ) -> Result<(Writer, u64), Failure> {
         let (first_frame, entry) = (view.marks.first_frame, &view.sources[id.source]);
         // Nothing is left to show how far beyond the end an earlier incarnation got, unless it said so.
         let (freed, end) = (id.tokens(first_frame).start, view.input_end(id.input));
         if entry.end.is_none() && end.max(entry.acknowledged) < freed {
             return Err(Failure::Ended { end });
         }
+        found.retain(|&frame, Finding { label, .. }| {
+            !entry
+                .fills
+                .overrules(label.incarnation, id.tokens(frame).start + (label.len / id.token_bytes) as u64)
+        });
         let held = |frame| found.get(&frame).map_or(0, |finding| (finding.label.len / id.token_bytes) as u64);
         let is_whole = |frame| id.tokens(frame).start + held(frame) == id.tokens(frame).end;
         let is_final = |frame| {
@@ -103,6 +114,7 @@ impl Writer {
             open: Vec::new(),
             begun: 0,
             sealed: VecDeque::new(),
+            zeros: None,
             found,
             id,
         };
@@ -136,6 +148,48 @@ impl Writer {
         // However short a block is, its buffer takes a page.
         let max_blocks = (max_bytes / PAGE).max(MIN_BUFFERED_BLOCKS);
         bytes < max_bytes && self.copies.block_count() + self.sealed.len() < max_blocks
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.copies.block_count() + self.sealed.len() > 0
+    }
+
+    /// Moves `extent` on, by putting zeros in the gaps of the frames that end by token `until`.
+    /// Returns whether it wrote any.
+    pub fn fill(&mut self, up: &mut Uplink, until: u64, max_bytes: usize) -> bool {
+        let (mut has_written, first_frame) = (false, up.view().marks.first_frame);
+        while self.extent < until || self.found_end(self.id.frame_of(self.extent)) > self.extent {
+            let frame = self.id.frame_of(self.extent);
+            let (tokens, found_end) = (self.id.tokens(frame), self.found_end(frame));
+            if found_end < tokens.end && frame >= first_frame {
+                self.extent = self.extent.max(found_end);
+                if tokens.end > until || !self.has_room(max_bytes) {
+                    break;
+                }
+                let zeros = self.zeros((tokens.end - found_end) as usize * self.id.token_bytes);
+                let draft = if found_end == tokens.start {
+                    zeros
+                } else {
+                    let Some(samples) = self.contents(up, frame) else { break };
+                    self.id.draft(join(&[samples, zeros.bytes]))
+                };
+                self.put(frame, draft);
+                has_written = true;
+            }
+            self.extent = tokens.end;
+        }
+        has_written
+    }
+
+    /// The token after those that were found in a frame.
+    fn found_end(&self, frame: u64) -> u64 {
+        let len = self.found.get(&frame).map_or(0, |finding| finding.label.len);
+        self.id.tokens(frame).start + (len / self.id.token_bytes) as u64
+    }
+
+    fn zeros(&mut self, len: usize) -> Draft {
+        self.zeros.take_if(|zeros| zeros.bytes.len() != len);
+        self.zeros.get_or_insert_with(|| self.id.draft(Buffer::zeroed(len).freeze())).clone()
     }
 
     pub fn push(&mut self, mut bytes: Bytes) {
@@ -195,15 +249,21 @@ impl Writer {
             self.fetching = self.fetching.split_off(&first_frame);
         }
         while let Some((frame, draft)) = self.sealed.front().cloned() {
-            match if frame < first_frame { Ok(true) } else { self.write(up, frame, &draft) } {
+            let first = self.begun.max(self.id.tokens(frame).start);
+            let tokens = first..first + (draft.bytes.len() / self.id.token_bytes) as u64;
+            let outcome = match up.view().sources[self.id.source].fills.overlapping(&tokens) {
+                Some(filled) => Err(Failure::Filled { first: filled.start, end: filled.end }),
+                None if frame < first_frame => Ok(true),
+                None => self.write(up, frame, &draft),
+            };
+            match outcome {
                 Ok(true) => {}
                 // What comes before is stored first. It may fill a gap, and let the next incarnation begin beyond this.
                 Err(failure) if self.copies.bytes() == 0 => return Err(failure),
                 _ => break,
             }
             self.sealed.pop_front();
-            self.checked = self.begun.max(self.id.tokens(frame).start)
-                + (draft.bytes.len() / self.id.token_bytes) as u64;
+            self.checked = tokens.end;
         }
         for frame in self.adopting.iter().copied().take(FETCHES).collect::<Vec<_>>() {
             if let Some(bytes) = self.contents(up, frame) {
@@ -212,8 +272,8 @@ impl Writer {
                 self.adopted_last = Some(up.now);
             }
         }
-        let current = self.id.frame_of(self.checked);
-        self.fetched.retain(|&frame, _| frame == current);
+        let current = [self.checked, self.extent].map(|token| self.id.frame_of(token));
+        self.fetched.retain(|frame, _| current.contains(frame));
 
         self.copies.drop_before(first_frame);
         for (frame, label) in self.copies.advance(up, limit.0.div_ceil(self.id.graph.frame)) {
@@ -293,7 +353,7 @@ impl Identity {
         frame_tokens(&self.graph, self.input, frame)
     }
 
-    fn frame_of(&self, token: u64) -> u64 {
+    pub fn frame_of(&self, token: u64) -> u64 {
         frame_of(&self.graph, self.input, token)
     }
 

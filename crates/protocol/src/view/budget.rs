@@ -4,7 +4,7 @@
 
 use retune_rights::limits::*;
 
-use super::{Placements, Profile, SourceEntry, Subscription, TableEntry, View};
+use super::{Fills, Placements, Profile, SourceEntry, Subscription, TableEntry, View};
 use crate::bounds::{Checked, at_most, encoded_bytes};
 
 /// The most that one encoded number takes.
@@ -18,12 +18,15 @@ impl Profile {
 }
 
 impl SourceEntry {
-    /// Without a note or adoptions.
-    pub(crate) const BASE_BYTES: usize = 6 * NUMBER;
+    /// Without a note, adoptions or fills.
+    pub(crate) const BASE_BYTES: usize = 6 * NUMBER + 3;
     pub(crate) const ADOPTION_BYTES: usize = 12;
 
     pub(crate) fn max_bytes(&self) -> usize {
-        Self::BASE_BYTES + self.note.len() + Self::ADOPTION_BYTES * self.adoptions.len()
+        Self::BASE_BYTES
+            + self.note.len()
+            + Self::ADOPTION_BYTES * self.adoptions.len()
+            + Fills::ENTRY_BYTES * self.fills.count()
     }
 }
 

@@ -3,6 +3,7 @@
 //! An old view can waste time but cannot make an answer wrong.
 
 mod budget;
+mod fills;
 mod ledger;
 mod lineage;
 mod placement;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use fills::*;
 pub use ledger::*;
 pub use lineage::*;
 pub use placement::*;

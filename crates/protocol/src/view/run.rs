@@ -8,6 +8,7 @@ use retune_compiler::{NodeId, Plan};
 use retune_graph::{Fault, Position, Program, Slice};
 use serde::{Deserialize, Serialize};
 
+use super::Fills;
 use crate::block::{Hash, TABLE_CHUNK};
 use crate::request::Target;
 
@@ -44,6 +45,8 @@ pub struct Run {
     /// Input is kept for this long after it is needed, as far as the disks allow.
     pub keep: Duration,
     pub dealing: Dealing,
+    /// By input: how long a source may stay away before it counts as absent. `None`, or no entry, for never.
+    pub fill_after: Vec<Option<Duration>>,
 }
 
 /// How input finds its holders. All but the default are there only to measure what that is worth.
@@ -99,7 +102,7 @@ pub struct PlanEntry {
     pub held: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SourceEntry {
     pub input: usize,
     /// Along the input's first axis; `0..1` if it has none.
@@ -113,9 +116,17 @@ pub struct SourceEntry {
     /// As of its last mark.
     pub acknowledged: u64,
     pub end: Option<u64>,
+    /// Whether a filler is to write zeros for it. It stays absent until a real source opens it again.
+    pub is_absent: bool,
+    pub fills: Fills,
 }
 
 impl SourceEntry {
+    /// One that no incarnation has opened yet.
+    pub(crate) fn new(input: usize, range: Range<usize>) -> SourceEntry {
+        SourceEntry { input, range, ..SourceEntry::default() }
+    }
+
     /// Whether what `incarnation` wrote in `frame` can no longer be replaced by a later incarnation's.
     pub fn stands(&self, incarnation: u32, frame: u64) -> bool {
         let decided = self.adoptions.last().is_some_and(|&(last, _)| last == self.incarnation);
@@ -184,6 +195,8 @@ pub struct Marks {
     pub limit: Position,
     /// Tables are final before it.
     pub horizon: Position,
+    /// Absent sources are filled with zeros before this frame, which all the others have reached.
+    pub live_frame: u64,
     /// How many positions a consumer asks ahead.
     pub window: u64,
     /// Who has the snapshot at the floor.

@@ -247,6 +247,7 @@ impl<'a> Cluster<'a> {
         let (program, lead) = (self.program.clone(), Some(Duration::from_secs_f64(allowed.lead)));
         self.ask(Request::Submit(Submission {
             run: Run {
+                fill_after: Vec::new(),
                 id,
                 program,
                 lead,

@@ -29,6 +29,8 @@ pub enum Target {
     Node(usize),
     Leader,
     Source(usize),
+    /// Whichever started last.
+    Filler,
     Consumer(usize),
     Operator,
 }
@@ -113,6 +115,13 @@ pub enum Fault {
         feed: usize,
         contradicts: bool,
         zombie: Option<Duration>,
+    },
+    /// A source dies and stays away. The operator may declare it absent at once, or leave that to the program.
+    SourceAway {
+        feed: usize,
+        is_declared: bool,
+        contradicts: bool,
+        duration: Duration,
     },
     /// Holders of the newest block go away, and the operator tries to forget them before they return.
     ForgetHolders {
@@ -203,6 +212,7 @@ impl World {
                     (Target::Consumer(wanted), Seat::Consumer { run: of, reading }) => {
                         (run, wanted % workload.readings.len()) == (of, reading)
                     }
+                    (Target::Filler, Seat::Filler { .. }) => true,
                     (target, seat) => target == Target::Operator && seat == Seat::Operator,
                 };
                 fits.then_some(pid)
@@ -377,6 +387,20 @@ impl World {
                     feed,
                     habit: if contradicts { Habit::Contradicts } else { Habit::Repeats },
                 });
+            }
+            Fault::SourceAway { feed, is_declared, contradicts, duration } => {
+                let pid = self.find(Target::Source(feed))?;
+                let Seat::Source { run, feed, .. } = self.processes[pid].seat else { return None };
+                self.kill(pid, true);
+                self.lasts(duration);
+                let habit = if contradicts { Habit::Contradicts } else { Habit::Resumes };
+                self.agenda.after(duration, Event::Start(Seat::Source { run, feed, habit }));
+                if is_declared {
+                    self.post(
+                        self.find(Target::Operator)?,
+                        Input::Errand(Errand::DeclareAbsent { run, feed }),
+                    );
+                }
             }
             Fault::ForgetHolders { count, absence, accept_loss, duration } => {
                 self.forget_holders(count, absence, accept_loss, duration)?

@@ -1,6 +1,7 @@
 //! The promises about input: two synced copies, and one content for each position.
 //!
 //! An incarnation that contradicts the others sends a *variant* of the input: every byte XOR a small number.
+//! The zeros that stand in for an absent source count as one more variant.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,6 +14,8 @@ use retune_protocol::view::{RunId, View};
 use super::{Observer, Promise, Record, end_of};
 use crate::world::{Disk, Image};
 
+const ZEROS: u8 = u8::MAX;
+
 /// What is known of one source.
 pub struct Fed {
     pub incarnations: u32,
@@ -20,8 +23,11 @@ pub struct Fed {
     pub variant: u8,
     pub acknowledged: u64,
     pub has_ended: bool,
+    pub was_absent: bool,
     /// The variant of each token that has been acknowledged or computed from.
     fixed: Vec<Option<u8>>,
+    /// The tokens that the control store says are zeros.
+    pub filled: Vec<Range<u64>>,
     /// What the cluster calls it.
     pub id: Option<usize>,
 }
@@ -42,9 +48,20 @@ impl Fed {
             variant: 0,
             acknowledged: 0,
             has_ended: false,
+            was_absent: false,
             fixed: vec![None; tokens as usize],
+            filled: Vec::new(),
             id: None,
         }
+    }
+
+    fn is_filled(&self, token: u64) -> bool {
+        self.filled.iter().any(|tokens| tokens.contains(&token))
+    }
+
+    /// How many zeros were computed from.
+    pub(super) fn zeros_used(&self) -> u64 {
+        self.fixed.iter().filter(|&&variant| variant == Some(ZEROS)).count() as u64
     }
 
     /// Returns the variant that a new incarnation sends.
@@ -65,7 +82,11 @@ impl Record {
 
     pub fn sent(&self, feed: usize, tokens: Range<u64>, variant: u8) -> Bytes {
         let part = self.inputs[self.workload.feeds[feed].input].extract(&self.name(feed, tokens));
-        if variant == 0 { part.bytes } else { part.bytes.iter().map(|byte| byte ^ variant).collect() }
+        match variant {
+            0 => part.bytes,
+            ZEROS => vec![0; part.bytes.len()].into(),
+            _ => part.bytes.iter().map(|byte| byte ^ variant).collect(),
+        }
     }
 
     /// Each input as it was accepted. Tokens that nothing fixed can have had no effect.
@@ -135,8 +156,11 @@ impl Record {
 
     /// Returns the first token that had other bytes.
     fn fix(&mut self, feed: usize, tokens: Range<u64>, variant: u8) -> Option<u64> {
-        let fixed = &mut self.feeds[feed].fixed;
-        tokens.into_iter().find(|&token| *fixed[token as usize].get_or_insert(variant) != variant)
+        let fed = &mut self.feeds[feed];
+        tokens.into_iter().find(|&token| {
+            fed.is_filled(token) != (variant == ZEROS)
+                || *fed.fixed[token as usize].get_or_insert(variant) != variant
+        })
     }
 }
 
@@ -157,6 +181,33 @@ impl Observer {
     pub fn synced(&mut self, node: usize, label: Label, body: &Bytes) {
         let bytes = label.unpack(body, 0..label.len);
         self.synced.entry((label.run, label.key)).or_default().push((node, bytes));
+    }
+
+    /// The record of zeros may never take in a token that has other bytes, nor let go of one that has zeros.
+    pub fn fills_committed(&mut self, view: &View) {
+        let Some(record) = self.runs.iter_mut().find(|record| Some(record.id) == view.run_id()) else {
+            return;
+        };
+        let mut wrong = None;
+        for (feed, (plan, fed)) in record.workload.feeds.iter().zip(&mut record.feeds).enumerate() {
+            let entry = view.sources.iter().find(|it| (it.input, &it.range) == (plan.input, &plan.range));
+            let filled: Vec<_> = entry.iter().flat_map(|entry| entry.fills.ranges()).collect();
+            fed.was_absent |= entry.is_some_and(|entry| entry.is_absent);
+            if filled != fed.filled {
+                fed.filled = filled;
+                let differs = |&token: &u64| {
+                    fed.fixed[token as usize]
+                        .is_some_and(|variant| (variant == ZEROS) != fed.is_filled(token))
+                };
+                wrong = wrong.or((0..fed.fixed.len() as u64).find(differs).map(|token| (feed, token)));
+            }
+        }
+        if let Some((feed, token)) = wrong {
+            self.violate(
+                Promise::OneContent,
+                format!("a fill is wrong about token {token} of source {feed}"),
+            );
+        }
     }
 
     /// A fault has taken one copy of this block.
@@ -249,9 +300,11 @@ impl Observer {
             let (given, sent) = (part.extract(&name).bytes, record.inputs[plan.input].extract(&name).bytes);
             let size = given.len() / name.token_count() as usize;
             for (token, (given, sent)) in name.tokens.zip(given.chunks(size).zip(sent.chunks(size))) {
-                let variant = given[0] ^ sent[0];
-                let was_sent = variant <= record.feeds[feed].variant
-                    && given.iter().zip(sent).all(|(a, b)| a ^ b == variant);
+                let fed = &record.feeds[feed];
+                let (variant, was_sent) = match given[0] ^ sent[0] {
+                    _ if fed.is_filled(token) => (ZEROS, given.iter().all(|&byte| byte == 0)),
+                    mask => (mask, mask <= fed.variant && given.iter().zip(sent).all(|(a, b)| a ^ b == mask)),
+                };
                 if !was_sent || record.fix(feed, token..token + 1, variant).is_some() {
                     return self.violate(
                         Promise::OneContent,
@@ -336,7 +389,7 @@ impl Record {
         let (size, sent) = (self.token_bytes(feed), self.sent(feed, tokens.clone(), 0));
         let variants = bytes.iter().zip(&sent).step_by(size).map(|(a, b)| a ^ b);
         tokens.zip(variants).all(|(token, variant)| {
-            self.feeds[feed].fixed[token as usize].is_none_or(|fixed| fixed == variant)
+            self.feeds[feed].fixed[token as usize].is_none_or(|fixed| fixed == variant || fixed == ZEROS)
         })
     }
 }

@@ -119,6 +119,9 @@ impl Observer {
     pub fn check_outputs(&mut self, tally: &mut Tally) {
         let mut wrong = None;
         tally.outputs = 0;
+        tally.zeros = self.runs.iter().flat_map(|record| &record.feeds).map(|fed| fed.zeros_used()).sum();
+        let feeds = self.runs.iter().flat_map(|record| &record.feeds);
+        tally.most_fills = feeds.map(|fed| fed.filled.len()).max().unwrap_or(0);
         tally.missed = self.runs.iter().flat_map(|record| &record.readings).map(|read| read.missed).sum();
         for record in &self.runs {
             let graph = &record.graph;

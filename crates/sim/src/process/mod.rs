@@ -2,6 +2,7 @@
 
 mod consumer;
 mod controller;
+mod filler;
 mod memory;
 mod node;
 mod operator;
@@ -37,6 +38,7 @@ pub enum Seat {
     Controller(usize),
     Operator,
     Source { run: usize, feed: usize, habit: Habit },
+    Filler { source: usize },
     Consumer { run: usize, reading: usize },
     Rogue(Abuse),
 }
@@ -161,7 +163,7 @@ impl World {
             Seat::Node(index) => (Host::Node(index), Right::Member),
             Seat::Controller(index) => (Host::Controller(index), Right::Member),
             Seat::Operator => (Host::Client(pid), Right::Control),
-            Seat::Source { .. } => (Host::Client(pid), Right::Feed),
+            Seat::Source { .. } | Seat::Filler { .. } => (Host::Client(pid), Right::Feed),
             Seat::Consumer { .. } => (Host::Client(pid), Right::Read),
             Seat::Rogue(abuse) => (Host::Client(pid), abuse.right()),
         };
@@ -179,6 +181,10 @@ impl World {
             Seat::Controller(_) => Box::<controller::ControllerShell>::default(),
             Seat::Operator => Box::new(operator::OperatorShell::new(self)),
             Seat::Source { run, feed, habit } => Box::new(source::SourceShell::new(self, run, feed, habit)),
+            Seat::Filler { source } => match filler::FillerShell::new(self, source) {
+                Some(shell) => Box::new(shell),
+                None => return,
+            },
             Seat::Consumer { run, reading } => Box::new(consumer::ConsumerShell::new(self, run, reading)),
             Seat::Rogue(abuse) => Box::new(rogue::RogueShell::new(self, abuse)),
         };

@@ -25,6 +25,7 @@ pub enum Errand {
     SetTable { run: usize, table: usize, version: TableVersion },
     Drain { node: usize, undo: bool },
     Forget { node: usize, accept_loss: bool },
+    DeclareAbsent { run: usize, feed: usize },
     Status,
 }
 
@@ -98,6 +99,7 @@ impl OperatorShell {
                 hedging: workload.hedging,
                 keep: workload.keep,
                 dealing: workload.dealing,
+                fill_after: vec![workload.fill_after; record.graph.inputs.len()],
             },
             tables: record
                 .tables
@@ -162,6 +164,10 @@ impl OperatorShell {
             &Errand::Forget { node, accept_loss } => {
                 Request::Forget { node: format!("n{node}"), accept_loss }
             }
+            &Errand::DeclareAbsent { run, feed } => {
+                let plan = &world.observer.runs[run].workload.feeds[feed];
+                Request::DeclareAbsent { input: plan.input, range: plan.range.clone() }
+            }
             Errand::Status => Request::Status,
         };
         self.errands.insert(self.operator.request(request), errand);
@@ -197,6 +203,7 @@ impl OperatorShell {
             (Errand::Forget { .. }, Err(_)) => world.tally.forgets_refused += 1,
             // These may be overtaken or come too late, and are then refused.
             (Errand::Switch(_) | Errand::SetTable { .. } | Errand::Drain { .. }, _) => {}
+            (Errand::DeclareAbsent { .. }, Ok(_)) => {}
             (errand, reply) => world.observer.violate(Promise::Progress, format!("{errand:?} got {reply:?}")),
         }
     }

@@ -207,7 +207,7 @@ impl Aim<'_> {
             (self.node, Message::Put(Item { label, settled: 0 }))
         };
         let (incarnation, next_frame) = (entry.incarnation, 1 << 43);
-        let report = SourceReport { run, source: 0, incarnation, acknowledged: 0, next_frame };
+        let report = SourceReport { run, source: 0, incarnation, acknowledged: 0, is_busy: true, next_frame };
         let mut messages = vec![
             (
                 Link::Controller,

@@ -98,12 +98,16 @@ impl SourceShell {
         let is_input_lost =
             matches!(failure, Failure::Refused(why) if why.contains("no node in service has"));
         turn.world.tally.sources_refused += u64::from(is_input_lost);
+        turn.world.tally.late_sources +=
+            u64::from(matches!(failure, Failure::Absent | Failure::Filled { .. }));
         let has_accepted_loss = turn.world.has_accepted_loss();
         let (observer, has_changed_leader) = (&mut turn.world.observer, turn.world.control.elections > 1);
         let (is_stopped, feed) =
             (observer.runs[self.run].is_stopped, &observer.runs[self.run].feeds[self.feed]);
         let is_fair = match failure {
-            Failure::Fenced => feed.incarnations > 1,
+            Failure::Fenced => feed.incarnations > 1 || feed.was_absent,
+            Failure::Absent => feed.was_absent,
+            &Failure::Filled { first, end } => feed.filled.contains(&(first..end)),
             Failure::Different { .. } => feed.variant > 0,
             &Failure::Ended { end } => {
                 // Nobody takes over, so output would wait for ever for a mark that it has not left.

@@ -57,6 +57,7 @@ impl World {
 
     pub(super) fn hold_election(&mut self) {
         self.agenda.after(ELECTION_EVERY, Event::Election);
+        self.start_fillers();
         let now = self.agenda.now;
         let is_fit = |&pid: &Pid| self.processes[pid].is_running(now) && self.reaches_store(pid);
         if self.control.leader.as_ref().is_some_and(is_fit) {
@@ -130,6 +131,10 @@ impl World {
             ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
         }
         take!(roster run plans placements tables sources marks);
+
+        if is_checked {
+            self.observer.fills_committed(view);
+        }
 
         let down = view.roster.0.iter().filter(|member| member.state == State::Down);
         self.tally.marked_down.extend(down.map(|member| member.profile.name.clone()));

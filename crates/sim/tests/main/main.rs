@@ -1,5 +1,6 @@
 //! The promises, under drawn faults and under scripted ones.
 
+mod absence;
 mod best_effort;
 mod control;
 mod dealing;

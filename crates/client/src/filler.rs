@@ -1,0 +1,87 @@
+//! Zeros for sources that are absent. Each controller runs this beside it, and the leader's does the work.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::time::Duration;
+
+use retune_protocol::frames::input_width;
+use retune_protocol::request::Request;
+use retune_protocol::status::Status;
+use retune_protocol::view::RunId;
+use retune_protocol::{Failure, Source as StateMachine};
+use retune_shell::build;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::driver::Driver;
+use crate::{Client, Result, find_input};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// After a filler has failed, or has found that another controller leads.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Frames of zeros share one buffer, so this bounds only what is on its way.
+const MAX_UNACKNOWLEDGED_BYTES: usize = 1 << 30;
+
+impl Client {
+    /// Has zeros recorded in place of the sources of `range`, or of the whole input, until each is opened again.
+    /// Nothing that was acknowledged changes.
+    pub async fn declare_absent(&self, input: &str, range: Option<Range<usize>>) -> Result<()> {
+        let (run, graph) = self.run().await?;
+        let input = find_input(&graph, input)?.0;
+        let range = range.unwrap_or(0..input_width(&graph, input));
+        self.for_run(run).order(Request::DeclareAbsent { input, range }).await
+    }
+
+    /// Runs a filler for each absent source, if the controller at `address` leads. Two fillers of one source would
+    /// be harmless, but each would keep fencing the other.
+    pub async fn fill_absent_sources(&self, address: &str) -> Infallible {
+        let mut fillers: Vec<(RunId, usize, JoinHandle<()>)> = Vec::new();
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            fillers.retain(|(.., task)| !task.is_finished());
+            let view = self.view();
+            let Some(run) = view.run_id().filter(|_| view.marks.fault.is_none()) else { continue };
+            let needs_filler = |&source: &usize| {
+                view.sources[source].is_absent && fillers.iter().all(|it| (it.0, it.1) != (run, source))
+            };
+            let wanted: Vec<usize> = (0..view.sources.len()).filter(needs_filler).collect();
+            if wanted.is_empty() {
+                continue;
+            }
+            match self.status().await {
+                Ok(Status { controller, run: Some(status), .. })
+                    if controller == address && status.id == run.to_string() =>
+                {
+                    let sources = wanted.into_iter().filter_map(|id| Some((id, status.sources.get(id)?)));
+                    for (id, source) in sources.filter(|(_, source)| source.absent) {
+                        let (start, end) = source.range;
+                        fillers.push((
+                            run,
+                            id,
+                            tokio::spawn(self.clone().fill(source.input.clone(), start..end)),
+                        ));
+                    }
+                }
+                _ => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    async fn fill(self, input: String, range: Range<usize>) {
+        let filler =
+            StateMachine::filler(&input, range.clone(), MAX_UNACKNOWLEDGED_BYTES, build, rand::random());
+        let outcome = Driver::start(&self.access, filler).until(|filler| Ok(filler.failure().cloned())).await;
+        match outcome.unwrap_or_else(|error| Failure::Refused(error.to_string())) {
+            Failure::Fenced | Failure::Absent | Failure::Stopped => {}
+            // Output has passed the input's end, so no filler is needed again in this run.
+            Failure::Ended { .. } => {
+                let run = self.view().run_id();
+                while self.view().run_id() == run {
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+            failure => tracing::warn!(input, ?range, %failure, "cannot fill an absent source"),
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}

@@ -1,0 +1,72 @@
+//! Zeros in place of an absent source. A filler opens a fill, and the real source closes it when it returns.
+//!
+//! Either decides only once all that it found is on two nodes under its own number, so no later survey can find
+//! less. Either then writes whatever zeros the view promises and the nodes still lack.
+
+use super::Source;
+use super::opening::Phase;
+use super::writer::Identity;
+use crate::failure::{Failure, granted};
+use crate::request::Request;
+use crate::view::OPEN_END;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Filling {
+    Undecided,
+    Requested(u64),
+    /// A filler stays here.
+    Writing,
+    Done,
+}
+
+impl Source {
+    pub(super) fn settle_fills(&mut self) -> Result<(), Failure> {
+        let (up, Phase::Writing(writer)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
+        let Identity { run, source, incarnation, input, .. } = writer.id;
+        if self.filling == Filling::Undecided && writer.has_adopted {
+            let (fills, strays) = (&up.view().sources[source].fills, writer.strays());
+            let reach = strays.last().map_or(writer.extent, |stray| stray.end);
+            let request = match (self.is_filler, fills.open_from()) {
+                (true, None) => {
+                    let starts = [writer.extent].into_iter().chain(strays.iter().map(|stray| stray.end));
+                    let ends = strays.iter().map(|stray| stray.start).chain([OPEN_END]);
+                    let gaps = starts.zip(ends).map(|(start, end)| start.max(fills.end())..end);
+                    Some(Request::Fill {
+                        run,
+                        source,
+                        incarnation,
+                        gaps: gaps.filter(|gap| !gap.is_empty()).collect(),
+                    })
+                }
+                (false, Some(from)) => {
+                    Some(Request::Rejoin { run, source, incarnation, at: reach.max(from) })
+                }
+                _ => None,
+            };
+            self.filling =
+                request.map_or(Filling::Writing, |request| Filling::Requested(up.request(request)));
+        }
+        if let Filling::Requested(id) = self.filling
+            && granted(up, id)?.is_some()
+        {
+            self.filling = Filling::Writing;
+        }
+        if self.filling != Filling::Writing {
+            return Ok(());
+        }
+        let (view, fills) = (up.view(), &up.view().sources[source].fills);
+        let until = match fills.open_from() {
+            // Whole frames, of which the last may reach beyond the input's end.
+            Some(_) => {
+                let last_frame = writer.id.frame_of(view.input_end(input).saturating_sub(1));
+                writer.id.tokens(view.marks.live_frame.min(last_frame.saturating_add(1))).start
+            }
+            None => fills.end(),
+        };
+        self.stirred |= writer.fill(up, until, self.most_bytes);
+        if !self.is_filler && writer.extent >= until && !writer.is_sending() {
+            self.filling = Filling::Done;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,85 @@
+//! Zeros stand in for an absent source. The observer holds the record of them against all that was acknowledged or
+//! computed from, and every output against the reference.
+
+use std::time::Duration;
+
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Return, Scenario, Tally, Target};
+
+use crate::holds;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// Makes the stream outlast its faults, and adds these, each so many milliseconds in.
+fn with(mut scenario: Scenario, fill_after: Option<Duration>, faults: &[(u64, Fault)]) -> Scenario {
+    scenario.programs.truncate(1);
+    scenario.programs[0].lengthen(400, ms(60));
+    scenario.programs[0].fill_after = fill_after;
+    scenario.faults.extend(faults.iter().map(|&(at, fault)| (When::After(ms(at)), fault)));
+    Scenario { is_calm: false, ..scenario }
+}
+
+fn under(fill_after: Option<Duration>, faults: &[(u64, Fault)]) -> Tally {
+    holds(0..24, |seed| with(Scenario::without_faults(seed, Some(5), false), fill_after, faults))
+}
+
+fn away(is_declared: bool, contradicts: bool, milliseconds: u64) -> Fault {
+    Fault::SourceAway { feed: 0, is_declared, contradicts, duration: ms(milliseconds) }
+}
+
+#[test]
+fn nothing_is_filled_unless_somebody_asks() {
+    assert_eq!(under(None, &[(1000, away(false, false, 6000))]).fillers, 0);
+}
+
+#[test]
+fn a_source_that_waits_for_the_cluster_is_not_absent() {
+    let faults =
+        [(1000, Fault::StuckDisk(0, ms(3000))), (5000, Fault::Firewall(Target::Source(0), ms(3000)))];
+    let tally =
+        holds(0..24, |seed| with(Scenario::without_faults(seed, Some(5), true), Some(ms(1000)), &faults));
+    assert_eq!(tally.fillers, 0);
+}
+
+#[test]
+fn a_source_is_filled_by_the_operator_and_refused_where_it_comes_late() {
+    let tally = under(None, &[(1000, away(true, true, 3000))]);
+    assert!(tally.zeros > 0 && tally.late_sources > 0);
+}
+
+#[test]
+fn a_paused_source_is_filled_after_the_stated_time_and_rejoins() {
+    let tally = under(Some(ms(1000)), &[(1000, Fault::Pause(Target::Source(0), ms(5000)))]);
+    assert!(tally.zeros > 0 && tally.late_sources > 0);
+}
+
+#[test]
+fn gaps_are_filled_although_fillers_and_leaders_die() {
+    let crash = |target| Fault::Crash { target, has_power: true, disk: Return::Intact, duration: ms(300) };
+    let faults = [
+        // Blocks that are on only one node, or on none, lie among those that are on two.
+        (1000, Fault::Pause(Target::Node(0), ms(2500))),
+        (1000, Fault::Pause(Target::Node(1), ms(500))),
+        (1000, Fault::Pause(Target::Node(2), ms(500))),
+        (1400, away(true, false, 5000)),
+        (2400, crash(Target::Filler)),
+        (3500, crash(Target::Leader)),
+        (5000, crash(Target::Filler)),
+        (6200, Fault::Pause(Target::Node(3), ms(2500))),
+        (6900, Fault::RestartSource { feed: 0, contradicts: true, zombie: None }),
+    ];
+    let tally = under(None, &faults);
+    assert!(tally.most_fills > 1, "no source ever left a gap");
+    assert!(tally.fillers > 2 * tally.seeds && tally.zeros > 0);
+}
+
+#[test]
+fn the_promises_hold_with_fills_under_drawn_faults() {
+    let tally = holds(0..64, |seed| {
+        let faults = [(500 + seed * 53 % 2000, away(seed % 3 == 0, seed % 2 == 0, 3000))];
+        with(Scenario::draw(seed, None), Some(ms(700)), &faults)
+    });
+    assert!(tally.zeros > 0);
+}
