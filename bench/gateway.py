@@ -66,16 +66,19 @@ def main(megabytes, antennas=32, width=1):
             threading.Timer(DUMP_AT, take_dump).start()
             sent = send(gateway.address, megabytes * 1e6, antennas, width)
             ticks = Path(f"/proc/{gateway.process.pid}/stat").read_text().split()[13:15]
+            sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
+            dropped = sum(int(row[-1]) for row in sockets if row[1].endswith(f":{gateway.port:04X}"))
             counts = gateway.counts()
             reader.join()
             dumped = (site.folder / "dump.dada").stat().st_size
         finally:
             site.close()
     lost = counts["missing_samples"] / (counts["missing_samples"] + counts["real_samples"])
-    cores = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK") / SECONDS
+    own, kernel = (int(count) / os.sysconf("SC_CLK_TCK") / SECONDS for count in ticks)
     gaps, ends = np.diff(times), np.array(times[1:])
     during, steady = (ends > dump[0]) & (ends < dump[2] + 0.5), (ends > times[0] + 2) & (ends < times[-1] - 1)
-    print(f"sent {sent / 1e6:.0f} MB/s; missing {lost:.3%}; the gateway took {cores:.2f} cores")
+    print(f"sent {sent / 1e6:.0f} MB/s; missing {lost:.3%}; the kernel dropped {dropped} packets")
+    print(f"the gateway took {own:.2f} cores itself and {kernel:.2f} in the kernel")
     print(counts)
     print(f"dumped {dumped / 1e6:.0f} MB in {dump[2] - dump[0]:.2f} s; longest gap in output", end=" ")
     print(f"{gaps[during].max():.3f} s then, {gaps[steady & ~during].max():.3f} s otherwise")

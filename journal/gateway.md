@@ -66,5 +66,5 @@ In the same runs, a dump of 500 MB took 0.4 to 0.6 s. The longest gap in output 
 
 ## Not done
 
-A gateway has no standby: while it is down its antennas are lost, and output waits. There is no batched or kernel-bypass
+[A standby](standby-gateway.md) came later. There is no batched or kernel-bypass
 reception, so the Kestrel Array's 40 GB/s would take a hundred gateways or more.

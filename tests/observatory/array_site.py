@@ -37,10 +37,11 @@ class Site:
     def up(self, options=""):
         self.retune(f"up --dir cluster {options}")
 
-    def submit(self, program, options="", nodes=4, disk="512MiB", **defines):
+    def submit(self, program, options="", nodes=4, disk="512MiB", frame=None, **defines):
         self.up(f"--nodes {nodes} --cores 1 --memory 512MiB --disk {disk}")
         settings = "".join(f" -D {name}={value}" for name, value in (SMALL | defines).items())
-        (self.folder / "program.toml").write_text((ROOT / f"programs/{program}.toml").read_text())
+        text = (ROOT / f"programs/{program}.toml").read_text()
+        (self.folder / "program.toml").write_text(f"frame = {frame}\n{text}" if frame else text)
         self.program = f"program.toml{settings}"
         self.retune(f"submit {self.program} {options}")
 

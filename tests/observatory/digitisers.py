@@ -65,6 +65,12 @@ class Gateway:
         if not is_empty():
             wait_for("the gateway to read its socket", is_empty)
 
+    def await_role(self, role):
+        """Returns the line in which it next announces that role."""
+        while (line := json.loads(self.process.stdout.readline())).get("role") != role:
+            pass
+        return line
+
     def counts(self):
         """Waits for its end."""
         return json.loads(self.site.finish(self.process).splitlines()[-1])

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use retune_client::find_input;
-use retune_client::gateway::{self, GatewayOptions, Monitor};
+use retune_client::gateway::{self, GatewayOptions, Monitor, Role};
 use retune_formats::spead::Counts;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -86,8 +86,15 @@ impl Gateway {
             let gateway = waiting(&client, open).await.into_diagnostic()?;
             let mut interrupt = signal(SignalKind::interrupt()).into_diagnostic()?;
             let mut terminate = signal(SignalKind::terminate()).into_diagnostic()?;
-            let start = json!({ "listening": address, "first": gateway.first(), "gaps": gateway.gaps() });
-            print(&format!("{start}\n"))?;
+            let announce = |role| {
+                let (name, first, gaps) = match role {
+                    Role::Active { first, gaps } => ("active", first, gaps),
+                    Role::Standby { first } => ("standby", first, 0),
+                };
+                let line = json!({ "listening": address, "role": name, "first": first, "gaps": gaps });
+                print(&format!("{line}\n"))
+            };
+            announce(gateway.role())?;
 
             let monitor = gateway.monitor();
             // A second signal is for when the cluster is not there to take the last samples.
@@ -98,7 +105,7 @@ impl Gateway {
                 }
             };
             tokio::select! {
-                counts = gateway.run() => report(&counts.into_diagnostic()?),
+                counts = gateway.run(|role| _ = announce(role)) => report(&counts.into_diagnostic()?),
                 outcome = keep_reporting(&monitor, self.report) => outcome,
                 () = stop => miette::bail!("stopped before all that had arrived was acknowledged"),
             }

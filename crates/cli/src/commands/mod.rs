@@ -68,7 +68,7 @@ enum Command {
     Submit(submit::Submit),
     /// Send a file or the synthetic sky to an input
     Feed(feed::Feed),
-    /// Receive SPEAD over UDP from digitisers, and feed it to an input
+    /// Receive SPEAD over UDP from digitisers, and feed it to an input, or stand by for another gateway
     Gateway(gateway::Gateway),
     /// Record flagged zeros in place of an absent source, until it returns
     Fill(fill::Fill),

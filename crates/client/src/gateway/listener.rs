@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::UdpSocket;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -32,7 +33,7 @@ impl Monitor {
         self.0.counts.lock().expect("nothing panics with it").clone()
     }
 
-    /// The gateway settles what it has and returns. The stream stays open for the next.
+    /// The gateway settles all up to the newest heap that it has, and returns. The stream stays open for the next.
     pub fn stop(&self) {
         self.0.stop.store(true, Relaxed);
     }
@@ -43,6 +44,10 @@ impl Monitor {
 
     pub(super) fn was_stopped(&self) -> bool {
         self.0.stop.load(Relaxed)
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.0.failure.lock().expect("nothing panics with it").is_some()
     }
 
     pub(super) fn outcome(&self) -> Result<Counts> {
@@ -62,18 +67,20 @@ pub(super) fn start(
     let monitor = Monitor::default();
     let shared = monitor.0.clone();
     std::thread::spawn(move || {
-        // Were this thread to panic, the closing channel must not pass for the end of the stream.
-        let fail = |failure| *shared.failure.lock().expect("nothing panics with it") = failure;
-        fail(Some(io::Error::other("the listening thread has panicked")));
-        let mut receiver = Receiver::new(settings, first);
-        let outcome = listen(socket, &mut receiver, &sender, &shared, obeys_stop);
-        while let Some(last) = receiver.settle(Duration::MAX) {
-            if sender.blocking_send(last).is_err() {
-                break;
+        let run = AssertUnwindSafe(|| {
+            let mut receiver = Receiver::new(settings, first);
+            let outcome = listen(socket, &mut receiver, &sender, &shared, obeys_stop);
+            while let Some(last) = receiver.settle(Duration::MAX) {
+                if sender.blocking_send(last).is_err() {
+                    break;
+                }
             }
-        }
-        shared.publish(&receiver);
-        fail(outcome.err());
+            shared.publish(&receiver);
+            outcome
+        });
+        // After a panic, the closing channel must not pass for the end of the stream.
+        let outcome = catch_unwind(run).unwrap_or(Err(io::Error::other("the listening thread has panicked")));
+        *shared.failure.lock().expect("nothing panics with it") = outcome.err();
     });
     (settled, monitor)
 }
@@ -89,6 +96,9 @@ fn listen(
     for batch in socket::read(socket, move || monitor.was_stopped()) {
         let batch = batch?;
         batch.packets().for_each(|(from, packet)| receiver.receive(batch.now, from, packet));
+        if batch.is_after_stop {
+            receiver.cut_off();
+        }
         receiver.follow(batch.now, shared.others.load(Relaxed));
         while sender.capacity() > 0
             && let Some(settled) = receiver.settle(batch.now)
@@ -98,11 +108,14 @@ fn listen(
             }
         }
         shared.publish(receiver);
-        if sender.is_closed() || (obeys_stop && receiver.has_stopped(batch.now)) {
+        if sender.is_closed()
+            || receiver.has_reached_cut(batch.now)
+            || (obeys_stop && receiver.has_stopped(batch.now))
+        {
             return Ok(());
         }
     }
-    shared.stop.load(Relaxed).then_some(()).ok_or(io::Error::other("the socket's thread has panicked"))
+    Err(io::Error::other("the socket's thread has panicked"))
 }
 
 impl Shared {

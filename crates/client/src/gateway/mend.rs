@@ -1,7 +1,7 @@
 //! Takes over from a gateway that crashed, changing nothing that it left.
 //!
 //! Blocks are sent many at a time, so it may have left gaps, and samples whose flags were still to come. Gaps in the
-//! samples become zeros. The missing flags are then read off the samples: a stretch that is all zeros is missing.
+//! samples get what this gateway heard there, or else zeros. The missing flags are then read off the samples: a stretch that is all zeros is missing.
 //! If an antenna really sent nothing but zeros there, that is just as if its heap had been lost.
 
 use std::ops::Range;
@@ -11,6 +11,7 @@ use retune_buffer::Buffer;
 use retune_formats::spead::Settings;
 
 use super::Supply;
+use super::backlog::Backlog;
 use crate::{Client, Result, Retrieval, Retriever};
 
 /// Brings both inputs up to position `end`.
@@ -18,17 +19,30 @@ pub(super) async fn mend(
     client: &Client,
     samples: &mut Supply,
     flags: &mut Supply,
+    backlog: &mut Backlog,
     settings: &Settings,
     end: u64,
 ) -> Result<()> {
     let (retriever, stretch) = (client.retriever().await?, settings.stretch);
+    let (token_bytes, mut is_hearing) = (samples.source.shape().bytes(), true);
     for (gap, stray) in samples.gaps(&retriever, settings, end).await? {
-        while samples.source.position() < gap.end {
-            let count = samples.source.frame_rest().min(gap.end - samples.source.position());
-            samples
-                .source
-                .send(Buffer::zeroed(count as usize * samples.source.shape().bytes()).freeze())
-                .await?;
+        while let position = samples.source.position()
+            && position < gap.end
+        {
+            let bytes = samples.source.frame_rest().min(gap.end - position) as usize * token_bytes;
+            if position >= backlog.floor() && is_hearing {
+                backlog.reach(position, 2 * settings.wait).await;
+                is_hearing = backlog.end() > position;
+            }
+            let piece = match backlog.get(position) {
+                Some(heard) => heard.samples.slice(..bytes.min(heard.samples.len())),
+                None => {
+                    let unheard = backlog.floor().checked_sub(position).filter(|&tokens| tokens > 0);
+                    Buffer::zeroed(unheard.map_or(bytes, |tokens| bytes.min(tokens as usize * token_bytes)))
+                        .freeze()
+                }
+            };
+            samples.source.send(piece).await?;
         }
         samples.source.send(stray).await?;
     }
@@ -40,7 +54,8 @@ pub(super) async fn mend(
         }
         flags.source.send(stray).await?;
     }
-    flags.source.flush().await
+    flags.source.dispatch();
+    Ok(())
 }
 
 impl Supply {

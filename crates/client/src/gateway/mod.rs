@@ -3,10 +3,15 @@
 //! It decides once what each position holds, and is from then on an ordinary source of two inputs: the samples,
 //! with zeros where none came, and flags that say where that was. Flags are sent only after their samples are
 //! acknowledged. So no crash leaves a flag without its samples, and `mend` can make up the flags that one lacks.
+//!
+//! Several gateways may hear the same heaps. One is *active*. The others *stand by*: each keeps what it has settled
+//! until the cluster has acknowledged that position, and takes over if the acknowledgements stop.
 
+mod backlog;
 mod listener;
 mod mend;
 mod socket;
+mod standby;
 
 use std::convert::Infallible;
 use std::net::UdpSocket;
@@ -14,20 +19,27 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_formats::spead::{Counts, Settings, Settled};
+use retune_formats::spead::{Counts, Settings};
 use retune_graph::{Elem, Graph};
 use retune_protocol::frames::input_width;
+use retune_protocol::request::{Reply, Request, SourceProgress};
 use retune_protocol::status::Status;
 use retune_protocol::view::SourceEntry;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::backlog::Backlog;
 pub use self::listener::Monitor;
 pub use self::socket::bind;
-use crate::{Client, Error, Receipts, Result, Source, SourceOptions, find_input};
+use self::standby::{Observation, PROBE_INTERVAL, SILENCE_TIMEOUT, STALL_TIMEOUT, Standby};
+use crate::client::unexpected;
+use crate::{Client, Error, Failure, Receipts, Result, Source, SourceOptions, find_input};
 
 /// Begins the note of every gateway's source.
 const ORIGIN_NOTE: &str = "spead from timestamp ";
 const FOLLOW_EVERY: Duration = Duration::from_millis(250);
+/// An error may come of having been deposed. If so, the sources say that within this time.
+const DEPOSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
@@ -48,22 +60,52 @@ pub struct GatewayOptions {
     pub close: bool,
 }
 
-/// Opening one ends any earlier gateway of the same antennas. Once open, it waits out any outage.
+/// What a gateway is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It decides the samples from `first` on. Its predecessor left `gaps` among those before, which it fills with
+    /// what it heard, or else with zeros.
+    Active { first: u64, gaps: usize },
+    /// Another gateway is active, and has had the samples before `first` acknowledged.
+    Standby { first: u64 },
+}
+
+/// Stands by if another gateway of the same antennas is active. Once open, it waits out any outage.
 pub struct Gateway {
-    client: Client,
-    samples: Supply,
-    flags: Supply,
-    settings: Settings,
-    close: bool,
-    first: u64,
-    settled: mpsc::Receiver<Settled>,
+    post: Post,
+    backlog: Backlog,
     monitor: Monitor,
+    role: Role,
+    /// The sources that it opened at its start, if it was active then.
+    supplies: Option<Supplies>,
+}
+
+/// The part of the array that a gateway is responsible for.
+struct Post {
+    client: Client,
+    /// The samples and then the flags: each input's index and name.
+    inputs: [(usize, String); 2],
+    settings: Settings,
+    unacknowledged_bytes: usize,
+    close: bool,
 }
 
 /// One of the two inputs.
 struct Supply {
     input: usize,
     source: Source,
+}
+
+struct Supplies {
+    samples: Supply,
+    flags: Supply,
+}
+
+/// How the gateway that is active, if any, is getting on.
+struct Progress {
+    samples: SourceProgress,
+    flags: SourceProgress,
+    can_store: bool,
 }
 
 impl Gateway {
@@ -74,96 +116,270 @@ impl Gateway {
         socket: UdpSocket,
         options: GatewayOptions,
     ) -> Result<Gateway> {
-        let graph = client.graph().await?;
+        let (run, graph) = client.run().await?;
         let inputs = (find_input(&graph, input)?.0, find_flags(&graph, input, &options.flags)?);
         let mut settings = settings(&graph, inputs, &options)?;
-        // Before any source is opened, so that a mistake does not cost a running gateway its place.
-        let sources = client.view().sources.clone();
-        let earlier = sources.iter().find(|old| old.input == inputs.0 && old.range == settings.antennas);
-        let noted = earlier.and_then(|old| old.note.strip_prefix(ORIGIN_NOTE)?.parse().ok());
-        if let Some((noted, _)) = noted.zip(options.origin).filter(|(noted, given)| noted != given) {
-            return Err(Error::Invalid(format!(
-                "this stream began at timestamp {noted}, and keeps that origin"
-            )));
-        }
-        settings.origin = noted.or(options.origin).unwrap_or(0);
-
         let unacknowledged_bytes =
             SourceOptions::default().unacknowledged_bytes.min(options.buffer_bytes / 2);
         settings.buffer_bytes -= unacknowledged_bytes;
-        let supply = async |name: &str, input| {
-            let options = SourceOptions {
-                range: Some(settings.antennas.clone()),
-                unacknowledged_bytes,
-                ..SourceOptions::default()
-            };
-            Ok::<_, Error>(Supply { input, source: client.source(name, options).await? })
-        };
-        let (mut samples, flags) =
-            tokio::try_join!(supply(input, inputs.0), supply(&options.flags, inputs.1))?;
-        if noted.is_none() {
-            samples.source.mark(&format!("{ORIGIN_NOTE}{}", settings.origin)).await?;
-        }
-        let first = samples.reach().next_multiple_of(settings.stretch);
-        if flags.reach() * settings.stretch > first {
-            return Err(Error::Invalid(format!(
-                "`{}` has flags for samples that were never fed",
-                options.flags
-            )));
-        }
-        let (settled, monitor) = listener::start(socket, settings.clone(), first, options.close);
-        Ok(Gateway {
-            client: client.clone(),
-            samples,
-            flags,
+        let inputs = [(inputs.0, input.into()), (inputs.1, options.flags)];
+        let mut post = Post {
+            client: client.for_run(run),
+            inputs,
             settings,
+            unacknowledged_bytes,
             close: options.close,
-            first,
-            settled,
-            monitor,
-        })
+        };
+
+        let (role, supplies) = loop {
+            let progress = post.probe().await?;
+            // Before any source is opened, so that a mistake does not cost a running gateway its place.
+            let noted = post.noted_origin();
+            post.settings.origin = options.origin.or(noted).unwrap_or(0);
+            post.check_origin(noted)?;
+            if let Some(progress) = progress.filter(|progress| noted.is_some() && progress.is_live()) {
+                let first = progress.samples.acknowledged;
+                break (Role::Standby { first: first - first % post.settings.stretch }, None);
+            }
+            match post.open_supplies().await {
+                Ok(supplies) => break (supplies.role(0, post.settings.stretch), Some(supplies)),
+                // Another gateway is starting too. The pause lets one of the two win.
+                Err(error) if is_deposed(&error) => sleep(SILENCE_TIMEOUT.mul_f64(rand::random())).await,
+                Err(error) => return Err(error),
+            }
+        };
+        let (Role::Active { first, .. } | Role::Standby { first }) = role;
+        let (settled, monitor) = listener::start(socket, post.settings.clone(), first, post.close);
+        let backlog = Backlog::new(settled, first, &post.settings, unacknowledged_bytes);
+        Ok(Gateway { post, backlog, monitor, role, supplies })
     }
 
-    /// The first sample that is this gateway's to decide.
-    pub fn first(&self) -> u64 {
-        self.first
-    }
-
-    /// How many gaps a crashed gateway left among the samples before that. They are filled with zeros.
-    pub fn gaps(&self) -> usize {
-        let (source, strays) = (&self.samples.source, self.samples.source.strays());
-        let ends = [source.position()].into_iter().chain(strays.iter().map(|stray| stray.end));
-        ends.zip(strays).filter(|(end, stray)| *end < stray.start).count()
+    /// What it began as.
+    pub fn role(&self) -> Role {
+        self.role
     }
 
     pub fn monitor(&self) -> Monitor {
         self.monitor.clone()
     }
 
-    /// Returns when the senders or the [`Monitor`] have ended it, and all that it settled is acknowledged.
-    pub async fn run(mut self) -> Result<Counts> {
-        mend::mend(&self.client, &mut self.samples, &mut self.flags, &self.settings, self.first).await?;
-        let (samples, flags) = (&mut self.samples.source, &mut self.flags.source);
-        // The samples' source bounds what is unacknowledged, and so what waits here.
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let (receipts, frame) = (samples.receipts(), self.settings.frame);
-        let send = async {
-            tokio::try_join!(
-                send_samples(&mut self.settled, samples, sender, frame),
-                send_flags(receiver, receipts, flags, frame),
-            )
+    /// Returns when the senders or the [`Monitor`] have ended it. If it is active then, all that it settled is
+    /// acknowledged first. `changed` is told of each new role.
+    pub async fn run(self, mut changed: impl FnMut(Role)) -> Result<Counts> {
+        let Gateway { post, mut backlog, monitor, mut supplies, .. } = self;
+        let mut standby = Standby::new(post.settings.wait);
+        let serve = async {
+            loop {
+                let is_taking_over = supplies.is_none();
+                if is_taking_over && !post.stand_by(&mut standby, &mut backlog, &monitor).await? {
+                    return Ok(());
+                }
+                let term = async {
+                    let supplies = match supplies.take() {
+                        Some(supplies) => supplies,
+                        None => post.open_supplies().await?,
+                    };
+                    if is_taking_over {
+                        changed(supplies.role(backlog.floor(), post.settings.stretch));
+                    }
+                    post.serve(supplies, &mut backlog, &monitor).await
+                };
+                match term.await {
+                    Err(error) if is_deposed(&error) => standby.deposed(),
+                    outcome => return outcome,
+                }
+                changed(Role::Standby { first: backlog.floor() });
+            }
         };
         tokio::select! {
-            outcome = send => outcome?,
-            never = follow_others(&self.client, self.samples.input, &self.settings, &self.monitor) => match never {},
+            outcome = serve => outcome?,
+            never = follow_others(&post.client, post.inputs[0].0, &post.settings, &monitor) => match never {},
         };
-        let counts = self.monitor.outcome()?;
-        if self.close && !self.monitor.was_stopped() {
+        monitor.outcome()
+    }
+}
+
+fn is_deposed(error: &Error) -> bool {
+    match error {
+        Error::Failed(Failure::Fenced | Failure::Absent) => true,
+        // The controller's refusals come as text.
+        Error::Failed(Failure::Refused(why)) => *why == Failure::Fenced.to_string(),
+        _ => false,
+    }
+}
+
+impl Progress {
+    /// Whether a gateway holds both sources, and has been heard from lately.
+    fn is_live(&self) -> bool {
+        let is_live =
+            |it: &SourceProgress| !it.is_absent && it.silence.is_some_and(|it| it < SILENCE_TIMEOUT);
+        is_live(&self.samples) && is_live(&self.flags)
+    }
+}
+
+impl Post {
+    /// `None` if no gateway has opened both sources yet.
+    async fn probe(&self) -> Result<Option<Progress>> {
+        let probe =
+            match self.client.request(Request::Probe { range: self.settings.antennas.clone() }).await? {
+                Reply::Probed(probe) => probe,
+                other => return Err(unexpected(other)),
+            };
+        let [samples, flags] =
+            self.inputs.each_ref().map(|(input, _)| probe.sources.iter().find(|it| it.input == *input));
+        Ok(samples.zip(flags).map(|(&samples, &flags)| Progress {
+            samples,
+            flags,
+            can_store: probe.can_store,
+        }))
+    }
+
+    fn noted_origin(&self) -> Option<u64> {
+        let sources = self.client.view().sources;
+        let ours =
+            sources.iter().find(|it| it.input == self.inputs[0].0 && it.range == self.settings.antennas);
+        ours?.note.strip_prefix(ORIGIN_NOTE)?.parse().ok()
+    }
+
+    fn check_origin(&self, noted: Option<u64>) -> Result<()> {
+        match noted.filter(|&noted| noted != self.settings.origin) {
+            Some(noted) => {
+                Err(Error::Invalid(format!("this stream began at timestamp {noted}, and keeps that origin")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Fences whoever had them.
+    async fn open_supplies(&self) -> Result<Supplies> {
+        let supply = async |(input, name): &(usize, String)| {
+            let options = SourceOptions {
+                range: Some(self.settings.antennas.clone()),
+                unacknowledged_bytes: self.unacknowledged_bytes,
+                ..SourceOptions::default()
+            };
+            Ok::<_, Error>(Supply { input: *input, source: self.client.source(name, options).await? })
+        };
+        let (mut samples, flags) = tokio::try_join!(supply(&self.inputs[0]), supply(&self.inputs[1]))?;
+        match samples.source.note().strip_prefix(ORIGIN_NOTE) {
+            Some(noted) => self.check_origin(noted.parse().ok())?,
+            None => samples.source.mark(&format!("{ORIGIN_NOTE}{}", self.settings.origin)).await?,
+        }
+        // Only zeros that stood in for an absent gateway may have run ahead of the samples.
+        let stretch = self.settings.stretch;
+        let filled = flags.source.filled().last().map_or(0, |filled| filled.end);
+        if flags.reach() > samples.reach().div_ceil(stretch).max(filled) {
+            return Err(Error::Invalid(format!(
+                "`{}` has flags for samples that were never fed",
+                self.inputs[1].1
+            )));
+        }
+        Ok(Supplies { samples, flags })
+    }
+
+    /// Keeps the backlog up to date. Returns true when it is time to take over, and false if there is no more to do.
+    async fn stand_by(
+        &self,
+        standby: &mut Standby,
+        backlog: &mut Backlog,
+        monitor: &Monitor,
+    ) -> Result<bool> {
+        let mut last = Instant::now();
+        while !monitor.was_stopped() && !monitor.has_failed() {
+            // The jitter keeps several standbys from taking over at the same moment.
+            let due = last + PROBE_INTERVAL.mul_f64(0.5 + rand::random::<f64>());
+            let mut probe = std::pin::pin!(async {
+                sleep_until(due).await;
+                self.probe().await
+            });
+            let progress = loop {
+                tokio::select! {
+                    () = backlog.receive(), if backlog.has_room() && !backlog.has_ended() => {}
+                    progress = &mut probe => break progress,
+                }
+            };
+            let elapsed = std::mem::replace(&mut last, Instant::now()).elapsed();
+            let progress = match progress {
+                Ok(Some(progress)) => progress,
+                Ok(None) => return Ok(true),
+                Err(Error::Unreachable { .. }) => continue,
+                Err(error) => return Err(error),
+            };
+            let Progress { samples, flags, can_store } = progress;
+            if samples.has_ended {
+                return Ok(false);
+            }
+            backlog.discard_before(samples.acknowledged);
+            let acknowledged =
+                samples.acknowledged.min(flags.acknowledged.saturating_mul(self.settings.stretch));
+            let owes_end = self.close && backlog.has_ended();
+            let seen = Observation {
+                acknowledged,
+                is_active_silent: !progress.is_live(),
+                can_store,
+                is_ahead: !backlog.is_empty() || acknowledged < samples.acknowledged || owes_end,
+                has_real_samples: backlog.has_real_samples(),
+            };
+            if standby.should_take_over(elapsed, seen) || samples.is_absent || flags.is_absent {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns once the listener has ended and all is acknowledged, or with an error when it is deposed.
+    async fn serve(&self, mut supplies: Supplies, backlog: &mut Backlog, monitor: &Monitor) -> Result<()> {
+        let (samples, flags) = (supplies.samples.source.receipts(), supplies.flags.source.receipts());
+        let failure =
+            async || tokio::select! { error = samples.failure() => error, error = flags.failure() => error };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.send(&mut supplies, backlog, monitor) => outcome,
+            error = failure() => Err(error),
+        };
+        match outcome {
+            Err(error) if !is_deposed(&error) => {
+                Err(timeout(DEPOSITION_TIMEOUT, failure()).await.ok().filter(is_deposed).unwrap_or(error))
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn send(&self, supplies: &mut Supplies, backlog: &mut Backlog, monitor: &Monitor) -> Result<()> {
+        let Settings { stretch, frame, .. } = self.settings;
+        // Where the flags are already zeros, the samples must be too.
+        backlog.discard_before(supplies.flags.reach() * stretch);
+        let first = supplies.first(backlog.floor(), stretch);
+        let Supplies { samples, flags } = supplies;
+        mend::mend(&self.client, samples, flags, backlog, &self.settings, first).await?;
+        let (samples, flags) = (&mut samples.source, &mut flags.source);
+        // The backlog bounds what is unacknowledged, and so what waits here.
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let receipts = samples.receipts();
+        tokio::try_join!(
+            send_samples(backlog, samples, sender, frame),
+            send_flags(receiver, receipts, flags, frame)
+        )?;
+        if self.close && !monitor.was_stopped() && !monitor.has_failed() {
             // The flags first: a stream ends with its shortest input, so this alone is already the end.
             flags.close().await?;
             samples.close().await?;
         }
-        Ok(counts)
+        Ok(())
+    }
+}
+
+impl Supplies {
+    /// The first position that no predecessor has decided, and that a backlog which starts at `start` can supply.
+    fn first(&self, start: u64, stretch: u64) -> u64 {
+        self.samples.reach().max(self.flags.reach() * stretch).max(start).next_multiple_of(stretch)
+    }
+
+    fn role(&self, start: u64, stretch: u64) -> Role {
+        let (source, strays) = (&self.samples.source, self.samples.source.strays());
+        let ends = [source.position()].into_iter().chain(strays.iter().map(|stray| stray.end));
+        let gaps = ends.zip(strays).filter(|(end, stray)| *end < stray.start).count();
+        Role::Active { first: self.first(start, stretch), gaps }
     }
 }
 
@@ -175,15 +391,19 @@ impl Supply {
 }
 
 /// Output waits for every antenna. So while all our digitisers are silent, we go by the other gateways.
+/// That begins only once a standby which still hears them has had time to take over.
 async fn follow_others(client: &Client, input: usize, settings: &Settings, monitor: &Monitor) -> Infallible {
+    let (mut heaps, mut heard_at) = (0, Instant::now());
     loop {
-        let heaps = monitor.counts().heaps;
-        tokio::time::sleep(FOLLOW_EVERY).await;
+        sleep(FOLLOW_EVERY).await;
+        if std::mem::replace(&mut heaps, monitor.counts().heaps) != heaps {
+            heard_at = Instant::now();
+        }
         let sources = client.view().sources;
         let is_other = |source: &SourceEntry| {
             source.input == input && source.range != settings.antennas && source.note.starts_with(ORIGIN_NOTE)
         };
-        if monitor.counts().heaps == heaps
+        if heard_at.elapsed() > 2 * STALL_TIMEOUT
             && sources.iter().any(is_other)
             && let Ok(Status { run: Some(run), .. }) = client.status().await
         {
@@ -202,20 +422,29 @@ async fn follow_others(client: &Client, input: usize, settings: &Settings, monit
 
 /// Passes each stretch's flags on, with the position at which it ends.
 async fn send_samples(
-    settled: &mut mpsc::Receiver<Settled>,
+    backlog: &mut Backlog,
     source: &mut Source,
     flags: mpsc::UnboundedSender<(Bytes, u64)>,
     frame: u64,
 ) -> Result<()> {
-    while let Some(settled) = settled.recv().await {
-        source.send(settled.samples).await?;
-        if !source.position().is_multiple_of(frame) {
-            source.dispatch();
+    let receipts = source.receipts();
+    loop {
+        backlog.discard_before(receipts.acknowledged());
+        if let Some(settled) = backlog.get(source.position()) {
+            source.send(settled.samples).await?;
+            if !source.position().is_multiple_of(frame) {
+                source.dispatch();
+            }
+            // If nobody listens, that is for a reason which is about to be reported.
+            _ = flags.send((settled.flags, source.position()));
+        } else if backlog.has_ended() {
+            return Ok(());
+        } else if backlog.has_room() {
+            backlog.receive().await;
+        } else {
+            receipts.beyond(backlog.floor()).await?;
         }
-        // If nobody listens, that is for a reason which is about to be reported.
-        _ = flags.send((settled.flags, source.position()));
     }
-    Ok(())
 }
 
 async fn send_flags(

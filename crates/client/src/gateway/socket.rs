@@ -23,6 +23,8 @@ const LONGEST_STEP: Duration = Duration::from_millis(10);
 /// The packets of a moment, which may be none.
 pub(super) struct Batch {
     pub now: Duration,
+    /// Whether it was begun after the gateway was told to stop.
+    pub is_after_stop: bool,
     bytes: Buffer,
     packets: Vec<(SocketAddr, Range<usize>)>,
 }
@@ -53,7 +55,7 @@ pub fn bind(address: SocketAddr, interface: Option<Ipv4Addr>) -> Result<UdpSocke
     bind().map_err(Error::Listen)
 }
 
-/// Goes on until the channel is dropped, or for one more batch once it `is_stopped`.
+/// Goes on until the channel is dropped.
 pub(super) fn read(
     socket: UdpSocket,
     is_stopped: impl Fn() -> bool + Send + 'static,
@@ -63,7 +65,7 @@ pub(super) fn read(
         let (mut last_step, mut now) = (Instant::now(), Duration::ZERO);
         let mut next = || {
             let (mut bytes, mut packets, mut used) = (Buffer::new(BATCH_BYTES), Vec::new(), 0);
-            let end = now + BATCH_EVERY;
+            let (end, is_after_stop) = (now + BATCH_EVERY, is_stopped());
             while now < end && used + LARGEST_PACKET <= BATCH_BYTES {
                 match socket.recv_from(&mut bytes[used..]) {
                     Ok((len, from)) => {
@@ -76,10 +78,9 @@ pub(super) fn read(
                 let step = last_step.elapsed();
                 (last_step, now) = (last_step + step, now + step.min(LONGEST_STEP));
             }
-            Ok(Batch { now, bytes, packets })
+            Ok(Batch { now, is_after_stop, bytes, packets })
         };
-        while !is_stopped() && sender.send(next()).is_ok() {}
-        _ = sender.send(next());
+        while sender.send(next()).is_ok() {}
     });
     batches
 }

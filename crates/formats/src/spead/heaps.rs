@@ -1,10 +1,11 @@
 //! Puts heaps together from packets that come in any order, twice, or never.
 
-use std::borrow::Cow;
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::time::Duration;
+
+use retune_buffer::Buffer;
 
 use super::Counts;
 use super::packet::{Items, Packet};
@@ -17,7 +18,23 @@ const MOST_ITEMS: usize = 1 << 10;
 
 pub(super) struct Heap<'a> {
     pub items: Items,
-    pub payload: Cow<'a, [u8]>,
+    pub payload: Payload<'a>,
+}
+
+pub(super) enum Payload<'a> {
+    OnePacket(&'a [u8]),
+    Assembled(Buffer),
+}
+
+impl Deref for Payload<'_> {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Payload::OnePacket(bytes) => bytes,
+            Payload::Assembled(buffer) => buffer,
+        }
+    }
 }
 
 pub(super) struct Heaps {
@@ -32,7 +49,8 @@ pub(super) struct Heaps {
 
 struct Partial {
     items: Items,
-    payload: Vec<u8>,
+    /// Rubbish where no piece has come.
+    payload: Buffer,
     lacking: usize,
     /// What has come, in order.
     pieces: Vec<Range<usize>>,
@@ -53,7 +71,7 @@ impl Heaps {
     ) -> Option<Heap<'a>> {
         let (key, len) = ((sender, packet.heap), packet.heap_bytes);
         if packet.payload.len() == len {
-            return Some(Heap { items: packet.items, payload: packet.payload.into() });
+            return Some(Heap { items: packet.items, payload: Payload::OnePacket(packet.payload) });
         }
         if !self.begun.contains_key(&key) {
             if len > self.most_bytes / 4 {
@@ -64,7 +82,7 @@ impl Heaps {
                 self.forget_oldest(counts);
             }
             let partial =
-                Partial { items: Items::default(), payload: vec![0; len], lacking: len, pieces: vec![] };
+                Partial { items: Items::default(), payload: Buffer::new(len), lacking: len, pieces: vec![] };
             self.begun.insert(key, Some(partial));
             self.order.push_back((now, key));
             self.bytes += len;
@@ -73,7 +91,7 @@ impl Heaps {
         slot.as_mut()?.add(packet);
         let Partial { items, payload, .. } = slot.take_if(|partial| partial.lacking == 0)?;
         self.bytes -= payload.len();
-        Some(Heap { items, payload: payload.into() })
+        Some(Heap { items, payload: Payload::Assembled(payload) })
     }
 
     pub fn expire(&mut self, now: Duration, counts: &mut Counts) {

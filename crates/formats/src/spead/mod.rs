@@ -104,6 +104,17 @@ impl Receiver {
         self.window.settle(now, &mut self.counts)
     }
 
+    /// Settles nothing beyond the newest heap so far. Heaps before that still get their time to arrive, so a
+    /// gateway that stops puts no zeros where its successor has samples.
+    pub fn cut_off(&mut self) {
+        self.window.cut_off();
+    }
+
+    /// Whether it has been cut off, and no more heaps are to be expected before the cut.
+    pub fn has_reached_cut(&mut self, now: Duration) -> bool {
+        self.window.has_reached_cut(now)
+    }
+
     /// Whether a sender has said that the stream stops, and all have since fallen silent.
     pub fn has_stopped(&self, now: Duration) -> bool {
         self.stopped && self.window.is_silent(now)

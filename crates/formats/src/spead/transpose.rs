@@ -2,8 +2,11 @@
 
 use std::array::from_fn;
 
+use bytemuck::cast;
+use wide::i16x8;
+
 /// So many samples of all antennas are put together while they stay in the cache.
-const TILE: usize = 64;
+const TILE: usize = 256;
 /// The rows that are read side by side, so that tokens are written in whole vectors.
 const BAND: usize = 8;
 
@@ -17,7 +20,7 @@ pub(super) fn transpose(rows: &[&[u8]], cell_bytes: usize, tokens: &mut [u8]) {
             let (bands, rest) = rows.as_chunks::<BAND>();
             let tokens = tokens.as_chunks_mut().0;
             for (index, band) in bands.iter().enumerate() {
-                pairs(band.map(|row| &row[skipped..]), tokens, rows.len(), index * BAND);
+                squares(band.map(|row| &row[skipped..]), tokens, rows.len(), index * BAND);
             }
             for (index, row) in rest.iter().enumerate() {
                 pairs([&row[skipped..]], tokens, rows.len(), bands.len() * BAND + index);
@@ -30,6 +33,20 @@ pub(super) fn transpose(rows: &[&[u8]], cell_bytes: usize, tokens: &mut [u8]) {
             }
         }
     }
+}
+
+/// Transposes eight samples of eight rows at a time, in vector registers.
+fn squares(rows: [&[u8]; BAND], tokens: &mut [[u8; 2]], width: usize, column: usize) {
+    let mut blocks = tokens.chunks_exact_mut(BAND * width);
+    let count = blocks.len();
+    let vectors = rows.map(|row| &row.as_chunks::<{ 2 * BAND }>().0[..count]);
+    for (index, block) in blocks.by_ref().enumerate() {
+        let square = i16x8::transpose(from_fn(|row| cast(vectors[row][index])));
+        for (token, cells) in block.chunks_exact_mut(width).zip(square) {
+            token[column..][..BAND].copy_from_slice(&cast::<_, [[u8; 2]; BAND]>(cells));
+        }
+    }
+    pairs(rows.map(|row| &row[2 * BAND * count..]), blocks.into_remainder(), width, column);
 }
 
 fn pairs<const N: usize>(rows: [&[u8]; N], tokens: &mut [[u8; 2]], width: usize, column: usize) {
@@ -45,7 +62,7 @@ fn pairs<const N: usize>(rows: [&[u8]; N], tokens: &mut [[u8; 2]], width: usize,
 mod tests {
     #[test]
     fn every_cell_lands_in_its_place() {
-        for (width, cell_bytes, samples) in [(19, 2, 150), (8, 2, 64), (3, 6, 70)] {
+        for (width, cell_bytes, samples) in [(19, 2, 590), (8, 2, 64), (3, 6, 70)] {
             let cell = |row: usize, sample: usize| {
                 (0..cell_bytes).map(move |byte| (row * 31 + sample * 7 + byte) as u8)
             };

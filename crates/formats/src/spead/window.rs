@@ -51,6 +51,8 @@ pub(super) struct Window {
     clock: Clock,
     longest_heap: u64,
     settled: u64,
+    /// Nothing from here on is ever settled.
+    cut: Option<u64>,
 }
 
 struct Frame {
@@ -119,6 +121,7 @@ impl Window {
             clock: Clock::new(settings.antennas.len(), settings.wait, first),
             longest_heap: 0,
             settled: first,
+            cut: None,
             settings,
         }
     }
@@ -214,6 +217,15 @@ impl Window {
         self.clock.raise(now, position - position % self.settings.stretch);
     }
 
+    pub fn cut_off(&mut self) {
+        self.cut = self.cut.or_else(|| Some(self.last_heard().max(self.clock.position)));
+    }
+
+    pub fn has_reached_cut(&mut self, now: Duration) -> bool {
+        let Some(cut) = self.cut else { return false };
+        self.is_silent(now) || self.settled.max(self.clock.overdue(now)) >= cut
+    }
+
     pub fn is_silent(&self, now: Duration) -> bool {
         self.clock.heard_at.is_none_or(|then| now.saturating_sub(then) >= self.settings.wait)
     }
@@ -241,6 +253,7 @@ impl Window {
         } else {
             return None;
         };
+        let end = end.min(self.cut.unwrap_or(end));
         let positions = Some(self.settled..end).filter(|positions| !positions.is_empty())?;
         let flags = self.settings.flags_at(&positions);
         let settled = match self.frames.get(&number) {

@@ -201,7 +201,10 @@ impl Node {
             return;
         };
         let fence = self.fences.entry(source).or_default();
-        *fence = incarnation.max(*fence);
+        if incarnation > *fence {
+            *fence = incarnation;
+            self.repair.stop_awaiting(self.up.now, source);
+        }
         let is_theirs = |item: &Item| {
             item.label.run == run && matches!(item.label.key, Key::Input { source: s, .. } if s == source)
         };

@@ -11,7 +11,7 @@ use retune_buffer::PAGE;
 use retune_compiler::NodeId;
 
 use super::holdings::{Held, Holdings, keys};
-use crate::block::{Holder, Item, Key, Label, Receipt};
+use crate::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::machine::ms;
 use crate::uplink::Uplink;
 use crate::{Link, Message, Nodes, Time};
@@ -81,6 +81,16 @@ impl Repair {
     /// A new block is its source's to settle, for a while.
     pub fn expect(&mut self, now: Time, key: Key) {
         self.await_source(key, now + SOURCE_PATIENCE, now + BUSY_SOURCE_PATIENCE);
+    }
+
+    /// The source has been replaced, so it will never say which of its blocks are settled. Its successor may need to
+    /// read them before any more input can be acknowledged.
+    pub fn stop_awaiting(&mut self, now: Time, source: SourceId) {
+        let is_theirs = |key: &Key| matches!(*key, Key::Input { source: theirs, .. } if theirs == source);
+        let awaited = self.worries.iter().filter(|(key, worry)| is_theirs(key) && worry.awaited_until > now);
+        for key in awaited.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.worry(key, now);
+        }
     }
 
     fn await_source(&mut self, key: Key, due: Time, until: Time) {
