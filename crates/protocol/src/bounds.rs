@@ -54,11 +54,13 @@ impl Message {
             Request { .. } => Ok(()),
             Want(want) => check_want(want),
             Put(item) | Fetched(item) => check_key(item.label.key),
-            Offer { label }
-            | Grant { label }
-            | Stored { label, .. }
-            | Refused { label, .. }
-            | Settled { label, .. } => check_key(label.key),
+            // No body comes with it, so nothing else bounds the length that the node will reckon with.
+            Offer { label } => {
+                check_key(label.key).and(at_most("the length of a block", label.len, MAX_OFFERED_BYTES))
+            }
+            Grant { label } | Stored { label, .. } | Refused { label, .. } | Settled { label, .. } => {
+                check_key(label.key)
+            }
             Fetch { key, .. } | Missing { key } => check_key(*key),
             Survey { .. } => Ok(()),
             // Inventories come from members, and are not kept. The size of a message bounds their length.

@@ -93,6 +93,8 @@ pub const MAX_FRAME: u64 = 1 << 44;
 pub const MAX_CORES: u64 = 1 << 16;
 /// What a node may say that each block costs it in padding, in its journal, or in its index.
 pub const MAX_BLOCK_OVERHEAD_BYTES: u32 = 64 << 10;
+/// Far more than any block, and small enough that the sum of all that a node has granted cannot overflow.
+pub const MAX_OFFERED_BYTES: usize = 1 << 36;
 /// Likewise for the bytes of a node's memory or disk, and for counts that are summed over all nodes.
 pub const MAX_COUNT: u64 = 1 << 50;
 /// Likewise for a time that is sent. It is over thirty years.
