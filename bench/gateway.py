@@ -3,6 +3,7 @@
 RETUNE=target/release/retune python3 bench/gateway.py MB_PER_SECOND [ANTENNAS [ANTENNAS_IN_A_HEAP]]
 """
 
+import multiprocessing
 import os
 import sys
 import tempfile
@@ -18,10 +19,13 @@ from array_site import Site  # noqa: E402
 from digitisers import Gateway  # noqa: E402
 
 SECONDS, DUMP_AT, DUMP_BYTES, HEAP_BYTES = 14, 8, 500 * 10**6, 1 << 17
+SENDERS, CORES = 4, 2
+"""One process cannot send 1 GB/s. The gateway is held to so many cores."""
 
 
-def send(address, rate, antennas, width):
-    config = spead2.send.StreamConfig(max_packet_size=8872, rate=rate, max_heaps=antennas)
+def send(address, rate, antennas, width, began):
+    """Sends the heaps of these `antennas` at `rate` bytes a second, and returns the rate that it reached."""
+    config = spead2.send.StreamConfig(max_packet_size=8872, rate=rate, max_heaps=len(antennas))
     stream = spead2.send.UdpStream(spead2.ThreadPool(), [address], config)
     samples, number = HEAP_BYTES // 2 // width, dict(shape=(), format=[("u", 48)])
     items = spead2.send.ItemGroup(flavour=spead2.Flavour(4, 64, 48, 0))
@@ -29,16 +33,16 @@ def send(address, rate, antennas, width):
     antenna = items.add_item(0x3101, "antenna", "", **number)
     voltages = np.random.default_rng(0).integers(-20, 20, HEAP_BYTES, np.int8)
     items.add_item(0x3300, "samples", "", shape=voltages.shape, dtype=np.int8, value=voltages)
-    first, began = 0, time.monotonic()
-    while time.monotonic() < began + SECONDS:
+    time.sleep(max(0, began - time.monotonic()))
+    length = int(rate * SECONDS / len(antennas) / 2)
+    for first in range(0, length, samples):
         heaps = []
-        for antenna.value in range(0, antennas, width):
+        for antenna.value in antennas[::width]:
             timestamp.value = first
             heaps.append(spead2.send.HeapReference(items.get_heap(descriptors="none", data="all")))
         stream.send_heaps(heaps, spead2.send.GroupMode.SERIAL)
-        first += samples
     stream.send_heap(items.get_end())
-    return first * antennas * 2 / SECONDS
+    return rate * SECONDS / (time.monotonic() - began)
 
 
 def note_arrivals(pipe, times):
@@ -64,7 +68,13 @@ def main(megabytes, antennas=32, width=1):
                 dump.extend([time.monotonic(), site.retune(line), time.monotonic()])
 
             threading.Timer(DUMP_AT, take_dump).start()
-            sent = send(gateway.address, megabytes * 1e6, antennas, width)
+            for thread in os.listdir(f"/proc/{gateway.process.pid}/task"):
+                os.sched_setaffinity(int(thread), sorted(os.sched_getaffinity(0))[-CORES:])
+            share, began = antennas // SENDERS, time.monotonic() + 0.5
+            groups = [range(first, first + share) for first in range(0, antennas, share)]
+            with multiprocessing.Pool(SENDERS) as pool:
+                jobs = [(gateway.address, megabytes * 1e6 / SENDERS, it, width, began) for it in groups]
+                sent = sum(pool.starmap(send, jobs))
             ticks = Path(f"/proc/{gateway.process.pid}/stat").read_text().split()[13:15]
             sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
             dropped = sum(int(row[-1]) for row in sockets if row[1].endswith(f":{gateway.port:04X}"))
