@@ -142,7 +142,10 @@ impl Gateway {
                 break (Role::Standby { first: first - first % post.settings.stretch }, None);
             }
             match post.open_supplies().await {
-                Ok(supplies) => break (supplies.role(0, post.settings.stretch), Some(supplies)),
+                Ok(supplies) => {
+                    post.await_first_report().await?;
+                    break (supplies.role(0, post.settings.stretch), Some(supplies));
+                }
                 // Another gateway is starting too. The pause lets one of the two win.
                 Err(error) if is_deposed(&error) => sleep(SILENCE_TIMEOUT.mul_f64(rand::random())).await,
                 Err(error) => return Err(error),
@@ -232,6 +235,15 @@ impl Post {
             flags,
             can_store: probe.can_store,
         }))
+    }
+
+    /// Until the controller has heard from both our sources, a gateway that starts after us would take us for dead.
+    async fn await_first_report(&self) -> Result<()> {
+        let deadline = Instant::now() + SILENCE_TIMEOUT;
+        while Instant::now() < deadline && !self.probe().await?.is_some_and(|progress| progress.is_live()) {
+            sleep(PROBE_INTERVAL / 5).await;
+        }
+        Ok(())
     }
 
     fn noted_origin(&self) -> Option<u64> {

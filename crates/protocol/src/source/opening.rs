@@ -3,7 +3,6 @@
 use super::Source;
 use super::survey::{Conclusion, Survey};
 use super::writer::{Identity, Writer};
-use crate::client::Client;
 use crate::failure::{Failure, find_endpoint, granted};
 use crate::frames::{input_width, source_token_bytes};
 use crate::request::{Adoption, Reply, Request};
@@ -60,9 +59,6 @@ impl Source {
         let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
         let id = Identity { run, graph, input, source, incarnation, token_bytes, packing: self.packing };
         (self.phase, self.fenced_at) = (Phase::Surveying(id, Survey::default()), None);
-        // At once, so that a standby sees that this source is alive by the time that it has opened.
-        let report = self.report();
-        self.up.beat_as_client(report);
         Ok(())
     }
 
