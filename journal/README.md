@@ -45,6 +45,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Switches with hundreds of nodes](hundreds-of-nodes.md): standing requests were the load, and not handshakes.
 - [Zeros for an absent source](absent-sources.md): a filler is one more incarnation, so the survey keeps it off acknowledged samples.
 - [A standby gateway](standby-gateway.md): it watches the acknowledged position, and a wrong takeover costs only time.
+- [Adding stages to a running program](amending-a-program.md): not built; a graph that only grows, and the five things that it needs first.
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
 - [Dealing late](dealing.md): each frame goes to the node that would finish it first, and receivers grant its blocks. It replaces the remedies of the next entries.
