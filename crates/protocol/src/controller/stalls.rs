@@ -41,7 +41,9 @@ impl Controller {
             let stream = graph.outputs[subscription.output].stream;
             // What has come in order shows how far the slowest of its shards has got.
             let delivered = self.consumer_of(subscription).map_or(0, |consumer| consumer.delivered);
-            let at = graph.position_of(stream, subscription.confirmed.max(delivered));
+            // A best-effort subscription that the floor has passed goes on from there at the earliest.
+            let passed = if subscription.is_best_effort { self.view().marks.floor } else { Position(0) };
+            let at = graph.position_of(stream, subscription.confirmed.max(delivered)).max(passed);
             (subscription, Awaited::new(present, stream, &subscription.slice), at)
         });
         let readers: Vec<_> = readers.collect();
