@@ -15,6 +15,7 @@ use rand::Rng;
 use retune_buffer::Buffer;
 use retune_exec::{Local, Stretch};
 use retune_graph::{Elem, Name, Part, Program, Shape};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -177,6 +178,10 @@ fn processor_seconds() -> f64 {
 
 fn main() -> Result<()> {
     let (folder, wanted) = (tempfile::tempdir()?, Vec::from_iter(std::env::args().skip(1)));
+    // Each run starts a thread, and each twin a process. On another core they would find other caches.
+    let mut this_core = CpuSet::new();
+    this_core.set(sched_getcpu());
+    sched_setaffinity(None, &this_core)?;
     let mut gcc = Command::new("gcc");
     // The last two let it use vectors for roots and comparisons, and change no result.
     gcc.args(["-O3", "-march=native", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math"]);

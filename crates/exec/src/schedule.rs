@@ -88,7 +88,7 @@ impl<'a> Schedule<'a> {
             if self.steps.all.iter().all(|step| step.goal(graph, reach) >= step.firings.end) {
                 // Feedback can have too little slack for whole periods, though it has enough for single firings.
                 assert!(!self.sweeps.is_empty(), "the segments of {:?} wait on each other", self.task);
-                self.sweeps.remove(0).release(&mut self.steps, &mut self.tapes);
+                self.sweeps.remove(0).release(self.graph, &mut self.steps, &mut self.tapes);
             }
             reach = reach.saturating_add(tile);
             // Round a loop, a segment gets only as far as the initial tokens let it, so it takes many turns.
@@ -153,7 +153,7 @@ impl<'a> Schedule<'a> {
         }
         self.sweeps
             .extract_if(.., |sweep| sweep.is_done())
-            .for_each(|sweep| sweep.release(&mut self.steps, &mut self.tapes));
+            .for_each(|sweep| sweep.release(self.graph, &mut self.steps, &mut self.tapes));
         Ok(moved)
     }
 }

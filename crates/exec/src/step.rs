@@ -20,6 +20,8 @@ pub(crate) struct Step<'a> {
     pub next: u64,
     /// Where it stops for now, because a subgraph's loop takes over from there.
     pub limit: u64,
+    /// That loop needs what the firings from here on read, even if they are done.
+    pub oldest: u64,
     pub state: Option<Buffer>,
     /// These two are empty until it first runs, which a member of a subgraph may never do.
     tools: Tools,
@@ -94,6 +96,7 @@ impl<'a> Step<'a> {
         Step {
             next: firings.start,
             limit: firings.end,
+            oldest: u64::MAX,
             segment,
             firings,
             state,
@@ -118,9 +121,10 @@ impl<'a> Step<'a> {
 
     /// The first token of `stream` that this segment has yet to read, if there is one.
     fn first_read(&self, graph: &Graph, stream: StreamId) -> Option<u64> {
-        let firings = self.segment.firings_at(graph, 0, self.next..self.firings.end);
+        let next = self.next.min(self.oldest);
+        let firings = self.segment.firings_at(graph, 0, next..self.firings.end);
         let reads = graph[self.segment.first()].reads.iter();
-        let reads = reads.filter(|read| read.stream == stream && self.next < self.firings.end);
+        let reads = reads.filter(|read| read.stream == stream && next < self.firings.end);
         reads.map(|read| read.tokens(&firings).start).min()
     }
 

@@ -40,9 +40,9 @@ impl<'a> Sweep<'a> {
         tapes: &[Option<Tape>],
     ) -> Option<Sweep<'a>> {
         let (mut start, mut end) = (0, u64::MAX);
-        for &Member { stage, firings, lead } in &subgraph.members {
+        for member @ &Member { stage, firings, lead } in &subgraph.members {
             let all = &steps[stage].firings;
-            start = start.max(all.start.saturating_sub(lead).div_ceil(firings));
+            start = start.max(all.start.saturating_sub(subgraph.oldest_firing(member, 0)).div_ceil(firings));
             end = end.min(all.end.checked_sub(lead)? / firings);
         }
         for &Product { stream, first, push, history, is_stored } in &subgraph.products {
@@ -55,7 +55,10 @@ impl<'a> Sweep<'a> {
         }
         let count =
             Some(end.checked_sub(start)? / subgraph.grain() * subgraph.grain()).filter(|&it| it > 0)?;
-        subgraph.members.iter().for_each(|member| steps[member.stage].limit = member.firing(start));
+        for member in &subgraph.members {
+            let step = &mut steps[member.stage];
+            (step.limit, step.oldest) = (member.firing(start), subgraph.oldest_firing(member, start));
+        }
         let inlet = |Import { read, .. }: &Import| {
             let is_own = subgraph.products.iter().any(|product| product.stream == read.stream);
             Inlet::new(graph, read, is_own, task, given, false)
@@ -89,18 +92,24 @@ impl<'a> Sweep<'a> {
     }
 
     /// Leaves the rest to the members' own steps.
-    pub fn release(self, steps: &mut Steps<'_>, tapes: &mut [Option<Tape>]) {
+    pub fn release(self, graph: &Graph, steps: &mut Steps<'_>, tapes: &mut [Option<Tape>]) {
         let done = self.periods.start - self.first_period;
-        for member in &self.subgraph.members {
-            let step = &mut steps[member.stage];
-            step.limit = step.firings.end;
-            if done > 0 {
-                step.next = member.firing(self.periods.start);
-            }
-        }
         for product in self.subgraph.products.iter().filter(|product| !product.is_stored && done > 0) {
             let tape = tapes[product.stream.0].as_mut().expect("every write has a tape");
             tape.skip(done * product.push, product.history);
+        }
+        for member in &self.subgraph.members {
+            let step = &mut steps[member.stage];
+            (step.limit, step.oldest) = (step.firings.end, u64::MAX);
+            if done > 0 {
+                step.next = self.subgraph.oldest_firing(member, self.periods.start);
+                for write in graph[member.stage].writes.iter().filter(|_| member.lead > 0) {
+                    tapes[write.stream.0]
+                        .as_mut()
+                        .expect("every write has a tape")
+                        .rewind(step.next * write.push);
+                }
+            }
         }
     }
 
@@ -169,7 +178,11 @@ impl<'a> Sweep<'a> {
 
         ported().zip(taken).for_each(|(product, tape)| tapes[product.stream.0] = Some(tape));
         self.stateful.iter().zip(states).for_each(|(&stage, state)| steps[stage].state = Some(state));
-        self.reading_tapes.iter().for_each(|member| steps[member.stage].next = member.firing(periods.end));
+        for member in &self.reading_tapes {
+            let step = &mut steps[member.stage];
+            (step.next, step.oldest) =
+                (member.firing(periods.end), subgraph.oldest_firing(member, periods.end));
+        }
         self.periods.start = periods.end;
         Ok(())
     }

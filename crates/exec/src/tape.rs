@@ -84,6 +84,11 @@ impl Tape {
         self.name.tokens = end - history..end;
     }
 
+    /// Forgets the tokens from number `end` on, which are about to be written again.
+    pub fn rewind(&mut self, end: u64) {
+        self.name.tokens = self.name.tokens.start.min(end)..end;
+    }
+
     pub fn results_from(&self) -> u64 {
         self.results_from
     }

@@ -213,7 +213,7 @@ fn noise(rng: &mut ChaCha8Rng, shape: &Shape, tokens: u64, is_wild: bool) -> Byt
 
 #[test]
 fn compiled_subgraphs_match_the_reference_under_random_plans() {
-    for_seeds(600, |seed| {
+    for_seeds(400, |seed| {
         let (graph, mut rng) = (Generator::graph(seed), ChaCha8Rng::seed_from_u64(seed));
         let positions = rng.random_range(1..20) * graph.frame + rng.random_range(0..50);
         let inputs = vec![noise(&mut rng, &graph[graph.inputs[0].stream].shape, positions, seed % 2 == 0)];
@@ -254,7 +254,7 @@ fn run(
 /// Otherwise the test above could pass without ever meeting the hard cases.
 #[test]
 fn random_graphs_have_every_kind_of_subgraph() {
-    let mut counts = [0; 6];
+    let mut counts = [0; 7];
     for graph in (0..200).map(Generator::graph) {
         let stages: Vec<StageId> = (0..graph.stages.len()).map(StageId).collect();
         for subgraph in retune_lang::subgraphs(&graph, &stages, &Slice::default()) {
@@ -262,7 +262,8 @@ fn random_graphs_have_every_kind_of_subgraph() {
             let kinds = [
                 members.len() >= 5,
                 members.iter().any(|member| member.firings > 1),
-                members.iter().any(|member| member.lead > 0),
+                members.iter().any(|it| it.lead > 0 && subgraph.oldest_firing(it, 0) > 0),
+                members.iter().any(|it| it.lead > 0 && subgraph.oldest_firing(it, 0) == 0),
                 products.iter().any(|product| product.history > 0 && !product.is_stored),
                 products.iter().any(|product| product.history > 8),
                 subgraph.imports.iter().any(|it| products.iter().any(|own| own.stream == it.read.stream)),

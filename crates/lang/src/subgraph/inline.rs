@@ -2,6 +2,7 @@
 //!
 //! A number is named by its stream and its place there, counted from the first that the period writes. Places below zero
 //! are history. A stage that only moves numbers is never fired: a request just passes through it to another place.
+//! Only a serial body keeps history. In any other, such requests always pass through to an import.
 
 use std::collections::HashMap;
 
@@ -145,7 +146,7 @@ fn schedule(graph: &Graph, group: &Group, slice: &Slice) -> (Inlined, Vec<Port>)
         let stage = &graph[member.stage];
         tables.extend(&stage.tables);
         for read in stage.reads.iter().filter(|read| inner_writer(graph, group, read).is_none()) {
-            let mut items = read.items(&(member.firing(0)..member.firing(1)));
+            let mut items = read.items(&(if group.is_serial { member.lead } else { 0 }..member.firing(1)));
             if let Some(known) =
                 imports.iter().position(|it| is_same_source(&it.read, read)).map(|at| imports.remove(at))
             {
@@ -162,6 +163,7 @@ fn schedule(graph: &Graph, group: &Group, slice: &Slice) -> (Inlined, Vec<Port>)
                 let lead = members.binary_search_by_key(&reader, |it| it.stage).map(|at| members[at].lead);
                 for read in graph[reader].reads.iter().filter(|read| read.stream == stream) {
                     match lead.ok().filter(|_| !has_long_delay(read)) {
+                        Some(_) if !group.is_serial => {}
                         Some(lead) => history = history.max(first + read.delay - lead * read.pop),
                         None => is_stored = true,
                     }
@@ -373,8 +375,8 @@ impl Inliner<'_> {
         let scalar = Type::of(token.elem).scalar;
         let value = match port {
             // A request can pass through thousands of stages.
-            Port::Product(at) if number >= 0 => {
-                stacker::maybe_grow(64 << 10, 1 << 20, || self.produce(at, number as usize))
+            Port::Product(at) if number >= 0 || !self.group.is_serial => {
+                stacker::maybe_grow(64 << 10, 1 << 20, || self.produce(at, number))
             }
             Port::Product(at) => {
                 let old = self.parts.products[at].history as usize * token.numbers();
@@ -394,25 +396,25 @@ impl Inliner<'_> {
         value
     }
 
-    fn produce(&mut self, product: usize, number: usize) -> Value {
+    fn produce(&mut self, product: usize, number: i64) -> Value {
         let member = self.writer(product);
         let (stage, inlinable) = &self.group.stages[member];
         let stream = self.parts.products[product].stream;
         let write =
             self.graph[*stage].writes.iter().position(|it| it.stream == stream).expect("it is the writer");
         let (token, push) = &inlinable.ports.writes[write];
-        let each = token.numbers() * push;
-        let firing = (number / each) as u64;
+        let each = (token.numbers() * push) as i64;
+        let firing = number.div_euclid(each);
         if let Form::Moves(moves) = &inlinable.form {
-            let (read, number) = moves[write][number % each];
+            let (read, number) = moves[write][number.rem_euclid(each) as usize];
             return self.read(member, firing, read, number);
         }
-        self.fire(member, firing);
-        self.values[&(Port::Product(product), number as i64)]
+        self.fire(member, firing as u64);
+        self.values[&(Port::Product(product), number)]
     }
 
     /// One of the numbers that a firing of the period sees on a read.
-    fn read(&mut self, member: usize, firing: u64, read: usize, number: usize) -> Value {
+    fn read(&mut self, member: usize, firing: i64, read: usize, number: usize) -> Value {
         let numbers = self.group.stages[member].1.ports.reads[read].0.numbers();
         let Member { stage, lead, .. } = self.parts.members[member];
         let read = &self.graph[stage].reads[read];
@@ -428,7 +430,7 @@ impl Inliner<'_> {
                 .expect("it is imported");
             (Port::Import(at), self.parts.imports[at].first)
         };
-        let token = read.first_item(lead + firing) as i64 - origin as i64;
+        let token = read.first_item(lead.strict_add_signed(firing)) as i64 - origin as i64;
         self.value(port, token * numbers as i64 + number as i64)
     }
 
@@ -475,7 +477,7 @@ impl Inliner<'_> {
         let mut fetch = |this: &mut Self, values: &mut [Reg], at: usize| {
             let given = match calculation.terms[at] {
                 _ if std::mem::replace(&mut is_fetched[at], true) => return,
-                Term::Read { port, number } => this.read(member, firing, port, number).reg,
+                Term::Read { port, number } => this.read(member, firing as i64, port, number).reg,
                 Term::Table { port, number } => this.table(member, port, number),
                 Term::State { number } => {
                     let var = state_var(this, number);
@@ -540,7 +542,7 @@ impl Inliner<'_> {
                 let vars = offsets.into_iter().map(|offset| offset / size).map(|at| {
                     let first = match array.home {
                         Home::State(_) => return self.carried(Port::State(member), at, scalar),
-                        Home::Read(port) if is_used => self.read(member, firing, port, at).reg,
+                        Home::Read(port) if is_used => self.read(member, firing as i64, port, at).reg,
                         Home::Table(port) if is_used => self.table(member, port, at),
                         _ => self.builder.constant(scalar, 0),
                     };

@@ -33,6 +33,7 @@ pub struct Subgraph {
     pub imports: Vec<Import>,
     pub products: Vec<Product>,
     pub tables: Vec<TableId>,
+    is_serial: bool,
     /// The most periods in one call.
     pub chunk: u64,
     locals_bytes: usize,
@@ -102,12 +103,18 @@ impl Subgraph {
             &rates,
             Calls { max_firings: chunk, are_whole: true },
         );
-        Subgraph { members, imports, products, tables, chunk, locals_bytes, code }
+        Subgraph { members, imports, products, tables, is_serial: group.is_serial, chunk, locals_bytes, code }
     }
 
     /// Every call must be for a multiple of this many periods.
     pub fn grain(&self) -> u64 {
         self.code.grain()
+    }
+
+    /// The first firing of a member whose reads the loop needs in a period, and from which the member goes on if the loop
+    /// stops there. A loop that is not serial keeps no history, so a member that is ahead must go back.
+    pub fn oldest_firing(&self, member: &Member, period: u64) -> u64 {
+        if self.is_serial { member.firing(period) } else { period * member.firings }
     }
 
     pub fn scratch_bytes(&self) -> usize {

@@ -60,6 +60,8 @@ struct Knot {
     size: Option<Size>,
     is_serial: bool,
     level: usize,
+    /// Whether all its numbers are numbers that its group imports, so that any of them can be had again for nothing.
+    is_view: bool,
     /// A union-find. The root has the size of the whole group.
     parent: usize,
 }
@@ -132,7 +134,7 @@ impl<'a> Partition<'a> {
                 || writers[first].contains(&first)
                 || self.graph[self.stages[first]].state.is_some();
             stages.iter().for_each(|&place| self.knot_of[place] = index);
-            self.knots.push(Knot { stages, size, is_serial, level: 0, parent: index });
+            self.knots.push(Knot { stages, size, is_serial, level: 0, is_view: false, parent: index });
         }
     }
 
@@ -185,17 +187,21 @@ impl<'a> Partition<'a> {
 
     fn place(&mut self, knot: usize) {
         let edges = self.knot_edges(knot);
-        // Vectors across periods have no way to see the tokens of an earlier period.
-        let can_be_inner = |read: &Read| match self.knots[knot].is_serial {
+        // Vectors across periods have no way to see the tokens of an earlier period, unless they are in memory.
+        let can_be_inner = |read: &Read, writer: usize| match self.knots[knot].is_serial {
             true => !has_long_delay(read),
-            false => read.delay == 0 && read.peek == read.pop,
+            false => read.delay == 0 && (read.peek == read.pop || self.knots[writer].is_view),
         };
         let levels = edges.iter().map(|&(read, writer)| {
-            self.knots[writer].level + usize::from(!(can_be_inner(read) && self.are_alike(knot, writer)))
+            self.knots[writer].level
+                + usize::from(!(can_be_inner(read, writer) && self.are_alike(knot, writer)))
         });
         let level = levels.max().unwrap_or(0);
         let writers =
             edges.iter().map(|it| it.1).filter(|&writer| self.knots[writer].level == level).collect();
+        let first = &self.inlinables[self.knots[knot].stages[0]];
+        self.knots[knot].is_view = first.as_ref().is_some_and(|it| matches!(it.form, Form::Moves(_)))
+            && writers.iter().all(|&it| self.knots[it].is_view);
         self.knots[knot].level = level + usize::from(!self.merge(knot, writers));
 
         // Readers of one stream share its loads, as the filters of a bank do.

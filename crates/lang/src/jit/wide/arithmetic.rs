@@ -7,7 +7,7 @@ use iced_x86::Code::{self, *};
 use regalloc2::VReg;
 
 use super::Unsupported;
-use super::assembler::{Assembler, MASK, VECTOR, op};
+use super::assembler::{Address, Argument, Assembler, MASK, VECTOR, op};
 use crate::ir::Operator::{self, *};
 use crate::ir::Scalar;
 
@@ -38,9 +38,9 @@ fn binary_codes(operator: Operator, scalar: Scalar) -> Option<[Code; 2]> {
         (Add, false) => [EVEX_Vpaddd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpaddq_zmm_k1z_zmm_zmmm512b64],
         (Subtract, false) => [EVEX_Vpsubd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpsubq_zmm_k1z_zmm_zmmm512b64],
         (Multiply, false) => [EVEX_Vpmulld_zmm_k1z_zmm_zmmm512b32, EVEX_Vpmullq_zmm_k1z_zmm_zmmm512b64],
-        (And, _) => [EVEX_Vpandd_zmm_k1z_zmm_zmmm512b32; 2],
-        (Or, _) => [EVEX_Vpord_zmm_k1z_zmm_zmmm512b32; 2],
-        (Xor, _) => [EVEX_Vpxord_zmm_k1z_zmm_zmmm512b32; 2],
+        (And, _) => [EVEX_Vpandd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpandq_zmm_k1z_zmm_zmmm512b64],
+        (Or, _) => [EVEX_Vpord_zmm_k1z_zmm_zmmm512b32, EVEX_Vporq_zmm_k1z_zmm_zmmm512b64],
+        (Xor, _) => [EVEX_Vpxord_zmm_k1z_zmm_zmmm512b32, EVEX_Vpxorq_zmm_k1z_zmm_zmmm512b64],
         (ShiftLeft, _) => [EVEX_Vpsllvd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpsllvq_zmm_k1z_zmm_zmmm512b64],
         (ShiftRight, _) if scalar.is_signed() => {
             [EVEX_Vpsravd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpsravq_zmm_k1z_zmm_zmmm512b64]
@@ -57,8 +57,17 @@ impl Assembler {
             return vec![self.mask(if bits == 0 { 0 } else { u16::MAX })];
         }
         let address = self.constant(&bits.to_le_bytes()[..scalar.bytes().max(4)]);
+        self.load_shared(scalar, address, true)
+    }
+
+    /// A number of 32 or 64 bits, from memory into every lane.
+    pub fn load_shared(&mut self, scalar: Scalar, address: Address, is_constant: bool) -> Lanes {
         let code = sized(scalar, [EVEX_Vpbroadcastd_zmm_k1z_xmmm32, EVEX_Vpbroadcastq_zmm_k1z_xmmm64]);
-        vec![self.fresh(VECTOR, op!(code, address)); 1 + usize::from(is_double(scalar))]
+        let vector = self.fresh(VECTOR, op!(code, address));
+        if is_constant {
+            self.note_broadcast(vector, address);
+        }
+        vec![vector; 1 + usize::from(is_double(scalar))]
     }
 
     pub fn mask(&mut self, bits: u16) -> VReg {
@@ -88,7 +97,7 @@ impl Assembler {
     }
 
     fn pairwise(&mut self, code: Code, a: &[VReg], b: &[VReg]) -> Lanes {
-        a.iter().zip(b).map(|(&x, &y)| self.pure(VECTOR, op!(code, x, y))).collect()
+        a.iter().zip(b).map(|(&x, &y)| self.pure(VECTOR, op!(code, x, self.last_argument(y)))).collect()
     }
 
     /// For an operator of one argument, `b` is ignored.
@@ -127,6 +136,9 @@ impl Assembler {
             Trunc => self.round(scalar, a, 3),
             Reinterpret => a.to_vec(),
             _ => {
+                let commutes = matches!(operator, Add | Multiply | And | Or | Xor);
+                let is_first_shared = matches!(self.last_argument(a[0]), Argument::Broadcast(_));
+                let (a, b) = if commutes && is_first_shared { (b, a) } else { (a, b) };
                 let result =
                     self.pairwise(sized(scalar, binary_codes(operator, scalar).ok_or(Unsupported)?), a, b);
                 if matches!(operator, Add | Subtract | Multiply | ShiftLeft) {
@@ -163,8 +175,10 @@ impl Assembler {
             }
             _ => [EVEX_Vpcmpud_kr_k1_zmm_zmmm512b32_imm8, EVEX_Vpcmpuq_kr_k1_zmm_zmmm512b64_imm8],
         };
-        let masks =
-            a.iter().zip(b).map(|(&x, &y)| self.pure(MASK, op!(sized(scalar, codes), x, y, predicate)));
+        let masks = a
+            .iter()
+            .zip(b)
+            .map(|(&x, &y)| self.pure(MASK, op!(sized(scalar, codes), x, self.last_argument(y), predicate)));
         match masks.collect::<Vec<_>>()[..] {
             [low, high] => self.pure(MASK, op!(VEX_Kunpckbw_kr_kr_kr, high, low)),
             ref only => only[0],
@@ -188,7 +202,7 @@ impl Assembler {
         let halves = self.masks(test, scalar).into_iter().zip(then.iter().zip(otherwise));
         halves
             .map(|(mask, (&then, &otherwise))| {
-                self.pure(VECTOR, op!(code, otherwise, then).masked(Some(mask)))
+                self.pure(VECTOR, op!(code, otherwise, self.last_argument(then)).masked(Some(mask)))
             })
             .collect()
     }

@@ -33,6 +33,8 @@ pub enum Argument {
     Register(VReg),
     Immediate(i32),
     Memory(Address),
+    /// One number in memory, for every lane.
+    Broadcast(Address),
 }
 
 /// An instruction apart from its result.
@@ -75,6 +77,8 @@ pub struct Assembler {
     registers: usize,
     labels: usize,
     available: Available,
+    /// The vectors that have one number in every lane, from memory that never changes.
+    broadcasts: HashMap<VReg, Address>,
     constants: Vec<u8>,
     constant_offsets: HashMap<Vec<u8>, usize>,
 }
@@ -141,8 +145,9 @@ impl Operation {
     pub fn uses(&self) -> impl Iterator<Item = VReg> {
         let in_arguments = self.arguments.iter().flat_map(|argument| match *argument {
             Argument::Register(register) => [Some(register), None],
-            Argument::Memory(Address { base: Base::Register(base), index, .. }) => [Some(base), index],
-            Argument::Memory(address) => [address.index, None],
+            Argument::Memory(Address { base: Base::Register(base), index, .. })
+            | Argument::Broadcast(Address { base: Base::Register(base), index, .. }) => [Some(base), index],
+            Argument::Memory(address) | Argument::Broadcast(address) => [address.index, None],
             Argument::Immediate(_) => [None, None],
         });
         [self.seed, self.mask].into_iter().chain(in_arguments).flatten()
@@ -156,6 +161,7 @@ impl Assembler {
             registers: 0,
             labels: 1,
             available: Available::default(),
+            broadcasts: HashMap::new(),
             constants: vec![],
             constant_offsets: HashMap::new(),
         }
@@ -201,6 +207,15 @@ impl Assembler {
         let result = self.fresh(class, operation.clone());
         self.available.0.insert(operation, result);
         result
+    }
+
+    pub fn note_broadcast(&mut self, vector: VReg, from: Address) {
+        self.broadcasts.insert(vector, from);
+    }
+
+    /// A vector as an instruction's last argument, where a broadcast needs neither a register nor a load of its own.
+    pub fn last_argument(&self, vector: VReg) -> Argument {
+        self.broadcasts.get(&vector).map_or(Argument::Register(vector), |&from| Argument::Broadcast(from))
     }
 
     /// To be given to [`Assembler::restore`] after code that may not run.

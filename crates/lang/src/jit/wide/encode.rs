@@ -185,7 +185,8 @@ fn assign(operation: &Operation, has_result: bool, allocations: &[Allocation]) -
                 );
                 machine.set_immediate_i32(place, value);
             }
-            Argument::Memory(address) => {
+            Argument::Memory(address) | Argument::Broadcast(address) => {
+                machine.set_is_broadcast(matches!(argument, Argument::Broadcast(_)));
                 machine.set_op_kind(place, OpKind::Memory);
                 machine.set_memory_base(match address.base {
                     Base::Register(_) => next(Kind::None),

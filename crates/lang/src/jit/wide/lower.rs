@@ -1,6 +1,6 @@
 //! Translates the steps of a body for sixteen lanes at once. Branches become masks, and only loops remain as jumps.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use iced_x86::Code::*;
 use regalloc2::VReg;
@@ -16,6 +16,10 @@ use crate::jit::variance::Variance;
 
 /// A branch with less work than this runs even if no lane takes it, which is cheaper than asking.
 const WORTH_SKIPPING: f64 = 48.0;
+
+/// A long body leaves the processor too few loads in flight to hide the delay of memory by itself.
+const PREFETCH_DISTANCE: usize = 1024;
+const MAX_PREFETCHED_BYTES: usize = 1024;
 
 /// Offsets within an array must stay well inside 32 bits.
 const MAX_OFFSET: usize = 1 << 30;
@@ -57,6 +61,7 @@ pub struct Lowering<'a> {
     comparisons: HashMap<usize, [Reg; 2]>,
     slots: BTreeMap<Slot, Lanes>,
     pending: BTreeMap<usize, PendingStores>,
+    prefetched: HashSet<Address>,
 }
 
 impl<'a> Lowering<'a> {
@@ -81,6 +86,7 @@ impl<'a> Lowering<'a> {
             scalars: vec![None; body.regs.len()],
             comparisons: HashMap::new(),
             pending: BTreeMap::new(),
+            prefetched: HashSet::new(),
         }
     }
 
@@ -243,13 +249,29 @@ impl<'a> Lowering<'a> {
         } else {
             offset
         };
+        let is_fixed = access.index.iter().all(|&reg| self.body[reg].constant.is_some());
+        let among = extent.filter(|_| is_fixed && has_phase && window.is_multiple_of(lane));
+        if matches!(array.home, Home::Read(_) | Home::Write(_)) && lane > 0 {
+            let first = if extent.is_some() { 0 } else { window };
+            self.prefetch(Address::new(Base::Register(pointer), first), LANES * lane);
+        }
         Ok(Location {
+            among: among.map(|extent| (window / lane, extent / lane)),
             scalar: array.ty.scalar,
             window: Address::new(Base::Register(pointer), window),
             lane,
             phase: has_phase.then_some(offset - window),
             is_constant: !array.is_writable(),
         })
+    }
+
+    /// Asks for the memory that a later vector will want in place of these bytes.
+    fn prefetch(&mut self, start: Address, bytes: usize) {
+        let distance: usize = std::env::var("PF").map_or(PREFETCH_DISTANCE, |it| it.parse().unwrap());
+        if distance > 0 && bytes <= MAX_PREFETCHED_BYTES && self.prefetched.insert(start) {
+            let lines = (0..bytes).step_by(VECTOR_BYTES).map(|line| start.plus(distance.max(bytes) + line));
+            lines.for_each(|line| self.assembler.effect(op!(Prefetcht0_m8, line)));
+        }
     }
 
     fn load(&mut self, access: &Access, part: usize) -> Result<Lanes, Unsupported> {

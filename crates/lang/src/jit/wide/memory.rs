@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use iced_x86::Code::*;
 use regalloc2::VReg;
 
-use super::arithmetic::{Lanes, is_double};
+use super::arithmetic::Lanes;
 use super::assembler::{Address, Assembler, Base, GENERAL, VECTOR, VECTOR_BYTES, op};
 use super::shuffle::Strided;
 use super::{LANES, Unsupported};
@@ -23,6 +23,8 @@ pub struct Location {
     /// If it is known, all the `lane` bytes of every lane from `window` on are within the array.
     pub phase: Option<usize>,
     pub is_constant: bool,
+    /// If the lanes are firings that peek: the number of this window, and how many a firing sees.
+    pub among: Option<(usize, usize)>,
 }
 
 /// Stores to one window that are held back until they fill it, so that whole vectors can be written.
@@ -58,7 +60,7 @@ impl Assembler {
         let Location { scalar, lane, phase, .. } = from;
         Ok(match (scalar.bytes(), phase) {
             _ if scalar == Scalar::Bool => return Err(Unsupported),
-            _ if lane == 0 => self.broadcast(scalar, from.address()),
+            _ if lane == 0 => self.broadcast(scalar, from.address(), from.is_constant),
             (1 | 2, _) if from.is_planar() => vec![self.load_narrow(scalar, from.address())],
             (1, Some(phase)) if lane == 2 => {
                 let pairs = self.load_narrow(Scalar::U16, from.window);
@@ -69,23 +71,22 @@ impl Assembler {
                 vec![self.field(scalar, words, phase % 4)]
             }
             (1 | 2, None) => return Err(Unsupported),
-            (size, Some(phase)) => {
-                from.strided(from.window)?.into_iter().map(|it| self.load_phase(it, phase / size)).collect()
-            }
+            (size, Some(phase)) => from
+                .strided(from.window)?
+                .into_iter()
+                .map(|it| self.load_peeked(it, phase / size, from.among))
+                .collect(),
             (_, None) => from.strided(from.window)?.into_iter().map(|it| self.load_exactly(it)).collect(),
         })
     }
 
-    fn broadcast(&mut self, scalar: Scalar, address: Address) -> Lanes {
+    fn broadcast(&mut self, scalar: Scalar, address: Address, is_constant: bool) -> Lanes {
         let extend = match scalar {
             Scalar::I8 => Movsx_r32_rm8,
             Scalar::U8 => Movzx_r32_rm8,
             Scalar::I16 => Movsx_r32_rm16,
             Scalar::U16 => Movzx_r32_rm16,
-            _ if is_double(scalar) => {
-                return vec![self.fresh(VECTOR, op!(EVEX_Vpbroadcastq_zmm_k1z_xmmm64, address)); 2];
-            }
-            _ => return vec![self.fresh(VECTOR, op!(EVEX_Vpbroadcastd_zmm_k1z_xmmm32, address))],
+            _ => return self.load_shared(scalar, address, is_constant),
         };
         let word = self.fresh(GENERAL, op!(extend, address));
         vec![self.pure(VECTOR, op!(EVEX_Vpbroadcastd_zmm_k1z_r32, word))]

@@ -47,6 +47,27 @@ impl Assembler {
         self.permute(from.size, halves, (0..lanes).map(|lane| 2 * lane + phase / half))
     }
 
+    /// The same, where `from` is window number `at` of `count` that each start one lane later. Only a few windows are
+    /// transposed, and the others are shifted out of those.
+    pub fn load_peeked(&mut self, from: Strided, phase: usize, among: Option<(usize, usize)>) -> VReg {
+        let Some((at, count)) = among.filter(|_| from.stride > 1) else {
+            return self.load_phase(from, phase);
+        };
+        let lanes = from.lanes();
+        let (low, high) = (at / lanes * lanes, (at / lanes * lanes + lanes).min(count - 1));
+        if at == low || at == high {
+            return self.load_phase(from, phase);
+        }
+        let origin = from.start.offset - at * from.stride * from.size;
+        let sources = [low, high].map(|window| {
+            let start = Address { offset: origin + window * from.stride * from.size, ..from.start };
+            self.load_phase(Strided { start, ..from }, phase)
+        });
+        let pattern =
+            (at..at + lanes).map(|lane| if lane < low + lanes { lane - low } else { lanes + lane - high });
+        self.permute(from.size, sources, pattern)
+    }
+
     /// Phase zero, without reading beyond its last element.
     pub fn load_exactly(&mut self, from: Strided) -> VReg {
         self.load_within(from, 0, (from.lanes() - 1) * from.stride + 1)
