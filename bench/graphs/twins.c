@@ -1,7 +1,7 @@
 /* The benchmark graphs as one would write them in C: sizes fixed, nothing aliased, no checks, and the same bits.
  *
  * usage: twins NAME TOKENS PASSES INPUT OUTPUT
- * Writes the result, and prints the processor seconds of the quickest pass.
+ * Writes the result, and prints the processor seconds for one lap of the input, in the quickest pass.
  * crates/exec/examples/graphs.rs builds the graphs, and compiles this with -O3 -march=native -ffp-contract=off. */
 
 #include <math.h>
@@ -11,13 +11,13 @@
 #include <string.h>
 #include <time.h>
 
-enum { MAX_BYTES = 64 << 20, BLOCK = 1024, LANES = 16 * 64 };
+enum { MAX_BYTES = 64 << 20, LAPS = 8, BLOCK = 1024, LANES = 16 * 64 };
 
 typedef struct { float re, im; } cf32;
 typedef struct { int8_t re, im; } ci8;
 
 /* Each returns the bytes that it has written. */
-#define TWIN(name, In, Out) static __attribute__((noinline)) size_t name(long n, const In *restrict x, Out *restrict y)
+#define TWIN(name, In, Out) static __attribute__((noipa)) size_t name(long n, const In *restrict x, Out *restrict y)
 #define FOR(i, end) for (long i = 0; i < (end); i++)
 #define UNROLLED(i, end) _Pragma("GCC unroll 128") FOR(i, end)
 
@@ -227,11 +227,11 @@ int main(int count, char **arguments) {
     double quickest = INFINITY;
     FOR(pass, atol(arguments[3])) {
         double start = processor_seconds();
-#define TRY(name) if (!strcmp(arguments[1], #name)) bytes = name(atol(arguments[2]), x, y);
+#define TRY(name) if (!strcmp(arguments[1], #name)) FOR(lap, LAPS) bytes = name(atol(arguments[2]), x, y);
         TRY(one_pole) TRY(two_pole) TRY(soft_loop) TRY(analysis_bank) TRY(polyphase_bank) TRY(subbands)
         TRY(sort) TRY(hadamard) TRY(pipeline) TRY(smoothers)
         TRY(flag) TRY(limit) TRY(requantize) TRY(power) TRY(normalize)
-        quickest = fmin(quickest, processor_seconds() - start);
+        quickest = fmin(quickest, (processor_seconds() - start) / LAPS);
     }
     printf("%.9f\n", quickest);
     return fwrite(y, 1, bytes, output) != bytes || fclose(output);

@@ -11,7 +11,7 @@ use crate::{Circuit, Crew, NodeId, Plan, PlanError, Shard, TaskId, check, segmen
 static WHOLE: Slice = Slice(std::collections::BTreeMap::new());
 
 /// A plan that has been checked against its graph, with what is needed to name its tasks quickly.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Compiled {
     pub graph: Arc<Graph>,
     pub plan: Plan,
@@ -23,7 +23,7 @@ pub struct Compiled {
     order: Vec<usize>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Facts {
     sequential: bool,
     mirrored: bool,

@@ -1,6 +1,7 @@
 //! Standing by and leading, in turn. A machine lives for one term of office and starts from the store alone.
 
 use std::convert::Infallible;
+use std::panic::resume_unwind;
 
 use retune_net::{Limits, Listener, Security};
 use retune_protocol::controller::{Controller, Effect};
@@ -8,6 +9,7 @@ use retune_protocol::deals::DealLog;
 use retune_protocol::view::View;
 use retune_protocol::{StateMachine, Time};
 use retune_shell::{Event, Links, build};
+use tokio::task::JoinSet;
 
 use crate::store::{Records, Store, StoreError, StoreEvent};
 
@@ -67,6 +69,7 @@ async fn lead(
     has_stood_aside: &mut bool,
 ) -> Result<(), StoreError> {
     let mut members = store.members();
+    let mut errands = JoinSet::new();
     loop {
         // Only once, or with every node really down the office would go round for ever.
         if controller.hears_a_node() {
@@ -80,6 +83,7 @@ async fn lead(
                 Effect::Net(effect) => links.perform(effect, &controller),
                 // The store has a version of its own, which only this term's commits can have moved.
                 Effect::Commit { entries, .. } => store.commit(entries),
+                Effect::Errand(errand) => _ = errands.spawn_blocking(|| errand.run()),
             }
         }
         tokio::select! {
@@ -89,6 +93,9 @@ async fn lead(
                 StoreEvent::Deposed => return Ok(()),
                 StoreEvent::Elected(_) => unreachable!("elected while leading"),
             },
+            Some(outcome) = errands.join_next() => {
+                controller.finish_errand(links.now(), outcome.unwrap_or_else(|failure| resume_unwind(failure.into_panic())));
+            }
             Ok(()) = members.changed() => controller.set_store_members(members.borrow_and_update().clone()),
             event = links.next(controller.next_tick()) => links.deliver(event, &mut controller),
         }

@@ -21,8 +21,10 @@ use rustix::time::{ClockId, clock_gettime};
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const ROUNDS: usize = 5;
-const PASSES: usize = 12;
+const PASSES: usize = 3;
 const INPUT_BYTES: usize = 16 << 20;
+/// A timed pass goes over the input this many times, so that starting a run counts for little. twins.c does the same.
+const LAPS: u64 = 8;
 
 /// Its name, its input, how many times slower than C it may be, and what adds its stages and names its output.
 type Benchmark = (&'static str, &'static str, f64, fn(&mut Stages) -> String);
@@ -162,8 +164,9 @@ fn in_bench(file: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/graphs").join(file)
 }
 
+/// Twice the input, so that any stretch of the endless laps lies within it.
 fn noise(shape: &Shape) -> Bytes {
-    let (mut rng, mut buffer) = (rand::rng(), Buffer::new(INPUT_BYTES));
+    let (mut rng, mut buffer) = (rand::rng(), Buffer::new(2 * INPUT_BYTES));
     match shape.elem.real() {
         Elem::F32 => buffer.as_chunks_mut().0.fill_with(|| rng.random_range(-1f32..1.0).to_le_bytes()),
         _ => rng.fill(&mut buffer[..]),
@@ -203,35 +206,39 @@ fn compare(&(name, token, target, add_stages): &Benchmark, folder: &Path) -> Res
     let file = in_bench("graph.toml").display().to_string();
     let loaded = retune_stages::load_program(Program { file, text, ..Program::default() })?;
     let (tables, graph) = (loaded.table_versions()?, Arc::new(loaded.graph));
-    let (stream, shape) = (graph.inputs[0].stream, &graph[graph.inputs[0].stream].shape);
+    let shape = &graph[graph.inputs[0].stream].shape;
     let tokens = (INPUT_BYTES / shape.bytes()) as u64;
     let stretch = Stretch::whole(&graph, vec![tokens]);
+    let laps = Stretch::whole(&graph, vec![LAPS * tokens]);
     let locals = [Local::for_whole(graph.clone(), 1, &stretch), Local::new(graph.clone(), 1)];
 
     let mut rounds = vec![];
     for _ in 0..ROUNDS {
-        let input =
-            Part { name: Name { stream, tokens: 0..tokens, region: shape.whole() }, bytes: noise(shape) };
+        let input = noise(shape);
+        let read = |name: &Name| {
+            let start = (name.tokens.start % tokens) as usize * shape.bytes();
+            Ok(Part { name: name.clone(), bytes: input.slice(start..start + graph.bytes(name)) })
+        };
         let [x, y] = ["x", "y"].map(|file| folder.join(file));
-        std::fs::write(&x, &input.bytes)?;
+        std::fs::write(&x, &input[..INPUT_BYTES])?;
         let counts = [tokens.to_string(), PASSES.to_string()];
         let printed =
             Command::new(folder.join("twins")).arg(name).args(counts).args([&x, &y]).output()?.stdout;
         let (theirs, expected) = (String::from_utf8(printed)?.trim().parse::<f64>()?, std::fs::read(&y)?);
         let [ours, in_frames] = locals.each_ref().map(|local| {
-            let pass = |take: &mut dyn FnMut(Part)| {
+            let pass = |stretch: &Stretch, take: &mut dyn FnMut(Part)| {
                 let start = processor_seconds();
                 let write = |_, part| {
                     take(part);
                     Ok::<_, ()>(())
                 };
-                local.run(&stretch, &tables, |_| Ok(input.clone()), write).expect("no stage faults");
+                local.run(stretch, &tables, read, write).expect("no stage faults");
                 processor_seconds() - start
             };
             let mut made = vec![];
-            pass(&mut |part| made.extend_from_slice(&part.bytes));
+            pass(&stretch, &mut |part| made.extend_from_slice(&part.bytes));
             assert!(made == expected, "{name} differs from its twin");
-            (0..PASSES).map(|_| pass(&mut drop)).fold(f64::INFINITY, f64::min)
+            (0..PASSES).map(|_| pass(&laps, &mut drop) / LAPS as f64).fold(f64::INFINITY, f64::min)
         });
         rounds.push((ours / theirs, theirs, ours, in_frames / theirs));
     }

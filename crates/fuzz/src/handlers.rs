@@ -131,6 +131,7 @@ impl Pair {
             }
             controller::Effect::Net(Net::Close(link)) if link == self.rogue => self.redial(),
             controller::Effect::Net(_) => {}
+            controller::Effect::Errand(errand) => self.controller.finish_errand(self.now, errand.run()),
             controller::Effect::Commit { .. } => {
                 self.controller.outlook().view.check_budgets().expect("a commit is within the budgets");
                 self.controller.committed(self.now);

@@ -5,6 +5,7 @@ use crate::ir::{Access, Array, ArrayId, Body, Builder, Home, Label, Reg, Scalar,
 
 /// More than this would not stay in registers anyway.
 const MAX_VARIABLES: usize = 32;
+const MAX_UNROLLED_WORK: f64 = 768.0;
 const MAX_UNROLLED_TURNS: i128 = 256;
 
 /// Where the accesses to one array go.
@@ -29,15 +30,18 @@ pub fn fits_variables(body: &Body, array: ArrayId) -> bool {
     body[array].elements() * body[array].ty.parts() <= MAX_VARIABLES && !has_computed_index(body, array)
 }
 
-/// The same body, with each loop of known length written out.
-pub fn unrolled(body: &Body) -> Body {
+/// The same body, with each loop of known length written out. `None` if it is too long to gain from that.
+pub fn unrolled(body: &Body) -> Option<Body> {
+    if body.work(&body.steps) > MAX_UNROLLED_WORK {
+        return None;
+    }
     let mut builder = Builder::default();
     let firing = builder.reg(Scalar::I64);
     builder.push(Step::Firing(firing));
     let mut copier = Copier { builder: &mut builder, unrolls: true };
     let targets = body.arrays.iter().map(|array| Some(copier.target(array, false))).collect();
     copier.body(body, firing, targets);
-    builder.body
+    Some(builder.body)
 }
 
 pub struct Copier<'a> {

@@ -9,6 +9,7 @@ use retune_graph::{
 };
 
 use crate::addressing::{Shapes, local_bytes};
+use crate::copy::unrolled;
 use crate::fuse::{Fusion, Link, fuse};
 use crate::ir::{Home, Step, any_step};
 use crate::jit::{Calls, Code, Interruption, MAX_WIDTH, Memory, Rates};
@@ -161,6 +162,7 @@ impl Recipe for Fused {
         let links =
             self.members.iter().map(|m| Link { body: &m.written.body, times: m.times, pops: &m.pops });
         let Fusion { body, partial_writes } = fuse(&links.collect::<Vec<_>>());
+        let body = unrolled(&body).unwrap_or(body);
         let can_fault = any_step(&body.steps, &|step| matches!(step, Step::Check { .. }));
         let independent = &self.members[0].written.independent;
         let calls = Calls { max_firings: self.chunk, are_whole: false };

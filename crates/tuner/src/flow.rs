@@ -16,13 +16,14 @@ const MAX_WINDOW: Duration = Duration::from_secs(60);
 const BEHIND_SECONDS: f64 = 0.8;
 
 /// A sliding window over the stream's progress. Rates are positions a second.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Flow {
     marks: VecDeque<Mark>,
     /// By how much delivery last moved.
     step: u64,
 }
 
+#[derive(Clone)]
 struct Mark {
     time: Duration,
     ingested: u64,

@@ -17,6 +17,7 @@ const QUICK_NODES: f64 = 125.0;
 
 /// One is made for each run. Give it every report, and call [`Tuner::decide`] when [`Tuner::is_due`], except
 /// while a switch is being prepared.
+#[derive(Clone)]
 pub struct Tuner {
     model: Model,
     flow: Flow,

@@ -1,6 +1,7 @@
 //! From choices to a plan, and the search for the best choices.
 
-use std::collections::HashSet;
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use retune_graph::Graph;
@@ -20,8 +21,11 @@ const TIE: f64 = 1.001;
 /// compute and to arrive.
 const LONGEST_UNIT_SECONDS: f64 = 0.1;
 
+/// A plan with more pieces than this spends its time on messages, so it is made only if it is asked for by name.
+const MAX_PIECES: usize = 128;
+
 /// A plan, and how it should run.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Proposal {
     pub compiled: Compiled,
     pub prediction: Prediction,
@@ -84,63 +88,115 @@ pub fn best(graph: &Arc<Graph>, machines: &Machines) -> Result<(Style, Proposal)
     best_where(graph, machines, &Layout::ALL, |_| true)
 }
 
-/// The fastest plan in one of `layouts` that `acceptable` agrees to. Each layout is searched by itself, because one
-/// that starts behind may gain most from its settings.
+/// See [`Search::best_where`].
 pub fn best_where(
     graph: &Arc<Graph>,
     machines: &Machines,
     layouts: &[Layout],
     acceptable: impl Fn(&Proposal) -> bool,
 ) -> Result<(Style, Proposal), PlanError> {
-    let mut refusals = Vec::new();
-    let found =
-        layouts.iter().filter_map(|&layout| best_in(graph, machines, layout, &acceptable, &mut refusals));
-    let best =
-        found.reduce(|old, new| if new.1.prediction.rate > old.1.prediction.rate * TIE { new } else { old });
-    best.ok_or_else(|| match refusals.into_iter().min_by_key(|(memory, _)| *memory) {
-        Some((_, refusal)) => refusal,
-        None => PlanError("there is no other plan for these nodes".into()),
-    })
+    Search::new(graph.clone(), machines.clone()).best_where(layouts, acceptable)
 }
 
-/// Coordinate descent: takes the best of each of a layout's settings in turn. Each refusal comes with the most memory
-/// that its plan asks of a node, so that the mildest can be reported.
-fn best_in(
-    graph: &Arc<Graph>,
-    machines: &Machines,
-    layout: Layout,
-    acceptable: impl Fn(&Proposal) -> bool,
-    refusals: &mut Vec<(Option<u64>, PlanError)>,
-) -> Option<(Style, Proposal)> {
-    let mut seen = HashSet::new();
-    let mut best: Option<(Style, Proposal)> = None;
-    let mut styles = vec![Style::from(layout)];
-    let unchanged: Variation = |style| vec![style];
-    for vary in [unchanged].into_iter().chain(VARIATIONS) {
-        // Until some plan will do, every combination so far stays in the running.
-        let from = best.as_ref().map_or(styles.clone(), |(style, _)| vec![*style]);
-        for style in from.into_iter().flat_map(vary) {
-            let choices = style.choices(graph, machines);
-            if !seen.insert(choices.clone()) {
-                continue;
+/// The search for a plan on some machines. It remembers every plan that it has made, so asking again costs next to
+/// nothing, and one thread can do the work for another.
+pub struct Search {
+    graph: Arc<Graph>,
+    machines: Machines,
+    choices: RefCell<HashMap<Style, Arc<Choices>>>,
+    proposals: RefCell<HashMap<Arc<Choices>, Placed>>,
+}
+
+type Placed = Result<Arc<Proposal>, PlanError>;
+
+/// Each comes with the most memory that its plan asks of a node, so that the mildest can be reported.
+type Refusals = Vec<(Option<u64>, PlanError)>;
+
+impl Search {
+    pub fn new(graph: Arc<Graph>, machines: Machines) -> Search {
+        Search { graph, machines, choices: RefCell::default(), proposals: RefCell::default() }
+    }
+
+    /// Makes every plan that [`Search::best_where`] could ask about, whatever it is told to accept.
+    pub fn exhaust(&self, layouts: &[Layout]) {
+        let _ = self.best_where(layouts, |_| false);
+    }
+
+    /// The fastest plan in one of `layouts` that `acceptable` agrees to. Each layout is searched by itself, because one
+    /// that starts behind may gain most from its settings.
+    pub fn best_where(
+        &self,
+        layouts: &[Layout],
+        acceptable: impl Fn(&Proposal) -> bool,
+    ) -> Result<(Style, Proposal), PlanError> {
+        let mut refusals = Vec::new();
+        let is_hopeless =
+            |layout| layout == Layout::Unfused && layouts.len() > 1 && self.graph.stages.len() > MAX_PIECES;
+        let hopeful = layouts.iter().filter(|&&layout| !is_hopeless(layout));
+        let found = hopeful.filter_map(|&layout| self.best_in(layout, &acceptable, &mut refusals));
+        let best = found
+            .reduce(|old, new| if new.1.prediction.rate > old.1.prediction.rate * TIE { new } else { old });
+        best.map(|(style, proposal)| (style, Proposal::clone(&proposal))).ok_or_else(|| {
+            match refusals.into_iter().min_by_key(|(memory, _)| *memory) {
+                Some((_, refusal)) => refusal,
+                None => PlanError("there is no other plan for these nodes".into()),
             }
-            styles.push(style);
-            let placed =
-                place(graph, &choices, machines).map_err(|refusal| refusals.push((Some(u64::MAX), refusal)));
-            let Ok(proposal) = placed.map(|plan| Proposal::whatever_the_memory(plan, machines)) else {
-                continue;
-            };
-            let prediction = &proposal.prediction;
-            let faster =
-                best.as_ref().is_none_or(|(_, best)| prediction.rate > best.prediction.rate * WORTHWHILE);
-            if let Err(refusal) = prediction.check_memory(machines) {
-                refusals.push((prediction.nodes.iter().map(|node| node.memory_bytes).max(), refusal));
-            } else if faster && proposal.is_prompt(machines) && acceptable(&proposal) {
-                best = Some((style, proposal));
+        })
+    }
+
+    /// Coordinate descent: takes the best of each of a layout's settings in turn.
+    fn best_in(
+        &self,
+        layout: Layout,
+        acceptable: impl Fn(&Proposal) -> bool,
+        refusals: &mut Refusals,
+    ) -> Option<(Style, Arc<Proposal>)> {
+        let mut seen = HashSet::new();
+        let mut best: Option<(Style, Arc<Proposal>)> = None;
+        let mut styles = vec![Style::from(layout)];
+        let unchanged: Variation = |style| vec![style];
+        for vary in [unchanged].into_iter().chain(VARIATIONS) {
+            // Until some plan will do, every combination so far stays in the running.
+            let from = best.as_ref().map_or(styles.clone(), |(style, _)| vec![*style]);
+            for style in from.into_iter().flat_map(vary) {
+                let choices = self.choices(style);
+                let has_too_many = |(_, best): &(_, Arc<Proposal>)| {
+                    choices.pieces.len() > MAX_PIECES.max(best.plan().pieces.len())
+                };
+                if !seen.insert(choices.clone()) || best.as_ref().is_some_and(has_too_many) {
+                    continue;
+                }
+                styles.push(style);
+                let Ok(proposal) =
+                    self.placed(choices).map_err(|refusal| refusals.push((Some(u64::MAX), refusal)))
+                else {
+                    continue;
+                };
+                let prediction = &proposal.prediction;
+                let faster =
+                    best.as_ref().is_none_or(|(_, best)| prediction.rate > best.prediction.rate * WORTHWHILE);
+                if let Err(refusal) = prediction.check_memory(&self.machines) {
+                    refusals.push((prediction.nodes.iter().map(|node| node.memory_bytes).max(), refusal));
+                } else if faster && proposal.is_prompt(&self.machines) && acceptable(&proposal) {
+                    best = Some((style, proposal));
+                }
             }
         }
+        best
     }
-    best
+
+    fn choices(&self, style: Style) -> Arc<Choices> {
+        let make = || Arc::new(style.choices(&self.graph, &self.machines));
+        self.choices.borrow_mut().entry(style).or_insert_with(make).clone()
+    }
+
+    fn placed(&self, choices: Arc<Choices>) -> Placed {
+        let make = |choices: &Arc<Choices>| {
+            let plan = place(&self.graph, choices, &self.machines)?;
+            Ok(Arc::new(Proposal::whatever_the_memory(plan, &self.machines)))
+        };
+        self.proposals.borrow_mut().entry(choices).or_insert_with_key(make).clone()
+    }
 }
 
 /// The styles that differ from a given one in one setting.

@@ -197,7 +197,7 @@ impl<'a> Partition<'a> {
                 + usize::from(!(can_be_inner(read, writer) && self.are_alike(knot, writer)))
         });
         let level = levels.max().unwrap_or(0);
-        let writers =
+        let writers: Vec<usize> =
             edges.iter().map(|it| it.1).filter(|&writer| self.knots[writer].level == level).collect();
         let first = &self.inlinables[self.knots[knot].stages[0]];
         self.knots[knot].is_view = first.as_ref().is_some_and(|it| matches!(it.form, Form::Moves(_)))

@@ -12,8 +12,6 @@ const MAX_TOKEN_NUMBERS: usize = 64;
 const MAX_FIRING_NUMBERS: usize = 2048;
 /// Longer runs of numbers are moved faster by `memcpy`.
 const MAX_MOVED_NUMBERS: usize = 128;
-/// A written stage with more [`Body::work`] than this gains little, and its own loops are kept.
-const MAX_WRITTEN_WORK: f64 = 768.0;
 
 pub struct Inlinable {
     /// The independent axes that are long enough to fill a vector. Shorter ones are unrolled.
@@ -85,7 +83,7 @@ fn unroll(written: &Written, token: &Shape) -> Option<(Form, f64)> {
     let short = token.axes.iter().filter(|axis| written.independent.contains(&axis.name));
     let copies: usize = short.clone().map(|axis| axis.len).product();
     let work = written.body.work(&written.body.steps);
-    let body = (work <= MAX_WRITTEN_WORK).then(|| unrolled(&written.body))?;
+    let body = unrolled(&written.body)?;
     let stays_in_memory = |id: usize| matches!(body.arrays[id].home, Home::Local | Home::Constant(_));
     let is_fit =
         (0..body.arrays.len()).all(|id| stays_in_memory(id) || !has_computed_index(&body, ArrayId(id)));

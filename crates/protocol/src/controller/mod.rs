@@ -15,6 +15,7 @@ mod frontier;
 mod log;
 mod marks;
 mod membership;
+mod planner;
 mod planning;
 mod requests;
 mod retirement;
@@ -39,9 +40,11 @@ use self::decisions::Decisions;
 use self::detector::FailureDetector;
 use self::flow::Flow;
 use self::log::{Log, edit};
+use self::planner::{Finished, Planner};
 use self::requests::Outcome;
 use self::retirement::Retirement;
 use self::switch::{Order, Switching};
+use self::tuning::Deliberation;
 use crate::deals::DealLog;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
@@ -50,6 +53,8 @@ use crate::request::{Origin, Reply, Request, Target};
 use crate::status::StoreMember;
 use crate::view::{Head, Progress, View};
 use crate::{Link, Message, Net, StateMachine, Time};
+
+pub use self::planner::{Errand, ErrandOutcome};
 
 const TICK: Duration = ms(50);
 /// A stream at rest moves no mark. A commit is made this often all the same, or a hung store would not show.
@@ -68,6 +73,8 @@ pub enum Effect {
         version: u64,
         entries: Vec<(String, Vec<u8>)>,
     },
+    /// Run this on another thread, then call [`Controller::finish_errand`].
+    Errand(Errand),
 }
 
 pub struct Controller {
@@ -94,6 +101,8 @@ pub struct Controller {
     next_replan: Time,
     dealer: Option<Dealer>,
     tuner: Option<Tuner>,
+    deliberation: Option<Deliberation>,
+    planner: Planner,
     decisions: Decisions,
     next_tick: Time,
     is_commit_due: bool,
@@ -162,6 +171,8 @@ impl Controller {
             retirement: Retirement::default(),
             next_replan: now,
             tuner: None,
+            deliberation: None,
+            planner: Planner::default(),
             decisions: Decisions::default(),
             next_tick: now,
             is_commit_due: true,
@@ -212,6 +223,25 @@ impl Controller {
             }
         }
         self.pay();
+    }
+
+    pub fn finish_errand(&mut self, now: Time, outcome: ErrandOutcome) {
+        self.now = self.now.max(now);
+        match outcome.0 {
+            Finished::Decision(tuner, decision) => self.heed_tuner(*tuner, decision),
+            Finished::Search(question, search) => {
+                self.planner.finish(self.now, question, search);
+                self.retry_pending();
+                self.replan();
+            }
+        }
+        self.is_commit_due = true;
+    }
+
+    fn retry_pending(&mut self) {
+        for pending in std::mem::take(&mut self.pending) {
+            self.attempt(pending);
+        }
     }
 
     fn send(&mut self, link: Link, message: Message) {
@@ -356,9 +386,8 @@ impl StateMachine for Controller {
         self.move_marks();
         self.deal();
         self.advance_switch();
-        for pending in std::mem::take(&mut self.pending) {
-            self.attempt(pending);
-        }
+        self.planner.forget_old(self.now);
+        self.retry_pending();
         self.replan();
         self.tune();
         if self.view().run.is_some() && self.now >= self.log.asked + COMMIT_EVERY {
@@ -374,6 +403,9 @@ impl StateMachine for Controller {
     fn poll(&mut self, _: Time) -> Option<Effect> {
         if let Some(net) = self.out.pop_front() {
             return Some(Effect::Net(net));
+        }
+        if let Some(errand) = self.planner.poll() {
+            return Some(Effect::Errand(errand));
         }
         self.is_commit_due &= self.log.is_dirty();
         let mut commit =

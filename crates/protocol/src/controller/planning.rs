@@ -1,20 +1,24 @@
 //! Decides what the next plan should be. Retuning, losing a node and gaining one are all this one step.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{
-    Choices, Compiled, Layout, Machine, Machines, NodeId, Plan, PlanError, Proposal, best, best_where,
+    Choices, Compiled, Layout, Machine, Machines, NodeId, Plan, PlanError, Proposal, Search, best_where,
     budget, bytes_text,
 };
+use retune_graph::Graph;
 
 use super::Controller;
+use super::planner::Question;
 use super::switch::Overlap;
 use crate::bounds::check_plan;
 use crate::machine::ms;
 use crate::node::kernels_on;
 use crate::outlook::Running;
 use crate::request::Target;
+use crate::view::RunId;
 
 /// Nodes tend to come back together, and one switch can take them all in.
 const JOIN_PATIENCE: Duration = ms(1000);
@@ -26,6 +30,16 @@ fn storable(proposal: Result<Proposal, PlanError>) -> Result<Proposal, String> {
     let proposal = proposal.map_err(|error| error.to_string())?;
     check_plan(proposal.plan()).map_err(|error| error.to_string())?;
     Ok(proposal)
+}
+
+/// `None` if the target takes no search.
+fn question(run: RunId, target: &Target, nodes: &[NodeId]) -> Option<Question> {
+    let layouts = match target {
+        Target::Best => Layout::ALL.to_vec(),
+        Target::Layout(name) => vec![name.parse().ok()?],
+        Target::Plan(_) => return None,
+    };
+    Some(Question { run, nodes: nodes.to_vec(), layouts })
 }
 
 impl Controller {
@@ -52,13 +66,19 @@ impl Controller {
         }
     }
 
-    /// What is known of the nodes without measuring.
-    pub(super) fn known_machines(&self, nodes: &[NodeId]) -> Machines {
+    /// What is known of the nodes before they have a run.
+    fn idle_machines(&self, nodes: &[NodeId]) -> Machines {
         let view = self.view();
         let machines = nodes.iter().map(|&id| {
             let profile = &view.roster[id].profile;
             Machine { cores: profile.cores.max(1), memory_bytes: profile.memory_bytes, ..Machine::usual(id) }
         });
+        Machines { sources: 1, pace: 0.0, ..Machines::new(machines.collect()) }
+    }
+
+    /// What is known of the nodes without measuring.
+    pub(super) fn known_machines(&self, nodes: &[NodeId]) -> Machines {
+        let view = self.view();
         let graph = &self.running().graph;
         // Until somebody subscribes, each output is expected to be read once.
         let outputs = graph.outputs.iter().filter(|_| !view.subscriptions.is_empty());
@@ -73,25 +93,58 @@ impl Controller {
             sources: view.sources.len().max(1),
             pace: self.flow.ingress.rate(),
             readers,
-            ..Machines::new(machines.collect())
+            ..self.idle_machines(nodes)
         }
+    }
+
+    /// Whether [`Controller::plan_for`] would find its search done. If not, that is begun on another thread.
+    pub(super) fn has_searched(&mut self, target: &Target, nodes: &[NodeId]) -> bool {
+        let (run, is_first) = (self.running(), self.view().plans.log.is_empty());
+        let Some(question) =
+            question(run.id, target, nodes).filter(|it| self.planner.search_for(it).is_none())
+        else {
+            return true;
+        };
+        self.planner.begin(question, run.graph.clone(), self.machines(nodes), is_first);
+        false
+    }
+
+    /// The same for a run that is yet to begin.
+    pub(super) fn has_searched_ahead(
+        &mut self,
+        run: RunId,
+        graph: &Arc<Graph>,
+        target: &Target,
+        nodes: &[NodeId],
+    ) -> bool {
+        let Some(question) = question(run, target, nodes).filter(|it| self.planner.search_for(it).is_none())
+        else {
+            return true;
+        };
+        self.planner.begin(question, graph.clone(), self.idle_machines(nodes), true);
+        false
     }
 
     /// A plan for what the operator asked. `Best` differs from the present plan, if any other can run.
     pub(super) fn plan_for(&self, target: &Target, nodes: &[NodeId]) -> Result<Proposal, String> {
         let (graph, machines) = (&self.running().graph, self.machines(nodes));
+        let unprepared = Search::new(graph.clone(), machines.clone());
+        let prepared = question(self.running().id, target, nodes).and_then(|it| self.planner.search_for(&it));
+        let search = prepared.unwrap_or(&unprepared);
         let present = self.view().plans.log.last().filter(|_| self.view().plans.basis == nodes);
         let proposal = match target {
-            Target::Best => best_where(graph, &machines, &Layout::ALL, |new| {
-                present.is_none_or(|old| *old.plan != *new.plan()) && self.obstacle(new).is_none()
-            })
-            .or_else(|_| best(graph, &machines))
-            .map(|(_, proposal)| proposal),
+            Target::Best => search
+                .best_where(&Layout::ALL, |new| {
+                    present.is_none_or(|old| *old.plan != *new.plan()) && self.obstacle(new).is_none()
+                })
+                .or_else(|_| search.best_where(&Layout::ALL, |_| true))
+                .map(|(_, proposal)| proposal),
             Target::Layout(name) => {
                 let layout: Layout = name.parse().map_err(|error| format!("{error}"))?;
                 // The quickest of a layout's styles may not fit beside the present plan, where a leaner one does.
-                best_where(graph, &machines, &[layout], |new| self.obstacle(new).is_none())
-                    .or_else(|_| best_where(graph, &machines, &[layout], |_| true))
+                search
+                    .best_where(&[layout], |new| self.obstacle(new).is_none())
+                    .or_else(|_| search.best_where(&[layout], |_| true))
                     .map(|(_, proposal)| proposal)
             }
             Target::Plan(plan) => Compiled::new(graph.clone(), plan.clone()).and_then(|plan| {
@@ -190,8 +243,11 @@ impl Controller {
         }
         let Some(present) = view.plans.log.last().cloned() else {
             // The leader that was preparing the first plan is gone.
-            let nodes = self.eligible();
-            let proposal = self.plan_for(&view.plans.target, &nodes);
+            let (nodes, target) = (self.eligible(), view.plans.target.clone());
+            if !self.has_searched(&target, &nodes) {
+                return;
+            }
+            let proposal = self.plan_for(&target, &nodes);
             if let Err(why) =
                 proposal.and_then(|it| self.propose(it, nodes, Overlap::Required, "the first plan".into()))
             {

@@ -49,6 +49,7 @@ impl Controller {
             Request::Tune { on } => {
                 self.current(None)?;
                 edit!(self, plans).tune = on;
+                self.overrule_tuner();
                 self.decide(
                     None,
                     format!("the operator {} the tuner", if on { "released" } else { "paused" }),
@@ -201,6 +202,9 @@ impl Controller {
             }
             None => {}
         }
+        if self.planner.is_searching() {
+            return Ok(None);
+        }
         let graph = (self.log.draft.build)(&run.program)?;
         let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
         check_axes(axes.unwrap_or(0)).map_err(|error| error.to_string())?;
@@ -212,6 +216,9 @@ impl Controller {
         }
         if self.view().roster.serving().count() < 2 {
             return Err("input is kept on two nodes, and fewer than two are up".into());
+        }
+        if !self.has_searched_ahead(run.id, &graph, &first_plan.to, &self.nodes_for(&first_plan)?.1) {
+            return Ok(None);
         }
         tracing::info!(run = run.id.to_string(), program = run.program.file, "submitted");
         *edit!(self, run) = Some(run);
@@ -258,19 +265,25 @@ impl Controller {
         DONE
     }
 
-    /// `None` if it would stall output just now, and `can_wait`.
+    /// The nodes that a switch leaves out, and those that it uses.
+    fn nodes_for(&self, switch: &Switch) -> Result<(Vec<NodeId>, Vec<NodeId>), String> {
+        let without =
+            switch.without.iter().map(|name| self.node_named(name)).collect::<Result<Vec<_>, _>>()?;
+        let nodes: Vec<NodeId> =
+            self.view().roster.serving().filter(|node| !without.contains(node)).collect();
+        if nodes.is_empty() { Err("that leaves no node to do the work".into()) } else { Ok((without, nodes)) }
+    }
+
+    /// `None` until its search is done, or if it would stall output just now and `can_wait`.
     fn begin_switch(
         &mut self,
         switch: Switch,
         mut reason: String,
         can_wait: bool,
     ) -> Result<Option<u64>, String> {
-        let without =
-            switch.without.iter().map(|name| self.node_named(name)).collect::<Result<Vec<_>, _>>()?;
-        let nodes: Vec<NodeId> =
-            self.view().roster.serving().filter(|node| !without.contains(node)).collect();
-        if nodes.is_empty() {
-            return Err("that leaves no node to do the work".into());
+        let (without, nodes) = self.nodes_for(&switch)?;
+        if !self.has_searched(&switch.to, &nodes) {
+            return Ok(None);
         }
         let mut proposal = self.plan_for(&switch.to, &nodes)?;
         if let (Target::Plan(_), false) = (&switch.to, switch.stop_the_world)
@@ -291,6 +304,7 @@ impl Controller {
                 Err(_) if can_wait && may_pass => return Ok(None),
                 outcome => outcome?,
             };
+        self.planner.forget_all();
         if self.view().placements.0.is_empty() {
             // A submission has succeeded by now, so a new leader must make its first plan in the same way.
             let plans = edit!(self, plans);

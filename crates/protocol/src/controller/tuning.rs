@@ -1,10 +1,13 @@
 //! Tells the tuner what nodes report, and carries out what it decides.
 
+use std::collections::BTreeMap;
+
 use retune_compiler::NodeId;
-use retune_tuner::{Action, Decision, Estimate, Situation, Slowness, Tuner};
+use retune_tuner::{Action, Decision, Estimate, Situation, Slowness, Tuner, Usage};
 
 use super::decisions::MAX_DECISIONS;
 use super::log::edit;
+use super::planner::Finished;
 use super::switch::Overlap;
 use super::{Controller, Dealer};
 use crate::Time;
@@ -13,15 +16,32 @@ use crate::request::Target;
 use crate::status::{self, DecisionKind};
 use crate::view::Standing;
 
+/// A copy of the tuner is deciding, on another thread.
+pub(super) struct Deliberation {
+    /// The epoch and the nodes that it was told of. `None` once its decision is unwanted whatever they are now.
+    premise: Option<(u64, Vec<NodeId>)>,
+    /// The reports that the copy has missed.
+    missed: Vec<(Time, NodeId, Usage)>,
+}
+
 impl Controller {
     /// A tuner for the run in the view, if there is one.
     pub(super) fn start_tuner(&mut self) {
         self.tuner = self.log.draft.run.as_ref().map(|run| Tuner::new(&run.graph));
+        self.overrule_tuner();
+    }
+
+    /// Makes any decision that is under way come to nothing.
+    pub(super) fn overrule_tuner(&mut self) {
+        self.deliberation.iter_mut().for_each(|deliberation| deliberation.premise = None);
     }
 
     pub(super) fn measure_node(&mut self, node: NodeId, report: &NodeReport) {
         if let Some(tuner) = self.tuner.as_mut().filter(|_| report.run == self.log.draft.view.run_id()) {
             tuner.observe(self.now, node, &report.usage);
+            self.deliberation
+                .iter_mut()
+                .for_each(|it| it.missed.push((self.now, node, report.usage.clone())));
         }
     }
 
@@ -29,6 +49,7 @@ impl Controller {
         if let Some(tuner) = &mut self.tuner {
             tuner.hold(self.now);
         }
+        self.overrule_tuner();
     }
 
     pub(super) fn estimate(&self) -> Option<Estimate> {
@@ -62,14 +83,57 @@ impl Controller {
         slow.take(MAX_DECISIONS)
     }
 
+    /// What a decision would be about, if one can be carried out now. A node that has gone is dealt with first.
+    fn premise(&self) -> Option<(u64, Vec<NodeId>)> {
+        let plans = &self.view().plans;
+        (self.has_lost_none() && self.switching.is_none())
+            .then_some((plans.log.last()?.epoch, plans.basis.clone()))
+    }
+
+    /// Sends a copy of the tuner off to decide, when that is due.
     pub(super) fn tune(&mut self) {
-        let is_due = self.tuner.as_ref().is_some_and(|tuner| tuner.is_due(self.now));
-        // A node that has gone is dealt with first, and at once.
-        if !is_due || !self.has_lost_none() || self.switching.is_some() {
+        let Some(tuner) = self.tuner.as_ref().filter(|it| it.is_due(self.now) && self.deliberation.is_none())
+        else {
+            return;
+        };
+        let Some((epoch, nodes)) = self.premise() else { return };
+        let Some(plan) = self.log.draft.run.as_ref().and_then(|run| run.plans.get(&epoch)).cloned() else {
+            return;
+        };
+        let (view, mut tuner) = (self.view(), Box::new(tuner.clone()));
+        let names: BTreeMap<NodeId, String> =
+            view.roster.iter().map(|(node, _)| (node, view.roster.name(node).to_string())).collect();
+        let (now, machines, paused) = (self.now, self.known_machines(&nodes), !view.plans.tune);
+        let (ingested, delivered) = (view.marks.ingested.0, self.flow.delivery.position().0);
+        let wanted = self.consumers().any(|(consumer, _)| consumer.waiting.is_some());
+        self.planner.send(move || {
+            let name = &|node| names.get(&node).cloned().unwrap_or_default();
+            let decision = tuner.decide(&Situation {
+                now,
+                machines,
+                name,
+                epoch,
+                plan: &plan,
+                ingested,
+                delivered,
+                wanted,
+                paused,
+            });
+            Finished::Decision(tuner, decision)
+        });
+        self.deliberation = Some(Deliberation { premise: Some((epoch, nodes)), missed: Vec::new() });
+    }
+
+    /// Takes the copy for the tuner and carries out its decision, unless things have changed. Then it is asked again.
+    pub(super) fn heed_tuner(&mut self, mut tuner: Tuner, decision: Option<Decision>) {
+        let Some(Deliberation { premise: Some(premise), missed }) = self.deliberation.take() else { return };
+        if self.premise().as_ref() != Some(&premise) {
             return;
         }
-        let basis = self.view().plans.basis.clone();
-        if let Some(Decision { action, reason }) = self.ask_tuner(&basis) {
+        missed.iter().for_each(|(at, node, usage)| tuner.observe(*at, *node, usage));
+        self.tuner = Some(tuner);
+        let (_, basis) = premise;
+        if let Some(Decision { action, reason }) = decision {
             match action {
                 Action::Stay => self.note(DecisionKind::Stay, None, reason),
                 Action::SwitchSeen => self.decide(None, reason),
@@ -81,24 +145,5 @@ impl Controller {
                 }
             }
         }
-    }
-
-    fn ask_tuner(&mut self, nodes: &[NodeId]) -> Option<Decision> {
-        let wanted = self.consumers().any(|(consumer, _)| consumer.waiting.is_some());
-        let machines = self.known_machines(nodes);
-        let (view, run) = (&self.log.draft.view, self.log.draft.run.as_ref()?);
-        let epoch = view.plans.log.last()?.epoch;
-        let situation = Situation {
-            now: self.now,
-            machines,
-            name: &|node| view.roster.name(node).to_string(),
-            epoch,
-            plan: run.plans.get(&epoch)?,
-            ingested: view.marks.ingested.0,
-            delivered: self.flow.delivery.position().0,
-            wanted,
-            paused: !view.plans.tune,
-        };
-        self.tuner.as_mut()?.decide(&situation)
     }
 }

@@ -1,7 +1,9 @@
 //! A controller's shell: it stands by, or leads with a machine that lives for one term of office.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use retune_protocol::controller::{Controller, Effect};
+use retune_protocol::controller::{Controller, Effect, Errand};
 use retune_protocol::{Message, Net, StateMachine, Time};
 
 use super::{Input, Shell, Turn, build};
@@ -10,12 +12,15 @@ use crate::world::Commit;
 #[derive(Default)]
 pub struct ControllerShell {
     leading: Option<(u64, Controller)>,
+    /// Each with when another thread would have finished it.
+    errands: Vec<(Time, Errand)>,
 }
 
 impl ControllerShell {
     fn step_down(&mut self, turn: &mut Turn) {
         if let Some((term, _)) = self.leading.take() {
             turn.trace(format_args!("steps down"));
+            self.errands.clear();
             let (world, pid) = (&mut *turn.world, turn.pid);
             world.processes[pid].links.clone().into_keys().for_each(|link| world.close(pid, link));
             world.control.leader.take_if(|_| world.control.elections == term);
@@ -61,6 +66,9 @@ impl Shell for ControllerShell {
 
     fn act(&mut self, turn: &mut Turn) -> Option<Time> {
         let Some((term, controller)) = &mut self.leading else { return Some(Time::MAX) };
+        for (_, errand) in self.errands.extract_if(.., |(due, _)| *due <= turn.now) {
+            controller.finish_errand(turn.now, errand.run());
+        }
         turn.tick(controller);
         while let Some(effect) = controller.poll(turn.now) {
             match effect {
@@ -75,11 +83,17 @@ impl Shell for ControllerShell {
                     }
                     turn.perform(effect, controller)
                 }
+                Effect::Errand(errand) => {
+                    // Mostly a few milliseconds, and now and then so long that the cluster has moved on.
+                    let draw = turn.world.chance.number();
+                    let millis = 1 + (draw >> 8) % if draw.is_multiple_of(16) { 600 } else { 8 };
+                    self.errands.push((turn.now + Duration::from_millis(millis), errand));
+                }
                 Effect::Commit { expect, version, entries } => {
                     turn.world.commit(Commit { pid: turn.pid, term: *term, expect, version, entries });
                 }
             }
         }
-        Some(controller.next_tick())
+        Some(self.errands.iter().map(|(due, _)| *due).fold(controller.next_tick(), Time::min))
     }
 }

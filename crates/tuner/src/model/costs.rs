@@ -23,7 +23,7 @@ pub(crate) struct Costs {
 }
 
 /// What all nodes together did outside their workers, in some stretch of time.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Overhead {
     pub seconds: f64,
     pub stored_bytes: f64,

@@ -24,6 +24,7 @@ const AMPLE: f64 = 2.0;
 /// Input comes in bursts, so a link cannot be kept full. This part of its rate is what clusters were seen to use.
 const USABLE_LINK: f64 = 0.85;
 
+#[derive(Clone)]
 pub(crate) struct Model {
     nodes: BTreeMap<NodeId, NodeModel>,
     norms: Norms,

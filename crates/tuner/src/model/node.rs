@@ -34,7 +34,7 @@ pub(super) struct Rates {
 }
 
 /// What a node is compared with: the median node. Nothing here says what a machine ought to do.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Norms {
     pub rates: Rates,
     /// Processor seconds for one position.
@@ -92,6 +92,7 @@ impl Cause {
 }
 
 /// The record of one node.
+#[derive(Clone)]
 pub(super) struct NodeModel {
     latest: Usage,
     speed: Level,

@@ -35,7 +35,7 @@ const FIRST_BACKOFF: Duration = Duration::from_secs(60);
 /// The most slow nodes that one reason names.
 const MAX_NAMED: usize = 3;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Switching {
     epoch: u64,
     /// When this epoch was first seen with input to work on.
@@ -58,12 +58,14 @@ pub(crate) struct Switching {
 }
 
 /// Exponential backoff after a failed switch. It ends early if the nodes change.
+#[derive(Clone)]
 struct Backoff {
     machines: Machines,
     length: Duration,
     until: Duration,
 }
 
+#[derive(Clone)]
 struct Asked {
     time: Duration,
     /// Positions a second, of the old plan and of the new.

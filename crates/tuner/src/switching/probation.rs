@@ -13,6 +13,7 @@ use crate::model::{Costs, NOISE};
 const SURELY_DELIVERED: f64 = 0.8;
 
 /// A switch that may still be undone.
+#[derive(Clone)]
 pub(super) struct Probation {
     earlier: Compiled,
     /// As measured under the earlier plan.

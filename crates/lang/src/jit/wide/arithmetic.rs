@@ -239,12 +239,16 @@ impl Assembler {
     pub fn field(&mut self, scalar: Scalar, words: VReg, start: usize) -> VReg {
         let spare = 32 - scalar.bits() as i32;
         let at_top = self.shift_up(words, spare - 8 * start as i32);
+        self.shift_down(scalar, at_top, spare)
+    }
+
+    pub fn shift_down(&mut self, scalar: Scalar, words: VReg, bits: i32) -> VReg {
         let down = if scalar.is_signed() {
             EVEX_Vpsrad_zmm_k1z_zmmm512b32_imm8
         } else {
             EVEX_Vpsrld_zmm_k1z_zmmm512b32_imm8
         };
-        self.pure(VECTOR, op!(down, at_top, spare))
+        self.pure(VECTOR, op!(down, words, bits))
     }
 
     pub fn shift_up(&mut self, words: VReg, bits: i32) -> VReg {

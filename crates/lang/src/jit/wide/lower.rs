@@ -18,7 +18,7 @@ use crate::jit::variance::Variance;
 const WORTH_SKIPPING: f64 = 48.0;
 
 /// A long body leaves the processor too few loads in flight to hide the delay of memory by itself.
-const PREFETCH_DISTANCE: usize = 1024;
+const PREFETCH_DISTANCE: usize = 4096;
 const MAX_PREFETCHED_BYTES: usize = 1024;
 
 /// Offsets within an array must stay well inside 32 bits.
@@ -267,9 +267,8 @@ impl<'a> Lowering<'a> {
 
     /// Asks for the memory that a later vector will want in place of these bytes.
     fn prefetch(&mut self, start: Address, bytes: usize) {
-        let distance: usize = std::env::var("PF").map_or(PREFETCH_DISTANCE, |it| it.parse().unwrap());
-        if distance > 0 && bytes <= MAX_PREFETCHED_BYTES && self.prefetched.insert(start) {
-            let lines = (0..bytes).step_by(VECTOR_BYTES).map(|line| start.plus(distance.max(bytes) + line));
+        if bytes <= MAX_PREFETCHED_BYTES && self.prefetched.insert(start) {
+            let lines = (0..bytes).step_by(VECTOR_BYTES).map(|line| start.plus(PREFETCH_DISTANCE + line));
             lines.for_each(|line| self.assembler.effect(op!(Prefetcht0_m8, line)));
         }
     }

@@ -61,10 +61,18 @@ impl Assembler {
         Ok(match (scalar.bytes(), phase) {
             _ if scalar == Scalar::Bool => return Err(Unsupported),
             _ if lane == 0 => self.broadcast(scalar, from.address(), from.is_constant),
-            (1 | 2, _) if from.is_planar() => vec![self.load_narrow(scalar, from.address())],
+            (1 | 2, _) if from.is_planar() => {
+                vec![self.load_narrow(scalar, from.address(), from.is_constant)]
+            }
             (1, Some(phase)) if lane == 2 => {
-                let pairs = self.load_narrow(Scalar::U16, from.window);
-                vec![self.field(scalar, pairs, phase)]
+                let pair = if scalar.is_signed() { Scalar::I16 } else { Scalar::U16 };
+                let pairs = self.load_narrow(pair, from.window, from.is_constant);
+                // The high byte is extended by its sign already.
+                vec![if phase == 0 {
+                    self.field(scalar, pairs, 0)
+                } else {
+                    self.shift_down(scalar, pairs, 8)
+                }]
             }
             (1 | 2, Some(phase)) => {
                 let words = self.load_phase(from.strided(from.window)?[0], phase / 4);
@@ -92,14 +100,18 @@ impl Assembler {
         vec![self.pure(VECTOR, op!(EVEX_Vpbroadcastd_zmm_k1z_r32, word))]
     }
 
-    fn load_narrow(&mut self, scalar: Scalar, address: Address) -> VReg {
+    fn load_narrow(&mut self, scalar: Scalar, address: Address, is_constant: bool) -> VReg {
         let code = match scalar {
             Scalar::I8 => EVEX_Vpmovsxbd_zmm_k1z_xmmm128,
             Scalar::U8 => EVEX_Vpmovzxbd_zmm_k1z_xmmm128,
             Scalar::I16 => EVEX_Vpmovsxwd_zmm_k1z_ymmm256,
             _ => EVEX_Vpmovzxwd_zmm_k1z_ymmm256,
         };
-        self.fresh(VECTOR, op!(code, address))
+        if is_constant {
+            self.pure(VECTOR, op!(code, address))
+        } else {
+            self.fresh(VECTOR, op!(code, address))
+        }
     }
 
     /// Each lane's number lies its own 32-bit offset after `start`.
