@@ -2,7 +2,7 @@
 # Times loop.toml on one thread and on eight one-core nodes, in turn, and compares their outputs.
 # usage: bench/graphs/loop.sh [TOKENS] [-D name=value]...
 set -euo pipefail
-retune=${RETUNE:-target/release/retune} program=$(dirname "$0")/loop.toml tokens=${1:-16384}
+retune=${RETUNE:-target/release/retune} program=$(dirname "$0")/loop.toml tokens=${1:-8192}
 shift || true
 folder=$(mktemp -d) cluster=("$retune" -c "$folder/cluster/cluster.toml")
 trap '"$retune" down --dir "$folder/cluster" >/dev/null; rm -rf "$folder"' EXIT

@@ -36,6 +36,12 @@ pub enum Split {
 }
 
 impl Choices {
+    /// The same with a span that is no longer.
+    pub(super) fn with_span(&self, span: u64) -> Choices {
+        let pieces = self.pieces.iter().map(|it| PieceChoice { span, tile: it.tile.min(span), ..it.clone() });
+        Choices { pieces: pieces.collect() }
+    }
+
     /// The choices behind a plan, so that it can be placed again on other nodes or in other shares.
     pub fn of(plan: &Compiled) -> Choices {
         let pieces = plan.plan.pieces.iter().enumerate().map(|(index, piece)| {

@@ -173,6 +173,10 @@ impl<'a> Groups<'a> {
     /// Whether a path leads from one group to another through a third, so that merging them would close a cycle.
     /// It searches from both ends in turn, since one side is usually exhausted at once.
     fn has_detour(&self, from: usize, to: usize) -> bool {
+        // There is no cycle now, so no path runs against a stream.
+        if self.groups[to].neighbours[READERS].contains(&from) {
+            return false;
+        }
         let mut searches = [(READERS, from, to), (WRITERS, to, from)]
             .map(|(side, start, goal)| (side, start, goal, vec![start], HashSet::new()));
         searches.sort_by_key(|&(side, start, ..)| self.groups[start].neighbours[side].len());

@@ -185,9 +185,21 @@ impl Search {
         best
     }
 
-    fn choices(&self, style: Style) -> Arc<Choices> {
-        let make = || Arc::new(style.choices(&self.graph, &self.machines));
-        self.choices.borrow_mut().entry(style).or_insert_with(make).clone()
+    fn choices(&self, mut style: Style) -> Arc<Choices> {
+        if style.team >= self.machines.nodes.len() {
+            style.team = style.team.max(USUAL_TEAM);
+        }
+        if let Some(known) = self.choices.borrow().get(&style) {
+            return known.clone();
+        }
+        // Unless loops are cut, the span changes nothing else, and the graph need not be fused again for each.
+        let longest = Style { doublings: i8::MAX, ..style };
+        let choices = Arc::new(match style.sequential == Sequential::Apart || style == longest {
+            true => style.choices(&self.graph, &self.machines),
+            false => self.choices(longest).with_span(style.span(&self.graph)),
+        });
+        self.choices.borrow_mut().insert(style, choices.clone());
+        choices
     }
 
     fn placed(&self, choices: Arc<Choices>) -> Placed {

@@ -123,7 +123,7 @@ impl Style {
     }
 
     /// It divides the distance between snapshots, so it suits any piece.
-    fn span(&self, graph: &Graph) -> u64 {
+    pub(super) fn span(&self, graph: &Graph) -> u64 {
         let doublings = u32::from(self.doublings.unsigned_abs());
         if self.doublings >= 0 {
             graph.frame << doublings.min(SNAPSHOT_FRAMES.ilog2())
