@@ -299,6 +299,7 @@ impl<'a> Cluster<'a> {
             match effect {
                 Effect::Net(effect) => wires.perform(now, CONTROLLER, effect, &self.controller),
                 Effect::Commit { .. } => self.controller.committed(now),
+                Effect::Errand(errand) => self.controller.finish_errand(now, errand.run()),
             }
         }
         wires.serve_client(now, OPERATOR, &mut self.operator);
