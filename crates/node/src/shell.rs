@@ -1,7 +1,7 @@
 //! The loop round the state machine: events in, effects out.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use retune_net::{Listener, Security};
@@ -11,13 +11,15 @@ use retune_protocol::report::Meters;
 use retune_protocol::view::RunId;
 use retune_protocol::{StateMachine, Time};
 use retune_shell::Links;
-use retune_store::Store;
+use retune_store::{Found, Store};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::workers::Workers;
 use crate::writer::{Change, Writer};
 use crate::{Error, Settings, meters, reader};
 
+/// A node that has just been killed holds its folder until the system has cleared it away, which can take seconds.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
 const METER_EVERY: Duration = Duration::from_millis(50);
 
 /// Runs a node for ever. Give it a runtime with one thread, and make a panic end the process.
@@ -53,6 +55,18 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     Ok(shell.run().await)
 }
 
+fn open_store(settings: &Settings) -> retune_store::Result<(Store, Found)> {
+    let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
+    loop {
+        match Store::open(&settings.dir, settings.disk_bytes) {
+            Err(retune_store::Error::Locked(_)) if Instant::now() < deadline => {
+                std::thread::sleep(PREDECESSOR_TIMEOUT / 200)
+            }
+            opened => return opened,
+        }
+    }
+}
+
 /// Each block on disk, with the length of its body.
 type Recovered = Vec<(Label, usize)>;
 
@@ -61,7 +75,7 @@ fn recover(
     settings: &Settings,
     memo: &retune_store::Memo,
 ) -> retune_store::Result<(Store, Option<Recovered>, Option<Memo>)> {
-    let (store, found) = Store::open(&settings.dir, settings.disk_bytes)?;
+    let (store, found) = open_store(settings)?;
     if let Some(path) = &found.set_aside {
         let path = path.display();
         tracing::warn!(
