@@ -26,6 +26,9 @@ const STANDBY_REACH: usize = 8;
 /// A node gets no state if it can do less than this part of what a good member of the team can. It would add little,
 /// and every unit would wait for it.
 const MIN_ABILITY: f64 = 0.25;
+/// Nor does one whose cores are under this part of that member's speed. Such a node seems quicker than it is while it
+/// has little to do, and fixed costs take much of what it has.
+const MIN_SPEED: f64 = 0.5;
 
 /// Who does how much of one piece. Nodes are places in [`Machines::nodes`].
 #[derive(Clone, Default)]
@@ -74,7 +77,7 @@ pub(super) fn place(
 
     // What a piece costs depends on how it is divided, so a draft by processor alone comes first.
     let processors: Vec<f64> = machines.nodes.iter().map(|node| node.capacity().processor).collect();
-    let draft = plan(jobs.iter().map(|job| job.staff(&processors)).collect())?;
+    let draft = plan(jobs.iter().map(|job| job.staff(&processors, machines)).collect())?;
     if jobs.iter().all(|job| job.team == 0) {
         return Ok(draft);
     }
@@ -108,7 +111,7 @@ fn fit(jobs: &[Job], ledger: &Ledger, machines: &Machines, rate: f64) -> Option<
                 // Between equal cores, the node with more left over wins, so that pieces do not pile up.
                 free.affords(cost).min(one_core) + 1e-6 * free.affords(cost)
             });
-            staffings[index] = job.staff(&abilities.collect::<Vec<_>>());
+            staffings[index] = job.staff(&abilities.collect::<Vec<_>>(), machines);
             staffings[index].fractions().for_each(|(node, fraction)| free[node] += cost * (-rate * fraction));
         }
     };
@@ -148,7 +151,7 @@ impl Job {
     }
 
     /// Divides the piece in proportion to each node's ability.
-    fn staff(&self, abilities: &[f64]) -> Staffing {
+    fn staff(&self, abilities: &[f64], machines: &Machines) -> Staffing {
         if self.team == 0 {
             return Staffing::default();
         }
@@ -157,8 +160,10 @@ impl Job {
         if self.sequential {
             nodes.sort_by(|&a, &b| abilities[b].total_cmp(&abilities[a]));
             nodes.truncate(self.team);
-            let good = abilities[nodes[nodes.len() / 4]];
-            nodes.retain(|&node| abilities[node] >= MIN_ABILITY * good);
+            let (good, speed) = (nodes[nodes.len() / 4], |node: usize| machines.nodes[node].core_speed());
+            nodes.retain(|&node| {
+                abilities[node] >= MIN_ABILITY * abilities[good] && speed(node) >= MIN_SPEED * speed(good)
+            });
             nodes.sort_unstable();
         }
         // Members are taken by their place, not their speed, so that a change of speed moves no node between teams.
