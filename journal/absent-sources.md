@@ -37,6 +37,7 @@ With the last, no node knows of fills. The survey that every restarted source ma
 
 The simulator's observer treats zeros as one more variant of the input. At every commit it holds the record against all that was acknowledged or computed from, and
 every output is compared with the reference. Its tests kill fillers and leaders, pause nodes so that gaps arise, and add an absence to the drawn faults; 564 such seeds passed.
+Those tests did not notice when the rule for blocks that a survey missed was taken out, so one more stages that case, and fails without the rule.
 
 ## Not done
 

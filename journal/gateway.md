@@ -57,7 +57,20 @@ system allowed the socket 4 MiB, which is 8 ms at 500 MB/s. Single runs on a bus
 So a gateway takes about 700 MB/s at most, on 1.6 cores, and should be given half of that. The interleaving is still what
 limits it. Where the counts were looked at, all loss was in the socket's buffer.
 
-In the same runs, a dump of 500 MB took 0.4 to 0.6 s. The longest gap in output was 35 to 179 ms then, and 43 to 527 ms otherwise.
+Later, the interleaving was moved into vector registers and heaps into recycled buffers. The target was 1 GB/s on two cores with no loss, and it was **not shown**. The machine
+was crowded, with load averages from 40 to 350 on 32 cores, and the senders themselves never got beyond 844 MB/s. The gateway was built with debug assertions.
+
+| | MB/s sent, and the part that went missing | cores in the gateway, and in the kernel for it |
+|---|---|---|
+| one sender, the gateway on any core | 758: 0.04% | 0.68 and 0.61 |
+| four senders, the gateway held to two shared cores | 818: 1.6%; 820: 6.6%; 793: 9.6%; 844: 23%; 511: 1.7% | 0.57 to 0.83, and 0.64 to 0.83 |
+| the same, at a load average of 150 or more | 545 to 663: 32 to 41% | 0.61 to 0.65, and 0.69 to 0.72 |
+
+That is about 1.7 core-seconds a GB, half of it in the kernel, so two cores should just do. In the better runs the loss is all in the socket: it holds 4 ms of samples, and the
+reading thread was often kept off its core for longer. In the worst, the senders also fell out of step. Sleeping 0.3 ms on an empty socket, instead of waking for each packet, saved
+a seventh of the kernel's time and no samples, so it was dropped.
+
+In the first runs, a dump of 500 MB took 0.4 to 0.6 s. The longest gap in output was 35 to 179 ms then, and 43 to 527 ms otherwise.
 
 ## Wrong guesses
 

@@ -76,6 +76,23 @@ fn gaps_are_filled_although_fillers_and_leaders_die() {
 }
 
 #[test]
+fn samples_on_the_one_node_that_a_filler_missed_do_not_pass_for_its_zeros() {
+    let crash =
+        Fault::Crash { target: Target::Node(0), has_power: true, disk: Return::Intact, duration: ms(2000) };
+    let faults = [
+        (1000, Fault::CutLink(Target::Source(0), Target::Node(1), ms(1000))),
+        (1000, Fault::CutLink(Target::Source(0), Target::Node(2), ms(1000))),
+        (1500, crash),
+        (1500, away(true, true, 5000)),
+    ];
+    // With no other source to keep up with, the filler opens its fill and writes nothing over those samples.
+    let alone = (0..).map(|seed| Scenario::without_faults(seed, Some(3), true));
+    let alone: Vec<_> = alone.filter(|scenario| scenario.programs[0].feeds.len() == 1).take(8).collect();
+    let tally = holds(0..8, |index| with(alone[index as usize].clone(), None, &faults));
+    assert!(tally.fillers >= 8 && tally.zeros == 0);
+}
+
+#[test]
 fn the_promises_hold_with_fills_under_drawn_faults() {
     let tally = holds(0..64, |seed| {
         let faults = [(500 + seed * 53 % 2000, away(seed % 3 == 0, seed % 2 == 0, 3000))];
