@@ -134,12 +134,16 @@ def test_fx_correlator():
     assert_equal_but_for_roundings(as_complex(visibilities), products[:, *np.tril_indices(6)])
 
 
+DELAYS = np.outer(np.linspace(-1, 1, 6), [0, 300, 1e-4, 0, 0, 0, 0, 5, 1e-3, 1e-10, 0, 0, 0])
+"""Each coarse delay takes dozens of steps."""
 CASES = {
     "fm": ({}, lambda: broadcast(2_400_000)),
     "resample": ({}, lambda: music(1_500_000, np.int16)),
     "echo": ({}, lambda: music(2_400_000, np.float32)),
     "reverb": ({}, lambda: music(2_400_000, np.float32)),
     "kurtosis": ({"beams": 4, **ARRAY}, lambda: antennas(2_400_000)),
+    "stokes": ({"beams": 4, **ARRAY}, lambda: antennas(2_400_000).reshape(-1, 6, 2, 2)),
+    "tracking": ({"beams": 4, "delays": DELAYS, **ARRAY}, lambda: antennas(2_400_000)),
     "correlator": (ARRAY, lambda: antennas(2_400_000)),
 }
 

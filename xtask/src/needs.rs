@@ -31,6 +31,7 @@ pub const PRIVILEGED: &[Package] = &[
 
 /// Installed in `target/venv`, whose `python3` comes first on the tests' `PATH`.
 pub const PYTHON: &[&str] = &[
+    "astropy>=6,<9",
     "baseband>=4.3,<5",
     "matplotlib>=3.8,<4",
     "maturin>=1.9.4,<2",

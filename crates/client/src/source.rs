@@ -65,11 +65,12 @@ impl Client {
             }
         }
         let packing = match (options.packing, &shape.axes[..]) {
-            (Packing::IfShorter, [antennas]) if shape.elem == Elem::Ci8 => {
-                let range = options.range.clone().unwrap_or(0..antennas.len);
-                Packing::InStrips(Strips::of(
-                    range.start * shape.elem.bytes()..range.end * shape.elem.bytes(),
-                ))
+            (Packing::IfShorter, [antennas, pols @ ..])
+                if shape.elem == Elem::Ci8 && pols.iter().all(|axis| axis.name == "pol") =>
+            {
+                let (range, bytes) =
+                    (options.range.clone().unwrap_or(0..antennas.len), shape.bytes() / antennas.len);
+                Packing::InStrips(Strips::of(range.start * bytes..range.end * bytes))
             }
             (packing, _) => packing,
         };

@@ -29,6 +29,11 @@ impl Site<'_> {
         self.optional(argument)?.ok_or_else(|| self.missing(argument, T::EXAMPLE))
     }
 
+    /// Whether the program gives this argument, whatever its value.
+    pub fn has(&self, argument: &str) -> bool {
+        self.value(argument).is_some()
+    }
+
     /// An argument that is one of a few words.
     pub fn choice<T: Copy>(&self, argument: &str, choices: &[(&str, T)]) -> Result<Option<T>, Diagnostic> {
         let Some(word) = self.optional::<String>(argument)? else { return Ok(None) };

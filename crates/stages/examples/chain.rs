@@ -1,4 +1,5 @@
 //! Times the fused chain on one core, taking turns with a yardstick if one is named. `bench/chain.sh` runs it.
+//! Given `sky`, it compares the standard chain with those for other samples, two polarisations and tracking.
 //!
 //! The input is new in every run, and every output is compared with the reference's. Times are the thread's
 //! own processor time.
@@ -7,7 +8,7 @@ use std::error::Error;
 use std::process::Command;
 
 use bytes::Bytes;
-use rand::RngCore;
+use rand::{Rng, RngCore};
 use rayon::prelude::*;
 use retune_buffer::Buffer;
 use retune_formats::Noise;
@@ -32,13 +33,16 @@ type Failure = Box<dyn Error + Send + Sync>;
 
 #[derive(Clone, Copy)]
 struct Data {
+    /// Of either part of a voltage, and what that would be with gains of 1.
     rms: f32,
+    input_rms: f32,
     full_scale_weights: bool,
     /// Of input. It is at least a frame.
     bytes: usize,
 }
 
-const USUAL: Data = Data { rms: USUAL_RMS, full_scale_weights: false, bytes: ROUND_BYTES };
+const USUAL: Data =
+    Data { rms: USUAL_RMS, input_rms: USUAL_RMS, full_scale_weights: false, bytes: ROUND_BYTES };
 
 /// A program with its tables, one input, and the outputs that the reference gives.
 struct Job {
@@ -50,10 +54,21 @@ struct Job {
 
 impl Job {
     fn new(defines: &[(&str, &str)], data: Data) -> Result<Job, Failure> {
-        let defines = defines.iter().map(|&(name, value)| (name.into(), value.into()));
-        let loaded = retune_stages::load("programs/kestrel.toml", defines)?;
+        Job::of(std::fs::read_to_string("programs/kestrel.toml")?, defines, data)
+    }
+
+    fn of(text: String, defines: &[(&str, &str)], data: Data) -> Result<Job, Failure> {
+        let defines = defines.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        let loaded = retune_stages::load_complete(Program { text, defines, ..Program::default() })?;
         let (mut tables, graph) = (loaded.tables()?, loaded.graph);
-        tables[0] = bytemuck::bytes_of(&[data.rms / USUAL_RMS, 0.0]).repeat(tables[0].len() / 8).into();
+        let gains = &mut tables[graph.table("gains").ok_or("no gains")?.0];
+        *gains = bytemuck::bytes_of(&[data.rms / data.input_rms, 0.0]).repeat(gains.len() / 8).into();
+        if let Some(TableId(delays)) = graph.table("delays") {
+            // Antennas anywhere within `max_delay`, so that neighbours have nothing in common.
+            let sizes = [0.0, 500.0, 1e-9, 0.0, 0.0, 0.0, 0.0, 1e4, 1e-8, 0.0, 0.0, 0.0, 0.0f64];
+            let terms = sizes.iter().cycle().map(|size| size * rand::rng().random_range(-1.0..1.0));
+            tables[delays] = terms.flat_map(f64::to_le_bytes).take(tables[delays].len()).collect();
+        }
         if data.full_scale_weights {
             let mut weights = vec![0; tables[1].len()];
             rand::rng().fill_bytes(&mut weights);
@@ -169,6 +184,39 @@ fn compare_variants() -> Result<(), Failure> {
     // It takes seconds for each frame, and nobody who has a choice uses it.
     contestants.retain(|(name, _)| variant.name() == "portable" || !name.starts_with("portable"));
 
+    race(contestants);
+    Ok(())
+}
+
+fn compare_skies() -> Result<(), Failure> {
+    let text = |name| std::fs::read_to_string(format!("programs/{name}.toml"));
+    let (kestrel, stokes, data) = (text("kestrel")?, text("stokes")?, Data { bytes: 0, ..USUAL });
+    let with = |elem: &str, argument: &str, input_rms| {
+        let text = kestrel.replace("\"ci8[", &format!("\"{elem}["));
+        let text = text.replace("taps = \"taps\"", &format!("taps = \"taps\"\n{argument}"));
+        Job::of(text, &[], Data { input_rms, ..data })
+    };
+    let jobs = [
+        ("the standard chain", with("ci8", "", USUAL_RMS)?),
+        ("a filter from a table", with("ci8", "filter = 'default'", USUAL_RMS)?),
+        ("tracking", Job::of(text("tracking")?, &[], data)?),
+        ("Stokes I", Job::of(stokes.clone(), &[("stokes", "I")], data)?),
+        ("Stokes IQUV", Job::of(stokes, &[], data)?),
+        ("ci16", with("ci16", "", 18_900.0)?),
+        ("i16", with("i16", "", 13_400.0)?),
+        ("i8", with("i8", "", 52.3)?),
+        ("ci4", with("u8", "packed = 'ci4'", 4.6)?),
+        ("i4", with("u8", "packed = 'i4'", 3.3)?),
+    ];
+    let contestants = jobs
+        .iter()
+        .map(|(name, job)| (name.to_string(), job.contestant(Variant::in_use(), &SIXTEEN_SOURCES)));
+    race(contestants.collect());
+    Ok(())
+}
+
+/// Runs the contestants in turn, and prints their rates.
+fn race(mut contestants: Vec<(String, Contestant)>) {
     let mut rates = vec![vec![]; contestants.len()];
     for _ in 0..ROUNDS {
         contestants.iter_mut().zip(&mut rates).for_each(|((_, run), rates)| rates.push(run()));
@@ -179,14 +227,13 @@ fn compare_variants() -> Result<(), Failure> {
         let (worst, median, best) = (rate[0], rate[ROUNDS / 2], rate[ROUNDS - 1]);
         println!("{name:42}{worst:7.0}{median:7.0}{best:7.0}{:13.0}%", 100.0 * median / rates[0][ROUNDS / 2]);
     }
-    Ok(())
 }
 
 fn compare_levels() -> Result<(), Failure> {
     let variant = Variant::in_use();
     println!("{:42}default  full-scale weights", format!("{variant:?}, 16 sources, best MB/s"));
     for rms in LEVELS {
-        let job = |full_scale_weights| Job::new(&[], Data { rms, full_scale_weights, bytes: 0 });
+        let job = |full_scale_weights| Job::new(&[], Data { rms, full_scale_weights, bytes: 0, ..USUAL });
         let (default, full_scale) = rayon::join(|| job(false), || job(true));
         let [default, full_scale] = [default?, full_scale?].map(|job| {
             let mut run = job.contestant(variant, &SIXTEEN_SOURCES);
@@ -198,6 +245,9 @@ fn compare_levels() -> Result<(), Failure> {
 }
 
 fn main() -> Result<(), Failure> {
+    if std::env::args().nth(1).is_some_and(|word| word == "sky") {
+        return compare_skies();
+    }
     compare_variants()?;
     compare_levels()
 }

@@ -10,7 +10,7 @@ use retune_compiler::{
 };
 use retune_exec::{Scratch, Stretch, Workshop};
 use retune_formats::Noise;
-use retune_graph::{Elem, Graph, Name, Packed, Position, Program, Region, TableVersion, Worker};
+use retune_graph::{Elem, Graph, Name, Packed, Position, Program, TableVersion, Worker};
 use retune_packing::{Packing, Strips, strip_rows};
 
 use crate::cluster::{Cluster, lengths};
@@ -65,8 +65,16 @@ impl Telescope {
         for (table, versions) in self.graph.tables.iter().zip(&mut self.tables) {
             let noise = Noise::new(position, 0).make(&table.shape, 0..1, &table.shape.whole());
             let gain = |bytes: &[u8]| (f32::from(bytes[1]) / 200.0).to_le_bytes();
-            let bytes =
-                if table.shape.elem == Elem::Cf32 { noise.chunks(4).flat_map(gain).collect() } else { noise };
+            // Each term of a polynomial adds a few samples over the length of the stream.
+            let term = |(at, bytes): (usize, &[u8])| {
+                (f64::from(bytes[1].cast_signed()) / 8.0 / 5000f64.powi((at % 13 + 5) as i32 % 6))
+                    .to_le_bytes()
+            };
+            let bytes = match table.shape.elem {
+                Elem::Cf32 => noise.chunks(4).flat_map(gain).collect(),
+                Elem::F64 => noise.chunks(8).enumerate().flat_map(term).collect(),
+                _ => noise,
+            };
             versions.push(TableVersion::new(Position(position), bytes.into()));
         }
     }
@@ -84,21 +92,35 @@ impl Telescope {
 
 #[test]
 fn every_layout_takes_over_from_another_and_matches_the_reference() {
-    for program in ["kestrel", "search"] {
+    for program in ["kestrel", "search", "stokes", "tracking"] {
         match_the_reference(program, Telescope::new(program, 22));
     }
 }
 
 #[test]
 fn input_that_is_packed_in_strips_gives_the_reference_bits() {
+    for program in ["kestrel", "stokes", "tracking"] {
+        read_strips(program);
+    }
+}
+
+fn read_strips(program: &str) {
     let sizes = [("antennas", 53), ("channels", 128), ("beams", 5), ("taps", 4), ("integrate", 24)];
-    let path = format!("{}/../../programs/kestrel.toml", env!("CARGO_MANIFEST_DIR"));
+    let path = format!("{}/../../programs/{program}.toml", env!("CARGO_MANIFEST_DIR"));
     let loaded =
         retune_stages::load(path, sizes.map(|(name, size)| (name.into(), size.to_string()))).unwrap();
     let (tables, graph) =
         (loaded.table_versions().unwrap(), Arc::new(Graph { frame: 2 * 128 * 24, ..loaded.graph }));
-    let (stream, noise) = (graph.inputs[0].stream, Noise::new(1, 0));
+    let (stream, noise, mut tables) = (graph.inputs[0].stream, Noise::new(1, 0), tables);
     let shape = &graph[stream].shape;
+    if let Some(delays) = graph.table("delays") {
+        let row = |antenna: i32| {
+            (0..13).map(move |term| f64::from(i32::from(term == 1) * (antenna * 77 % 900 - 450)))
+        };
+        let bytes = (0..53).flat_map(row).flat_map(f64::to_le_bytes).collect();
+        tables[delays.0] = vec![TableVersion::new(Position(0), bytes)];
+    }
+    let width = shape.bytes() / 53;
     let input = Bytes::from(noise.make(shape, 0..3 * graph.frame, &shape.whole()));
     let expected = &retune_reference::run(&graph, &tables, &[input]).unwrap()[0];
 
@@ -111,9 +133,10 @@ fn input_that_is_packed_in_strips_gives_the_reference_bits() {
         let packing = match (tokens.start, antennas.start) {
             (0, 42) => Packing::Never,
             (5001, 50) => Packing::IfShorter,
-            _ => Packing::InStrips(Strips::of(2 * antennas.start..2 * antennas.end)),
+            _ => Packing::InStrips(Strips::of(width * antennas.start..width * antennas.end)),
         };
-        let name = Name { stream, tokens, region: Region([antennas].into_iter().collect()) };
+        let mut name = Name { stream, tokens, region: shape.whole() };
+        name.region.0[0] = antennas;
         let plain = Bytes::from(noise.make(shape, name.tokens.clone(), &name.region));
         given.push(Packed { name, len: plain.len(), body: packing.pack(&plain) });
     }

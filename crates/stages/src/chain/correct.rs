@@ -2,20 +2,19 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use multiversion::multiversion;
-use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Shape, Site};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Site};
 
-use super::{Complex, Variant, defaults};
+use super::{Complex, Variant, defaults, feeds};
 
 pub fn correct(site: &Site) -> Result<Definition, Diagnostic> {
     site.expect_reads::<1>()?;
-    let [antennas, channels] = site.expect_token(0, Elem::Cf32, &["antenna", "channel"])?;
-    let axes = [("antenna", antennas), ("channel", channels)];
-    Ok(Definition::new(Correct { elements: antennas * channels })
+    let lengths @ [antennas, pols, channels] = feeds::expect_spectrum(site, Elem::Cf32, "antenna")?;
+    Ok(Definition::new(Correct { elements: antennas * pols * channels })
         .read(1, 1)
-        .write(1, Shape::new(Elem::Ci8, &axes))
+        .write(1, feeds::spectrum(Elem::Ci8, "antenna", lengths))
         .bounded(Interval::new(-127, 127))
-        .table("gains", Shape::new(Elem::Cf32, &axes))
-        .default_contents(move || defaults::gains(antennas, channels))
+        .table("gains", feeds::spectrum(Elem::Cf32, "antenna", lengths))
+        .default_contents(move || defaults::gains(antennas * pols, channels))
         .independent(["antenna", "channel"]))
 }
 

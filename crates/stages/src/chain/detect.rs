@@ -1,49 +1,95 @@
 //! Sums each beam's power in each channel over `integrate` spectra, exactly, and rounds once.
+//! Two polarisations give Stokes parameters.
 //!
 //! The sum is of integers, so its terms may be grouped in any way. A long one is therefore a [`Fold`].
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use retune_graph::{
     Chain, Definition, Diagnostic, Elem, Fault, Firing, Fold, Op, Parts, Recipe, Shape, Site, Terms, Tokens,
-    TokensMut,
 };
 
 use super::kernels::SWEEP;
-use super::{Complex, Variant};
+use super::{Complex, Variant, feeds};
 
 const AXES: [&str; 2] = ["beam", "channel"];
+const WORD: &str = "word";
 
 pub fn detect(site: &Site) -> Result<Definition, Diagnostic> {
     let [voltages] = site.expect_reads()?;
-    let [beams, channels] = site.expect_token(0, Elem::Ci32, &AXES)?;
+    let [beams, pols, channels] = feeds::expect_spectrum(site, Elem::Ci32, "beam")?;
     let integrate: usize = site.get("integrate")?;
+    let products = match (pols, site.choice("stokes", &[("I", Products::I), ("IQUV", Products::Iquv)])?) {
+        (1, None) => Products::Power,
+        (1, Some(_)) => {
+            let help = "give the input an axis `pol=2` after `antenna`, or leave out `stokes`";
+            return Err(site.argument_error("stokes", "Stokes parameters need two polarisations", help));
+        }
+        (_, stokes) => stokes.unwrap_or(Products::I),
+    };
     let greatest = voltages.bounds.min.unsigned_abs().max(voltages.bounds.max.unsigned_abs());
-    let fold = Integration { beams, channels, max_power: 2 * greatest.pow(2) };
-    Ok(Definition::new(Detect { elements: beams * channels, integrate })
+    let fold = Integration { beams, channels, products, max_power: 2 * pols as u128 * greatest.pow(2) };
+    Ok(Definition::new(Detect { elements: fold.elements(), integrate, products })
         .read(integrate as u64, integrate as u64)
         .write(1, fold.powers())
         .independent(AXES)
         .folding(fold))
 }
 
+/// What is summed for each beam and channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Products {
+    /// Of one polarisation.
+    Power,
+    I,
+    Iquv,
+}
+
+impl Products {
+    pub fn count(self) -> usize {
+        if self == Products::Iquv { 4 } else { 1 }
+    }
+
+    /// The greatest sum that one word holds. Q, U and V need a bit for their sign.
+    pub fn max_in_word(self) -> u128 {
+        if self == Products::Iquv { i64::MAX as u128 } else { u64::MAX.into() }
+    }
+
+    fn widen(self, word: u64) -> i128 {
+        if self == Products::Iquv { word.cast_signed().into() } else { word.into() }
+    }
+
+    /// Adds the products of each spectrum to `sums`.
+    fn add_spectra(self, sums: &mut [u8], is_wide: bool, spectra: Tokens<'_>) {
+        let channels = spectra.shape.axes[spectra.shape.axes.len() - 1].len;
+        let all: &[Complex<i32>] = cast_slice(spectra.bytes);
+        for spectrum in all.chunks(spectra.shape.elements()) {
+            if self == Products::Power {
+                add(sums, is_wide, spectrum.iter().copied().map(power));
+                continue;
+            }
+            let mut rows = sums.chunks_mut(channels * word_bytes(is_wide));
+            for (x, y) in spectrum.chunks(2 * channels).map(|beam| beam.split_at(channels)) {
+                for (parameter, sums) in (0..self.count()).zip(&mut rows) {
+                    add(sums, is_wide, x.iter().zip(y).map(|(&x, &y)| stokes(parameter, x, y)));
+                }
+            }
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Detect {
     elements: usize,
     pub integrate: usize,
+    pub products: Products,
 }
 
 impl Op for Detect {
     fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
         let powers: &mut [f32] = cast_slice_mut(firing.writes[0].bytes);
-        let mut sums = vec![0u128; powers.len()];
-        for spectrum in cast_slice::<u8, Complex<i32>>(firing.reads[0].bytes).chunks(sums.len()) {
-            for (sum, &y) in sums.iter_mut().zip(spectrum) {
-                *sum += u128::from(power(y));
-            }
-        }
-        for (power, sum) in powers.iter_mut().zip(sums) {
-            *power = sum as f32;
-        }
+        let mut sums = vec![0; powers.len() * size_of::<i128>()];
+        self.products.add_spectra(&mut sums, true, firing.reads[0]);
+        round(values(&sums, i128::from_le_bytes), powers);
         Ok(())
     }
 
@@ -61,24 +107,49 @@ fn power(y: Complex<i32>) -> u64 {
     re * re + im * im
 }
 
+/// I, Q, U or V, by number, for linear feeds.
+#[inline(always)]
+fn stokes(parameter: usize, x: Complex<i32>, y: Complex<i32>) -> i128 {
+    let term = |a: usize, b: usize| i128::from(i64::from(x[a]) * i64::from(y[b]));
+    match parameter {
+        0 => i128::from(power(x)) + i128::from(power(y)),
+        1 => i128::from(power(x)) - i128::from(power(y)),
+        2 => 2 * (term(0, 0) + term(1, 1)),
+        _ => 2 * (term(0, 1) - term(1, 0)),
+    }
+}
+
 #[derive(Debug)]
 struct Integration {
     beams: usize,
     channels: usize,
+    products: Products,
     /// Of one beam in one spectrum.
     max_power: u128,
 }
 
 impl Integration {
-    fn powers(&self) -> Shape {
-        Shape::new(Elem::F32, &[("beam", self.beams), ("channel", self.channels)])
+    fn axes(&self) -> Vec<(&str, usize)> {
+        let stokes = (self.products == Products::Iquv).then_some(("stokes", self.products.count()));
+        [("beam", self.beams)].into_iter().chain(stokes).chain([("channel", self.channels)]).collect()
     }
 
-    /// Exact sums over this many spectra. Where one word could overflow, each has two, the low one first.
+    fn elements(&self) -> usize {
+        self.beams * self.products.count() * self.channels
+    }
+
+    fn powers(&self) -> Shape {
+        Shape::new(Elem::F32, &self.axes())
+    }
+
+    /// Exact sums over this many spectra, in two's complement. Where one word could overflow, each has two, the low
+    /// one first.
     fn sums(&self, spectra: u64) -> Shape {
-        let axes = [("beam", self.beams), ("channel", self.channels), ("word", 2)];
-        let fits_one_word = self.max_power * u128::from(spectra) <= u128::from(u64::MAX);
-        Shape::new(Elem::U64, &axes[..if fits_one_word { 2 } else { 3 }])
+        let mut axes = self.axes();
+        axes.extend(
+            (self.max_power * u128::from(spectra) > self.products.max_in_word()).then_some((WORD, 2)),
+        );
+        Shape::new(Elem::U64, &axes)
     }
 }
 
@@ -88,12 +159,12 @@ impl Fold for Integration {
     }
 
     fn partial(&self, parts: Parts) -> Option<Definition> {
-        let op = PartialPowers { elements: self.beams * self.channels, parts };
+        let op = PartialPowers { elements: self.elements(), products: self.products, parts };
         Some(Definition::new(op).write(1, self.sums(parts.max_len())).independent(AXES))
     }
 
     fn total(&self, parts: Parts, terms: Terms) -> Definition {
-        let op = TotalPowers { elements: self.beams * self.channels, parts, terms };
+        let op = TotalPowers { elements: self.elements(), products: self.products, parts, terms };
         Definition::new(op).write(1, self.powers()).state(self.sums(parts.window())).independent(AXES)
     }
 }
@@ -102,6 +173,7 @@ impl Fold for Integration {
 #[derive(Debug)]
 pub(super) struct PartialPowers {
     elements: usize,
+    pub products: Products,
     pub parts: Parts,
 }
 
@@ -109,7 +181,7 @@ impl Op for PartialPowers {
     fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
         let sums = &mut firing.writes[0];
         sums.bytes.fill(0);
-        add_spectra(sums, firing.reads[0]);
+        self.products.add_spectra(sums.bytes, is_wide(sums.shape), firing.reads[0]);
         Ok(())
     }
 
@@ -122,29 +194,31 @@ impl Op for PartialPowers {
 #[derive(Debug)]
 struct TotalPowers {
     elements: usize,
+    products: Products,
     parts: Parts,
     terms: Terms,
 }
 
 impl Op for TotalPowers {
     fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
-        let (mut sums, read) = (firing.state.expect("a total has state"), firing.reads[0]);
+        let (sums, read) = (firing.state.expect("a total has state"), firing.reads[0]);
+        let (sums, wide) = (sums.bytes, is_wide(sums.shape));
+        let widen = |word| self.products.widen(u64::from_le_bytes(word));
         match self.terms {
-            Terms::Tokens => add_spectra(&mut sums, read),
-            Terms::Partial if is_wide(read.shape) => add(&mut sums, values(read.bytes, u128::from_le_bytes)),
-            Terms::Partial => add(&mut sums, values(read.bytes, u64::from_le_bytes)),
+            Terms::Tokens => self.products.add_spectra(sums, wide, read),
+            Terms::Partial if is_wide(read.shape) => add(sums, wide, values(read.bytes, i128::from_le_bytes)),
+            Terms::Partial => add(sums, wide, values(read.bytes, widen)),
         }
         let powers: &mut [f32] = cast_slice_mut(firing.writes[0].bytes);
         if !self.parts.is_last(firing.index) {
             powers.fill(0.0);
             return Ok(());
         }
-        let words = sums.bytes.len() / powers.len();
-        for (power, sum) in powers.iter_mut().zip(sums.bytes.chunks_mut(words)) {
-            let mut wide = [0; size_of::<u128>()];
-            wide[..words].swap_with_slice(sum);
-            *power = u128::from_le_bytes(wide) as f32;
+        match wide {
+            true => round(values(sums, i128::from_le_bytes), powers),
+            false => round(values(sums, widen), powers),
         }
+        sums.fill(0);
         Ok(())
     }
 
@@ -156,27 +230,29 @@ impl Op for TotalPowers {
 
 /// Whether sums of this shape have two words each.
 pub(super) fn is_wide(sums: &Shape) -> bool {
-    sums.axes.len() > AXES.len()
+    sums.axis(WORD).is_some()
+}
+
+fn word_bytes(is_wide: bool) -> usize {
+    if is_wide { size_of::<i128>() } else { size_of::<u64>() }
+}
+
+fn round(sums: impl Iterator<Item = i128>, powers: &mut [f32]) {
+    powers.iter_mut().zip(sums).for_each(|(power, sum)| *power = sum as f32);
 }
 
 fn values<const N: usize, T>(bytes: &[u8], decode: impl Fn([u8; N]) -> T) -> impl Iterator<Item = T> {
     bytes.as_chunks().0.iter().copied().map(decode)
 }
 
-fn add_spectra(sums: &mut TokensMut<'_>, spectra: Tokens<'_>) {
-    for spectrum in cast_slice::<u8, Complex<i32>>(spectra.bytes).chunks(spectra.shape.elements()) {
-        add(sums, spectrum.iter().copied().map(power));
-    }
-}
-
-fn add(sums: &mut TokensMut<'_>, terms: impl Iterator<Item: Into<u128>>) {
-    if is_wide(sums.shape) {
-        for (sum, term) in sums.bytes.as_chunks_mut().0.iter_mut().zip(terms) {
-            *sum = (u128::from_le_bytes(*sum) + term.into()).to_le_bytes();
+fn add(sums: &mut [u8], is_wide: bool, terms: impl Iterator<Item: Into<i128>>) {
+    if is_wide {
+        for (sum, term) in sums.as_chunks_mut().0.iter_mut().zip(terms) {
+            *sum = (i128::from_le_bytes(*sum) + term.into()).to_le_bytes();
         }
     } else {
         // The sums were made wide enough for the bounds. Wrapping only lets the loop be vectorised in every build.
-        for (sum, term) in sums.bytes.as_chunks_mut().0.iter_mut().zip(terms) {
+        for (sum, term) in sums.as_chunks_mut().0.iter_mut().zip(terms) {
             *sum = u64::from_le_bytes(*sum).wrapping_add(term.into() as u64).to_le_bytes();
         }
     }

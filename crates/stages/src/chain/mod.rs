@@ -9,8 +9,11 @@ mod channelize;
 mod correct;
 mod defaults;
 mod detect;
+mod encoding;
+mod feeds;
 mod kernels;
 mod peak;
+mod tracking;
 
 pub use baseline::baseline;
 pub use beamform::beamform;

@@ -9,9 +9,11 @@ use super::beamformer::{BeamSink, Held, TILE_CHANNELS};
 use super::product::{Wide, width};
 use super::simd::Simd;
 use super::tiles::{Band, row_of};
+use super::voltages::row;
 use crate::chain::Complex;
+use crate::chain::detect::Products;
 
-/// A 64-bit sum for each beam of a panel: `[vector][parity]`, as [`Simd::add_squares`] keeps them.
+/// A 64-bit sum for each beam of a panel: `[vector][parity]`, as [`Simd::add_products`] keeps them.
 pub type Powers<S> = [[<S as Simd>::Words; 2]; 2];
 
 /// What a pipeline makes of the powers of its beams.
@@ -68,10 +70,15 @@ impl Detection {
 /// An element of a detected token.
 pub trait Power: Pod + Send + Sync {
     fn from_sum(sum: u64) -> Self;
+    fn from_signed(sum: i64) -> Self;
 }
 
 impl Power for f32 {
     fn from_sum(sum: u64) -> f32 {
+        sum as f32
+    }
+
+    fn from_signed(sum: i64) -> f32 {
         sum as f32
     }
 }
@@ -80,15 +87,20 @@ impl Power for u64 {
     fn from_sum(sum: u64) -> u64 {
         sum
     }
+
+    fn from_signed(sum: i64) -> u64 {
+        sum.cast_unsigned()
+    }
 }
 
 /// `detect`, as the last step of the beamformer, for powers that are known to fit 64 bits.
 pub struct Detector<'a, S: Simd, P> {
     pub beams: usize,
+    pub products: Products,
     pub sums: &'a [Sum],
-    /// The sums of a token that earlier sweeps left unfinished, `[channel][panel]`.
+    /// The sums of a token that earlier sweeps left unfinished, `[channel][panel][product]`.
     pub unfinished: &'a mut [Powers<S>],
-    /// A row for each beam of each token.
+    /// A row for each product of each beam of each token.
     pub tokens: Band<'a, P>,
 }
 
@@ -105,40 +117,90 @@ impl<S: Simd, P: Power> BeamSink<S> for Detector<'_, S, P> {
         [re, im]: Complex<&[Wide<S>]>,
         _: &mut Held<S>,
     ) {
-        let Detector { beams, sums, .. } = *self;
-        let unfinished = &mut self.unfinished[channel * beams.div_ceil(width::<S>()) + panel];
-        let panel = panel * width::<S>()..beams.min((panel + 1) * width::<S>());
-        let tokens = &mut self.tokens;
         simd.enter(
             #[inline(always)]
-            || {
-                for Sum { spectra, token, starts, ends } in sums {
-                    let mut powers = if *starts { Zeroable::zeroed() } else { *unfinished };
-                    for (re, im) in re[spectra.clone()].iter().zip(&im[spectra.clone()]) {
-                        for (vector, powers) in powers.iter_mut().enumerate() {
-                            *powers = simd.add_squares(simd.add_squares(*powers, re[vector]), im[vector]);
-                        }
-                    }
-                    if !ends {
-                        *unfinished = powers;
-                        break;
-                    }
-                    let bytes: &[[u8; 8]] = cast_slice(&powers);
-                    for (word, beam) in panel.clone().enumerate() {
-                        let (vector, lane) = (word / S::LANES, word % S::LANES);
-                        let power = bytes[(2 * vector + lane % 2) * S::LANES / 2 + lane / 2];
-                        tokens[[token * beams + beam, channel]] = P::from_sum(u64::from_le_bytes(power));
-                    }
-                }
+            || match self.products {
+                Products::Power => self.detect::<1>(simd, Products::Power, channel, panel, [re, im]),
+                Products::I => self.detect::<1>(simd, Products::I, channel, panel, [re, im]),
+                Products::Iquv => self.detect::<4>(simd, Products::Iquv, channel, panel, [re, im]),
             },
         )
+    }
+}
+
+impl<S: Simd, P: Power> Detector<'_, S, P> {
+    /// For IQUV the four sums are the power of each polarisation, and half of U and of V.
+    #[inline(always)]
+    fn detect<const N: usize>(
+        &mut self,
+        simd: S,
+        products: Products,
+        channel: usize,
+        panel: usize,
+        [re, im]: Complex<&[Wide<S>]>,
+    ) {
+        let beams = self.beams;
+        let unfinished: &mut [Powers<S>; N] =
+            &mut self.unfinished.as_chunks_mut().0[channel * beams.div_ceil(width::<S>()) + panel];
+        for Sum { spectra, token, starts, ends } in self.sums {
+            let mut sums: [Powers<S>; N] = if *starts { Zeroable::zeroed() } else { *unfinished };
+            if products == Products::Power {
+                for (re, im) in re[spectra.clone()].iter().zip(&im[spectra.clone()]) {
+                    add_dots(simd, &mut sums[0], [re, im], [re, im]);
+                }
+            } else {
+                for spectrum in spectra.clone() {
+                    let (x, y) = (row(2, spectrum, 0), row(2, spectrum, 1));
+                    let (x, y) = ([&re[x], &im[x]], [&re[y], &im[y]]);
+                    add_dots(simd, &mut sums[0], x, x);
+                    if let [_, yy, u, v] = &mut sums[..] {
+                        let zero = simd.splat_word(0);
+                        let negated = [simd.sub_words(zero, y[0][0]), simd.sub_words(zero, y[0][1])];
+                        add_dots(simd, yy, y, y);
+                        add_dots(simd, u, x, y);
+                        add_dots(simd, v, x, [y[1], &negated]);
+                    } else {
+                        add_dots(simd, &mut sums[0], y, y);
+                    }
+                }
+            }
+            if !ends {
+                *unfinished = sums;
+                break;
+            }
+            let bytes: &[[u8; 8]] = cast_slice(&sums);
+            for (word, beam) in (panel * width::<S>()..beams.min((panel + 1) * width::<S>())).enumerate() {
+                let (vector, lane) = (word / S::LANES, word % S::LANES);
+                let at = (2 * vector + lane % 2) * S::LANES / 2 + lane / 2;
+                let first = (token * beams + beam) * N;
+                if products != Products::Iquv {
+                    self.tokens[[first, channel]] = P::from_sum(u64::from_le_bytes(bytes[at]));
+                    continue;
+                }
+                let sum = |index: usize| i64::from_le_bytes(bytes[index * width::<S>() + at]);
+                let stokes = [sum(0) + sum(1), sum(0) - sum(1), 2 * sum(2), 2 * sum(3)];
+                for (parameter, sum) in stokes.into_iter().enumerate() {
+                    self.tokens[[first + parameter, channel]] = P::from_signed(sum);
+                }
+            }
+        }
+    }
+}
+
+/// Adds `a[0]·b[0] + a[1]·b[1]` to each beam's sum.
+#[inline(always)]
+fn add_dots<S: Simd>(simd: S, sums: &mut Powers<S>, a: [&Wide<S>; 2], b: [&Wide<S>; 2]) {
+    for (vector, sums) in sums.iter_mut().enumerate() {
+        *sums = simd.add_products(*sums, a[0][vector], b[0][vector]);
+        *sums = simd.add_products(*sums, a[1][vector], b[1][vector]);
     }
 }
 
 /// Writes beams as `beamform`'s own tokens, once it has all of its channels and can fill cache lines.
 pub struct BeamWriter<'a> {
     pub beams: usize,
-    /// A row for each beam of each spectrum.
+    pub pols: usize,
+    /// A row for each polarisation of each beam of each spectrum.
     pub tokens: Band<'a, Complex<i32>>,
 }
 
@@ -162,9 +224,11 @@ impl<S: Simd> BeamSink<S> for BeamWriter<'_> {
         if channel + 1 < self.tokens.ncols() {
             return;
         }
-        for (spectrum, held) in spectra.iter().enumerate() {
-            for (word, beam) in (0..width::<S>()).zip(panel * width::<S>()..self.beams) {
-                let row = row_of(&mut self.tokens, spectrum * self.beams + beam);
+        let BeamWriter { beams, pols, .. } = *self;
+        for (spectrum, pol) in (0..self.tokens.nrows() / beams).map(|at| (at / pols, at % pols)) {
+            let held = &spectra[row(pols, spectrum, pol)];
+            for (word, beam) in (0..width::<S>()).zip(panel * width::<S>()..beams) {
+                let row = row_of(&mut self.tokens, (spectrum * beams + beam) * pols + pol);
                 for (value, [re, im]) in row.iter_mut().zip(held) {
                     *value = [cast_slice(re)[word], cast_slice(im)[word]];
                 }

@@ -54,7 +54,7 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
                 self.wrap_count = weights.0.then_some(0);
                 for tile in 0..tiles {
                     if tile + 1 < tiles {
-                        voltages.records(tile + 1, channel).for_each(|record| draw_near(record));
+                        voltages.stored(tile + 1, channel).for_each(|record| draw_near(record));
                     }
                     self.load_tile(voltages, channel, tile);
                 }
@@ -106,9 +106,7 @@ impl<S: Simd> ByBytes<'_, S> {
         let (re, im): (&mut [S::Words], &mut [S::Words]) =
             (cast_slice_mut(&mut re[columns.clone()]), cast_slice_mut(&mut im[columns.clone()]));
         let bias = simd.splat_word(i32::from_le_bytes([BIAS; QUAD]));
-        for ((re, im), record) in re.iter_mut().zip(&mut *im).zip(voltages.records(tile, channel)) {
-            (*re, *im) = (simd.xor(record[0], bias), simd.xor(record[1], bias));
-        }
+        voltages.load(simd, tile, channel, bias, [re, im]);
 
         let Some(count) = self.wrap_count else { return };
         let (re, im): (&[u8], &[u8]) = (cast_slice(re), cast_slice(im));

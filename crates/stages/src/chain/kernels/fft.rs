@@ -94,6 +94,55 @@ pub fn transform<S: Simd>(
     }
 }
 
+/// Turns the FFT of pairs of real samples into their spectrum, in a column and in that of the opposite frequencies.
+pub fn untangle<S: Simd>(
+    simd: S,
+    grid: Grid,
+    points: &mut [Point<S>],
+    column: usize,
+    factors: &[Complex<f32>],
+) {
+    simd.enter(
+        #[inline(always)]
+        || {
+            let mask = factors.len() - 1;
+            for row in 0..grid.rows {
+                let channel = row * grid.columns + column;
+                let opposite = channel.wrapping_neg() & mask;
+                let opposite_column = opposite & (grid.columns - 1);
+                if opposite_column == column && opposite < channel {
+                    continue;
+                }
+                let places = [
+                    grid.index(row, column),
+                    grid.index(opposite >> grid.columns.trailing_zeros(), opposite_column),
+                ];
+                let (a, b) = (points[places[0]], points[places[1]]);
+                for spectrum in 0..TILE {
+                    points[places[0]][spectrum] = untangled(simd, a[spectrum], b[spectrum], factors[channel]);
+                    points[places[1]][spectrum] =
+                        untangled(simd, b[spectrum], a[spectrum], factors[opposite]);
+                }
+            }
+        },
+    )
+}
+
+#[inline(always)]
+fn untangled<S: Simd>(
+    simd: S,
+    [ar, ai]: Complex<S::Floats>,
+    [br, bi]: Complex<S::Floats>,
+    w: Complex<f32>,
+) -> Complex<S::Floats> {
+    let (wr, wi) = (simd.splat(w[0]), simd.splat(w[1]));
+    let (even, odd) = ([simd.add(ar, br), simd.sub(ai, bi)], [simd.sub(ar, br), simd.add(ai, bi)]);
+    [
+        simd.neg_mul_add(wi, odd[1], simd.mul_add(wr, odd[0], even[0])),
+        simd.mul_add(wi, odd[0], simd.mul_add(wr, odd[1], even[1])),
+    ]
+}
+
 /// The rounds from the one whose pairs are `half` apart along `line`.
 struct Pass<'a, S: Simd> {
     simd: S,

@@ -27,6 +27,7 @@ mod scratch;
 mod simd;
 mod tiles;
 mod tokenwise;
+mod tracker;
 mod variant;
 mod voltages;
 mod weights;

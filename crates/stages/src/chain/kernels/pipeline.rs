@@ -17,6 +17,7 @@ use super::tiles::{Abandoned, COLUMNS, Sharers, matrix};
 use super::voltages::{Corrector, Gains, Voltages};
 use super::weights::{Geometry, Weights};
 use crate::chain::channelize::Channelize;
+use crate::chain::detect::Products;
 
 /// The spectra that go through a pipeline together. More would need more memory for their voltages, and
 /// fewer would not hide the time that the weights take to arrive from it.
@@ -31,16 +32,23 @@ pub struct Pipeline<S> {
     pub simd: S,
     pub costs: KernelCosts,
     pub antennas: usize,
+    pub pols: usize,
     pub channels: usize,
     pub channelize: Option<Arc<dyn Op>>,
     pub corrects: bool,
     pub beams: Option<usize>,
     pub detection: Option<Detection>,
+    pub products: Products,
 }
 
 impl<S: Multiplies> Pipeline<S> {
     fn channelize(&self) -> Option<&Channelize> {
         self.channelize.as_deref().and_then(super::recipe::downcast)
+    }
+
+    /// Each polarisation of each antenna.
+    fn feeds(&self) -> usize {
+        self.antennas * self.pols
     }
 
     fn geometry(&self) -> Option<Geometry> {
@@ -64,9 +72,11 @@ impl<S: Multiplies> Pipeline<S> {
     /// The seconds for one spectrum: up to its voltages, and from there on.
     fn phase_seconds(&self) -> [f64; 2] {
         // Nanoseconds for each element, fitted to AVX-512 at 3 GHz with three real products for a complex one.
-        let voltages = self.antennas.next_multiple_of(self.costs.lanes) as f64 * self.channels as f64;
+        let voltages = self.feeds().next_multiple_of(self.costs.lanes) as f64 * self.channels as f64;
         let front = self.channelize().map_or(1.1, |op| {
-            let operations = 20.0 + 2.0 * op.taps as f64 + 3.0 * f64::from(op.channels.ilog2());
+            let extras = if op.encoding.is_real() { 10.0 } else { 0.0 }
+                + if op.tracking.is_some() { 20.0 } else { 0.0 };
+            let operations = 20.0 + extras + 2.0 * op.taps as f64 + 3.0 * f64::from(op.channels.ilog2());
             let written = match (self.corrects, self.beams) {
                 (false, _) => 0.9,
                 (true, None) => 0.6,
@@ -76,7 +86,9 @@ impl<S: Multiplies> Pipeline<S> {
         });
         let beams = self.beams.map_or(0, |beams| beams.next_multiple_of(self.costs.beam_width)) as f64;
         let after_beams = if self.detection.is_some() { 0.3 } else { 3.5 };
-        let back = beams * (0.0093 * self.costs.dot * voltages + after_beams * self.channels as f64);
+        let back = beams
+            * (0.0093 * self.costs.dot * voltages
+                + after_beams * (self.pols.max(self.products.count()) * self.channels) as f64);
         [front * voltages * 1e-9, back * 1e-9]
     }
 
@@ -85,7 +97,7 @@ impl<S: Multiplies> Pipeline<S> {
     }
 
     fn filter_bank<'a>(&self, scratch: &mut Scratch<'a>) -> Option<FilterBank<'a, S>> {
-        self.channelize().map(|op| FilterBank::new(self.simd, self.channels, op.taps, scratch))
+        self.channelize().map(|op| FilterBank::new(self.simd, op, scratch))
     }
 
     fn beamformer<'a>(
@@ -93,18 +105,20 @@ impl<S: Multiplies> Pipeline<S> {
         spectra: usize,
         scratch: &mut Scratch<'a>,
     ) -> Option<Beamformer<'a, S, S::Multiplier<'a>>> {
-        Some(Beamformer::new(self.simd, self.geometry()?, spectra, self.detection.is_none(), scratch))
+        let rows = Voltages::<S>::rows(self.pols, spectra);
+        Some(Beamformer::new(self.simd, self.geometry()?, rows, self.detection.is_none(), scratch))
     }
 
     fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Appraisal>>> {
-        Some(Arc::new(Weights::new(self.simd, rows, self.channels, self.antennas, self.beams?)))
+        Some(Arc::new(Weights::new(self.simd, rows, self.channels, self.antennas, self.pols, self.beams?)))
     }
 
     fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S, S::Appraisal>>>) -> Box<dyn Kernel> {
-        let Pipeline { antennas, channels, .. } = *self;
-        let filter = self.channelize().map(|op| Filter::new(op.coefficients()));
-        let corrected = filter.as_ref().filter(|_| self.corrects);
-        let gains = corrected.map(|filter| Gains::new::<S>(&tables[0], antennas, channels, filter.greatest));
+        let mut tables = tables.iter().map(|table| &table[..]);
+        let filter = self.channelize().map(|op| Filter::new(op, &mut tables));
+        let corrected = filter.as_ref().filter(|_| self.corrects).zip(tables.next());
+        let gains = corrected
+            .map(|(filter, table)| Gains::new::<S>(table, self.feeds(), self.channels, filter.greatest));
         Box::new(Built { pipeline: self.clone(), filter, gains, weights })
     }
 }
@@ -142,7 +156,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
         let (cores, [front, back]) = (self.cores(firings, cores_for), self.phase_seconds());
         let shared = |seconds: f64, tiles: usize| seconds * tiles.div_ceil(cores) as f64 / tiles as f64;
         let (groups, bands) =
-            (self.antennas.div_ceil(self.costs.lanes), self.channels.div_ceil(TILE_CHANNELS));
+            (self.feeds().div_ceil(self.costs.lanes), self.channels.div_ceil(TILE_CHANNELS));
         (front + back) / (shared(front, groups) + shared(back, bands))
     }
 
@@ -151,8 +165,9 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     }
 
     fn resident_bytes(&self) -> usize {
-        let filter = self.channelize().map_or(0, |op| op.channels * (op.taps + 3) * size_of::<f32>());
-        let gains = if self.corrects { Gains::bytes::<S>(self.antennas, self.channels) } else { 0 };
+        let filter =
+            self.channelize().map_or(0, |op| op.samples_per_tap() * (op.taps + 3) * size_of::<f32>());
+        let gains = if self.corrects { Gains::bytes::<S>(self.feeds(), self.channels) } else { 0 };
         self.geometry()
             .map_or(0, |geometry| geometry.bytes::<S>(self.channels))
             .saturating_add(filter + gains)
@@ -191,12 +206,16 @@ struct Workspace<'a, S: Multiplies> {
 
 impl<'a, S: Multiplies> Workspace<'a, S> {
     fn new(pipeline: &Pipeline<S>, firings: u64, scratch: &mut Scratch<'a>) -> Self {
-        let Pipeline { antennas, channels, corrects, beams, detection, .. } = *pipeline;
+        let Pipeline { antennas, pols, channels, corrects, beams, detection, products, .. } = *pipeline;
         let spectra = if corrects || beams.is_some() { pipeline.sweep(firings) } else { 0 };
         let panels = pipeline.geometry().map_or(0, |geometry| geometry.panels);
         Workspace {
-            voltages: Voltages::new(antennas, channels, spectra, scratch),
-            unfinished: scratch.take(if detection.is_some() { channels * panels } else { 0 }),
+            voltages: Voltages::new(antennas, pols, channels, spectra, scratch),
+            unfinished: scratch.take(if detection.is_some() {
+                channels * panels * products.count()
+            } else {
+                0
+            }),
         }
     }
 }
@@ -211,7 +230,8 @@ impl<S: Multiplies> Kernel for Built<S> {
 
 impl<S: Multiplies> Built<S> {
     fn sweep_through(&self, batch: Batch<'_>) -> Result<(), Abandoned> {
-        let Pipeline { simd, antennas, channels, beams, detection, .. } = self.pipeline;
+        let Pipeline { simd, pols, channels, beams, detection, .. } = self.pipeline;
+        let feeds = self.pipeline.feeds();
         let (Range { start, end }, worker) = (batch.firings, batch.worker);
         let mut scratch = Scratch::new(batch.scratch);
         let Workspace { mut voltages, unfinished } =
@@ -221,8 +241,8 @@ impl<S: Multiplies> Built<S> {
         let (window, output) = (&batch.reads[0], &mut *batch.writes[0]);
         let all = self.pipeline.first_spectrum(start)..self.pipeline.first_spectrum(end);
 
-        for first in all.clone().step_by(SWEEP) {
-            let spectra = first..all.end.min(first + SWEEP as u64);
+        for spectra in self.sweeps(all.clone()) {
+            let first = spectra.start;
             let (done, count) = ((first - all.start) as usize, (spectra.end - first) as usize);
             // Where this sweep's tokens lie, if each spectrum gives one of this many rows of channels.
             let span = |rows: usize| done * rows * channels..(done + count) * rows * channels;
@@ -236,7 +256,7 @@ impl<S: Multiplies> Built<S> {
                     self.channelize(window, spectra, sinks, sharers)?;
                 }
                 (Some(_), None) => {
-                    let mut tokens = matrix(&mut cast_slice_mut(output)[span(antennas)], antennas * channels);
+                    let mut tokens = matrix(&mut cast_slice_mut(output)[span(feeds)], feeds * channels);
                     let bands = tokens.axis_chunks_iter_mut(COLUMNS, S::LANES * channels);
                     self.channelize(window, spectra, bands.map(|tokens| SpectraWriter { tokens }), sharers)?;
                     continue;
@@ -244,7 +264,7 @@ impl<S: Multiplies> Built<S> {
             }
 
             match (beams, detection) {
-                (None, _) => voltages.write(&mut cast_slice_mut(output)[span(antennas)], sharers)?,
+                (None, _) => voltages.write(&mut cast_slice_mut(output)[span(feeds)], sharers)?,
                 (Some(_), Some(detection)) => {
                     let sums = &detection.sums(start, first..first + count as u64);
                     let detect = match detection {
@@ -254,18 +274,28 @@ impl<S: Multiplies> Built<S> {
                     detect(self, &voltages, sums, unfinished, output, sharers)?;
                 }
                 (Some(beams), None) => {
-                    let mut tokens = matrix(&mut cast_slice_mut(output)[span(beams)], channels);
+                    let mut tokens = matrix(&mut cast_slice_mut(output)[span(beams * pols)], channels);
                     let bands = tokens.axis_chunks_iter_mut(COLUMNS, TILE_CHANNELS);
                     self.beamform(
                         &voltages,
                         count,
-                        bands.map(|tokens| BeamWriter { beams, tokens }),
+                        bands.map(|tokens| BeamWriter { beams, pols, tokens }),
                         sharers,
                     )?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Cuts spectra into sweeps. One ends early where a coarse delay steps, since its spectra share their samples.
+    fn sweeps(&self, mut spectra: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let delays = self.filter.as_ref().and_then(|filter| filter.delays.as_ref());
+        std::iter::from_fn(move || {
+            let (first, end) = (spectra.start, spectra.end.min(spectra.start + SWEEP as u64));
+            spectra.start = delays.map_or(end, |delays| delays.next_step(first, end));
+            (first < end).then_some(first..spectra.start)
+        })
     }
 
     /// The first phase, with a sink for each group of antennas.
@@ -301,7 +331,8 @@ impl<S: Multiplies> Built<S> {
         let mut tokens = matrix(cast_slice_mut::<u8, P>(output), channels);
         let unfinished = unfinished.chunks_mut(unfinished.len() / channels * TILE_CHANNELS);
         let bands = tokens.axis_chunks_iter_mut(COLUMNS, TILE_CHANNELS).zip(unfinished);
-        let sinks = bands.map(|(tokens, unfinished)| Detector { beams, sums, unfinished, tokens });
+        let products = self.pipeline.products;
+        let sinks = bands.map(|(tokens, unfinished)| Detector { beams, products, sums, unfinished, tokens });
         self.beamform(voltages, sums.iter().map(Sum::spectra).sum(), sinks, sharers)
     }
 
@@ -316,7 +347,7 @@ impl<S: Multiplies> Built<S> {
         sharers.share(sinks.enumerate(), |sinks, scratch, poll| {
             let parts = self.pipeline.beamformer(spectra, scratch).zip(self.weights.as_ref());
             let (mut beamformer, weights) = parts.expect("this pipeline forms beams");
-            beamformer.run(weights, voltages, spectra, sinks, poll)
+            beamformer.run(weights, voltages, Voltages::<S>::rows(self.pipeline.pols, spectra), sinks, poll)
         })
     }
 }

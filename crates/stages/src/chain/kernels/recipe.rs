@@ -13,7 +13,8 @@ use crate::chain::baseline::Baseline;
 use crate::chain::beamform::Beamform;
 use crate::chain::channelize::Channelize;
 use crate::chain::correct::Correct;
-use crate::chain::detect::{Detect, PartialPowers, is_wide};
+use crate::chain::detect::{Detect, PartialPowers, Products, is_wide};
+use crate::chain::feeds::pols;
 use crate::chain::peak::Peak;
 
 pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Option<Box<dyn Recipe>> {
@@ -21,7 +22,9 @@ pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Opti
     let read = chain.graph[first.reads.first()?.stream].shape.sliced(chain.slice);
     let op = &*first.op;
     let light = match (downcast::<Detect>(op), downcast::<Peak>(op)) {
-        (Some(detect), _) => Light::Detect { integrate: detect.integrate },
+        (Some(detect), _) if detect.products == Products::Power => {
+            Light::Detect { integrate: detect.integrate }
+        }
         (_, Some(peak)) => Light::Peak(*peak),
         _ if downcast::<Correct>(op).is_some() => Light::Correct,
         _ if downcast::<Baseline>(op).is_some() => Light::Baseline,
@@ -36,7 +39,7 @@ pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Opti
 fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain, read: &Shape) -> Option<Pipeline<S>> {
     let written = |stage: &Stage| chain.graph[stage.writes[0].stream].shape.sliced(chain.slice);
     let first = &chain.graph[chain.stages[0]];
-    let (antennas, channels) = (read.axes[0].len, written(first).axes[1].len);
+    let (antennas, pols, channels) = (read.axes[0].len, pols(read), written(first).axes.last()?.len);
     // A stage on a loop is sequential, so it gets a kernel to itself.
     let fusable = chain.stages.iter().map(|&id| &chain.graph[id]).take_while(|stage| !stage.is_sequential());
     let mut stages = chain.stages.iter().map(|&id| &chain.graph[id]).take(fusable.count().max(1)).peekable();
@@ -45,27 +48,32 @@ fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain, read: &Sh
     let corrects = stages.next_if(is::<Correct>).is_some();
     let beams = stages.next_if(is::<Beamform>).map(|stage| written(stage).axes[0].len);
     let detection = stages.next().filter(|_| beams.is_some()).and_then(|stage| {
-        let whole = downcast::<Detect>(&*stage.op).map(|op| Detection::Whole(op.integrate as u64));
+        let whole =
+            downcast::<Detect>(&*stage.op).map(|op| (Detection::Whole(op.integrate as u64), op.products));
         let partial = downcast::<PartialPowers>(&*stage.op).filter(|_| !is_wide(&written(stage)));
-        whole.or(partial.map(|op| Detection::Partial(op.parts)))
+        whole.or(partial.map(|op| (Detection::Partial(op.parts), op.products)))
     });
-    let detection = detection.filter(|detection| powers_fit(antennas, detection.parts().max_len()));
+    let detection = detection.filter(|(detection, products)| {
+        powers_fit(antennas, pols as u64 * detection.parts().max_len(), *products)
+    });
     (channelize.is_some() || beams.is_some()).then_some(Pipeline {
         simd,
         costs,
         antennas,
+        pols,
         channels,
         channelize,
         corrects,
         beams,
-        detection,
+        detection: detection.map(|(detection, _)| detection),
+        products: detection.map_or(Products::Power, |(_, products)| products),
     })
 }
 
 /// Whether detected powers always fit 64 bits. Those that might not are left to `detect`'s own kernel.
-fn powers_fit(antennas: usize, spectra: u64) -> bool {
+fn powers_fit(antennas: usize, terms: u64, products: Products) -> bool {
     let greatest_beam = antennas as u128 * 2 * 128 * 128;
-    greatest_beam.pow(2).saturating_mul(spectra.into()) <= u128::from(u64::MAX)
+    greatest_beam.pow(2).saturating_mul(terms.into()) <= products.max_in_word()
 }
 
 fn is<T: Op>(stage: &&Stage) -> bool {

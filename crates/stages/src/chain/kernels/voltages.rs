@@ -1,5 +1,8 @@
 //! Voltages on their way from the filter bank, which works antenna by antenna, to the beamformer, which works
 //! channel by channel. This is the corner turn, and the only result of the chain that passes through memory.
+//!
+//! The filter bank takes the two polarisations of an antenna for two antennas. The beamformer takes them for two
+//! tiles of spectra, so they are parted as it loads them.
 
 use std::ops::Range;
 
@@ -23,16 +26,25 @@ pub type Record<S> = Complex<<S as Simd>::Words>;
 const STRETCH: usize = 64;
 
 pub struct Voltages<'a, S: Simd> {
+    /// Counting each polarisation as one.
     antennas: usize,
+    pols: usize,
     channels: usize,
     /// `[tile][group][channel]`, with a spare channel so that one channel's records spread over cache sets.
     records: &'a mut [Record<S>],
 }
 
 impl<'a, S: Simd> Voltages<'a, S> {
-    pub fn new(antennas: usize, channels: usize, spectra: usize, scratch: &mut Scratch<'a>) -> Self {
+    pub fn new(
+        antennas: usize,
+        pols: usize,
+        channels: usize,
+        spectra: usize,
+        scratch: &mut Scratch<'a>,
+    ) -> Self {
+        let antennas = antennas * pols;
         let records = spectra.div_ceil(TILE) * antennas.div_ceil(S::LANES) * (channels + 1);
-        Voltages { antennas, channels, records: scratch.take(records) }
+        Voltages { antennas, pols, channels, records: scratch.take(records) }
     }
 
     /// What each core needs to [`Voltages::read`]: one tile of one group, as `[spectrum][antenna][channel]`.
@@ -51,11 +63,48 @@ impl<'a, S: Simd> Voltages<'a, S> {
         start..start + self.channels
     }
 
-    /// The records of each group in turn.
+    /// How many rows the beamformer has for this many spectra. See [`row`].
+    pub fn rows(pols: usize, spectra: usize) -> usize {
+        if pols == 1 { spectra } else { pols * spectra.next_multiple_of(TILE) }
+    }
+
+    /// What a tile of the beamformer's rows is made from, for each group in turn.
     #[inline(always)]
-    pub fn records(&self, tile: usize, channel: usize) -> impl Iterator<Item = &Record<S>> {
-        let first = self.span(tile, 0).start + channel;
+    pub fn stored(&self, tile: usize, channel: usize) -> impl Iterator<Item = &Record<S>> {
+        let first = self.span(tile >> (self.pols - 1), 0).start + channel;
         (0..self.groups()).map(move |group| &self.records[first + group * (self.channels + 1)])
+    }
+
+    /// Fills the real and imaginary parts of a tile of the beamformer's rows, with `bias` added to each byte by
+    /// exclusive or. With two polarisations, antennas come in the order of [`antenna_in_lane`].
+    #[inline(always)]
+    pub fn load(
+        &self,
+        simd: S,
+        tile: usize,
+        channel: usize,
+        bias: S::Words,
+        [re, im]: Complex<&mut [S::Words]>,
+    ) {
+        let (parts, mut records) = (re.iter_mut().zip(im), self.stored(tile, channel));
+        if self.pols == 1 {
+            for ((re, im), record) in parts.zip(records) {
+                (*re, *im) = (simd.xor(record[0], bias), simd.xor(record[1], bias));
+            }
+            return;
+        }
+        let (even_bytes, odd_bytes) = (simd.splat_word(0x00ff_00ff), simd.splat_word(!0x00ff_00ff));
+        for (re, im) in parts {
+            let Some(first) = records.next() else { break };
+            let second = records.next().unwrap_or(first);
+            for (part, to) in [re, im].into_iter().enumerate() {
+                let (even, odd) = match tile % 2 {
+                    0 => (first[part], simd.byte_up(second[part])),
+                    _ => (simd.byte_down(first[part]), second[part]),
+                };
+                *to = simd.xor(simd.xor(simd.and(even, even_bytes), simd.and(odd, odd_bytes)), bias);
+            }
+        }
     }
 
     /// Copies a channel's first `tiles` to the start of `parts`, as `[tile][quad]`, and returns that much of them.
@@ -72,10 +121,11 @@ impl<'a, S: Simd> Voltages<'a, S> {
             #[inline(always)]
             || {
                 for (tile, (re, im)) in re.chunks_mut(quads).zip(im.chunks_mut(quads)).enumerate() {
-                    let mut records = self.records(tile, channel);
-                    for (re, im) in cast_slice_mut(re).iter_mut().zip(cast_slice_mut(im)) {
-                        [*re, *im] = records.next().copied().unwrap_or(Zeroable::zeroed());
-                    }
+                    let [re, im]: Complex<&mut [S::Words]> = [cast_slice_mut(re), cast_slice_mut(im)];
+                    let used = self.groups().div_ceil(self.pols);
+                    re[used..].fill(Zeroable::zeroed());
+                    im[used..].fill(Zeroable::zeroed());
+                    self.load(simd, tile, channel, Zeroable::zeroed(), [re, im]);
                 }
             },
         );
@@ -88,7 +138,7 @@ impl<'a, S: Simd> Voltages<'a, S> {
             &raw const self.records[channel],
             size_of::<Record<S>>(),
             stride,
-            tiles * self.groups(),
+            tiles / self.pols * self.groups(),
         );
     }
 
@@ -107,6 +157,7 @@ impl<'a, S: Simd> Voltages<'a, S> {
         sharers: &mut Sharers,
     ) -> Result<(), Abandoned> {
         let (channels, groups, all) = (self.channels, self.groups(), &window.name.region.0[0]);
+        let (pols, in_group) = (self.pols, S::LANES / self.pols);
         let count = ((spectra.end - spectra.start) as usize).div_ceil(TILE) * groups;
         sharers.share(
             self.records.chunks_mut(channels + 1).take(count).enumerate(),
@@ -115,12 +166,12 @@ impl<'a, S: Simd> Voltages<'a, S> {
                 for (index, records) in tiles {
                     poll.check()?;
                     let first = spectra.start + (index / groups * TILE) as u64;
-                    let antenna = all.start + index % groups * S::LANES;
+                    let antenna = all.start + index % groups * in_group;
                     let mut name =
                         Name { tokens: first..spectra.end.min(first + TILE as u64), ..window.name.clone() };
-                    name.region.0[0] = antenna..all.end.min(antenna + S::LANES);
+                    name.region.0[0] = antenna..all.end.min(antenna + in_group);
                     gather(window.parts, &name, staging[..name.elements()].as_flattened_mut());
-                    let antennas = name.region.0[0].len();
+                    let antennas = name.region.0[0].len() * pols;
                     simd.enter(
                         #[inline(always)]
                         || {
@@ -168,6 +219,17 @@ impl<'a, S: Simd> Voltages<'a, S> {
             }
         }
     }
+}
+
+/// The beamformer's row for one polarisation of a spectrum.
+#[inline(always)]
+pub fn row(pols: usize, spectrum: usize, pol: usize) -> usize {
+    (spectrum / TILE * pols + pol) * TILE + spectrum % TILE
+}
+
+/// Which of a group of antennas [`Voltages::load`] puts in a lane, if there are two polarisations.
+pub fn antenna_in_lane<S: Simd>(lane: usize) -> usize {
+    lane % 2 * S::LANES / 2 + lane / 2
 }
 
 /// Fills one word of both parts of each record, from a quad of rows that are `stride` apart.
@@ -229,7 +291,7 @@ pub struct Corrector<'a, S: Simd> {
 }
 
 impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
-    fn take(&mut self, simd: S, spectra: &Spectra<S>, column: usize, prefetch: &mut Prefetch) {
+    fn take_column(&mut self, simd: S, spectra: &Spectra<S>, column: usize, prefetch: &mut Prefetch) {
         let Spectra { tile, grid, points } = *spectra;
         let channels = grid.rows * grid.columns;
         let gains = &cast_slice::<u8, Complex<S::Floats>>(&self.gains.vectors)[self.group * channels..];

@@ -52,6 +52,17 @@ impl Level {
         }
         values
     }
+
+    /// A table of delays that move by several samples within so many positions.
+    fn delays(self, antennas: usize, positions: f64, rng: &mut ChaCha8Rng) -> Vec<u8> {
+        let sizes = [positions, 150.0, 20.0 / positions, 5.0 / positions.powi(2), 0.0, 0.0, 0.0];
+        let sizes = sizes.into_iter().chain([1e4, 0.01, 0.0, 0.0, 0.0, 3.0 / positions.powi(5)]);
+        let terms = sizes.cycle().take(13 * antennas).map(|size| match self {
+            Level::Extreme if rng.random_ratio(1, 20) => f64::from(*SPECIAL.choose(rng).unwrap()),
+            _ => size * rng.random_range(-1.0..1.0),
+        });
+        terms.flat_map(f64::to_le_bytes).collect()
+    }
 }
 
 pub struct Case {
@@ -77,10 +88,23 @@ impl Case {
         whole: bool,
         rng: &mut ChaCha8Rng,
     ) -> Case {
-        let graph = search(sizes).graph;
+        Case::of(search(sizes).graph, stages, firings, [input, tables], whole, rng)
+    }
+
+    /// The same for any program whose first four stages are the chain's.
+    pub fn of(
+        graph: Graph,
+        stages: Range<usize>,
+        firings: Range<u64>,
+        [input, tables]: [Level; 2],
+        whole: bool,
+        rng: &mut ChaCha8Rng,
+    ) -> Case {
+        let len_of =
+            |axis| graph.streams.iter().find_map(|it| Some(it.shape.axes[it.shape.axis(axis)?].len)).unwrap();
         let stages: Vec<StageId> = stages.map(StageId).collect();
         let mut slice = Slice::default();
-        for (axis, len) in [("antenna", sizes.antennas), ("channel", sizes.channels), ("beam", sizes.beams)] {
+        for (axis, len) in ["antenna", "channel", "beam"].map(|axis| (axis, len_of(axis))) {
             if !whole && stages.iter().all(|&id| graph[id].independent.iter().any(|name| name == axis)) {
                 let start = rng.random_range(0..len);
                 slice.0.insert(axis.into(), start..rng.random_range(start + 1..=len));
@@ -102,6 +126,9 @@ impl Case {
 
         let tables = stages.iter().flat_map(|&id| &graph[id].tables).map(|&table| {
             let shape = graph[table].shape.sliced(&slice);
+            if shape.elem == Elem::F64 {
+                return tables.delays(shape.axes[0].len, name.tokens.end as f64, rng).into();
+            }
             tables.values(shape.elem, shape.bytes(), 0.9, rng).into()
         });
         let tables = tables.collect();
@@ -147,9 +174,10 @@ impl Case {
         for stage in self.stages.iter().map(|&id| &self.graph[id]) {
             let (read, written) = (self.shape(stage.reads[0].stream), self.shape(stage.writes[0].stream));
             let Read { pop, peek, .. } = stage.reads[0];
-            let table = stage.tables.first().map(|&id| {
+            let table = stage.tables.iter().map(|&id| {
                 (self.graph[id].shape.sliced(&self.slice), Buffer::copy_of(tables.next().unwrap()))
             });
+            let table = Vec::from_iter(table);
             let windows = stream.windows(peek as usize * read.bytes()).step_by(pop as usize * read.bytes());
             let mut output = Buffer::new(windows.len() * written.bytes());
             first /= pop;

@@ -4,6 +4,7 @@ mod case;
 mod definitions;
 mod kernels;
 mod limits;
+mod sky;
 
 use retune_stages::Loaded;
 

@@ -60,6 +60,7 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
         add_words(a: __m256i, b: __m256i) -> __m256i = _mm256_add_epi32;
         sub_words(a: __m256i, b: __m256i) -> __m256i = _mm256_sub_epi32;
         xor(a: __m256i, b: __m256i) -> __m256i = _mm256_xor_si256;
+        and(a: __m256i, b: __m256i) -> __m256i = _mm256_and_si256;
         end_streaming() -> () = _mm_sfence;
     }
 
@@ -67,6 +68,34 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     fn floats_of(self, signed: &[i8; 8]) -> __m256 {
         // SAFETY: `self` proves that the processor has the instructions.
         unsafe { _mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128(bytemuck::cast(*signed)))) }
+    }
+
+    #[inline(always)]
+    fn floats_of_halves(self, signed: [[i8; 8]; 2]) -> __m256 {
+        // SAFETY: as above.
+        unsafe { _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32(bytemuck::cast(signed))) }
+    }
+
+    #[inline(always)]
+    fn floats_of_nibbles(self, signed: &[i8; 8]) -> [__m256; 2] {
+        // SAFETY: as above.
+        unsafe {
+            let bytes = _mm256_cvtepi8_epi32(_mm_cvtsi64_si128(bytemuck::cast(*signed)));
+            let low = _mm256_srai_epi32::<28>(_mm256_slli_epi32::<28>(bytes));
+            [_mm256_cvtepi32_ps(_mm256_srai_epi32::<4>(bytes)), _mm256_cvtepi32_ps(low)]
+        }
+    }
+
+    #[inline(always)]
+    fn byte_up(self, words: __m256i) -> __m256i {
+        // SAFETY: as above.
+        unsafe { _mm256_slli_epi32::<8>(words) }
+    }
+
+    #[inline(always)]
+    fn byte_down(self, words: __m256i) -> __m256i {
+        // SAFETY: as above.
+        unsafe { _mm256_srli_epi32::<8>(words) }
     }
 
     #[inline(always)]
@@ -111,13 +140,13 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     }
 
     #[inline(always)]
-    fn add_squares(self, sums: [__m256i; 2], even: __m256i) -> [__m256i; 2] {
+    fn add_products(self, sums: [__m256i; 2], a: __m256i, b: __m256i) -> [__m256i; 2] {
         // SAFETY: as above.
         unsafe {
-            let odd = _mm256_srli_epi64::<32>(even);
+            let (odd_a, odd_b) = (_mm256_srli_epi64::<32>(a), _mm256_srli_epi64::<32>(b));
             [
-                _mm256_add_epi64(sums[0], _mm256_mul_epi32(even, even)),
-                _mm256_add_epi64(sums[1], _mm256_mul_epi32(odd, odd)),
+                _mm256_add_epi64(sums[0], _mm256_mul_epi32(a, b)),
+                _mm256_add_epi64(sums[1], _mm256_mul_epi32(odd_a, odd_b)),
             ]
         }
     }

@@ -54,6 +54,7 @@ impl Simd for Avx512 {
         sub_words(a: __m512i, b: __m512i) -> __m512i = _mm512_sub_epi32;
         xor(a: __m512i, b: __m512i) -> __m512i = _mm512_xor_si512;
         dot(sums: __m512i, v: __m512i, w: __m512i) -> __m512i = _mm512_dpbusd_epi32;
+        and(a: __m512i, b: __m512i) -> __m512i = _mm512_and_si512;
         end_streaming() -> () = _mm_sfence;
     }
 
@@ -61,6 +62,34 @@ impl Simd for Avx512 {
     fn floats_of(self, signed: &[i8; 16]) -> __m512 {
         // SAFETY: `self` proves that the processor has the instructions.
         unsafe { _mm512_cvtepi32_ps(_mm512_cvtepi8_epi32(bytemuck::cast(*signed))) }
+    }
+
+    #[inline(always)]
+    fn floats_of_halves(self, signed: [[i8; 16]; 2]) -> __m512 {
+        // SAFETY: as above.
+        unsafe { _mm512_cvtepi32_ps(_mm512_cvtepi16_epi32(bytemuck::cast(signed))) }
+    }
+
+    #[inline(always)]
+    fn floats_of_nibbles(self, signed: &[i8; 16]) -> [__m512; 2] {
+        // SAFETY: as above.
+        unsafe {
+            let bytes = _mm512_cvtepi8_epi32(bytemuck::cast(*signed));
+            let low = _mm512_srai_epi32::<28>(_mm512_slli_epi32::<28>(bytes));
+            [_mm512_cvtepi32_ps(_mm512_srai_epi32::<4>(bytes)), _mm512_cvtepi32_ps(low)]
+        }
+    }
+
+    #[inline(always)]
+    fn byte_up(self, words: __m512i) -> __m512i {
+        // SAFETY: as above.
+        unsafe { _mm512_slli_epi32::<8>(words) }
+    }
+
+    #[inline(always)]
+    fn byte_down(self, words: __m512i) -> __m512i {
+        // SAFETY: as above.
+        unsafe { _mm512_srli_epi32::<8>(words) }
     }
 
     #[inline(always)]
@@ -94,13 +123,13 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn add_squares(self, sums: [__m512i; 2], even: __m512i) -> [__m512i; 2] {
+    fn add_products(self, sums: [__m512i; 2], a: __m512i, b: __m512i) -> [__m512i; 2] {
         // SAFETY: as above.
         unsafe {
-            let odd = _mm512_srli_epi64::<32>(even);
+            let (odd_a, odd_b) = (_mm512_srli_epi64::<32>(a), _mm512_srli_epi64::<32>(b));
             [
-                _mm512_add_epi64(sums[0], _mm512_mul_epi32(even, even)),
-                _mm512_add_epi64(sums[1], _mm512_mul_epi32(odd, odd)),
+                _mm512_add_epi64(sums[0], _mm512_mul_epi32(a, b)),
+                _mm512_add_epi64(sums[1], _mm512_mul_epi32(odd_a, odd_b)),
             ]
         }
     }

@@ -54,6 +54,10 @@ pub trait Simd: Copy + Send + Sync + 'static {
     /// `c - a·b`.
     fn neg_mul_add(self, a: Self::Floats, b: Self::Floats, c: Self::Floats) -> Self::Floats;
     fn floats_of(self, signed: &Self::Bytes) -> Self::Floats;
+    /// From a signed 16-bit number for each lane.
+    fn floats_of_halves(self, signed: [Self::Bytes; 2]) -> Self::Floats;
+    /// From the high four bits of each byte, and from the low four, both signed.
+    fn floats_of_nibbles(self, signed: &Self::Bytes) -> [Self::Floats; 2];
     /// The even lanes of both vectors, and the odd lanes.
     fn unzip(self, pair: [Self::Floats; 2]) -> [Self::Floats; 2];
     /// Clamps to ±127, and turns NaN into zero.
@@ -66,11 +70,15 @@ pub trait Simd: Copy + Send + Sync + 'static {
     fn add_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn sub_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn xor(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    fn and(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    /// Moves each word by a byte, towards its high end or its low end.
+    fn byte_up(self, words: Self::Words) -> Self::Words;
+    fn byte_down(self, words: Self::Words) -> Self::Words;
     /// Adds to each word of `sums` the dot product of the pieces of a word of `v` and a word of `w`.
     /// With VNNI the pieces are bytes, unsigned in `v` and signed in `w`. Otherwise they are signed halves.
     fn dot(self, sums: Self::Words, v: Self::Words, w: Self::Words) -> Self::Words;
-    /// Adds the squares of the even words to the 64-bit lanes of `sums[0]`, and of the odd ones to `sums[1]`.
-    fn add_squares(self, sums: [Self::Words; 2], words: Self::Words) -> [Self::Words; 2];
+    /// Adds the products of the even words to the 64-bit lanes of `sums[0]`, and of the odd ones to `sums[1]`.
+    fn add_products(self, sums: [Self::Words; 2], a: Self::Words, b: Self::Words) -> [Self::Words; 2];
 
     /// Stores past the caches, where it can. [`Simd::end_streaming`] must come before any other use of `to`.
     fn stream(self, to: &mut Self::Words, words: Self::Words) {

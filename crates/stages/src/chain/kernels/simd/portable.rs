@@ -64,6 +64,16 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn floats_of_halves(self, signed: [[i8; LANES]; 2]) -> Floats {
+        cast::<_, [i16; LANES]>(signed).map(f32::from)
+    }
+
+    #[inline(always)]
+    fn floats_of_nibbles(self, signed: &[i8; LANES]) -> [Floats; 2] {
+        [0, 4].map(|shift| signed.map(|byte| f32::from(byte << shift >> 4)))
+    }
+
+    #[inline(always)]
     fn unzip(self, pair: [Floats; 2]) -> [Floats; 2] {
         from_fn(|parity| from_fn(|lane| pair.as_flattened()[2 * lane + parity]))
     }
@@ -94,15 +104,32 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn and(self, a: Words, b: Words) -> Words {
+        a & b
+    }
+
+    #[inline(always)]
+    fn byte_up(self, words: Words) -> Words {
+        words << 8
+    }
+
+    #[inline(always)]
+    fn byte_down(self, words: Words) -> Words {
+        cast(cast::<_, [u32; LANES]>(words).map(|word| word >> 8))
+    }
+
+    #[inline(always)]
     fn dot(self, sums: Words, v: Words, w: Words) -> Words {
         sums + cast::<_, i16x8>(v).dot(cast(w))
     }
 
     #[inline(always)]
-    fn add_squares(self, sums: [Words; 2], words: Words) -> [Words; 2] {
-        let sums: [[u64; LANES / 2]; 2] = cast(sums);
-        let square = |lane: usize| u64::from(words.to_array()[lane].unsigned_abs()).pow(2);
-        cast::<[[u64; LANES / 2]; 2], _>(from_fn(|odd| from_fn(|at| sums[odd][at] + square(2 * at + odd))))
+    fn add_products(self, sums: [Words; 2], a: Words, b: Words) -> [Words; 2] {
+        let sums: [[i64; LANES / 2]; 2] = cast(sums);
+        let product = |lane: usize| i64::from(a.to_array()[lane]) * i64::from(b.to_array()[lane]);
+        cast::<[[i64; LANES / 2]; 2], _>(from_fn(|odd| {
+            from_fn(|at| sums[odd][at].wrapping_add(product(2 * at + odd)))
+        }))
     }
 }
 

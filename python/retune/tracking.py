@@ -1,0 +1,117 @@
+"""Delays and beam weights that follow the sky, for `programs/tracking.toml`.
+
+This module needs astropy, and never uses the network: the Earth's orientation comes from the package
+astropy-iers-data, so keep that up to date.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import Any
+
+import numpy as np
+from astropy import units
+from astropy.coordinates import AltAz, EarthLocation, SkyCoord
+from astropy.time import Time
+from astropy.utils import iers
+from numpy.typing import ArrayLike, NDArray
+
+SPEED_OF_LIGHT = 299_792_458.0
+DEGREE = 5
+"""Of the polynomials in the table `delays`."""
+MAX_PHASE_ERROR = 0.005
+"""In turns. A polynomial that is this far off costs a thousandth of a beam's power."""
+MODULUS = 88.0
+"""The two parts of such a weight always have a sum that fits a byte, which the fastest kernels need."""
+
+
+class Tracker:
+    """An array that follows one point of the sky, its phase centre.
+
+    Delays are geometric, against the middle of the array. They leave out the atmosphere.
+
+    Args:
+        antennas: Their places, as an `EarthLocation` or as ITRF coordinates in metres, [antennas, 3].
+        ra: Of the phase centre, in ICRS degrees.
+        dec: Likewise.
+        start: When sample 0 was taken, in UTC, such as "2027-01-04T10:00:00Z".
+        sample_rate: Tokens of the input in a second.
+        frequency: In the middle of the band, in hertz. The band is an upper sideband.
+        samples: "complex"; "real"; or "i4", which has two real samples in each token.
+        cables: For each antenna, the seconds by which its signal is delayed on its way to being sampled.
+    """
+
+    def __init__(
+        self,
+        antennas: Any,
+        ra: float,
+        dec: float,
+        *,
+        start: str,
+        sample_rate: float,
+        frequency: float,
+        samples: str = "complex",
+        cables: ArrayLike = 0.0,
+    ) -> None:
+        if isinstance(antennas, EarthLocation):
+            antennas = np.stack([part.to_value(units.m) for part in antennas.geocentric], axis=-1)
+        places = np.asarray(antennas, np.float64)
+        if places.ndim != 2 or places.shape[1] != 3 or np.linalg.norm(places, axis=1).min() < 6e6:
+            raise ValueError("antennas must be [antennas, 3], in metres from the centre of the Earth")
+        if samples not in ("complex", "real", "i4"):
+            raise ValueError(f'samples must be "complex", "real" or "i4", not {samples!r}')
+        middle = places.mean(axis=0)
+        self._site = EarthLocation.from_geocentric(*middle, unit=units.m)
+        self._baselines = (places - middle) @ _north_east_up(self._site).T
+        self._centre, self._start, self._cables = (ra, dec), start, np.asarray(cables, np.float64)
+        self._sample_rate, self._frequency = sample_rate, frequency
+        self._bandwidth = sample_rate / 2 if samples == "real" else sample_rate
+        # The frequency of the sky that became zero before sampling.
+        self._oscillator = frequency if samples == "complex" else frequency - self._bandwidth / 2
+
+    @property
+    def max_delay(self) -> int:
+        """A value for the program's `max_delay` that will do for the whole sky."""
+        seconds = np.linalg.norm(self._baselines, axis=1) / SPEED_OF_LIGHT + np.abs(self._cables)
+        return max(1, math.ceil(seconds.max() * self._sample_rate))
+
+    def delays(self, at: int = 0, seconds: float = 3600.0) -> NDArray[np.float64]:
+        """The table `delays`, float64 [antennas, 13], good for so many seconds from position `at`."""
+        half = seconds * self._sample_rate / 2
+        nodes = np.polynomial.chebyshev.chebpts2(4 * DEGREE + 1)
+        lags = self._lags(*self._centre, at + half * (1 + nodes)) + self._cables
+        fit = np.polynomial.polynomial.polyfit(nodes, lags, DEGREE)
+        error = np.abs(np.polynomial.polynomial.polyval(nodes, fit) - lags.T).max()
+        if error * (self._frequency + self._bandwidth / 2) > MAX_PHASE_ERROR:
+            raise ValueError(f"no polynomial follows the sky for {seconds:g} s; make several shorter tables")
+        terms = fit.T / half ** np.arange(DEGREE + 1)
+        epoch = np.full((len(terms), 1), at + half)
+        return np.hstack([epoch, terms * self._sample_rate, terms * self._oscillator])
+
+    def weights(self, ra: ArrayLike, dec: ArrayLike, channels: int, at: int = 0) -> NDArray[np.int8]:
+        """The table `weights`, int8 [channels, beams, antennas, 2], for a beam at each RA and Dec.
+
+        A beam at the phase centre stays there. Any other is exact at position `at`, and drifts from then on.
+        """
+        position = np.array([float(at)])
+        ras, decs = np.broadcast_arrays(np.atleast_1d(ra), np.atleast_1d(dec))
+        lags = self._lags(ras, decs, position) - self._lags(*self._centre, position)
+        weights = np.empty((channels, *lags.shape, 2), np.int8)
+        for channel, offset in enumerate(np.fft.fftfreq(channels) * self._bandwidth):
+            angles = 2 * np.pi * (self._frequency + offset) * lags
+            weights[channel] = np.rint(MODULUS * np.stack([np.cos(angles), np.sin(angles)], axis=-1))
+        return weights
+
+    def _lags(self, ra: ArrayLike, dec: ArrayLike, positions: NDArray[np.float64]) -> NDArray[np.float64]:
+        """The seconds by which a wave reaches each antenna after the middle, [directions or positions, antennas]."""
+        with iers.conf.set_temp("auto_download", False), iers.conf.set_temp("auto_max_age", None):
+            times = Time(self._start, scale="utc") + positions / self._sample_rate * units.s
+            seen = SkyCoord(ra, dec, unit="deg").transform_to(AltAz(obstime=times, location=self._site))
+        return np.asarray(-(self._baselines @ seen.cartesian.xyz.value).T / SPEED_OF_LIGHT)
+
+
+def _north_east_up(site: Any) -> NDArray[np.float64]:
+    """The axes of astropy's horizontal frame, as rows of ITRF coordinates."""
+    (sin_lon, sin_lat), (cos_lon, cos_lat) = (f([site.lon.rad, site.lat.rad]) for f in (np.sin, np.cos))
+    north = [-sin_lat * cos_lon, -sin_lat * sin_lon, cos_lat]
+    return np.array([north, [-sin_lon, cos_lon, 0.0], [cos_lat * cos_lon, cos_lat * sin_lon, sin_lat]])
