@@ -6,6 +6,7 @@ own are functions marked with `stage`; `retune.language` has what they may use.
 
 from retune.cluster import Cluster, LocalCluster
 from retune.errors import Blocked, ClusterError, Error, OutcomeUnknown, ProgramError, StageFault, Unreachable
+from retune.labels import Labels
 from retune.language import stage
 from retune.program import Program, Stream
 from retune.sky import Sky
@@ -19,6 +20,7 @@ __all__ = [
     "ClusterError",
     "Consumer",
     "Error",
+    "Labels",
     "LocalCluster",
     "OutcomeUnknown",
     "Program",

@@ -19,6 +19,7 @@ from numpy.typing import ArrayLike
 
 from retune import _native
 from retune.errors import ProgramError
+from retune.labels import Labels, from_native
 from retune.tokens import Array, Token, as_bytes, as_stream, conform, find, tokens_by_name
 from retune.written import Stage
 
@@ -168,6 +169,14 @@ class Program:
     def set_table(self, name: str, values: ArrayLike) -> None:
         """Gives a table other contents to start with."""
         self._tables[name] = conform(values, find(self.tables, name, "table"), name, stream=False).copy()
+
+    def labels(self, output: str, *, start: str | None = None) -> Labels:
+        """The UTC of each token of an output, and the frequency of each channel.
+
+        Args:
+            start: When sample 0 was taken, such as "2027-01-04T10:00:00Z", if the program does not say.
+        """
+        return from_native(*self._check().labels(output, start))
 
     def describe(self) -> str:
         """Every stage with its types and rates, as `retune check` prints them."""

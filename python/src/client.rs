@@ -13,6 +13,7 @@ use retune_graph::{Position, Slice};
 
 use crate::arrays::{Lent, Token};
 use crate::consumer::Consumer;
+use crate::labels::{Labels, labels};
 use crate::program::{Loaded, table_tokens};
 use crate::source::Source;
 use crate::waiting::wait;
@@ -77,6 +78,11 @@ impl Client {
 
     fn tables(&self, py: Python<'_>) -> PyResult<Vec<(String, Token)>> {
         wait(py, self.0.graph()).map(|graph| table_tokens(&graph))
+    }
+
+    fn labels(&self, py: Python<'_>, output: &str, start: Option<&str>) -> PyResult<Labels> {
+        let (graph, stated) = wait(py, async { Ok((self.0.graph().await?, self.0.stated()?)) })?;
+        labels(&graph, stated, output, start)
     }
 
     fn set_table(&self, py: Python<'_>, name: &str, contents: Lent, at: Option<u64>) -> PyResult<u64> {

@@ -4,6 +4,7 @@ mod arrays;
 mod client;
 mod consumer;
 mod errors;
+mod labels;
 mod offline;
 mod program;
 mod source;

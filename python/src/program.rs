@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
+use retune_formats::Stated;
 use retune_graph::{Endpoint, Graph, Program, TableId};
 
 use crate::arrays::{Lent, Owned, Token, token};
+use crate::labels::{Labels, labels};
 use crate::waiting::compute;
 use crate::{errors, offline};
 
@@ -47,6 +49,10 @@ impl Loaded {
 
     fn tables(&self) -> Vec<(String, Token)> {
         table_tokens(&self.0.graph)
+    }
+
+    fn labels(&self, output: &str, start: Option<&str>) -> PyResult<Labels> {
+        labels(&self.0.graph, Stated::of(&self.0.program).map_err(errors::program)?, output, start)
     }
 
     fn includes(&self) -> BTreeMap<String, String> {

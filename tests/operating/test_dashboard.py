@@ -54,6 +54,8 @@ def test_privileged_it_follows_a_run_through_a_switch_and_a_crash(site, visit):
     with watcher.expect_request(lambda request: "waterfall?beam=5" in request.url):
         watcher.get_by_label("beam").press("Enter")
     wait_for("a waterfall", lambda: watcher.evaluate(LIT_PIXELS) > 50)
+    expect(watcher.locator("#scale")).to_contain_text("MHz")
+    expect(watcher.locator("#caption")).to_contain_text("ms to a column")
 
     watcher.locator("#map [value=node1]").click()
     expect(watcher.locator("#node")).to_contain_text("node1 on")

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::Compiled;
+use retune_formats::Stated;
 use retune_graph::{Graph, Position};
 use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{Reply, Request, Switch};
@@ -61,6 +62,12 @@ impl Client {
     /// What the controller has committed, as of a moment ago.
     pub fn view(&self) -> View {
         self.operator.look(|operator| operator.outlook().view.clone())
+    }
+
+    /// What the running program's parameters say of its samples.
+    pub fn stated(&self) -> Result<Stated> {
+        let view = self.view();
+        Ok(Stated::of(&view.run.as_ref().ok_or(Failure::NoRun)?.program).map_err(Box::new)?)
     }
 
     /// The newest plan in force, as of a moment ago.

@@ -1,12 +1,14 @@
 //! Files of tokens, telescopes' formats, and synthetic input. Nothing here knows of plans or nodes.
 
 pub mod array;
+pub mod beam_files;
 pub mod dada;
 pub mod durable;
 mod error;
-pub mod filterbank;
+mod filterbank;
 mod gaussian;
 pub mod history;
+mod labels;
 mod noise;
 pub mod npy;
 mod observation;
@@ -18,7 +20,8 @@ pub mod spead;
 pub use error::{Error, Problem};
 pub use gaussian::Gaussian;
 pub use jiff::Timestamp;
+pub use labels::{Band, Labels};
 pub use noise::Noise;
-pub use observation::Observation;
+pub use observation::{Observation, Stated};
 pub use reader::{Reader, has_extension};
 pub use sky::Sky;

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use crate::{filterbank, npy};
+use crate::{dada, filterbank, npy};
 
 /// No header that retune writes is longer.
 const MAX_HEADER_BYTES: u64 = 4096;
@@ -16,8 +16,12 @@ pub fn holds_data(path: &Path) -> bool {
         return false;
     }
     let mut start = vec![];
-    let read = File::open(path).and_then(|file| file.take(MAX_HEADER_BYTES).read_to_end(&mut start));
-    read.is_err() || !(start.is_empty() || filterbank::is_only_header(&start) || npy::is_empty_array(path))
+    let read = File::open(path).and_then(|file| file.take(MAX_HEADER_BYTES + 1).read_to_end(&mut start));
+    read.is_err()
+        || !(start.is_empty()
+            || filterbank::is_only_header(&start)
+            || dada::is_only_header(&start)
+            || npy::is_empty_array(path))
 }
 
 /// The hidden file beside `path`, in which the command that wrote it says what it holds.

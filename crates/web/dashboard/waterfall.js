@@ -36,7 +36,29 @@ function addLine({ first, count, values }, isSpectrum) {
   context.drawImage(canvas, -step, 0);
   context.putImageData(column, canvas.width - 1, 0);
   seen.next = first + count;
-  $("#caption").textContent = `output ${seen.next.toLocaleString("en")}, ${counted(count, "output")} to a column`;
+  $("#caption").textContent = `${moment(seen.next)}, ${span(count)} to a column`;
+}
+
+/** When an output begins: in UTC if the program says when it started, and otherwise by its number. */
+function moment(token) {
+  const { start, interval } = watched.labels() ?? {};
+  if (!start) return `output ${token.toLocaleString("en")}`;
+  return `${new Date(Date.parse(start) + 1000 * token * interval).toISOString().slice(0, -1).replace("T", " ")} UTC`;
+}
+
+function span(count) {
+  const interval = watched.labels()?.interval;
+  return interval ? `${Number((1000 * count * interval).toPrecision(3))} ms` : counted(count, "output");
+}
+
+/** The marks of the vertical axis from the top down, and their unit. */
+function scale({ name, len }) {
+  const band = watched.labels()?.band;
+  if (name !== "channel") return [[len - 1, 0], name];
+  if (!band) return [["+½", "0", "−½"], "cycles a sample"];
+  const megahertz = part => (band.middle + (part * len - 0.5) * band.channel_width) / 1e6;
+  const digits = Math.max(0, 2 - Math.floor(Math.log10(megahertz(1) - megahertz(0))));
+  return [[0.5, 0.25, 0, -0.25, -0.5].map(part => megahertz(part).toFixed(digits) + (part ? "" : " MHz")), "MHz"];
 }
 
 function watch() {
@@ -47,8 +69,8 @@ function watch() {
   if (!watched?.average) return;
   const { output, ...indices } = Object.fromEntries(new FormData(form));
   const last = watched.stream().axes.at(-1) ?? { len: 1 }, isSpectrum = last.name === "channel";
-  const marks = isSpectrum ? ["+½", "0", "−½"] : [last.len - 1, 0];
-  $("#scale").replaceChildren(...marks.map(mark => html("span", { title: isSpectrum ? "cycles a sample" : last.name }, mark)));
+  const [marks, unit] = scale(last);
+  $("#scale").replaceChildren(...marks.map(mark => html("span", { title: unit }, mark)));
   const query = new URLSearchParams({ ...indices, average: watched.average });
   events = new EventSource(address(`outputs/${encodeURIComponent(output)}/waterfall?${query}`));
   events.onmessage = ({ data }) => addLine(JSON.parse(data), isSpectrum);
@@ -64,7 +86,8 @@ function offerIndices() {
 export function showWaterfall(program, run, history) {
   if (watched?.run !== (program && run.id)) {
     const stream = () => program.streams[program.outputs[form.firstChild.selectedIndex].stream];
-    watched = program && { run: run.id, stream, average: 0 };
+    const labels = () => program.outputs[form.firstChild.selectedIndex].labels;
+    watched = program && { run: run.id, stream, labels, average: 0 };
     form.replaceChildren();
     watch();
     if (!watched) return;

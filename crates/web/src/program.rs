@@ -2,7 +2,8 @@
 
 use axum::Json;
 use retune_client::{Error, Failure};
-use retune_graph::{Endpoint, StreamId};
+use retune_formats::Labels;
+use retune_graph::StreamId;
 use serde_json::{Value, json};
 
 use crate::problem::Answer;
@@ -35,14 +36,24 @@ pub async fn describe(site: Site) -> Answer {
         let piece = &plan.plan.pieces[index];
         json!({ "stages": piece.stages, "splitting": plan.splitting(index) })
     });
-    let ends = |all: &[Endpoint]| -> Value {
-        all.iter().map(|end| json!({ "name": end.name, "stream": end.stream })).collect()
-    };
+    let inputs = graph.inputs.iter().map(|input| json!({ "name": input.name, "stream": input.stream }));
+    let stated = site.client()?.stated().ok();
+    let outputs = graph.outputs.iter().map(|output| {
+        let labels = stated.and_then(|stated| {
+            let labels =
+                Labels::new(graph, output.stream, stated.observation(stated.start.unwrap_or_default()).ok()?);
+            let band =
+                labels.band().map(|band| json!({ "middle": band.frequency(0), "channel_width": band.width }));
+            let start = stated.start.map(|_| labels.time(0).to_string());
+            Some(json!({ "start": start, "interval": labels.interval(), "band": band }))
+        });
+        json!({ "name": output.name, "stream": output.stream, "labels": labels })
+    });
     Ok(Json(json!({
         "streams": streams.collect::<Value>(),
         "stages": stages.collect::<Value>(),
-        "inputs": ends(&graph.inputs),
-        "outputs": ends(&graph.outputs),
+        "inputs": inputs.collect::<Value>(),
+        "outputs": outputs.collect::<Value>(),
         "pieces": pieces.collect::<Value>(),
     })))
 }

@@ -11,7 +11,7 @@ use retune_graph::{Graph, Position, Shape};
 use tokio::task::spawn_blocking;
 
 use crate::cluster::ClusterArgs;
-use crate::observation::{ObservationArgs, Stated};
+use crate::observation::ObservationArgs;
 use crate::overwrite::{expect_extension, expect_replaceable};
 use crate::progress::{byte_counter, explaining};
 use crate::slice::SliceArgs;
@@ -99,7 +99,7 @@ impl Dump {
                 position
                     .ok_or_else(|| miette!("{time} is not in this run, which began at {}", observation.start))
             }
-            When::SecondsAgo(seconds) => match Stated::of(client)?.sample_rate {
+            When::SecondsAgo(seconds) => match client.stated().into_diagnostic()?.sample_rate {
                 Some(rate) => Ok(newest.saturating_sub((seconds * rate) as u64)),
                 None => bail!("the program has no parameter `sample_rate`, so count in samples"),
             },

@@ -6,7 +6,6 @@ use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{Error, Feed as Feeding, FeedPosition, Samples, SourceOptions};
 
 use crate::cluster::ClusterArgs;
-use crate::observation::Stated;
 use crate::progress::{byte_counter, explaining_stalls, waiting};
 use crate::slice::SliceArgs;
 use crate::units::rate;
@@ -90,7 +89,7 @@ impl Feed {
                 eprintln!("note: the stream has all these samples already, so nothing is added");
             }
             if let Some(headers) = headers {
-                let corrections = Stated::of(&client)?.corrections(headers, feeding.start());
+                let corrections = client.stated().into_diagnostic()?.corrections(headers, feeding.start());
                 if !corrections.is_empty() {
                     let corrections = corrections.join(" -D ");
                     eprintln!("note: for headers that agree with these files, submit with -D {corrections}");

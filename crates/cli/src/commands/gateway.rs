@@ -12,7 +12,6 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::ClusterArgs;
-use crate::observation::Stated;
 use crate::progress::waiting;
 use crate::slice::SliceArgs;
 use crate::text::print;
@@ -68,8 +67,11 @@ impl Gateway {
         cluster.with_sender(async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let shape = find_input(&graph, &self.input).into_diagnostic()?.1;
-            let usual_gap =
-                Stated::of(&client)?.sample_rate.map_or(1 << 32, |rate| (rate * USUAL_LONGEST_GAP) as u64);
+            let usual_gap = client
+                .stated()
+                .into_diagnostic()?
+                .sample_rate
+                .map_or(1 << 32, |rate| (rate * USUAL_LONGEST_GAP) as u64);
             let options = GatewayOptions {
                 flags: self.flags,
                 antennas: self.slice.first_axis(&self.input, shape)?,

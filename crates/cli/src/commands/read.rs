@@ -1,22 +1,34 @@
 //! `retune read`
 
+use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Report, Result, miette};
-use retune_client::{ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording, RecordingEvent};
+use retune_client::{
+    ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording, RecordingEvent, SpeadOptions, Transport,
+};
+use retune_formats::beam_files::Kind;
 use retune_formats::has_extension;
+use retune_formats::spead::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES};
 
 use crate::cluster::ClusterArgs;
 use crate::observation::ObservationArgs;
 use crate::overwrite::expect_extension;
 use crate::progress::{byte_counter, explaining};
 use crate::slice::SliceArgs;
+use crate::units::rate;
+
+const SCHEMES: [(&str, Transport); 2] = [("spead://", Transport::Udp), ("spead+tcp://", Transport::Tcp)];
+/// In bytes a second. It is what a 10 Gb/s link carries.
+const DEFAULT_RATE: f64 = 1.2e9;
+/// The most that one UDP datagram holds.
+const MAX_PACKET_BYTES: u64 = 65_507;
 
 #[derive(clap::Args)]
 pub struct Read {
     output: String,
-    /// A .npy file, or .fil files with {beam} for each beam's number, which are continued if they are from this
-    /// run; or `-` for raw tokens on standard output
+    /// A .npy file, or .fil or .dada files with {beam} for each beam's number, which are continued if they are from this
+    /// run; spead://HOST:PORT for UDP or spead+tcp://HOST:PORT; or `-` for raw tokens on standard output
     #[arg(long, value_name = "FILE")]
     to: PathBuf,
     /// Created if it is new. Readers of the same output that run side by side need one each
@@ -28,6 +40,12 @@ pub struct Read {
     /// Overwrite a file that is not an earlier part of this recording, and accept a stream with nothing left to read
     #[arg(long)]
     force: bool,
+    /// For SPEAD, the most to send in a second [default: 1.2GB/s]
+    #[arg(long, value_parser = rate)]
+    rate: Option<f64>,
+    /// For SPEAD, the size of a packet [default: 1472]
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(MIN_PACKET_BYTES as u64..=MAX_PACKET_BYTES))]
+    packet_bytes: Option<u64>,
     #[command(flatten)]
     slice: SliceArgs,
     #[command(flatten)]
@@ -35,12 +53,37 @@ pub struct Read {
 }
 
 impl Read {
+    /// Where to send, if `--to` is a SPEAD address.
+    fn spead(&self) -> Result<Option<SpeadOptions>> {
+        let to = self.to.to_string_lossy();
+        let scheme =
+            SCHEMES.iter().find_map(|&(scheme, transport)| Some((to.strip_prefix(scheme)?, transport)));
+        let Some((host, transport)) = scheme else {
+            let is_plain = self.rate.is_none() && self.packet_bytes.is_none();
+            miette::ensure!(is_plain, "--rate and --packet-bytes are only for --to spead://HOST:PORT");
+            return Ok(None);
+        };
+        let address = host.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+        Ok(Some(SpeadOptions {
+            address: address
+                .ok_or_else(|| miette!(help = "write it as HOST:PORT", "cannot find the address `{host}`"))?,
+            transport,
+            packet_bytes: self.packet_bytes.map_or(DEFAULT_PACKET_BYTES, |bytes| bytes as usize),
+            max_rate: self.rate.unwrap_or(DEFAULT_RATE),
+        }))
+    }
+
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        if self.to.as_os_str() != "-" {
-            expect_extension(&self.to, &["npy", "fil"])?;
+        let spead = self.spead()?;
+        if self.to.as_os_str() != "-" && spead.is_none() {
+            expect_extension(&self.to, &["npy", "fil", "dada"])?;
         }
-        if !has_extension(&self.to, "fil") {
-            self.observation.expect_none("only a .fil file has a time in its header")?;
+        let kinds = [("fil", Kind::Filterbank), ("dada", Kind::Dada)];
+        let kind = kinds
+            .into_iter()
+            .find_map(|(extension, kind)| has_extension(&self.to, extension).then_some(kind));
+        if kind.is_none() && spead.is_none() {
+            self.observation.expect_none("only .fil and .dada files and SPEAD have times in them")?;
         }
         let options = ConsumerOptions {
             subscription: self.subscription,
@@ -49,17 +92,23 @@ impl Read {
             ..ConsumerOptions::default()
         };
         cluster.with_client(async |client| {
-            let format = if has_extension(&self.to, "fil") {
+            let observation = async || {
                 client.run().await.into_diagnostic()?;
-                Format::Filterbank(self.observation.observation(&client)?)
-            } else {
-                Format::Npy
+                self.observation.observation(&client)
             };
-            let recording = match self.to.to_str() {
-                Some("-") => {
-                    Recording::to_pipe(&client, &self.output, options, std::io::stdout(), self.force).await
+            let (output, force) = (&self.output, self.force);
+            let recording = match (spead, kind) {
+                (Some(spead), _) => {
+                    Recording::to_spead(&client, output, options, spead, observation().await?, force).await
                 }
-                _ => Recording::to_file(&client, &self.output, options, &self.to, format, self.force).await,
+                (None, Some(kind)) => {
+                    let format = Format::Beams(kind, observation().await?);
+                    Recording::to_file(&client, output, options, &self.to, format, force).await
+                }
+                _ if self.to.as_os_str() == "-" => {
+                    Recording::to_pipe(&client, output, options, std::io::stdout(), force).await
+                }
+                _ => Recording::to_file(&client, output, options, &self.to, Format::Npy, force).await,
             };
             let recording = recording.map_err(with_remedy)?;
             if recording.first() > 0 {

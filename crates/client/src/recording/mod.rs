@@ -1,19 +1,25 @@
-//! Writing a consumer's tokens to files or a pipe. Nothing is confirmed until it is safe there.
+//! Writing a consumer's tokens to files, a pipe or the network. Nothing is confirmed until it is safe there.
 
 mod provenance;
 mod sink;
+mod spead;
 
 use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use retune_formats::{Observation, filterbank};
+use retune_formats::beam_files::{FileSet, Kind};
+use retune_formats::spead::Packetizer;
+use retune_formats::{Labels, Observation};
 use retune_protocol::status::Filled;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
 use self::provenance::{Fingerprint, Lock, Provenance};
 use self::sink::{Sink, Target};
+use self::spead::Sender;
+pub use self::spead::{SpeadOptions, Transport};
 use crate::endpoint::{check_slice, find_output};
 use crate::{Client, Consumer, ConsumerOptions, Error, Result};
 
@@ -22,8 +28,8 @@ const SYNC_EVERY: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug)]
 pub enum Format {
     Npy,
-    /// SIGPROC's, with a file for each beam.
-    Filterbank(Observation),
+    /// A file for each beam.
+    Beams(Kind, Observation),
 }
 
 /// What a recording reports as it goes.
@@ -67,6 +73,27 @@ impl Recording {
         })
     }
 
+    /// Like [`Recording::to_pipe`], as SPEAD heaps. A token counts as safe once it has been sent.
+    pub async fn to_spead(
+        client: &Client,
+        output: &str,
+        options: ConsumerOptions,
+        spead: SpeadOptions,
+        observation: Observation,
+        force: bool,
+    ) -> Result<Recording> {
+        let graph = client.graph().await?;
+        let (index, whole) = find_output(&graph, output)?;
+        check_slice(whole, &options.slice)?;
+        let labels = Labels::new(&graph, graph.outputs[index].stream, observation);
+        let packetizer = Packetizer::new(output, whole, &options.slice, labels, spead.packet_bytes);
+        let sender =
+            spawn_blocking(move || Sender::connect(packetizer, spead)).await.expect("connecting panicked");
+        let sink = Sink::Spead(sender.map_err(failed(spead.address.to_string().as_ref()))?);
+        let consumer = open_afresh(client, output, options, force).await?;
+        Ok(Recording { first: consumer.position(), consumer, sink, provenance: None, _lock: None })
+    }
+
     /// Goes on with the file if it is of this run, output and slice. Otherwise starts it afresh, but
     /// unless `force` it refuses a file that holds data, and a stream that has ended and been read.
     pub async fn to_file(
@@ -89,9 +116,9 @@ impl Recording {
         let (run, slice) = (run.to_string(), options.slice.clone());
         let target = match format {
             Format::Npy => Target::Npy(path.into(), whole.sliced(&slice)),
-            Format::Filterbank(observation) => {
-                let stream = graph.outputs[index].stream;
-                Target::Filterbank(filterbank::FileSet::new(path, &graph, stream, &slice, observation)?)
+            Format::Beams(kind, observation) => {
+                let labels = Labels::new(&graph, graph.outputs[index].stream, observation);
+                Target::Beams(FileSet::new(kind, path, whole, &slice, labels)?)
             }
         };
         let path = target.path();
@@ -191,7 +218,7 @@ impl Recording {
                         provenance.fingerprint = Some(Fingerprint::of(&delivery.bytes));
                         provenance.write_apart(path).await?;
                     }
-                    sink = sink.apart(move |sink| sink.append(&delivery.bytes)).await?;
+                    sink = sink.apart(move |sink| sink.append(delivery.first, &delivery.bytes)).await?;
                     sync_at.get_or_insert(Instant::now() + SYNC_EVERY);
                 }
                 Some(end) => break end.map(drop),
@@ -204,8 +231,9 @@ impl Recording {
             }
         };
         note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
-        sink.apart(Sink::sync).await?;
+        let sink = sink.apart(Sink::sync).await?;
         outcome?;
+        sink.apart(Sink::end).await?;
         consumer.confirm(consumer.position());
         consumer.commit().await?;
         note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);

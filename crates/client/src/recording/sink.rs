@@ -4,24 +4,26 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use retune_formats::overwrite::holds_data;
-use retune_formats::{filterbank, npy};
+use retune_formats::{beam_files, npy};
 use retune_graph::Shape;
 use tokio::task::spawn_blocking;
 
 use super::failed;
 use super::provenance::Fingerprint;
+use super::spead::Sender;
 use crate::Result;
 
 /// Files that are yet to be opened.
 pub(super) enum Target {
     Npy(PathBuf, Shape),
-    Filterbank(filterbank::FileSet),
+    Beams(beam_files::FileSet),
 }
 
 pub(super) enum Sink {
     Npy(npy::Writer),
-    Filterbank(filterbank::Writer),
+    Beams(beam_files::Writer),
     Pipe(Box<dyn Write + Send>),
+    Spead(Sender),
 }
 
 impl Target {
@@ -29,7 +31,7 @@ impl Target {
     pub fn path(&self) -> &Path {
         match self {
             Target::Npy(path, _) => path,
-            Target::Filterbank(file_set) => file_set.paths().next().expect("there is a beam"),
+            Target::Beams(file_set) => file_set.paths().next().expect("there is a beam"),
         }
     }
 
@@ -37,7 +39,7 @@ impl Target {
     pub fn occupied(&self) -> Option<&Path> {
         match self {
             Target::Npy(path, _) => holds_data(path).then_some(path),
-            Target::Filterbank(file_set) => file_set.paths().find(|path| holds_data(path)),
+            Target::Beams(file_set) => file_set.paths().find(|path| holds_data(path)),
         }
     }
 
@@ -47,14 +49,14 @@ impl Target {
             Target::Npy(path, shape) => npy::Writer::peek(path, shape, fingerprint.map_or(1, |it| it.bytes))
                 .is_ok_and(|start| start.is_empty() || Some(&Fingerprint::of(&start)) == fingerprint),
             // Resuming checks the headers, and keeps only what was confirmed.
-            Target::Filterbank(_) => true,
+            Target::Beams(_) => true,
         }
     }
 
     pub fn create(&self, first: u64) -> Result<Sink> {
         let mut sink = match self {
             Target::Npy(path, shape) => Sink::Npy(npy::Writer::create(path, shape)?),
-            Target::Filterbank(file_set) => Sink::Filterbank(filterbank::Writer::create(file_set, first)?),
+            Target::Beams(file_set) => Sink::Beams(beam_files::Writer::create(file_set, first)?),
         };
         sink.sync().map(|()| sink)
     }
@@ -66,10 +68,10 @@ impl Target {
                 let writer = npy::Writer::resume(path, shape)?;
                 (writer.tokens(), Sink::Npy(writer))
             }
-            Target::Filterbank(file_set) => {
-                let mut writer = filterbank::Writer::resume(file_set, first)?;
+            Target::Beams(file_set) => {
+                let mut writer = beam_files::Writer::resume(file_set, first)?;
                 writer.truncate(confirmed)?;
-                (writer.tokens(), Sink::Filterbank(writer))
+                (writer.tokens(), Sink::Beams(writer))
             }
         };
         // The last life may have been killed between writing and syncing.
@@ -86,10 +88,14 @@ impl Sink {
         spawn_blocking(move || work(&mut self).map(|()| self)).await.expect("writing panicked")
     }
 
-    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+    /// Takes whole tokens, from number `first` on.
+    pub fn append(&mut self, first: u64, bytes: &[u8]) -> Result<()> {
         match self {
             Sink::Npy(writer) => Ok(writer.append(bytes)?),
-            Sink::Filterbank(writer) => Ok(writer.append(bytes)?),
+            Sink::Beams(writer) => Ok(writer.append(bytes)?),
+            Sink::Spead(sender) => {
+                sender.send(first, bytes).map_err(failed(sender.address().to_string().as_ref()))
+            }
             Sink::Pipe(pipe) => {
                 pipe.write_all(bytes).and_then(|()| pipe.flush()).map_err(failed("the pipe".as_ref()))
             }
@@ -99,8 +105,14 @@ impl Sink {
     pub fn sync(&mut self) -> Result<()> {
         match self {
             Sink::Npy(writer) => Ok(writer.commit()?),
-            Sink::Filterbank(writer) => Ok(writer.commit()?),
-            Sink::Pipe(_) => Ok(()),
+            Sink::Beams(writer) => Ok(writer.commit()?),
+            Sink::Pipe(_) | Sink::Spead(_) => Ok(()),
         }
+    }
+
+    /// Tells a receiver that the stream has ended.
+    pub fn end(&mut self) -> Result<()> {
+        let Sink::Spead(sender) = self else { return Ok(()) };
+        sender.end().map_err(failed(sender.address().to_string().as_ref()))
     }
 }

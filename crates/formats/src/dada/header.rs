@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::str::FromStr;
 
 use retune_graph::{Elem, Shape};
 
+use crate::beam_files::Spectra;
 use crate::observation::mjd;
-use crate::{Observation, Problem};
+use crate::{Observation, Problem, Timestamp};
 
 pub(super) const USUAL_BYTES: u64 = 4096;
 const MOST_BYTES: u64 = 1 << 20;
@@ -93,21 +95,8 @@ pub(super) fn encode(
     let (nbit, ndim) = encoding(shape.elem)?;
     let (npol, token_bytes) = (shape.axes.first().map_or(1, |axis| axis.len), shape.bytes() as u64);
     let (nchan, megahertz) = (shape.elements() / npol, observation.sample_rate / 1e6);
-    let (day, fraction) = mjd(observation.start);
     let lines = [
-        ("HEADER", "DADA".into()),
-        ("HDR_VERSION", "1.0".into()),
-        ("HDR_SIZE", USUAL_BYTES.to_string()),
-        ("DADA_VERSION", "1.0".into()),
-        ("INSTRUMENT", "retune".into()),
-        ("TELESCOPE", "unset".into()),
         ("SOURCE", "unset".into()),
-        ("FILE_NUMBER", "0".into()),
-        ("FILE_SIZE", (count * token_bytes).to_string()),
-        ("UTC_START", observation.start.strftime("%Y-%m-%d-%H:%M:%S%.f").to_string()),
-        ("MJD_START", format!("{day}{}", &format!("{fraction:.16}")[1..])),
-        ("OBS_OFFSET", (first * token_bytes).to_string()),
-        ("OBS_OVERLAP", "0".into()),
         ("FREQ", (observation.frequency / 1e6).to_string()),
         ("BW", (megahertz * nchan as f64 * ndim as f64 / 2.0).to_string()),
         ("TSAMP", (1e6 / observation.sample_rate).to_string()),
@@ -115,10 +104,67 @@ pub(super) fn encode(
         ("NDIM", ndim.to_string()),
         ("NPOL", npol.to_string()),
         ("NCHAN", nchan.to_string()),
+    ];
+    Ok(text(observation.start, first..first + count, token_bytes, &lines))
+}
+
+/// The header of `count` spectra of one beam, from number `first` on.
+pub(crate) fn beam_header(spectra: &Spectra, beam: usize, first: u64, count: u64) -> Vec<u8> {
+    let (nbit, ndim) = encoding(spectra.elem).expect("a set of files accepts only what DADA can hold");
+    let (channels, step) = (spectra.channels as f64, spectra.frequency_step);
+    let state = match (spectra.elem.is_complex(), spectra.is_stokes) {
+        (true, _) => "Analytic",
+        (false, true) => "Stokes",
+        (false, false) => "Intensity",
+    };
+    let lines = [
+        ("SOURCE", format!("beam{beam}")),
+        ("FREQ", ((spectra.frequency + (channels - 1.0) / 2.0 * step) / 1e6).to_string()),
+        ("BW", (channels * step / 1e6).to_string()),
+        ("TSAMP", (1e6 * spectra.labels.interval()).to_string()),
+        ("NBIT", nbit.to_string()),
+        ("NDIM", ndim.to_string()),
+        ("NPOL", spectra.products.to_string()),
+        ("NCHAN", spectra.channels.to_string()),
+        ("ORDER", "TFP".into()),
+        ("STATE", state.into()),
+    ];
+    text(spectra.labels.time(0), first..first + count, spectra.bytes() as u64, &lines)
+}
+
+/// A whole header: what every one of ours has, and then `lines`.
+fn text(start: Timestamp, tokens: Range<u64>, token_bytes: u64, lines: &[(&str, String)]) -> Vec<u8> {
+    let (day, fraction) = mjd(start);
+    let common = [
+        ("HEADER", "DADA".into()),
+        ("HDR_VERSION", "1.0".into()),
+        ("HDR_SIZE", USUAL_BYTES.to_string()),
+        ("DADA_VERSION", "1.0".into()),
+        ("INSTRUMENT", "retune".into()),
+        ("TELESCOPE", "unset".into()),
+        ("FILE_NUMBER", "0".into()),
+        ("FILE_SIZE", ((tokens.end - tokens.start) * token_bytes).to_string()),
+        ("UTC_START", start.strftime("%Y-%m-%d-%H:%M:%S%.f").to_string()),
+        ("MJD_START", format!("{day}{}", &format!("{fraction:.16}")[1..])),
+        ("OBS_OFFSET", (tokens.start * token_bytes).to_string()),
+        ("OBS_OVERLAP", "0".into()),
         ("RESOLUTION", token_bytes.to_string()),
     ];
-    let mut bytes =
-        lines.map(|(key, value): (_, String)| format!("{key:12} {value}\n")).concat().into_bytes();
+    let lines = common.iter().chain(lines).map(|(key, value)| format!("{key:12} {value}\n"));
+    let mut bytes = lines.collect::<String>().into_bytes();
     bytes.resize(USUAL_BYTES as usize, 0);
-    Ok(bytes)
+    bytes
+}
+
+/// A header's FILE_SIZE.
+pub(crate) fn stated_bytes(header: &[u8]) -> Option<u64> {
+    Header::parse(&String::from_utf8_lossy(header)).get("FILE_SIZE").ok()?
+}
+
+/// Whether these bytes are a DADA file with no sample in it.
+pub(crate) fn is_only_header(file: &[u8]) -> bool {
+    file.len() as u64 == USUAL_BYTES
+        && file.starts_with(b"HEADER")
+        && stated_bytes(file) == Some(0)
+        && file.ends_with(&[0; 1024])
 }

@@ -6,5 +6,6 @@ mod header;
 mod reader;
 mod writer;
 
+pub(crate) use header::{beam_header, is_only_header, stated_bytes};
 pub use reader::Reader;
 pub use writer::Writer;

@@ -34,6 +34,13 @@ fn advice(found: &[u64], wanted: &[u64], timed: bool) -> &'static str {
     }
 }
 
+/// One token's type and shape, as the dictionary that NumPy's headers hold.
+pub(crate) fn describe(shape: &Shape) -> String {
+    let Header { code, dims } = Header::describing(shape, None);
+    let dims: String = dims.iter().map(|dim| format!("{dim}, ")).collect();
+    format!("{{'descr': '{code}', 'fortran_order': False, 'shape': ({dims})}}")
+}
+
 impl Header {
     /// The header of a stream of so many `tokens`, or of a table.
     pub fn describing(shape: &Shape, tokens: Option<u64>) -> Header {

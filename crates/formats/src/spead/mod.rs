@@ -1,10 +1,12 @@
 //! SPEAD, in which digitisers send samples over UDP: packets become heaps, and heaps become a stream.
+//! `sender` goes the other way, for outputs.
 //!
 //! There is no I/O and no clock here. docs/formats.md says which items a heap must have.
 
 mod clock;
 mod heaps;
 mod packet;
+mod sender;
 mod transpose;
 mod window;
 
@@ -15,6 +17,7 @@ use serde::Serialize;
 
 use self::heaps::{Heap, Heaps};
 use self::packet::Packet;
+pub use self::sender::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES, Packetizer};
 use self::window::Window;
 pub use self::window::{Settings, Settled};
 

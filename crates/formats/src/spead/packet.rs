@@ -1,9 +1,9 @@
 //! One packet of SPEAD version 4, in any flavour with 64-bit item pointers.
 
-const HEAP_NUMBER: u64 = 1;
-const HEAP_BYTES: u64 = 2;
-const PAYLOAD_OFFSET: u64 = 3;
-const PAYLOAD_BYTES: u64 = 4;
+pub(super) const HEAP_NUMBER: u64 = 1;
+pub(super) const HEAP_BYTES: u64 = 2;
+pub(super) const PAYLOAD_OFFSET: u64 = 3;
+pub(super) const PAYLOAD_BYTES: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Pointer {

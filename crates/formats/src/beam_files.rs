@@ -1,0 +1,264 @@
+//! A file for each beam of an output, with channels in order of frequency: SIGPROC filterbanks, or DADA.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use retune_graph::{Elem, Shape, Slice};
+
+use crate::durable::sync_folder;
+use crate::error::on_file;
+use crate::labels::CHANNEL;
+use crate::{Error, Labels, Problem, dada, filterbank};
+
+/// In a path, this stands for the number of the beam.
+pub const BEAM: &str = "{beam}";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// `[time][product][channel]`, from the highest frequency down.
+    Filterbank,
+    /// `[time][channel][product]`, from the lowest frequency up.
+    Dada,
+}
+
+/// What the header of each file says about its spectra.
+#[derive(Clone, Debug)]
+pub(crate) struct Spectra {
+    pub labels: Labels,
+    /// In the files. No reader takes 32-bit integers, so those become floats.
+    pub elem: Elem,
+    /// In the whole output.
+    pub beams: usize,
+    /// Polarisations or Stokes parameters.
+    pub products: usize,
+    pub is_stokes: bool,
+    pub channels: usize,
+    /// The middle of the first channel, and the step to the next, in hertz.
+    pub frequency: f64,
+    pub frequency_step: f64,
+}
+
+impl Spectra {
+    /// Of one spectrum in one file.
+    pub fn bytes(&self) -> usize {
+        self.products * self.channels * self.elem.bytes()
+    }
+}
+
+/// How the tokens of one slice of an output become spectra in files.
+#[derive(Clone, Debug)]
+pub struct FileSet {
+    kind: Kind,
+    /// Each file, with its beam.
+    files: Vec<(usize, PathBuf)>,
+    /// In the tokens.
+    elem: Elem,
+    /// For each element of a spectrum in a file, its place in that beam's part of a token.
+    order: Vec<usize>,
+    spectra: Spectra,
+}
+
+impl FileSet {
+    pub fn new(
+        kind: Kind,
+        path: &Path,
+        shape: &Shape,
+        slice: &Slice,
+        labels: Labels,
+    ) -> Result<FileSet, Error> {
+        let unfit = |problem: String| Error { path: path.into(), problem: Problem::Unfit(problem) };
+        let (name, elems): (_, &[Elem]) = match kind {
+            Kind::Filterbank => ("a filterbank", &[Elem::F32]),
+            Kind::Dada => ("a DADA file", &[Elem::F32, Elem::Ci8, Elem::Ci16, Elem::Ci32, Elem::Cf32]),
+        };
+        let (region, axes) = (shape.region(slice).0, Vec::from_iter(shape.axes.iter().map(|it| &*it.name)));
+        let layout = match axes[..] {
+            [CHANNEL] => Some((0..1, 1)),
+            ["pol" | "stokes", CHANNEL] => Some((0..1, region[0].len())),
+            [_, CHANNEL] => Some((region[0].clone(), 1)),
+            [_, "pol" | "stokes", CHANNEL] => Some((region[0].clone(), region[1].len())),
+            _ => None,
+        };
+        let Some(((beams, products), band)) =
+            layout.zip(labels.band()).filter(|_| elems.contains(&shape.elem))
+        else {
+            let elems = Vec::from_iter(elems.iter().map(|elem| elem.name())).join(" or ");
+            return Err(unfit(format!(
+                "{name} holds {elems}, with all the channels of the band and perhaps the axes `beam` and `pol` or \
+                 `stokes` before them, and this output is {shape}; write a .npy file"
+            )));
+        };
+        let taken = &region[region.len() - 1];
+        let mut channels: Vec<usize> = taken.clone().collect();
+        channels.sort_by_key(|&channel| band.offset(channel));
+        if channels.windows(2).any(|pair| band.offset(pair[1]) - band.offset(pair[0]) != 1) {
+            let half = band.channels.div_ceil(2);
+            return Err(unfit(format!(
+                "channels {taken:?} are not side by side in frequency; take all, or keep to one side of {half}"
+            )));
+        }
+        let pattern = path.to_string_lossy();
+        if beams.len() > 1 && !pattern.contains(BEAM) {
+            return Err(unfit(format!(
+                "{name} holds one beam; put {BEAM} in its name, or choose one with --slice"
+            )));
+        }
+        if kind == Kind::Filterbank {
+            channels.reverse();
+        }
+        let place = |at: usize| {
+            let (product, channel) = match kind {
+                Kind::Filterbank => (at / channels.len(), at % channels.len()),
+                Kind::Dada => (at % products, at / products),
+            };
+            product * taken.len() + channels[channel] - taken.start
+        };
+        let spectra = Spectra {
+            labels,
+            elem: if shape.elem == Elem::Ci32 { Elem::Cf32 } else { shape.elem },
+            beams: if matches!(axes[0], "pol" | "stokes" | CHANNEL) { 1 } else { shape.axes[0].len },
+            products,
+            is_stokes: axes.contains(&"stokes") && products == 4,
+            channels: channels.len(),
+            frequency: band.frequency(channels[0]),
+            frequency_step: if kind == Kind::Filterbank { -band.width } else { band.width },
+        };
+        Ok(FileSet {
+            kind,
+            files: beams.map(|beam| (beam, pattern.replace(BEAM, &beam.to_string()).into())).collect(),
+            elem: shape.elem,
+            order: (0..products * channels.len()).map(place).collect(),
+            spectra,
+        })
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.files.iter().map(|(_, path)| path.as_path())
+    }
+
+    fn spectrum_bytes(&self) -> usize {
+        self.spectra.bytes()
+    }
+
+    /// For a file with `count` tokens from number `first` on. Its length does not depend on `count`.
+    fn header(&self, beam: usize, first: u64, count: u64) -> Vec<u8> {
+        match self.kind {
+            Kind::Filterbank => filterbank::header(&self.spectra, beam, first),
+            Kind::Dada => dada::beam_header(&self.spectra, beam, first, count),
+        }
+    }
+
+    /// Appends one beam's part of a token to `spectra`, as its file has it.
+    fn arrange(&self, part: &[u8], spectra: &mut Vec<u8>) {
+        fn reorder<const N: usize>(part: &[u8], order: &[usize], to: &mut Vec<u8>) {
+            to.extend(order.iter().flat_map(|&place| part.as_chunks::<N>().0[place]));
+        }
+        let start = spectra.len();
+        match self.elem.bytes() {
+            2 => reorder::<2>(part, &self.order, spectra),
+            4 => reorder::<4>(part, &self.order, spectra),
+            _ => reorder::<8>(part, &self.order, spectra),
+        }
+        if self.elem == Elem::Ci32 {
+            for number in spectra[start..].as_chunks_mut().0 {
+                *number = (i32::from_le_bytes(*number) as f32).to_le_bytes();
+            }
+        }
+    }
+}
+
+/// A file is valid as far as it goes. A DADA header also says how much of it has been committed.
+#[derive(Debug)]
+pub struct Writer {
+    file_set: FileSet,
+    /// Each with the length of its header.
+    files: Vec<(File, u64)>,
+    first: u64,
+    tokens: u64,
+}
+
+impl Writer {
+    /// Starts empty files, in place of any that were there. They will begin with token number `first`.
+    pub fn create(file_set: &FileSet, first: u64) -> Result<Writer, Error> {
+        for (beam, path) in &file_set.files {
+            let write =
+                || std::fs::write(path, file_set.header(*beam, first, 0)).and_then(|()| sync_folder(path));
+            on_file(path, || Ok(write()?))?;
+        }
+        Writer::resume(file_set, first)
+    }
+
+    /// Opens files that [`Writer::create`] began. It will go on from the end of the shortest.
+    pub fn resume(file_set: &FileSet, first: u64) -> Result<Writer, Error> {
+        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), first, tokens: u64::MAX };
+        for (beam, path) in &file_set.files {
+            on_file(path, || {
+                let file = File::options().read(true).write(true).open(path)?;
+                let header = file_set.header(*beam, first, 0);
+                let mut found = vec![0; header.len()];
+                let is_read = file.read_exact_at(&mut found, 0).is_ok();
+                let count = dada::stated_bytes(&found).unwrap_or(0) / file_set.spectrum_bytes() as u64;
+                if !is_read || found != file_set.header(*beam, first, count) {
+                    let problem =
+                        "it was begun with another header; repeat those options, or name another file";
+                    return Err(Problem::Unfit(problem.into()));
+                }
+                let start = header.len() as u64;
+                let tokens = (file.metadata()?.len() - start) / file_set.spectrum_bytes() as u64;
+                writer.tokens = writer.tokens.min(tokens);
+                writer.files.push((file, start));
+                Ok(())
+            })?;
+        }
+        Ok(writer)
+    }
+
+    pub fn tokens(&self) -> u64 {
+        self.tokens
+    }
+
+    /// Keeps at most so many tokens. After a power cut, what had not been committed may be rubbish.
+    pub fn truncate(&mut self, tokens: u64) -> Result<(), Error> {
+        self.tokens = self.tokens.min(tokens);
+        self.each(|_, file, end| file.set_len(end))
+    }
+
+    /// Adds whole tokens of the slice.
+    pub fn append(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        let spectrum_bytes = self.file_set.spectrum_bytes();
+        let token_bytes = spectrum_bytes * self.files.len();
+        assert!(bytes.len().is_multiple_of(token_bytes), "not a whole number of tokens");
+        self.each(|index, file, end| {
+            let mut spectra = Vec::with_capacity(bytes.len() / self.files.len());
+            for part in bytes.chunks(spectrum_bytes).skip(index).step_by(self.files.len()) {
+                self.file_set.arrange(part, &mut spectra);
+            }
+            file.write_all_at(&spectra, end)
+        })?;
+        self.tokens += (bytes.len() / token_bytes) as u64;
+        Ok(())
+    }
+
+    /// Makes all that was appended survive a power cut.
+    pub fn commit(&mut self) -> Result<(), Error> {
+        self.each(|index, file, _| {
+            if self.file_set.kind == Kind::Dada {
+                file.write_all_at(
+                    &self.file_set.header(self.file_set.files[index].0, self.first, self.tokens),
+                    0,
+                )?;
+            }
+            file.sync_data()
+        })
+    }
+
+    /// `work` is given each file's number, the file, and where its tokens end.
+    fn each(&self, work: impl Fn(usize, &File, u64) -> std::io::Result<()>) -> Result<(), Error> {
+        let bytes = self.tokens * self.file_set.spectrum_bytes() as u64;
+        let mut files = self.files.iter().zip(self.file_set.paths()).enumerate();
+        files.try_for_each(|(index, ((file, start), path))| {
+            on_file(path, || Ok(work(index, file, start + bytes)?))
+        })
+    }
+}
