@@ -184,7 +184,7 @@ fn compare_variants() -> Result<(), Failure> {
     // It takes seconds for each frame, and nobody who has a choice uses it.
     contestants.retain(|(name, _)| variant.name() == "portable" || !name.starts_with("portable"));
 
-    race(contestants);
+    race(contestants, ROUNDS);
     Ok(())
 }
 
@@ -211,21 +211,22 @@ fn compare_skies() -> Result<(), Failure> {
     let contestants = jobs
         .iter()
         .map(|(name, job)| (name.to_string(), job.contestant(Variant::in_use(), &SIXTEEN_SOURCES)));
-    race(contestants.collect());
+    // Each round is only a frame.
+    race(contestants.collect(), 5 * ROUNDS);
     Ok(())
 }
 
 /// Runs the contestants in turn, and prints their rates.
-fn race(mut contestants: Vec<(String, Contestant)>) {
+fn race(mut contestants: Vec<(String, Contestant)>, rounds: usize) {
     let mut rates = vec![vec![]; contestants.len()];
-    for _ in 0..ROUNDS {
+    for _ in 0..rounds {
         contestants.iter_mut().zip(&mut rates).for_each(|((_, run), rates)| rates.push(run()));
     }
     rates.iter_mut().for_each(|rates| rates.sort_by(f64::total_cmp));
     println!("{:42}{:>7}{:>7}{:>7}  of the first", "MB/s on one core", "worst", "median", "best");
     for ((name, _), rate) in contestants.iter().zip(&rates) {
-        let (worst, median, best) = (rate[0], rate[ROUNDS / 2], rate[ROUNDS - 1]);
-        println!("{name:42}{worst:7.0}{median:7.0}{best:7.0}{:13.0}%", 100.0 * median / rates[0][ROUNDS / 2]);
+        let (worst, median, best) = (rate[0], rate[rounds / 2], rate[rounds - 1]);
+        println!("{name:42}{worst:7.0}{median:7.0}{best:7.0}{:13.0}%", 100.0 * median / rates[0][rounds / 2]);
     }
 }
 

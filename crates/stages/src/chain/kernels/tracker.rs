@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use bytemuck::{Zeroable, bytes_of_mut, cast_slice, cast_slice_mut, pod_read_unaligned};
+use bytemuck::{Zeroable, bytes_of, bytes_of_mut, cast_slice, cast_slice_mut, pod_read_unaligned};
 
 use super::fft::{Grid, Point};
-use super::samples::{Group, Samples, place};
+use super::samples::{Group, Sample, Samples, place};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
 use crate::chain::Complex;
@@ -13,7 +13,7 @@ use crate::chain::channelize::Channelize;
 use crate::chain::tracking::{DelayModel, RUN, Rotation};
 
 /// The vectors of samples that are put together at a time.
-const VECTORS: usize = 4;
+const VECTORS: usize = 8;
 
 pub struct Tracker<'a, S: Simd> {
     simd: S,
@@ -24,10 +24,13 @@ pub struct Tracker<'a, S: Simd> {
     /// The group's first antenna, and the offset of each of its antennas.
     first_antenna: usize,
     offsets: Vec<usize>,
-    /// Each different offset, less the least, with a mask of the bytes that it applies to.
-    shifts: Vec<(usize, S::Words)>,
+    /// The greatest offset less the least.
+    spread: usize,
+    /// Each different offset, less the least, in whole vectors and with a mask of the bytes that it applies to.
+    /// They are listed by the samples left over, so that all loads are aligned.
+    shifts: [Vec<(usize, S::Words)>; size_of::<u32>()],
     /// The samples under one tile, as they arrived.
-    unshifted: &'a mut [u8],
+    unshifted: &'a mut [S::Words],
     /// For the current tile of spectra. See [`RUN`].
     of_runs: &'a mut [Point<S>],
     of_places: &'a mut [Point<S>],
@@ -45,8 +48,9 @@ impl<'a, S: Simd> Tracker<'a, S> {
             feed_bytes,
             first_antenna: 0,
             offsets: Vec::new(),
-            shifts: Vec::new(),
-            unshifted: scratch.take(tokens * S::LANES * feed_bytes + VECTORS * size_of::<S::Words>()),
+            spread: 0,
+            shifts: Default::default(),
+            unshifted: scratch.take((tokens * feed_bytes).div_ceil(size_of::<u32>()) + VECTORS + 2),
             of_runs: scratch.take(op.channels.div_ceil(RUN)),
             of_places: scratch.take(RUN),
         })
@@ -69,7 +73,12 @@ impl<'a, S: Simd> Tracker<'a, S> {
             }
             mask
         };
-        self.shifts = distinct.iter().map(|&offset| (offset - distinct[0], mask(offset))).collect();
+        let per_vector = size_of::<u32>() / self.feed_bytes;
+        self.shifts = std::array::from_fn(|left_over| {
+            let offsets = distinct.iter().filter(|&offset| (offset - distinct[0]) % per_vector == left_over);
+            offsets.map(|&offset| ((offset - distinct[0]) / per_vector, mask(offset))).collect()
+        });
+        self.spread = distinct[distinct.len() - 1] - distinct[0];
         [distinct[0], distinct[distinct.len() - 1]]
     }
 
@@ -83,36 +92,54 @@ impl<'a, S: Simd> Tracker<'a, S> {
         tile: &mut [Samples<S, BYTES>],
         room: &mut [u8],
     ) {
-        let Tracker { simd, pop, .. } = *self;
-        let (width, spread) = (S::LANES * BYTES, self.shifts.last().map_or(0, |&(shift, _)| shift));
+        let Tracker { simd, pop, spread, .. } = *self;
         let (len, kept) = (TILE * pop + spread, if is_first_tile { 0 } else { spread });
-        self.unshifted.copy_within((len - kept) * width..len * width, 0);
-        let fresh = cast_slice_mut(&mut self.unshifted[kept * width..len * width]);
-        samples.gather_in_order::<S, BYTES>(simd, first + kept as u64, fresh, room);
+        let unshifted = &mut cast_slice_mut(self.unshifted)[..len];
+        unshifted.copy_within(len - kept.., 0);
+        samples.gather_in_order::<S, BYTES>(simd, first + kept as u64, &mut unshifted[kept..], room);
 
-        let (unshifted, shifts) = (&*self.unshifted, &self.shifts[..]);
         simd.enter(
             #[inline(always)]
             || {
-                let (vector_bytes, step) = (size_of::<S::Words>(), VECTORS * size_of::<S::Words>() / width);
-                for row in 0..TILE {
-                    for sample in (0..pop).step_by(step) {
-                        let mut merged = [S::Words::zeroed(); VECTORS];
-                        for &(shift, mask) in shifts {
-                            let from =
-                                &unshifted[(row * pop + sample + shift) * width..][..VECTORS * vector_bytes];
-                            for (index, merged) in merged.iter_mut().enumerate() {
-                                let words = pod_read_unaligned(&from[index * vector_bytes..][..vector_bytes]);
-                                *merged = simd.xor(*merged, simd.and(words, mask));
-                            }
-                        }
-                        for (to, &from) in tile[place(sample)..].iter_mut().zip(cast_slice(&merged)) {
-                            to[row] = from;
-                        }
+                let per_vector = size_of::<u32>() / BYTES;
+                let step = VECTORS * per_vector;
+                for at in (0..TILE * pop).step_by(step) {
+                    let merged = self.merge::<BYTES>(at / per_vector);
+                    let merged: &[Sample<S, BYTES>] = cast_slice(&merged);
+                    let (row, sample) = (at >> pop.trailing_zeros(), at & (pop - 1));
+                    if step <= pop {
+                        tile[place(sample)..][..step]
+                            .iter_mut()
+                            .zip(merged)
+                            .for_each(|(to, &from)| to[row] = from);
+                        continue;
+                    }
+                    for (at, &from) in (at..TILE * pop).zip(merged) {
+                        tile[at % pop][at / pop] = from;
                     }
                 }
             },
         );
+    }
+
+    /// Some vectors of samples from number `first` on, with each antenna's taken from its own offset.
+    #[inline(always)]
+    fn merge<const BYTES: usize>(&self, first: usize) -> [S::Words; VECTORS] {
+        let (simd, vector_bytes) = (self.simd, size_of::<S::Words>());
+        let mut merged = [S::Words::zeroed(); VECTORS];
+        for (left_over, shifts) in self.shifts[..size_of::<u32>() / BYTES].iter().enumerate() {
+            let mut part = [S::Words::zeroed(); VECTORS + 1];
+            for &(shift, mask) in shifts {
+                for (part, &words) in part.iter_mut().zip(&self.unshifted[first + shift..][..VECTORS + 1]) {
+                    *part = simd.xor(*part, simd.and(words, mask));
+                }
+            }
+            let part = &bytes_of(&part)[left_over * S::LANES * BYTES..];
+            for (merged, words) in merged.iter_mut().zip(part.chunks_exact(vector_bytes)) {
+                *merged = simd.xor(*merged, pod_read_unaligned(words));
+            }
+        }
+        merged
     }
 
     /// Works out the phasors for a tile of spectra.
