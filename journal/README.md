@@ -11,6 +11,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Refusals](refusals.md): what a command may overwrite or repeat, and how a state gets its initial value.
 - [Written stages](written-stages.md): a function is written for one lane, so its independence cannot be false.
 - [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
+- [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.
 - [A cheaper byte on nodes](cheaper-bytes.md): blocks in strips that the filter bank unpacks, and huge pages for a store in memory.
 - [The Python package](python-package.md): flat bytes cross the boundary, and one checker serves files and scripts.

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use retune_client::status::{Decision, Status};
 use retune_client::{Client, ClusterFile};
 use retune_compiler::Compiled;
+use retune_formats::Stated;
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -24,6 +25,7 @@ pub struct Sight {
     pub status: Status,
     pub why: Vec<Decision>,
     pub plan: Option<Arc<Compiled>>,
+    pub stated: Option<Stated>,
 }
 
 #[derive(Clone, Serialize)]
@@ -85,7 +87,7 @@ impl Monitor {
                 }
             };
             self.remember(&status);
-            let sight = Sight { status, why, plan: client.plan() };
+            let sight = Sight { status, why, plan: client.plan(), stated: client.stated().ok() };
             self.tell(asked, Ok(Arc::new(sight)));
             sleep_until(asked + SHORTEST_GAP).await;
             let _ = timeout_at(asked + LONGEST_GAP, self.wanted.notified()).await;

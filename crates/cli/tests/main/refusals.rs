@@ -24,16 +24,18 @@ fn read_and_dump_overwrite_only_by_force_and_write_only_the_named_format() {
     let local = running("", 100_000);
     local.retune("feed antennas --from in.npy --close");
     fs::write(local.path("beam5.fil"), "somebody's notes").unwrap();
+    fs::write(local.path("beam5.dada"), "somebody's notes").unwrap();
     excerpt(&local, "beams.npy", 0..10);
+    assert_spares(&local, "read beams --to beam{beam}.dada", "beam5.dada");
     assert_spares(&local, "read beams --to beams.npy", "beams.npy");
     assert_spares(&local, "read beams --to beam{beam}.fil", "beam5.fil");
     assert_spares(&local, "dump --from 0 -o beams.npy", "beams.npy");
-    for name in ["out.dada", "out.fits", "out"] {
-        assert_refused(&local, &format!("read beams --to {name} --force"), ".npy or .fil");
+    for name in ["out.vdif", "out.fits", "out"] {
+        assert_refused(&local, &format!("read beams --to {name} --force"), ".npy or .fil or .dada");
     }
     assert_refused(&local, "dump --from 0 -o out.fits", ".dada or .npy");
     assert_refused(&local, "read beams --to out.npy --start 2027-01-04T10:00:00Z", "no effect");
-    let names = ["out.dada", "out.fits", "out", "out.npy", "beam0.fil"];
+    let names = ["out.vdif", "out.fits", "out", "out.npy", "beam0.fil"];
     assert!(names.iter().all(|name| !local.path(name).exists()));
 
     local.retune("dump --from 0 -o beams.npy --force");

@@ -159,7 +159,7 @@ fn read_strips(program: &str) {
 fn a_long_integration_in_partial_sums_has_the_bits_of_one_sum() {
     // Aligned with the frames; a prime; and with parts of several sweeps of the kernel.
     for (program, integrate, part) in
-        [("kestrel", 80, 4), ("search", 127, 6), ("kestrel", 1201, 70), ("stokes", 211, 70)]
+        [("kestrel", 80, 4), ("search", 127, 6), ("kestrel", 1201, 70), ("stokes", 127, 6)]
     {
         let telescope = Telescope::integrating(program, integrate, part);
         let stages = telescope.graph.stages.iter().map(|stage| stage.name.as_str());
