@@ -22,6 +22,8 @@ const SLOW: f64 = 0.8;
 const MIN_SPEED: f64 = 0.02;
 /// In tasks, and in frames.
 const COST_MEMORY: f64 = 8.0;
+/// The most by which the moving average of a link's rate reads high.
+const MAX_BIAS: f64 = 1.3;
 /// Stops are averaged over this long. None counts for longer than `MAX_STOP`, so it takes several to make a node slow.
 const STOP_MEMORY: Duration = ms(5000);
 const MAX_STOP: Duration = ms(1500);
@@ -47,7 +49,7 @@ pub(super) struct Throughput {
     busy_since: Option<Time>,
     /// The seconds and bytes of the present stretch of transfers, and the rate of the last one.
     stretch: (f64, f64),
-    rate: Option<f64>,
+    stretch_rate: Option<f64>,
     /// How many bytes make a stretch that ends in idleness long enough to count.
     min_stretch: f64,
 }
@@ -63,7 +65,7 @@ impl Throughput {
 
     fn end_stretch(&mut self) {
         let (seconds, bytes) = std::mem::take(&mut self.stretch);
-        self.rate = (seconds > 0.0).then(|| bytes / seconds).or(self.rate);
+        self.stretch_rate = (seconds > 0.0).then(|| bytes / seconds).or(self.stretch_rate);
     }
 
     /// The estimate goes by about the last `memory` bytes.
@@ -81,10 +83,11 @@ impl Throughput {
         }
     }
 
-    /// Bytes a second, over a whole stretch of transfers. The moving average will not do for that: blocks share the
-    /// link, so the first to end seem slow and the last seem fast.
+    /// Bytes a second. The moving average is quick to show a change, but reads high once a frame is in: blocks share
+    /// the link, so the last to end seem fast. The rate of the last whole stretch of transfers corrects that.
     pub fn rate(&self) -> Option<f64> {
-        self.rate
+        let average = Some(self.seconds_per_byte.get()?.recip()).filter(|rate| rate.is_finite())?;
+        Some(self.stretch_rate.map_or(average, |rate| rate.clamp(average / MAX_BIAS, average)))
     }
 
     fn time_for(&self, bytes: usize) -> Option<Duration> {
