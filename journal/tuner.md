@@ -1,7 +1,7 @@
 # The tuner
 
 2027-01-04. The tuner chooses structure only, and goes by the rates that nodes measure for the dealer. It switches once staying has
-lost as much as a switch costs, and undoes a switch that fails. It has 31 tuned constants, where it had 81.
+lost as much as a switch costs, and undoes a switch that fails. It has 33 tuned constants, where it had 81.
 
 **The problem.** The first tuner also balanced input, by *shares*. Its whole gain on the main job came from those, with no switch, and most of
 its code guessed at slow links and disks from how long sources waited. It guessed badly: it blamed the neighbours of a bad link, and rated
@@ -34,6 +34,10 @@ makes no switch there, and 1 to 5 with heavy state, so it is no longer kept as a
 | Count a rate only when the node has stored something | A capped node is soon dealt nothing, so it was named after 18 s. |
 | **Let two samples that agree count again each second** | One bad transfer still counts only once. |
 
+The dealer's moving average reads a link about a quarter too high, since the last blocks of a frame have it to themselves. On capped links, forecasts were then 56% too high.
+Timing whole stretches of transfers instead, and counting on 85% of the rate, made that 8%. But one bad stretch then lasted long enough to blame five sound nodes. So the
+stretch now only corrects the average, which gives 14% and blames nobody wrongly.
+
 A slow processor receives slowly, and such a node came back with a link of 65 MB/s on its record. Links and disks are now not rated while the processor is slow.
 
 A node that was stopped for 95% of the time looked sound at a light load, because its few tasks fitted between its stops. It now counts the time before each very late tick as stopped.
@@ -49,6 +53,7 @@ The rule is that of ski rental. It replaced a least gain, a payback time and two
 - Any swing of a quarter counted as a recovery, so noise before a real fall held the real recovery down for a minute. Only large swings count now.
 - A plan on probation was "undone" because the nodes under it had slowed. Probation now ends when the nodes explain the shortfall.
 - After a failure the tuner tried the same structure with each other span, and then every other structure, one every 18 s. Lessons now ignore spans, and failures back off.
+- Under a quota, a node with little to do seems twice as quick as it is. It kept a small shard, and the plan delivered 170 MB/s where one without it gave 290. Nodes under half speed now get no state.
 
 A switch cannot save what is already in flight. When the old plan has become ten times slower, a second of such work takes ten to drain.
 
