@@ -10,6 +10,8 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [The general stages](general-stages.md): one definition that takes a batch is both the reference and the kernel.
 - [Refusals](refusals.md): what a command may overwrite or repeat, and how a state gets its initial value.
 - [Written stages](written-stages.md): a function is written for one lane, so its independence cannot be false.
+- [Subgraphs and wide vectors](subgraphs.md): small stages become one loop over their static schedule, with a back end of our own for AVX-512.
+- [What programs could not say](saying-more.md): a count is an ordinary input, and a table is computed by the interpreter.
 - [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.
@@ -18,6 +20,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 
 ## Plans
 
+- [Large graphs and spread loops](large-graphs.md): planning is linear, searches leave the controller's thread, and a loop becomes a pipeline.
 - [Naming tasks](tasks.md): work back from what a unit must make, and prove that no tasks wait in a cycle.
 - [The schedule inside a piece](schedule.md): tiles count firings, and buffers are not rings.
 - [Long firings](long-firings.md): partial sums and held tokens keep units short, and the floor moving, whatever a stage pops.

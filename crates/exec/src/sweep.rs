@@ -117,10 +117,9 @@ impl<'a> Sweep<'a> {
     pub fn batch(&self, graph: &Graph, steps: &Steps<'_>, tapes: &[Option<Tape>], reach: u64) -> Range<u64> {
         let (subgraph, next) = (self.subgraph, self.periods.start);
         let Member { stage, firings, .. } = subgraph.members[0];
-        let due = graph
-            .first_firing_from(stage, Position(reach))
-            .div_ceil(firings)
-            .saturating_add(subgraph.grain() - 1);
+        // A tile is sized for stages that pass all their tokens through memory, so it is often less than a chunk.
+        let due = graph.first_firing_from(stage, Position(reach)).div_ceil(firings);
+        let due = due.div_ceil(subgraph.chunk).saturating_mul(subgraph.chunk);
         let written = subgraph.imports.iter().filter_map(|Import { read, first }| {
             let items = tapes[read.stream.0].as_ref()?.end() + read.delay;
             Some(items.checked_sub(first + read.peek).map_or(0, |spare| spare / read.pop + 1))

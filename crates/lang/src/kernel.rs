@@ -120,7 +120,9 @@ impl Fused {
         // With fewer firings than this, most of what is gathered would be gathered again for the next chunk.
         let overlap = rates.peeks.iter().zip(&rates.pops).map(|(peek, pop)| peek / pop).max().unwrap_or(1);
         let chunk = ((CHUNK_BYTES / bytes) as u64).max(overlap).min((CHUNK_SECONDS / seconds) as u64).max(1);
-        let chunk = if chunk > MAX_WIDTH as u64 { chunk - chunk % MAX_WIDTH as u64 } else { chunk };
+        // With few lanes, vectors run across firings, and need enough of them however long each takes.
+        let spans_firings = lanes < MAX_WIDTH && shapes.state.is_none() && bytes <= CHUNK_BYTES;
+        let chunk = if spans_firings { chunk.next_multiple_of(MAX_WIDTH as u64) } else { chunk };
         Fused { members, shapes, rates, chunk, seconds }
     }
 

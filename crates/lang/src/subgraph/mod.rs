@@ -24,7 +24,7 @@ use inline::Inlined;
 use partition::Group;
 
 /// One call handles at most this many bytes, so that they are still in cache for the next stage.
-const CHUNK_BYTES: usize = 64 << 10;
+const CHUNK_BYTES: usize = 256 << 10;
 /// Or this much [`crate::ir::Body::work`] in each lane, so that a call needs no polling.
 const CHUNK_WORK: f64 = (1 << 22) as f64;
 
