@@ -152,6 +152,25 @@ TWIN(smoothers, float, float) {
 }
 
 TWIN(flag, cf32, cf32) {
+    FOR(k, n / 64) FOR(c, LANES) {
+        const cf32 *in = x + k * 64 * LANES + c;
+        float total = 0, squares = 0;
+        UNROLLED(t, 64) {
+            float power = in[t * LANES].re * in[t * LANES].re + in[t * LANES].im * in[t * LANES].im;
+            total += power;
+            squares += power * power;
+        }
+        int keep = fabsf(1.03125f * (64 * squares / (total * total) - 1) - 1) <= 0.75f;
+        UNROLLED(t, 64) {
+            cf32 v = in[t * LANES];
+            y[(k * 64 + t) * LANES + c] = (cf32){keep ? v.re : 0, keep ? v.im : 0};
+        }
+    }
+    return n * LANES * sizeof *y;
+}
+
+/* The same with its loops interchanged by hand, so that it goes through memory in order. */
+TWIN(flag_by_rows, cf32, cf32) {
     FOR(k, n / 64) {
         const cf32 *in = x + k * 64 * LANES;
         float total[LANES] = {0}, squares[LANES] = {0};
@@ -230,7 +249,7 @@ int main(int count, char **arguments) {
 #define TRY(name) if (!strcmp(arguments[1], #name)) FOR(lap, LAPS) bytes = name(atol(arguments[2]), x, y);
         TRY(one_pole) TRY(two_pole) TRY(soft_loop) TRY(analysis_bank) TRY(polyphase_bank) TRY(subbands)
         TRY(sort) TRY(hadamard) TRY(pipeline) TRY(smoothers)
-        TRY(flag) TRY(limit) TRY(requantize) TRY(power) TRY(normalize)
+        TRY(flag) TRY(flag_by_rows) TRY(limit) TRY(requantize) TRY(power) TRY(normalize)
         quickest = fmin(quickest, (processor_seconds() - start) / LAPS);
     }
     printf("%.9f\n", quickest);

@@ -29,7 +29,7 @@ const LAPS: u64 = 8;
 /// Its name, its input, how many times slower than C it may be, and what adds its stages and names its output.
 type Benchmark = (&'static str, &'static str, f64, fn(&mut Stages) -> String);
 
-const BENCHMARKS: [Benchmark; 15] = [
+const BENCHMARKS: [Benchmark; 16] = [
     ("one_pole", "f32", 2.0, |stages| feedback(stages, &[(1, "'scale', by = 0.5")])),
     ("two_pole", "f32", 2.0, |stages| {
         feedback(stages, &[(2, "'scale', by = -0.81"), (1, "'scale', by = 1.6")])
@@ -43,6 +43,7 @@ const BENCHMARKS: [Benchmark; 15] = [
     ("pipeline", "f32", 1.5, pipeline),
     ("smoothers", "f32", 1.5, smoothers),
     ("flag", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:flag'", &["x"])),
+    ("flag_by_rows", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:flag'", &["x"])),
     ("limit", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:limit'", &["x"])),
     ("requantize", "cf32[antenna=16, channel=64]", 1.5, |stages| {
         stages.add("'stages.py:requantize'", &["x"])
@@ -207,7 +208,8 @@ fn compare(&(name, token, target, add_stages): &Benchmark, folder: &Path) -> Res
     let loaded = retune_stages::load_program(Program { file, text, ..Program::default() })?;
     let (tables, graph) = (loaded.table_versions()?, Arc::new(loaded.graph));
     let shape = &graph[graph.inputs[0].stream].shape;
-    let tokens = (INPUT_BYTES / shape.bytes()) as u64;
+    let is_heavy = ["pipeline", "smoothers"].contains(&name);
+    let tokens = (INPUT_BYTES / if is_heavy { 32 } else { 1 } / shape.bytes()) as u64;
     let stretch = Stretch::whole(&graph, vec![tokens]);
     let laps = Stretch::whole(&graph, vec![LAPS * tokens]);
     let locals = [Local::for_whole(graph.clone(), 1, &stretch), Local::new(graph.clone(), 1)];

@@ -1,0 +1,70 @@
+# Large graphs and spread loops
+
+2027-01-04. Checking and planning take time in proportion to the stages, near enough.
+The search for a plan, and the tuner's decisions, run on other threads as errands of the controller.
+A heavy feedback loop with slack is cut into a balanced pipeline, with a span to suit its delay.
+
+## Planning
+
+A pipeline of 1,000 stages took 21 s to plan, on the controller's only thread. No one thing was to blame.
+
+| what was quadratic or worse | now |
+|---|---|
+| Finding a stream's readers by visiting every stage | Each stream lists them. |
+| Ancestors, by a search from every stage | Strongly connected components, and a bit set for each. |
+| Fusion copied and searched the whole graph for each merge | A union-find whose groups keep summaries. The search for a cycle goes from both ends. |
+| The cost model worked out the same fronts for every piece | They are kept. |
+| Each span fused the graph again, and each layout placed the same choices again | A `Search` remembers both. |
+| Plans of a thousand pieces were costed, though they never win | Beyond 128 pieces, only if asked for by name. |
+
+`cargo run --release -p retune-compiler --example many_stages -- 1000 10000`, in processor time on a crowded machine, for eight nodes:
+
+| shape | 1,000 stages: check | plan | 10,000 stages: check | plan |
+|---|--:|--:|--:|--:|
+| pipeline | 11 ms | 87 ms | 0.18 s | 1.7 s |
+| every other stage with state | 8 ms | 142 ms | 0.15 s | 3.8 s |
+| mesh | 6 ms | 61 ms | 0.16 s | 1.7 s |
+| many small loops | 13 ms | 44 ms | 2.4 s | 1.3 s |
+
+A wrong guess: that a search from both ends always stops at once. It did along a stream, but not against one, where no path can exist anyway.
+With it, 10,000 stages with state took 17 s and more.
+
+**A cluster takes a program of 96 KiB,** which is about 2,000 stages, because the whole view must fit in one commit of the control store. Larger ones
+run only with `retune run` and from Python. Storing the text like a table would lift that.
+
+## Off the controller's thread
+
+The controller is a state machine without threads, so slow work leaves it as an effect, an *errand*, and returns as an event. The simulator finishes
+errands after a random delay, now and then of over half a second.
+
+- **A search** depends on what the controller will accept, and that changes by the moment. We considered copying all of that state into the errand. Instead the
+  errand only fills the memory of a `Search`, and the controller walks through it afterwards with its own tests. A plan that is missing is made on the spot,
+  so the errand can affect only speed.
+- **The tuner** is copied, decides elsewhere, and replaces the original when it returns, after hearing the reports that it missed. If the plan or the nodes
+  have changed meanwhile, or the operator has acted, the copy is dropped.
+
+Still on the controller's thread: checking a submitted program, placing one given structure again after a node is lost, and a search if that structure no
+longer fits. A placement takes about 30 ms for 1,000 unfused stages, and after a failure it should not wait for anything.
+
+On four local nodes, `submit` of 1,000 stages took 0.19 s. `status` took 10 to 25 ms meanwhile, and also while 300 unfused stages ran.
+
+## Loops
+
+A loop used to be cut into one piece for each stage, at a span of at least a sixteenth of a frame. A frame of small tokens is far longer than
+hundreds of tokens of slack, so such a loop was never cut. Now it is cut into runs of equal weight, one for each node. The span is halved until the slack
+holds three units for each piece, or failing that two or one, and only for as long as a unit is still mostly arithmetic.
+
+`bench/graphs/loop.sh` has 16 heavy stages and a delay of 512, which gives eight pieces with a span of 16. The machine had 75 to 400 runnable threads on 32 cores,
+so the nodes did not have a core each. One thread's time on the clock flatters us for the same reason, and its processor time does the opposite.
+
+| one thread: clock | processor | eight nodes: clock | speed-up by clock | by processor time |
+|--:|--:|--:|--:|--:|
+| 28.5 s | 20.3 s | 4.62 s | 6.2 | 4.4 |
+| 28.5 s | 20.0 s | 4.22 s | 6.7 | 4.7 |
+| 20.7 s | 20.0 s | 3.52 s | 5.9 | 5.7 |
+| 22.6 s | 20.2 s | 4.36 s | 5.2 | 4.6 |
+| 27.9 s | 20.3 s | 4.23 s | 6.6 | 4.8 |
+| 22.3 s | 19.9 s | 3.93 s | 5.7 | 5.0 |
+
+With a tenth of the work for each token (`-D turns=40`) it was only 2.4 to 3.1 times by processor time, since a unit then takes half a millisecond. A loop
+of one heavy stage is not spread at all, unless it has an independent axis.
