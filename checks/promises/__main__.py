@@ -24,7 +24,7 @@ def parse():
     add = parser.add_argument
     add("--seed", type=int, default=random.randrange(10**6), help="fresh by default")
     add("--duration", type=float, default=180, help="seconds of input by the clock, shared among the jobs")
-    add("--jobs", nargs="+", choices=jobs.JOBS, help="by default all, or search alone in a soak")
+    add("--jobs", nargs="+", choices=jobs.JOBS, help="by default all but large, or search in a soak")
     add("--faults", default="", metavar="REGEX", help="only those of faults.py whose names match, or `none`")
     add("--rate", type=float, default=16, help="MB/s of input")
     add("--soak", type=float, metavar="SECONDS", help="one long run with drift, judged also for leaks")
@@ -39,7 +39,7 @@ def parse():
     options.command = (
         [options.retune.absolute()] if options.retune else [sys.executable, "-P", "-m", "retune"]
     )
-    options.jobs = options.jobs or (["search"] if options.soak else list(jobs.JOBS))
+    options.jobs = options.jobs or (["search"] if options.soak else [j for j in jobs.JOBS if j != "large"])
     return options
 
 

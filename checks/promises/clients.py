@@ -86,7 +86,10 @@ def consumer():
         if block is None:
             return log("end", position=opened.position)
         log("got", first=first, waited=round(time.time() - asked, 4), digests=[digest(t) for t in block])
-        if (folder / "backlog").exists():
+        if subscription == "trailing" and not (folder / "burst").exists():
+            due = setup["clock"] + opened.position * job.spacing / setup["rate"]
+            time.sleep(max(due + jobs.TRAIL - time.time(), 0))
+        elif (folder / "backlog").exists():
             time.sleep(len(block) * job.spacing / setup["rate"] / 3)
         elif (folder / "faults").exists() and dice.random() < 0.003:
             opened.commit()

@@ -19,12 +19,23 @@ MOODS = ((0, 1, 2), (2, 3, 4), (3, 4, 5), (6, 7), (1, 4, 8, 9), range(10))
 SPELL = 21
 LANES, CHANNELS, TAPS, BEAMS = 32, 64, 8, 8
 INTEGRATE = BLOCK // CHANNELS
+LONG_INTEGRATE = 20011
+"""A prime, so that outputs end inside frames. One output covers 82 MB of input."""
+TRAIL = 12
+"""Seconds by which the subscription `trailing` stays behind the clock."""
 
 
 class Job:
     def __init__(self, name, seed):
         self.name, self.seed = name, seed
         self.random = np.random.default_rng([seed, zlib.crc32(name.encode())])
+
+    def program_file(self, folder):
+        """`long` is `large` with short frames, so that it is summed in parts. `large` has one output in each frame."""
+        if self.name != "long":
+            return self.program
+        (folder / "long.toml").write_text(f"frame = {self.frame}\n{self.program.read_text()}")
+        return folder / "long.toml"
 
     def pick(self, source, life, block):
         mood = MOODS[hash((self.seed, source, block // SPELL)) // 7 % len(MOODS)]
@@ -76,17 +87,19 @@ def spans(steps, first, end):
 class Chain(Job):
     input, token_bytes, frame = "antennas", 2 * LANES, 32768
     slices = ((0, 1), (1, 4), (4, 13), (13, 32))
-    spacing = BLOCK
 
     def __init__(self, name, seed):
         super().__init__(name, seed)
-        self.program = HERE / "../../programs" / ("search.toml" if name == "search" else "kestrel.toml")
+        searches = name in ("search", "long", "large")
+        self.integrate = LONG_INTEGRATE if name in ("long", "large") else INTEGRATE
+        self.spacing = self.integrate * CHANNELS
+        self.program = HERE / "../../programs" / ("search.toml" if searches else "kestrel.toml")
         self.defines = {
             "antennas": LANES,
             "channels": CHANNELS,
             "taps": TAPS,
             "beams": BEAMS,
-            "integrate": INTEGRATE,
+            "integrate": self.integrate,
         }
         self.blocks = self.weather(2)
         gains = self.random.normal(0, 0.5, (VERSIONS, LANES, CHANNELS, 2)).astype(np.float32)
@@ -95,7 +108,7 @@ class Chain(Job):
         weights = self.random.integers(-128, 128, (VERSIONS, CHANNELS, BEAMS, LANES, 2), np.int8)
         self.tables = {"gains": gains.view(np.complex64)[..., 0], "weights": weights}
         self.readers = [("whole", "beams", None), ("part", "beams", ("beam", 2, 5))]
-        if name == "search":
+        if searches:
             self.readers += [("whole", "peaks", None), ("part", "peaks", ("beam", 7, 8))]
 
     def answer(self, starts, versions, end):
@@ -118,15 +131,21 @@ class Chain(Job):
 
         gains = self.tables["gains"]
         by_spectrum = {t: [(-(-at // CHANNELS), v) for at, v in steps] for t, steps in versions.items()}
-        beams = np.empty((max((end - reach) // BLOCK + 1, 0), BEAMS, CHANNELS), np.float32)
-        for k in range(len(beams)):
-            total, base = 0, k * INTEGRATE
-            for a, b, g in spans(by_spectrum["gains"], base, base + INTEGRATE):
-                v = np.concatenate([voltages(source, k, g) for source in range(len(self.slices))], axis=1)
-                for c, d, w in spans(by_spectrum["weights"], a, b):
-                    total = total + model.power(weights[w], v[:, :, c - base : d - base])
-            beams[k] = total
-        return {"beams": beams, "peaks": model.peaks(beams, INTEGRATE) if len(beams) else beams[:, :, 0]}
+
+        def powers(first, last):
+            """Of the spectra [first, last), in parts that each lie within one block."""
+            for k in range(first // INTEGRATE, (last - 1) // INTEGRATE + 1):
+                base = k * INTEGRATE
+                for a, b, g in spans(by_spectrum["gains"], max(base, first), min(base + INTEGRATE, last)):
+                    v = np.concatenate([voltages(source, k, g) for source in range(len(self.slices))], axis=1)
+                    for c, d, w in spans(by_spectrum["weights"], a, b):
+                        yield model.power(weights[w], v[:, :, c - base : d - base]).astype(np.int64)
+
+        count = max((end // CHANNELS - TAPS + 1) // self.integrate, 0)
+        beams = np.empty((count, BEAMS, CHANNELS), np.float32)
+        for k in range(count):
+            beams[k] = sum(powers(k * self.integrate, (k + 1) * self.integrate))
+        return {"beams": beams, "peaks": model.peaks(beams, self.integrate) if count else beams[:, :, 0]}
 
 
 class Loop(Job):
@@ -140,6 +159,8 @@ class Loop(Job):
         super().__init__(name, seed)
         self.blocks = self.weather(4).view(np.uint32)[..., 0]
         self.tables = {"key": self.random.integers(0, 2**32, (VERSIONS, LANES), np.uint32) | 1}
+        if name == "trailing":
+            self.readers += (("trailing", "sums", None),)
 
     def answer(self, starts, versions, end):
         back, total = np.zeros((self.delay, LANES), np.uint32), np.uint32(0)
@@ -158,7 +179,15 @@ class Loop(Job):
         return {"sums": np.concatenate(sums)}
 
 
-JOBS = {"standard": Chain, "search": Chain, "feedback": Loop, "fixed": Chain}
+JOBS = {
+    "standard": Chain,
+    "search": Chain,
+    "feedback": Loop,
+    "fixed": Chain,
+    "long": Chain,
+    "large": Chain,
+    "trailing": Loop,
+}
 
 
 def make(name, seed):

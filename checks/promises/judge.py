@@ -7,6 +7,7 @@ import bisect
 import functools
 import itertools
 import json
+import math
 import re
 import statistics
 
@@ -275,8 +276,11 @@ def silence(r):
 
 def smoothness(r, during, switch=None):
     """The stall, slip and least rate of the worst-off consumer at these times. Behind a backlog, slip is None."""
+    # A gap that runs on into the first fault counts up to the moment when that began.
+    harmed = min((e["began"] for e in r.faults("") if e["began"] >= during[1]), default=math.inf)
     figures = []
-    for life in (life for each in r.consumers for life in each):
+    live = [each for each, reader in zip(r.consumers, r.job.readers) if reader[0] != "trailing"]
+    for life in (life for each in live for life in each):
         got = only(life, "got")
         # A consumer's first wait is for its own connections, and is no gap between outputs.
         near = [e for e in got[1:] if during[0] < e["t"] and e["t"] - e["waited"] < during[1]]
@@ -306,8 +310,9 @@ def smoothness(r, during, switch=None):
             for k in range(max(first - 1, 0), last)
             if times[k] + length <= min(during[1], times[-1])
         ]
-        natural = 0 if is_behind else r.job.frame / rate
-        figures.append((max(e["waited"] for e in near) - natural, slip, min(shares, default=None)))
+        natural = 0 if is_behind else max(r.job.frame, r.job.spacing) / rate
+        gap = max(e["waited"] - max(e["t"] - harmed, 0) for e in near)
+        figures.append((gap - natural, slip, min(shares, default=None)))
     return worst(figures)
 
 

@@ -115,7 +115,8 @@ class Trial:
 
     def await_output(self):
         """Until output has been confirmed whose input came after this call, unless input is pausing."""
-        target = min(self.status()["run"]["ingested"], self.setup["paced"] - 4 * self.job.frame)
+        last_steps = 4 * max(self.job.frame, self.job.spacing)
+        target = min(self.status()["run"]["ingested"], self.setup["paced"] - last_steps)
 
         def passed():
             self.revive()
@@ -124,7 +125,8 @@ class Trial:
         self.until("output", passed)
 
     def confirmed(self):
-        return min(each["confirmed"] for each in self.status()["run"]["subscriptions"]) * self.job.spacing
+        live = [each for each in self.status()["run"]["subscriptions"] if each["name"] != "trailing"]
+        return min(each["confirmed"] for each in live) * self.job.spacing
 
     def due(self):
         return (time.time() - self.setup["clock"]) * self.setup["rate"]
@@ -135,7 +137,7 @@ class Trial:
 
         def flowing():
             self.revive()
-            return self.confirmed() > max(target, self.due() - 1.5 * self.setup["rate"])
+            return self.confirmed() > max(target, self.due() - 1.5 * self.setup["rate"] - self.job.spacing)
 
         with contextlib.suppress(Stuck):
             self.until(
@@ -148,14 +150,10 @@ class Trial:
         for table, versions in self.job.tables.items():
             np.save(self.folder / f"{table}.npy", versions[0])
             words.append(f"-D{table}={self.folder / table}.npy")
-        self.program = [self.job.program, *words]
+        self.program = [self.job.program_file(self.folder), *words]
         tables = "--fixed-tables" if self.job.name == "fixed" else "--lead=5"
-        flags = [
-            tables,
-            f"--dealing={self.options.dealing}",
-            "--subscription=whole",
-            "--subscription=part",
-        ]
+        subscriptions = dict.fromkeys(f"--subscription={name}" for name, _, _ in self.job.readers)
+        flags = [tables, f"--dealing={self.options.dealing}", *subscriptions]
         self.command("submit", *self.program, *flags)
         status = self.status()
         rate = self.options.rate * 1e6 / self.job.token_bytes
