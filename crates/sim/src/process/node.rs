@@ -143,6 +143,10 @@ impl NodeShell {
         if self.running.len() > self.cores {
             world.observer.violate(Promise::Conduct, "a node ran more than one task beyond its cores".into());
         }
+        let overtakes = self.running.values().any(|other| work.priority < other.work.priority);
+        if self.running.len() == self.cores && !overtakes {
+            world.observer.violate(Promise::Conduct, "a task beyond the cores overtook no other".into());
+        }
         turn.trace(format_args!(
             "runs {:?} {:?} {:?} for {duration:.0?}",
             task.id, task.positions, work.priority
