@@ -67,6 +67,8 @@ pub struct Tally {
     pub outputs: u64,
     /// Tokens that best-effort consumers passed over.
     pub missed: u64,
+    /// The longest time from when an output fell due until a consumer took it.
+    pub worst_delay: Duration,
     /// Of the switches in calm scenarios.
     pub smoothness: Smoothness,
     /// Fillers that were started, their tokens that were computed from, and sources refused for sending those.
@@ -169,6 +171,7 @@ impl Tally {
         self.stood_in += other.stood_in;
         self.outputs += other.outputs;
         self.missed += other.missed;
+        self.worst_delay = self.worst_delay.max(other.worst_delay);
         self.smoothness = self.smoothness.worst(other.smoothness);
         self.fillers += other.fillers;
         self.zeros += other.zeros;

@@ -2,6 +2,7 @@
 
 mod assembly;
 mod fallback;
+mod scouts;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId};
 
 use self::assembly::Assembly;
 use self::fallback::Fallback;
+use self::scouts::Scouts;
 use crate::block::checksum;
 use crate::client::Client;
 use crate::failure::{Failure, check_run, find_endpoint, granted};
@@ -31,6 +33,8 @@ use crate::{Message, Time};
 const MAX_ASKS: usize = 32768;
 /// After a stage has failed, outputs from before the failure get this long to stop coming.
 const LAST_OUTPUTS: Duration = ms(2000);
+/// After so long without a word from the controller, a consumer that depends on it sends out [`Scouts`].
+const SCOUTING_TIMEOUT: Duration = ms(400);
 
 /// How many requests a consumer keeps standing, so that all consumers together stay well within what a node allows.
 fn max_asks(view: &View) -> usize {
@@ -76,6 +80,8 @@ enum Tag {
     Planned { first: u64 },
     /// Tokens that a new plan is late with, from the old one.
     Fallback,
+    /// The tokens of one unit across all sources, to learn that they exist.
+    Scout { first: u64 },
 }
 
 /// `taken <= delivered <= asked`, all in tokens.
@@ -100,6 +106,7 @@ struct Reading {
     /// The same tokens may come from both plans, so the old one's are kept apart.
     hedged: Assembly,
     fallback: Fallback,
+    scouts: Scouts,
     /// Of the plan that made the last token to be delivered, or zero.
     epoch: u64,
     ready: VecDeque<Delivery>,
@@ -263,11 +270,8 @@ impl Consumer {
         let window = if rate.per / rate.count > graph.frame { window + 2 } else { window };
         let until = (reading.taken + window.min(reading.fits).max(1)).min(running.length(stream));
         let sure = graph.written(&running.ingested, stream);
-        let sure = if sure < running.length(stream) && may_outrun(graph, view, &self.slice) {
-            sure
-        } else {
-            u64::MAX
-        };
+        let is_held = sure < running.length(stream) && split_axes(graph, view, &self.slice).next().is_some();
+        let sure = if is_held { sure.max(reading.scouts.reached()) } else { u64::MAX };
         let plan = plan.clone();
         while reading.asked < until && self.puller.len() < self.max_asks {
             let end = unit_end(&plan.graph, &plan.plan, stream, reading.asked);
@@ -283,8 +287,32 @@ impl Consumer {
             reading.requests.push_back(reading.asked..end);
             reading.asked = end;
         }
+        self.scout(&plan.graph, &plan.plan, if is_held { until } else { 0 });
         self.fall_back();
         Ok(())
+    }
+
+    /// While the controller is silent, finds out from the nodes which tokens before `until` exist.
+    fn scout(&mut self, graph: &Graph, plan: &Plan, until: u64) {
+        let Some(reading) = &mut self.reading else { return };
+        let is_needed = self.subscription.is_some() && self.up.controller_silence() >= SCOUTING_TIMEOUT;
+        // What has been asked for may be confirmed and released, so no scout may reach back into it.
+        if !is_needed || reading.scouts.oldest().is_some_and(|first| first < reading.asked) {
+            for first in reading.scouts.recall() {
+                self.puller.cancel(&mut self.up, Tag::Scout { first });
+            }
+        }
+        while is_needed
+            && self.puller.len() < self.max_asks / 2
+            && let Some(first) = reading.scouts.next(reading.asked).filter(|&first| first < until)
+        {
+            let mut wide = self.slice.clone();
+            split_axes(graph, self.up.view(), &self.slice).for_each(|axis| _ = wide.0.remove(axis));
+            let (stream, tokens) = (reading.stream, first..unit_end(graph, plan, reading.stream, first));
+            let name = Name { stream, tokens: tokens.clone(), region: graph[stream].shape.region(&wide) };
+            reading.scouts.asked(tokens, graph.bytes(&name));
+            self.puller.want(&mut self.up, Tag::Scout { first }, Origin::Output, &name);
+        }
     }
 
     /// Asks the plan that served the last token for the next ones too, if a newer plan is late with them.
@@ -312,6 +340,7 @@ impl Consumer {
         let Some(reading) = &mut self.reading else { return };
         reading.answered = reading.answered.max(part.name.tokens.end);
         match tag {
+            Tag::Scout { first } => return reading.scouts.answered(first, part.bytes.len()),
             Tag::Planned { .. } => reading.planned.insert(part, epoch),
             Tag::Fallback => reading.hedged.insert(part, epoch),
         }
@@ -381,6 +410,7 @@ impl Consumer {
             planned: Assembly::default(),
             hedged: Assembly::default(),
             fallback: Fallback::default(),
+            scouts: Scouts::default(),
             epoch: 0,
             ready: VecDeque::new(),
             progressed: self.up.now,
@@ -429,13 +459,14 @@ impl Consumer {
     }
 }
 
-/// Whether a slice may be computed without some source, and so beyond where that one ends the stream.
-fn may_outrun(graph: &Graph, view: &View, slice: &Slice) -> bool {
-    graph.inputs.iter().enumerate().any(|(input, endpoint)| {
-        let axis = graph[endpoint.stream].shape.axes.first();
+/// The axes of `slice` along which an input is split among sources. With any such axis, the slice may be computed
+/// without some source, and so beyond where that one ends the stream.
+fn split_axes<'a>(graph: &'a Graph, view: &'a View, slice: &'a Slice) -> impl Iterator<Item = &'a String> {
+    graph.inputs.iter().enumerate().filter_map(move |(input, endpoint)| {
+        let axis = &graph[endpoint.stream].shape.axes.first()?.name;
         let is_whole =
             |source: &SourceEntry| source.input == input && source.range.len() == input_width(graph, input);
-        axis.is_some_and(|axis| slice.0.contains_key(&axis.name)) && !view.sources.iter().any(is_whole)
+        (slice.0.contains_key(axis) && !view.sources.iter().any(is_whole)).then_some(axis)
     })
 }
 
@@ -453,7 +484,8 @@ impl Reading {
     }
 
     fn skip_to(&mut self, token: u64) {
-        (self.requests, self.planned, self.hedged, self.fallback, self.ready) = Default::default();
+        (self.requests, self.planned, self.hedged, self.fallback, self.scouts, self.ready) =
+            Default::default();
         (self.taken, self.delivered, self.asked, self.epoch) = (token, token, token, 0);
     }
 }

@@ -61,6 +61,8 @@ impl ConsumerShell {
             let in_charge =
                 self.consumer.outlook().view.plans.log.iter().rfind(|entry| entry.cut <= position);
             tally.served_beyond_the_cut += u64::from(in_charge.is_some_and(|it| it.epoch > delivery.epoch));
+            let due = observer.runs[self.run].due(self.reading, next);
+            tally.worst_delay = tally.worst_delay.max(now.saturating_sub(due));
             observer.delivered(now, self.run, self.reading, delivery);
         }
         let Some(taken) = self.consumer.position().filter(|&taken| Some(taken) != before) else { return };

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use retune_compiler::{Layout, budget};
 use retune_sim::scenario::{Step, When};
 use retune_sim::{Fault, Return, Scenario, Tally, Target};
+use retune_stages::random::Case;
 
 use crate::holds;
 
@@ -132,4 +133,37 @@ fn a_plan_is_not_placed_on_the_ready_nodes_alone_if_it_would_not_fit_there() {
 fn after_the_loss_of_nodes_a_plan_that_does_not_fit_beside_the_old_one_waits_for_it() {
     let drains = (0..4).map(|node| (When::After(seconds(6)), Fault::Drain(node, seconds(8))));
     assert!(with_memory_that_is_enough_only_without(&Vec::from_iter(drains)).held_switches > 0);
+}
+
+/// Readers take only the first source's part of an axis that no stage mixes, and the controllers are down for 12 s.
+fn sliced_like_the_sources(seed: u64) -> Option<Scenario> {
+    let outage = (When::After(seconds(3)), Fault::ControllersDown(seconds(12)));
+    let (mut scenario, graph) = (steady_stream(seed, 4, &[outage]), Case::new(seed).graph);
+    let workload = &mut scenario.programs[0];
+    let axis = graph[graph.inputs[0].stream].shape.axes.first()?;
+    let is_split = graph.inputs.len() == 1 && workload.feeds.len() > 1;
+    let is_unmixed = graph.stages.iter().all(|stage| stage.independent.contains(&axis.name));
+    for reading in &mut workload.readings {
+        reading.slice.0 = [(axis.name.clone(), workload.feeds[0].range.clone())].into();
+    }
+    (workload.lead, workload.switches, workload.layouts) = (None, vec![seconds(1)], vec![Layout::CornerTurn]);
+    (is_split && is_unmixed).then_some(scenario)
+}
+
+#[test]
+fn a_slice_of_some_sources_goes_on_without_a_controller() {
+    let scenarios: Vec<Scenario> = (0..).filter_map(sliced_like_the_sources).take(12).collect();
+    let tally = holds(0..12, |index| scenarios[index as usize].clone());
+    assert!(tally.deals_to_the_ring > 0, "the controllers were never missed");
+    assert!(tally.worst_delay < seconds(4), "an output was {:?} late", tally.worst_delay);
+}
+
+#[test]
+fn a_slice_ends_with_the_shortest_source_although_no_controller_says_where() {
+    let scenarios: Vec<Scenario> = (0..).filter_map(sliced_like_the_sources).take(12).collect();
+    holds(0..12, |index| {
+        let mut scenario = scenarios[index as usize].clone();
+        scenario.programs[0].feeds.last_mut().expect("there are several").tokens /= 4;
+        scenario
+    });
 }
