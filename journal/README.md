@@ -45,7 +45,8 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 ## Changing a running cluster
 
 - [State by name](state-by-name.md): one definition, the carry, serves switches, crashes and the floor.
-- [The switch](switch.md): four reasons for a stall that have nothing to do with the handover.
+- [The switch](switch.md): nothing is held back, and the old plan serves until the new one answers.
+- [The first switch](switch-cushion.md): what a ramp and a cushion cured, and what they only hid.
 - [Switches with hundreds of nodes](hundreds-of-nodes.md): standing requests were the load, and not handshakes.
 - [Zeros for an absent source](absent-sources.md): a filler is one more incarnation, so the survey keeps it off acknowledged samples.
 - [A standby gateway](standby-gateway.md): it watches the acknowledged position, and a wrong takeover costs only time.

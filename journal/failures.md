@@ -25,7 +25,7 @@ sources just sent them elsewhere. It now pauses the consumers first, and demands
 
 ## Figures
 
-Machines A and B are those of [switch.md](switch.md). 70% is of about 1,230 MB/s on A, and of about 2,500 on B.
+Machines A and B are those of [switch-cushion.md](switch-cushion.md). 70% is of about 1,230 MB/s on A, and of about 2,500 on B.
 
 | scenario | target | measured |
 |---|---|---|

@@ -344,7 +344,7 @@ def switches(name):
         hiccups = [e["seconds"] for e in only(r.trial, "hiccup") if any(a < e["t"] < b for a, b in phases)]
         figure = (
             f"at worst {described(*worst([figures for figures, _ in found]))}; "
-            f"in {len(calm)} stretches without a switch {described(*worst(calm))}; "
+            f"without a switch {described(*worst(calm)) if calm else 'no stretch was long enough'}; "
             f"own hiccup {max(hiccups, default=0):.2f} s"
         )
         wrong = [

@@ -126,9 +126,14 @@ class Cluster:
         token = find(tokens_by_name(self._client.tables()), name, "table")
         return self._client.set_table(name, as_bytes(conform(values, token, name, stream=False)), at)
 
-    def switch(self, layout: str | None = None, *, without: str | Sequence[str] = ()) -> int:
-        """Moves to another plan, which leaves out the nodes `without`. Returns its epoch once it has taken over."""
-        return self._client.switch(layout, _listed(without))
+    def switch(
+        self, layout: str | None = None, *, without: str | Sequence[str] = (), force: bool = False
+    ) -> int:
+        """Moves to another plan, which leaves out the nodes `without`. Returns its epoch once it has taken over.
+
+        A plan that is not expected to carry the load raises `ClusterError`, unless `force` is set.
+        """
+        return self._client.switch(layout, _listed(without), force)
 
     def pause_tuner(self) -> None:
         """Keeps the plan as it is until `release_tuner`. Dead nodes are still routed round."""

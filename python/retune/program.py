@@ -143,7 +143,9 @@ class Program:
         """Makes what a stage writes an output. With `overwrite`, it may take the place of another."""
         outputs, read = self._section("outputs"), self._reads((stream,))
         if outputs.get(name, read) != read and not overwrite:
-            raise ProgramError(f"the program already has an output {name!r}; rename it, or use overwrite=True")
+            raise ProgramError(
+                f"the program already has an output {name!r}; rename it, or use overwrite=True"
+            )
         outputs[name] = read
 
     @property

@@ -90,8 +90,14 @@ impl Client {
         wait(py, set).map(|from| from.0)
     }
 
-    fn switch(&self, py: Python<'_>, layout: Option<String>, without: Vec<String>) -> PyResult<u64> {
-        wait(py, self.0.switch(switch_to(layout, without))).map(|(epoch, _)| epoch)
+    fn switch(
+        &self,
+        py: Python<'_>,
+        layout: Option<String>,
+        without: Vec<String>,
+        force: bool,
+    ) -> PyResult<u64> {
+        wait(py, self.0.switch(Switch { force, ..switch_to(layout, without) })).map(|(epoch, _)| epoch)
     }
 
     fn fill(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<()> {

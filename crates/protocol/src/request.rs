@@ -179,11 +179,13 @@ pub struct Switch {
     pub without: Vec<String>,
     /// Finishes the old plan before the new one starts. Only a yardstick for the live switch.
     pub stop_the_world: bool,
+    /// Switches even to a plan that is not expected to carry the load.
+    pub force: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Target {
-    /// The best that the controller can find which differs from the present plan.
+    /// The best that the controller can find which moves work away from where the present plan has it.
     #[default]
     Best,
     Layout(String),

@@ -101,6 +101,7 @@ pub struct Workload {
     pub layouts: Vec<Layout>,
     /// The nodes that the switches to those layouts leave out.
     pub left_out: Vec<usize>,
+    pub forces_switches: bool,
     pub table_updates: Vec<Duration>,
 }
 
@@ -261,6 +262,7 @@ impl Workload {
             switches,
             layouts: Vec::new(),
             left_out: Vec::new(),
+            forces_switches: true,
             table_updates,
         }
     }

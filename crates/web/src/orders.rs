@@ -60,6 +60,7 @@ struct Choice {
     /// A plan file's text, or its JSON.
     plan: Option<Value>,
     stop_the_world: bool,
+    force: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -254,6 +255,6 @@ impl Choice {
             (None, Some(plan)) => Target::Plan(Plan::parse(&text(plan), graph).map_err(Problem::invalid)?),
             (None, None) => Target::Best,
         };
-        Ok(Switch { to, without: self.without, stop_the_world: self.stop_the_world })
+        Ok(Switch { to, without: self.without, stop_the_world: self.stop_the_world, force: self.force })
     }
 }

@@ -17,6 +17,9 @@ pub struct Switch {
     /// Finish the old plan before the new one starts. Only for comparison: it stalls output
     #[arg(long)]
     stop_the_world: bool,
+    /// Switch even if the plan is not expected to carry the load
+    #[arg(long)]
+    force: bool,
 }
 
 /// The words that choose a plan. With none, the controller chooses.
@@ -38,8 +41,11 @@ impl Switch {
         cluster.with_client(async |client| {
             let (run, graph) = client.run().await.into_diagnostic()?;
             let client = client.for_run(run);
-            let switch =
-                retune_client::Switch { stop_the_world: self.stop_the_world, ..self.plan.switch(&graph)? };
+            let switch = retune_client::Switch {
+                stop_the_world: self.stop_the_world,
+                force: self.force,
+                ..self.plan.switch(&graph)?
+            };
             let (epoch, cut) = waiting(&client, client.switch(switch)).await.into_diagnostic()?;
             println!("epoch {epoch} has taken over from position {}", cut.0);
             Ok(())
@@ -54,7 +60,7 @@ impl PlanArgs {
             (None, Some(path)) => Target::Plan(read_plan(&path, graph)?),
             (None, None) => Target::Best,
         };
-        Ok(retune_client::Switch { to, without: self.without, stop_the_world: false })
+        Ok(retune_client::Switch { to, without: self.without, ..Default::default() })
     }
 }
 

@@ -128,7 +128,12 @@ impl<'a> Conductor<'a> {
         let mut plans = switches.plans.iter().cycle();
         for number in 1..=switches.count {
             let to = target(self.trial, plans.next().map(String::as_str))?;
-            let switch = Switch { to, stop_the_world: switches.stop_the_world, ..Switch::default() };
+            let switch = Switch {
+                to,
+                stop_the_world: switches.stop_the_world,
+                force: !switches.refusable,
+                without: Vec::new(),
+            };
             self.log.clock.until(switches.first + (number - 1) as f64 * switches.every).await;
             self.enter(number, SwitchStep::Prepare);
             match self.client.switch(switch).await {

@@ -145,6 +145,9 @@ pub struct Switches {
     /// Stop, drain and restart, as a yardstick for the live switch.
     #[serde(default)]
     pub stop_the_world: bool,
+    /// Let the cluster refuse plans that it does not expect to carry the load. Otherwise they are forced.
+    #[serde(default)]
+    pub refusable: bool,
 }
 
 /// Changes of tables to seeded contents. Each waits for its time, and for the one before it.

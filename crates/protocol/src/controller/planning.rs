@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{
-    Choices, Compiled, Layout, Machine, Machines, NodeId, Plan, PlanError, Proposal, Search, best_where,
-    budget, bytes_text,
+    Choices, Compiled, Layout, Machine, Machines, NodeId, Piece, Plan, PlanError, Proposal, Search,
+    best_where, budget, bytes_text,
 };
 use retune_graph::Graph;
 
@@ -24,6 +24,29 @@ use crate::view::RunId;
 const JOIN_PATIENCE: Duration = ms(1000);
 /// A smaller gain than this is not worth a switch.
 const NEEDLESS: f64 = 1.02;
+/// A switch to no plan in particular moves at least this share of the work.
+const MIN_MOVED_SHARE: f64 = 0.25;
+
+/// The share of the work that is split in another way under `new`, or done by other nodes. New shares for the same
+/// teams, or other spans and tiles, move nothing.
+fn moved_share(old: &Plan, new: &Proposal) -> f64 {
+    let owners = |piece: &Piece| -> Vec<_> {
+        let shards = piece.crew.teams().iter().flat_map(|team| &team.shards);
+        shards.map(|shard| (shard.slice.clone(), shard.nodes.first().copied())).collect()
+    };
+    let has_moved = |piece: &Piece| {
+        let after = owners(piece);
+        let mut before =
+            old.pieces.iter().filter(|it| it.stages.iter().any(|stage| piece.stages.contains(stage)));
+        before.any(|before| {
+            let before = owners(before);
+            before.is_empty() != after.is_empty() || after.iter().any(|owner| !before.contains(owner))
+        })
+    };
+    let seconds = || new.plan().pieces.iter().zip(&new.prediction.piece_seconds);
+    let moved: f64 = seconds().filter(|(piece, _)| has_moved(piece)).map(|(_, seconds)| seconds).sum();
+    moved / seconds().map(|(_, seconds)| seconds).sum::<f64>()
+}
 
 /// Refuses a plan that is too large for the view.
 fn storable(proposal: Result<Proposal, PlanError>) -> Result<Proposal, String> {
@@ -125,7 +148,7 @@ impl Controller {
         false
     }
 
-    /// A plan for what the operator asked. `Best` differs from the present plan, if any other can run.
+    /// A plan for what the operator asked. `Best` moves real work, if any plan that does can run.
     pub(super) fn plan_for(&self, target: &Target, nodes: &[NodeId]) -> Result<Proposal, String> {
         let (graph, machines) = (&self.running().graph, self.machines(nodes));
         let unprepared = Search::new(graph.clone(), machines.clone());
@@ -133,12 +156,17 @@ impl Controller {
         let search = prepared.unwrap_or(&unprepared);
         let present = self.view().plans.log.last().filter(|_| self.view().plans.basis == nodes);
         let proposal = match target {
-            Target::Best => search
-                .best_where(&Layout::ALL, |new| {
-                    present.is_none_or(|old| *old.plan != *new.plan()) && self.obstacle(new).is_none()
-                })
-                .or_else(|_| search.best_where(&Layout::ALL, |_| true))
-                .map(|(_, proposal)| proposal),
+            Target::Best => {
+                let best_that = |suits: &dyn Fn(&Plan, &Proposal) -> bool| {
+                    search.best_where(&Layout::ALL, |new| {
+                        present.is_none_or(|old| suits(&old.plan, new)) && self.obstacle(new).is_none()
+                    })
+                };
+                best_that(&|old, new| moved_share(old, new) >= MIN_MOVED_SHARE)
+                    .or_else(|_| best_that(&|old, new| old != new.plan()))
+                    .or_else(|_| search.best_where(&Layout::ALL, |_| true))
+                    .map(|(_, proposal)| proposal)
+            }
             Target::Layout(name) => {
                 let layout: Layout = name.parse().map_err(|error| format!("{error}"))?;
                 // The quickest of a layout's styles may not fit beside the present plan, where a leaner one does.
@@ -166,7 +194,11 @@ impl Controller {
     /// Why the stream cannot go on through a switch to this plan now, if it cannot.
     pub(super) fn obstacle(&self, new: &Proposal) -> Option<String> {
         let too_large = check_plan(new.plan()).err().map(|error| error.to_string());
-        too_large.or_else(|| self.lagging_state(&new.compiled)).or_else(|| self.crowded_node(new))
+        let nodes: Vec<NodeId> = new.prediction.nodes.iter().map(|load| load.id).collect();
+        too_large
+            .or_else(|| self.lagging_state(&new.compiled))
+            .or_else(|| self.long_units(&new.compiled, &nodes))
+            .or_else(|| self.crowded_node(new))
     }
 
     /// While plans overlap, a node keeps the kernels of all. Only that may use half of its reserve.

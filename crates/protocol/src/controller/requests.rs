@@ -13,7 +13,7 @@ use crate::Time;
 use crate::bounds::{check_axes, check_plan};
 use crate::machine::ms;
 use crate::outlook::Running;
-use crate::request::{Reply, Request, Submission, Switch, Target};
+use crate::request::{Reply, Request, Submission, Switch};
 use crate::view::{RunId, State, Subscription, TableEntry};
 
 /// A switch has taken over when output passes its cut, or after this long if none does.
@@ -23,6 +23,8 @@ const FLOWING_TAKEOVER_PATIENCE: Duration = ms(10_000);
 const STALL_PATIENCE: Duration = ms(15_000);
 /// `stop` gives a reader of an ended stream this long to get some output, before it takes a stage to be hung.
 const HUNG_OUTPUT_TIMEOUT: Duration = ms(3000);
+/// A switch to long units waits this long for the first input, whose rate shows whether they are too long.
+const FIRST_INPUT_TIMEOUT: Duration = ms(2500);
 
 /// `Ok(None)` means not yet.
 pub(super) type Outcome = Result<Option<Reply>, String>;
@@ -286,14 +288,17 @@ impl Controller {
             return Ok(None);
         }
         let mut proposal = self.plan_for(&switch.to, &nodes)?;
-        if let (Target::Plan(_), false) = (&switch.to, switch.stop_the_world)
-            && let Some(choices) = self.with_shorter_units(&proposal.compiled)
+        if !switch.stop_the_world
+            && let Some(choices) = self.with_shorter_units(&proposal.compiled, &nodes)
             && let Ok(shorter) = Proposal::new(&proposal.compiled.graph, &choices, &self.machines(&nodes))
         {
             proposal = shorter;
-            reason += "; its spans were cut to a frame, or at this rate filling them would stall output";
+            reason += "; its spans were cut to a frame, as longer ones would stall output";
         }
         check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+        if let Some(why) = self.shortfall(&proposal.compiled, &nodes).filter(|_| !switch.force) {
+            return Err(why);
+        }
         // State catches up and old plans retire, but the present plan stays as large as it is.
         let may_pass = self.view().plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
         let overlap = if switch.stop_the_world { Overlap::Never } else { Overlap::Required };
@@ -321,7 +326,11 @@ impl Controller {
             let plans = self.view().plans.log.len();
             let has_room = plans < MOST_PLANS || self.now > self.switched + FLOWING_TAKEOVER_PATIENCE;
             if self.switching.is_none() && plans > 0 && has_room {
-                let can_wait = self.now < *pending.since.get_or_insert(self.now) + STALL_PATIENCE;
+                let since = *pending.since.get_or_insert(self.now);
+                if self.now < since + FIRST_INPUT_TIMEOUT && self.is_too_early_to_judge(&switch.to) {
+                    return Ok(None);
+                }
+                let can_wait = self.now < since + STALL_PATIENCE;
                 pending.epoch = self.begin_switch(switch, "the operator asked for it".into(), can_wait)?;
                 self.hold_tuner();
             }

@@ -1,21 +1,28 @@
-//! Some plans would hold output up at the cut however smoothly they took over. The controller does not make
+//! Some plans would hold output up however smoothly they took over. The controller does not make
 //! those switches, since it has promised that none stalls.
 
 use std::time::Duration;
 
-use retune_compiler::{Choices, Compiled};
+use retune_compiler::{Choices, Compiled, Machines, NodeId, bytes_text, predict};
 use retune_graph::{Position, Slice, StageId};
 
 use super::Controller;
 use crate::awaited::{Awaited, makers};
 use crate::machine::ms;
+use crate::request::Target;
 use crate::view::Subscription;
 
 /// What a new plan may add to the wait for an output. The rest of the promise's 500 ms is for the work itself.
 const BEARABLE: Duration = ms(350);
+/// Busy nodes finish their tasks together, so output has gaps as long as a task.
+const MAX_TASK_TIME: Duration = ms(500);
+/// A plan is taken to carry a load if its forecast reaches this share of it, since forecasts err.
+const MIN_SHARE_OF_LOAD: f64 = 0.9;
+/// If even the present plan can hardly carry the load, a new one need reach only this share of its rate.
+const MIN_SHARE_OF_PRESENT: f64 = 0.5;
 
 impl Controller {
-    fn present_plan(&self) -> Option<&Compiled> {
+    pub(super) fn present_plan(&self) -> Option<&Compiled> {
         self.log.draft.run.as_ref()?.plans.get(&self.view().plans.log.last()?.epoch).map(|plan| &**plan)
     }
 
@@ -77,17 +84,78 @@ impl Controller {
         })
     }
 
-    /// A unit starts only when all its input has come. The compiler allows for that, but a person may not have.
-    /// Returns the same choices with units of a frame at most, if the plan's own take too long to fill.
-    pub(super) fn with_shorter_units(&self, new: &Compiled) -> Option<Choices> {
+    /// Unlike a choice of plan, a refusal goes by what has been measured even while the tuner is paused.
+    fn measured_machines(&self, nodes: &[NodeId]) -> Machines {
+        let known = self.known_machines(nodes);
+        self.tuner.as_ref().map_or(known.clone(), |tuner| tuner.machines(&known))
+    }
+
+    /// Why `new` cannot carry the load on these nodes, if it cannot. Nothing is refused before work has been timed.
+    pub(super) fn shortfall(&self, new: &Compiled, nodes: &[NodeId]) -> Option<String> {
+        let (view, present) = (self.view(), self.estimate().and(self.present_plan())?);
+        let present = predict(present, &self.measured_machines(&view.plans.basis));
+        let new = predict(new, &self.measured_machines(nodes));
+        // Either rate alone shows bursts, as sources or readers catch up.
+        let load = self.flow.ingress.rate().min(self.flow.delivery.rate());
+        let (present_rate, new_rate) = (present.positions_per_second, new.positions_per_second);
+        let is_behind = view.marks.ingested.0 > view.marks.delivered.0 + view.marks.window;
+        let is_at_limit = is_behind || MIN_SHARE_OF_LOAD * present_rate < load;
+        let is_enough = new_rate >= MIN_SHARE_OF_LOAD * load
+            || (is_at_limit && new_rate >= MIN_SHARE_OF_PRESENT * present_rate);
+        let text = |rate: f64| bytes_text((rate * present.rate / present.positions_per_second) as u64);
+        (!is_enough && new_rate.is_finite()).then(|| {
+            format!(
+                "that plan is expected to carry {}/s, and {}/s are flowing; switch all the same with --force \
+                 (`force` in Python and HTTP)",
+                text(new_rate),
+                text(load)
+            )
+        })
+    }
+
+    /// The same choices with units of a frame at most, if the plan's own would stall output. A unit starts only when
+    /// all its input has come, and nothing of it comes out until it is done.
+    pub(super) fn with_shorter_units(&self, new: &Compiled, nodes: &[NodeId]) -> Option<Choices> {
         let (ingress, frame) = (&self.flow.ingress, new.graph.frame);
-        let is_too_long = filling(new) > frame + ingress.over(BEARABLE);
+        if new.plan.pieces.iter().all(|piece| piece.span <= frame) || self.view().plans.log.is_empty() {
+            return None;
+        }
+        let is_slow_to_fill = ingress.rate() > 0.0 && filling(new) > frame + ingress.over(BEARABLE);
         let mut choices = Choices::of(new);
         for piece in &mut choices.pieces {
             (piece.span, piece.tile) = (piece.span.min(frame), piece.tile.min(frame));
         }
-        (ingress.rate() > 0.0 && is_too_long && choices != Choices::of(new)).then_some(choices)
+        (is_slow_to_fill || longest_task(new, &self.measured_machines(nodes)) > MAX_TASK_TIME)
+            .then_some(choices)
     }
+
+    /// Whether `target` has units of more than a frame, while no input has shown yet how long those take to fill.
+    pub(super) fn is_too_early_to_judge(&self, target: &Target) -> bool {
+        let (Target::Plan(plan), Some(present)) = (target, self.present_plan()) else { return false };
+        self.view().marks.ingested == Position(0)
+            && plan.pieces.iter().any(|piece| piece.span > present.graph.frame)
+    }
+
+    /// Why `new` must not be chosen, if its units are too long and the present plan's are shorter.
+    pub(super) fn long_units(&self, new: &Compiled, nodes: &[NodeId]) -> Option<String> {
+        let longest = |plan: &Compiled| plan.plan.pieces.iter().map(|piece| piece.span).max();
+        let is_longer = longest(new) > longest(self.present_plan()?);
+        (is_longer && self.with_shorter_units(new, nodes).is_some())
+            .then(|| "its units are so long that output would stall between them".into())
+    }
+}
+
+/// Of the tasks that span more than a frame, on a median node.
+fn longest_task(plan: &Compiled, machines: &Machines) -> Duration {
+    let mut speeds: Vec<f64> = machines.nodes.iter().map(|node| node.speed * node.cores as f64).collect();
+    speeds.sort_by(f64::total_cmp);
+    let speed = speeds.get(speeds.len() / 2).copied().unwrap_or(1.0);
+    let pieces = plan.plan.pieces.iter().zip(predict(plan, machines).piece_seconds).enumerate();
+    let times =
+        pieces.filter(|(_, (piece, _))| piece.span > plan.graph.frame).map(|(index, (piece, seconds))| {
+            seconds * piece.span as f64 / (plan.shard_count(index, 0) as f64 * speed)
+        });
+    Duration::try_from_secs_f64(times.fold(0.0, f64::max)).unwrap_or(Duration::MAX)
 }
 
 /// The positions for which an output may wait: its own unit, and then the rest of each unit upstream, down to a

@@ -1,11 +1,13 @@
 //! Finished values, found by name under any plan. It is only a cache: what is missing is computed again.
 //!
 //! A value without state costs one task to make again, but one with state costs every unit since the nearest
-//! carry. So carry that no later unit has taken up yet, the *tip* of a chain, outlasts everything else.
-//! Carry that has been taken up is thinned out evenly, so that a lost value never costs the whole chain again.
+//! carry. So the newest carry of a chain, its *tip*, outlasts everything else. It stays a tip until the next unit has
+//! been done, since that unit's task may be withdrawn or redefined after taking it. Older carry is
+//! thinned out evenly, so that a lost value never costs the whole chain again.
 
 use std::collections::BTreeMap;
 
+use retune_compiler::TaskId;
 use retune_graph::{Name, Part, StreamId};
 
 use crate::{Footprint, Job};
@@ -31,7 +33,7 @@ enum Worth {
     /// Everyone who is known to want it has had it.
     Served,
     Unserved,
-    /// Carry that has been taken up, from which a chain can start again.
+    /// Older carry, from which a chain can start again.
     Restart,
     Tip,
 }
@@ -68,11 +70,27 @@ impl Results {
         if let Some((&place, _)) = alike.find(|(_, old)| old.part.name == part.name) {
             self.remove(place);
         }
+        if is_carry {
+            self.supersede_tips(stream, job);
+        }
         let worth = if is_carry { Worth::Tip } else { Worth::Unserved };
         self.insert(
             (stream, end, self.clock),
             Kept { unserved: part.name.elements(), part, job, worth, used: 0 },
         );
+    }
+
+    /// `job` has carried this stream one unit further.
+    fn supersede_tips(&mut self, stream: StreamId, job: Job) {
+        let Some(unit) = job.task.unit.checked_sub(1) else { return };
+        let before = Job { task: TaskId { unit, ..job.task }, ..job };
+        let tips = self.by_use[Worth::Tip as usize].values().copied();
+        let old: Vec<Place> =
+            tips.filter(|place| place.0 == stream && self.by_name[place].job == before).collect();
+        for place in old {
+            let kept = self.remove(place);
+            self.insert(place, Kept { worth: Worth::Restart, ..kept });
+        }
     }
 
     pub fn serve(&mut self, name: &Name) -> Option<(&Part, Job)> {
@@ -81,7 +99,6 @@ impl Results {
         let mut kept = self.remove(place);
         kept.unserved = kept.unserved.saturating_sub(name.elements());
         kept.worth = match kept.worth {
-            Worth::Tip if kept.part.name == *name => Worth::Restart,
             Worth::Unserved if kept.unserved == 0 => Worth::Served,
             worth => worth,
         };

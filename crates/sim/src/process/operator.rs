@@ -61,12 +61,13 @@ impl OperatorShell {
 
     /// Any plan at all, on the nodes that we believe in.
     fn switch(&self, world: &mut World, run: usize) -> Switch {
+        let force = world.observer.runs[run].workload.forces_switches;
         let (layouts, turn) =
             (&world.observer.runs[run].workload.layouts, self.operator.outlook().view.plans.last_epoch);
         if let Some(layout) = layouts.iter().cycle().nth((turn as usize).saturating_sub(1)) {
             let left_out = world.observer.runs[run].workload.left_out.iter();
             let without = left_out.map(|node| format!("n{node}")).collect();
-            return Switch { to: Target::Layout(layout.to_string()), without, ..Switch::default() };
+            return Switch { to: Target::Layout(layout.to_string()), without, force, ..Switch::default() };
         }
         let (roster, chance) = (&self.operator.outlook().view.roster, &mut world.chance);
         let nodes: Vec<NodeId> = roster.serving().collect();
@@ -80,7 +81,7 @@ impl OperatorShell {
         let leaves_one_out = !matches!(to, Target::Plan(_)) && nodes.len() > 3 && chance.odds(0.2);
         let without =
             leaves_one_out.then(|| roster.name(chance.pick(&nodes)).to_owned()).into_iter().collect();
-        Switch { to, without, stop_the_world: !world.scenario.is_calm && chance.odds(0.05) }
+        Switch { to, without, stop_the_world: !world.scenario.is_calm && chance.odds(0.05), force }
     }
 
     fn submission(&self, world: &mut World, run: usize) -> Submission {

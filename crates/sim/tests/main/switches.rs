@@ -131,6 +131,33 @@ fn the_reader_of_a_slice_is_not_tied_to_the_state_of_a_slow_node() {
 }
 
 #[test]
+fn a_plan_that_cannot_carry_the_load_is_refused_unless_it_is_forced_and_then_it_does_not_stall() {
+    let switches = |left_out: &[usize], force: bool| {
+        let tally = holds(0..4, |index| {
+            let mut scenario = steady(index, 8, |graph| !graph.is_sequential(), 9, ms(20));
+            let workload = &mut scenario.programs[0];
+            (workload.cost, workload.forces_switches, workload.left_out) = (ms(90), force, left_out.to_vec());
+            (workload.switches, workload.layouts) = (vec![ms(6000)], vec![Layout::Dealt]);
+            scenario
+        });
+        tally.switches
+    };
+    let most = [0, 1, 2, 3, 4, 5];
+    assert_eq!([switches(&[0], false), switches(&most, false), switches(&most, true)], [4, 0, 4]);
+}
+
+#[test]
+fn long_units_are_not_accepted_before_any_rate_is_known() {
+    let tally = holds(0..48, |index| {
+        let mut scenario = steady(index, 3, |_| true, 8, ms(200));
+        let workload = &mut scenario.programs[0];
+        (workload.cost, workload.switches, workload.layouts) = (ms(20), vec![ms(0)], Vec::new());
+        scenario
+    });
+    assert!(tally.switches > 40);
+}
+
+#[test]
 fn switches_under_overload_do_not_stall() {
     let tally = holds(0..16, |index| {
         let suits = if index < 8 { has_feedback } else { |graph: &Graph| !graph.is_sequential() };

@@ -86,6 +86,11 @@ impl Entry {
         matches!(self.phase, Phase::Waiting | Phase::Gathering | Phase::Ready)
     }
 
+    fn early_carry_bytes(&self) -> usize {
+        let is_early = matches!(self.phase, Phase::StandingBy | Phase::Waiting);
+        self.carry.iter().filter(|_| is_early).map(|parcel| parcel.body.len()).sum()
+    }
+
     fn lane(&self, job: Job) -> LaneId {
         let shard = self.plan.is_sequential(job.task.piece).then_some(job.task.shard);
         (job.epoch, job.task.piece, self.priority.class, shard)
@@ -122,6 +127,8 @@ pub(super) struct Work {
     /// The frames of such tasks that have just gone, whoever ran them.
     finished: Vec<u64>,
     deficit: Deficit,
+    /// The carry that tasks have been given before they were admitted. A chain that starts again finds some in the cache.
+    early_carry_bytes: usize,
 }
 
 impl Work {
@@ -142,6 +149,7 @@ impl Work {
             contested: BTreeSet::new(),
             finished: Vec::new(),
             deficit: Deficit::default(),
+            early_carry_bytes: 0,
         }
     }
 
@@ -150,7 +158,7 @@ impl Work {
     }
 
     pub fn bytes(&self) -> usize {
-        self.lanes.values().map(|lane| lane.bytes + lane.carry_bytes).sum()
+        self.lanes.values().map(|lane| lane.bytes + lane.carry_bytes).sum::<usize>() + self.early_carry_bytes
     }
 
     /// The part of [`Work::bytes`] that is set aside for lanes whose carry has yet to come.
@@ -275,6 +283,7 @@ impl Work {
         self.enter(up, job, Phase::StandingBy);
         self.puller.cancel(up, Tag::Carry(job));
         let entry = self.entries.remove(&job).expect("only tasks that exist are removed");
+        self.early_carry_bytes -= entry.early_carry_bytes();
         self.by_start.remove(&(entry.task.positions.start, job));
         if let Some(contest) = &entry.contest {
             self.by_frame.remove(&(contest.frame, job));
@@ -287,7 +296,9 @@ impl Work {
     /// Every change of phase goes through here, which keeps the indexes and the memory count true.
     fn enter(&mut self, up: &mut Uplink, job: Job, phase: Phase) {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist change phase");
+        self.early_carry_bytes -= entry.early_carry_bytes();
         let (old, priority) = (std::mem::replace(&mut entry.phase, phase), entry.priority);
+        self.early_carry_bytes += entry.early_carry_bytes();
         let is_admitted = |phase| matches!(phase, Phase::Gathering | Phase::Ready | Phase::Running { .. });
         let id = entry.lane(job);
         let lane = self.lanes.entry(id).or_default();
@@ -347,7 +358,11 @@ impl Work {
                 entry.needs.push(parcel);
             }
             (Tag::Needs(_), _) => entry.unasked.push(parcel.name),
-            _ => entry.carry.push(parcel),
+            _ => {
+                self.early_carry_bytes -= entry.early_carry_bytes();
+                entry.carry.push(parcel);
+                self.early_carry_bytes += entry.early_carry_bytes();
+            }
         }
         self.check_gathered(up, job);
     }

@@ -97,16 +97,15 @@ impl Work {
         self.entries.get(&job).and_then(|entry| self.processor.cost(entry.kind, entry.work)).unwrap_or(0.0)
     }
 
-    /// What is left of the tasks that are running, and of those of teams that are ready to. Only those count that
-    /// a task of this priority would wait for: in a switch, the new plan's pile up behind the old plan's last.
+    /// What is left of the tasks that are running, and of those of teams that are ready to. Of the latter only those count
+    /// that are ahead of this priority: in a switch, the new plan's pile up behind the old plan's last. Running ones
+    /// always count, or a holder would expect to be quick, take a task over, bid slow, and lose it again.
     fn cost_in_hand(&self, priority: Option<Priority>) -> f64 {
         let is_ahead = |other: Priority| priority.is_none_or(|priority| other <= priority);
-        // The progress of the running tasks is known only for all together.
-        let is_busy = self.running.values().any(|started| is_ahead(started.priority));
         let running = self.running.values().map(|started| self.cost(started.job)).sum();
         let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
         let ready = ready.filter(|(_, job)| self.entries[job].contest.is_none());
-        let left = if is_busy { self.processor.left_of(running) } else { 0.0 };
+        let left = if self.running.is_empty() { 0.0 } else { self.processor.left_of(running) };
         left + ready.map(|&(_, job)| self.cost(job)).sum::<f64>()
     }
 

@@ -178,7 +178,9 @@ impl Work {
                 }
                 None => continue,
             };
-            let cost = self.processor.time_for(self.cost(job));
+            // One that has never timed such a task has no reason to think itself quicker than the bidder.
+            let cost = Some(self.processor.time_for(self.cost(job))).filter(|cost| !cost.is_zero());
+            let cost = cost.or(contest.rival.and_then(|rival| rival.left)).unwrap_or_default();
             let younger =
                 queue.iter().zip(&finishes).skip(index + 1).filter(|((it, _), _)| it.class == priority.class);
             let displaced = younger.filter_map(|((_, other), &left)| {
