@@ -52,7 +52,7 @@ Each was found in a trace of the simulator, except that the slice was reproduced
 | 20 s for a reader of a slice, beside a slow shard | the guard went by the fastest shard's answer | it goes by what has come in order |
 | gaps of 0.55 s after a switch at the very start | long units were accepted before any rate was known | such a switch waits up to 2.5 s for input |
 | two holders passing the first tasks to and fro | each had never timed one, or left out what it was running | both assume no better than the bid |
-| a node 2% over its memory | tasks that waited for admission held carry that nobody counted | it is counted |
+| a node 2% over its memory | tasks that waited for admission held carry that nobody counted | it is counted, and each lane keeps only its oldest task's |
 | 1.5 s at the end of a stream, beside a replay | see below | a chain's newest carry is kept until the next exists |
 
 The cause of the last is inferred. The end of the input redefines the last tasks. Each

@@ -64,6 +64,8 @@ struct Entry {
     /// The needs that it neither has nor is asking for.
     unasked: Vec<Name>,
     carry: Vec<Parcel>,
+    /// Carry that came while older tasks of its lane were ahead of it, and is asked for again once it is admitted.
+    declined_carry: Vec<Name>,
     /// Only for a task that goes to holders.
     contest: Option<Contest>,
 }
@@ -107,6 +109,12 @@ struct Lane {
     carry_bytes: usize,
     /// When one of its tasks last started.
     served: Time,
+}
+
+impl Lane {
+    fn has_older(&self, task: TaskId) -> bool {
+        self.waiting.first().into_iter().chain(self.admitted.first()).any(|&other| other < task)
+    }
 }
 
 pub(super) struct Work {
@@ -249,6 +257,7 @@ impl Work {
             needs: Vec::new(),
             unasked: task.needs.clone(),
             carry: Vec::new(),
+            declined_carry: Vec::new(),
             task: Arc::new(task),
             plan,
         };
@@ -331,6 +340,12 @@ impl Work {
             lane.carry_bytes = carry.map(|name| entry.plan.graph.bytes(name)).sum();
             let origin = Origin::Need { epoch: job.epoch, is_live: priority.class == Class::Live };
             entry.unasked.drain(..).for_each(|name| self.puller.want(up, Tag::Needs(job), origin, &name));
+            let (position, is_live) = (entry.task.positions.start, origin.is_live());
+            let origin = Origin::Carry { position, epoch: Some(job.epoch), is_live };
+            entry
+                .declined_carry
+                .drain(..)
+                .for_each(|name| self.puller.want(up, Tag::Carry(job), origin, &name));
         }
         if phase == Phase::StandingBy && old != phase {
             entry.unasked.clone_from(&entry.task.needs);
@@ -358,6 +373,10 @@ impl Work {
                 entry.needs.push(parcel);
             }
             (Tag::Needs(_), _) => entry.unasked.push(parcel.name),
+            // A chain that starts again finds many carries in the cache, and there is memory for one in each lane.
+            (_, Phase::Waiting) if self.lanes[&entry.lane(job)].has_older(job.task) => {
+                entry.declined_carry.push(parcel.name);
+            }
             _ => {
                 self.early_carry_bytes -= entry.early_carry_bytes();
                 entry.carry.push(parcel);
