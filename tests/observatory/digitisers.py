@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 import spead2
 import spead2.send
-from array_site import ANTENNAS, noise, wait_for
+from array_site import ANTENNAS, PATIENCE, noise, wait_for
 
 HEAP = 2048
 """Samples in a heap."""
@@ -67,8 +67,9 @@ class Gateway:
 
     def await_role(self, role):
         """Returns the line in which it next announces that role."""
+        deadline = time.monotonic() + PATIENCE
         while (line := json.loads(self.process.stdout.readline())).get("role") != role:
-            pass
+            assert time.monotonic() < deadline, f"the gateway never became {role}"
         return line
 
     def counts(self):

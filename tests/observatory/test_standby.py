@@ -73,6 +73,7 @@ def test_no_heap_is_lost_when_the_active_gateway_is_paused_deafened_stopped_or_k
     first.process.terminate()
     second.await_role("active")
     third = Gateway(site, OPTIONS)
+    assert third.start["role"] == "standby"
     splitter.outlets = [second, third]
     heard_from = array.sent
     wait_for("the new standby to be of use", lambda: site.mark("ingested") > heard_from + array.rate)

@@ -182,10 +182,15 @@ impl Gateway {
                         Some(supplies) => supplies,
                         None => post.open_supplies().await?,
                     };
-                    if is_taking_over {
-                        changed(supplies.role(backlog.floor(), post.settings.stretch));
-                    }
-                    post.serve(supplies, &mut backlog, &monitor).await
+                    let role = supplies.role(backlog.floor(), post.settings.stretch);
+                    let announce = async {
+                        if is_taking_over {
+                            // Serving reports whatever has gone wrong.
+                            _ = post.await_first_report().await;
+                            changed(role);
+                        }
+                    };
+                    tokio::join!(post.serve(supplies, &mut backlog, &monitor), announce).0
                 };
                 match term.await {
                     Err(error) if is_deposed(&error) => standby.deposed(),
