@@ -84,8 +84,13 @@ def phases(lab, name):
         plan(lab, program, {}, f"--nodes={NODES}", f"--speeds={speeds}", f"--save={file}", "--force")
         # Only the steady end of each phase counts, which favours the frozen plans.
         done, spans = run(thirds, 20, "--no-tuner", f"--plan={file}")
+        # A plan file numbers nodes in the order in which they joined, which need not be that of their names.
+        joined = [int(it["name"].removeprefix("node")) for it in done.statuses[0][1]["nodes"]]
+        if any(thirds[number * 3 // NODES] != thirds[node * 3 // NODES] for number, node in enumerate(joined)):
+            misplaced.append(thirds)
         return [done.mean_rate(end - 10, end) for _, end in spans]
 
+    misplaced = []
     lab.folder.mkdir(parents=True, exist_ok=True)
     jobs = [lambda seed=seed: run(f"live{seed}", 60) for seed in range(lab.seeds)]
     jobs += [lambda thirds=thirds: frozen(thirds) for thirds in ("111", "011", "101", "110")]
@@ -95,7 +100,7 @@ def phases(lab, name):
     # The plan that the tuner ends a phase on may be better than any of the frozen ones.
     settled = [[done.mean_rate(end - 20, end) for _, end in spans] for done, spans in live]
     best = [max(it[phase] for it in plans + settled) for phase in range(3)]
-    lines = []
+    lines = [(not misplaced, "frozen plans on the nodes meant for them", f"{len(misplaced)} were not, which flatters the tuner")]
     for words, over in ("in its worst phase", min), ("over all phases", statistics.mean):
         to_beat = max(map(over, plans))
         gains = [over(it) / to_beat for it in rates]
