@@ -295,7 +295,13 @@ impl Repair {
         if unreadable == 0 && worried().all(|held| held.arrived >= roster || is_double(held)) {
             self.repaired = roster;
         }
-        let is_overdue = |held: &&Held| held.item.settled > 0 || held.arrived < roster;
+        // A copy that has just come from another holder has no partner until that holder says so, but is no single.
+        let is_fresh_copy = |held: &Held| {
+            let is_awaited = up.now < self.worries[&held.item.label.key].awaited_until;
+            is_awaited && held.partner.is_none() && held.item.settled == held.item.label.len
+        };
+        let is_overdue =
+            |held: &&Held| held.arrived < roster || (held.item.settled > 0 && !is_fresh_copy(held));
         let singles = worried().filter(is_overdue).filter(|held| held.live_partner(up).is_none()).count();
         (self.repaired, (singles + unreadable) as u64)
     }
