@@ -100,3 +100,8 @@ Because the dealer keeps each node to its share of a backlog, ingress no longer 
 into 93% of the disks with one node lost: 42.6% of their total on twelve nodes, less tables, where it was 31%. What packing has saved on
 blocks that are stored counts as room as well. `tests/python/test_backlog.py` fills twelve disks with one source withheld, kills a node and sees its copies restored.
 At 95%, which is where nodes stop taking copies, that left five blocks single.
+
+## In little memory
+
+The simulator's scenario 25215 has a chain of state and nodes with hardly more memory than a few tasks need. With seeds 25210 to 25329,
+seven runs crawl and four overstep their allowance. Before this design two crawled and none overstepped. No output is wrong. The cause has not been traced.
