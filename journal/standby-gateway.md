@@ -39,6 +39,7 @@ A plain restart had the same flaw. Nodes now compare a source's unsettled blocks
 
 A gateway that was told to stop used to settle its last, half-arrived heaps as zeros, which a standby could then not replace. It now listens until those are complete.
 A gateway that hears nothing used to follow the others with zeros after a quarter of a second, which hid its deafness from the standby. It now waits for a second.
+One that went deaf between two digitisers' heaps used to settle the rest as zeros after `--wait`, sooner than its standby took over. Such heaps now stay open 32 times as long.
 
 ## Not done
 

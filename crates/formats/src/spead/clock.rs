@@ -55,9 +55,18 @@ impl Clock {
         self.overdue
     }
 
+    /// How far every sender had got that was live when the last heap came.
+    pub fn reached_by_all(&self) -> u64 {
+        let live = self.heard_at.into_iter().flat_map(|then| self.live(then));
+        live.map(|sender| sender.ends[0].max(sender.ends[1])).min().unwrap_or(0)
+    }
+
+    fn live(&self, now: Duration) -> impl Iterator<Item = &Sender> {
+        self.senders.iter().flatten().filter(move |sender| now - sender.heard_at <= self.wait)
+    }
+
     fn read(&mut self, now: Duration) {
-        let live = self.senders.iter().flatten().filter(|sender| now - sender.heard_at <= self.wait);
-        let mut ends: Vec<u64> = live.map(|sender| sender.ends[0].min(sender.ends[1])).collect();
+        let mut ends: Vec<u64> = self.live(now).map(|sender| sender.ends[0].min(sender.ends[1])).collect();
         let middle = (ends.len() - 1) / 2;
         self.raise(now, *ends.select_nth_unstable(middle).1);
     }

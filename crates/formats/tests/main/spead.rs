@@ -122,3 +122,22 @@ fn a_stray_from_the_future_moves_nothing() {
         play(&mut receiver(), packets.chain([0, 1].map(|half| (5, packet(5000, 1, half)))).collect());
     assert_eq!(flags, vec![1; (HEAPS * HEAP / STRETCH * ANTENNAS) as usize]);
 }
+
+#[test]
+fn going_deaf_between_two_digitisers_heaps_settles_no_zeros_before_a_standby_can_take_over() {
+    let mut receiver = receiver();
+    let heard = everything().filter(|&(heap, antenna, _)| (heap, antenna) <= (5, 0));
+    for (heap, antenna, half) in heard {
+        receiver.receive(
+            Duration::from_millis(heap),
+            ([127, 0, 0, 1], 1).into(),
+            &packet(heap, antenna, half),
+        );
+    }
+    let mut flags_by = |time| {
+        let settled = std::iter::from_fn(|| receiver.settle(Duration::from_millis(time)));
+        settled.flat_map(|settled| settled.flags).collect::<Vec<u8>>()
+    };
+    assert_eq!(flags_by(20 * WAIT), vec![1; (5 * HEAP / STRETCH * ANTENNAS) as usize]);
+    assert_eq!(flags_by(40 * WAIT), [1, 0, 0].repeat((HEAP / STRETCH) as usize));
+}
