@@ -104,4 +104,8 @@ At 95%, which is where nodes stop taking copies, that left five blocks single.
 ## In little memory
 
 The simulator's scenario 25215 has a chain of state and nodes with hardly more memory than a few tasks need. With seeds 25210 to 25329,
-seven runs crawl and four overstep their allowance. Before this design two crawled and none overstepped. No output is wrong. The cause has not been traced.
+six runs crawl and six overstep their allowance, by under 2%. Before this design two crawled and none overstepped. No output is wrong.
+
+- We guessed that separate lanes for live and replayed work were to blame, since each always admits its oldest task. With one lane for both, 14 failed instead of 11.
+- One trace showed a node waiting 180 ms for each block that it had missed while it was away, before it asked the others. It now asks them at once. That run passes, but 12 others fail, where 11 did.
+- Another trace shows a chain being computed from its start for every new unit, so its carry is not being kept. The likely reason is that results get no room once the oldest tasks fill it. That is still open.

@@ -119,6 +119,9 @@ impl Node {
                     true => self.serve_block(key, asker..=asker),
                     false => self.serve_block(key, ..),
                 }
+                if asker.0 == MYSELF && self.has_missed(key) {
+                    self.work.puller.widen(&mut self.up, asker.1);
+                }
             }
             Via::Job(_) if self.block_if_behind(asker) => {}
             Via::Job(job) => {
@@ -133,6 +136,12 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// Whether this block of input was acknowledged without a copy here, as when this node was away.
+    fn has_missed(&self, key: Key) -> bool {
+        let is_past = |frame| self.up.has_controller() && !self.up.is_arriving(frame);
+        matches!(key, Key::Input { frame, .. } if is_past(frame)) && self.holdings.latest(key).is_none()
     }
 
     /// A task with state brings on every unit before it, so one wild request could take all our memory.

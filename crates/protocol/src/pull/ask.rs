@@ -9,6 +9,7 @@ use crate::estimate::SLACK;
 use crate::outlook::Running;
 use crate::route::{Origin, Route};
 use crate::uplink::Uplink;
+use crate::view::CANDIDATES;
 use crate::{Link, Message, Nodes, Time, Via, Want};
 
 pub(super) struct Ask<T> {
@@ -70,6 +71,11 @@ impl<T> Ask<T> {
 
     pub fn nodes(&self) -> &[NodeId] {
         &self.nodes
+    }
+
+    pub fn widen(&mut self, up: &mut Uplink) {
+        self.width = CANDIDATES;
+        self.send(up);
     }
 
     /// Turns to the next node, if there is one.

@@ -133,6 +133,11 @@ impl<T: Copy + Ord> Puller<T> {
         }
     }
 
+    /// Asks all of a block's candidates, without waiting for the first.
+    pub fn widen(&mut self, up: &mut Uplink, id: u64) {
+        self.asks.get_mut(&id).into_iter().for_each(|ask| ask.widen(up));
+    }
+
     /// Ids go on rising, so that a late answer from an earlier run matches nothing.
     pub fn clear(&mut self, up: &mut Uplink) {
         self.asks.values().for_each(|ask| ask.cancel(up));
@@ -261,8 +266,7 @@ impl<T: Copy + Ord> Puller<T> {
                 } else if is_late && !is_costly && run.hedging && self.hedges >= 1.0 && ask.give_up(up) {
                     self.hedges -= 1.0;
                 } else if is_input && ask.width < CANDIDATES && exists && ask.is_overdue(now) {
-                    ask.width = CANDIDATES;
-                    ask.send(up);
+                    ask.widen(up);
                 }
                 match ask.relied_on() {
                     Some(node) if !up.peers.is_silent(node) => up.watch(node),
