@@ -107,7 +107,8 @@ def test_a_wait_obeys_ctrl_c_and_loses_nothing(cluster):
 
 
 def test_a_send_that_ctrl_c_cuts_short_goes_on_from_its_position(tmp_path):
-    x = np.random.default_rng(0).integers(1, 99, (1_500_001, 64), np.int32)
+    # These do not pack, which would make room for all of them.
+    x = np.random.default_rng(0).integers(1, 2**31, (1_500_001, 64), np.int32)
     program = retune.Program(frame=4096)
     program.output("y", program.stage("decimate", program.input("x", "i32[channel=64]"), by=7))
     # With nobody reading, this fills the nodes and then the client.
