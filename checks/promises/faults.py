@@ -160,6 +160,13 @@ class Faults:
         self.lose_disk(*self.some("node"))
         self.linger(2)
 
+    def lose_node_until_repaired(self):
+        """Only on a full store: the others must find room for its copies, with no new disk to help them."""
+        (name,) = self.some("node")
+        self.lose_disk(name)
+        time.sleep(3)
+        self.trial.await_repair(without=name)
+
     def empty_nodes_in_turn(self):
         """With a consumer away, so that there is something to lose."""
         if "consumer0" in self.trial.clients:

@@ -247,7 +247,7 @@ def repair(r):
         f"{e['error']}: {e['status']['single_copies']} single copies; {e['status']['waiting_for'][:1]}"
         for e in only(r.trial, "unrepaired")
     ]
-    seen, _, lost = survival("in_turn")(r)
+    seen, _, lost = survival("in_turn|until_repaired")(r)
     return seen + len(wrong), "", wrong + lost
 
 
@@ -388,6 +388,12 @@ def refusals(r):
     return len(found), "", [f"{e['table']} was accepted at {e['result']}" for e in found if "result" in e]
 
 
+def is_committing(consumer, since):
+    """A commit needs a controller, so one that began within 1.5 s of their death keeps its consumer from reading."""
+    pairs = (pair for life in consumer for pair in itertools.pairwise(life))
+    return any(b["what"] == "committed" and a["t"] < since + 1.5 < b["t"] for a, b in pairs)
+
+
 def leaderless(r):
     """Of a stream that had caught up, and whose horizon had had its 5 s of lead."""
     seen, wrong = 0, []
@@ -397,7 +403,12 @@ def leaderless(r):
             seen += 1
             acks = [a for life in r.sources[0] for a in only(life, "acknowledged")]
             taken = [b for a, b in itertools.pairwise(acks) if b["position"] > a["position"]]
-            for what, events in (("acknowledgement", taken), ("output", r.got(0))):
+            flows = [("acknowledgement", taken)]
+            for n, (subscription, _, _) in enumerate(r.job.readers):
+                is_rare = r.job.spacing / r.setup["rate"] > 1
+                if subscription != "trailing" and not is_rare and not is_committing(r.consumers[n], e["t"]):
+                    flows.append((f"output for consumer{n}", r.got(n)))
+            for what, events in flows:
                 if not any(e["t"] + 1.5 < each["t"] < e["t"] + 3 for each in events):
                     wrong.append(f"no {what} from 1.5 to 3 s after the controllers died")
     return seen, "", wrong

@@ -99,13 +99,15 @@ class Trial:
     def finished(self):
         return all(process.poll() == 0 for name, process in self.clients.items() if name[0] == "c")
 
-    def await_repair(self):
+    def await_repair(self, without=None):
+        def is_settled(node):
+            if node["name"] == without:
+                return node["state"] == "down"
+            return node["state"] == "up" and not node["catching_up"]
+
         def repaired():
             status = self.status()
-            nodes = status["nodes"]
-            return not status["single_copies"] and all(
-                n["state"] == "up" and not n["catching_up"] for n in nodes
-            )
+            return not status["single_copies"] and all(map(is_settled, status["nodes"]))
 
         try:
             self.until("the repair", repaired, REPAIR)
@@ -189,6 +191,8 @@ class Trial:
 
         run = self.until("the store to fill", at_rest)
         self.log("full", ingested=run["ingested"], limit=run["limit"], waiting=self.status()["waiting_for"])
+        if self.faults.names:
+            self.impose("lose_node_until_repaired")
         names = [name for name in Faults.OF_DISKS if name in self.faults.names]
         for name in self.faults.dice.sample(names, min(2, len(names))):
             self.impose(name)
