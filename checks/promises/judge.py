@@ -310,6 +310,9 @@ def smoothness(r, during, switch=None):
             for k in range(max(first - 1, 0), last)
             if times[k] + length <= min(during[1], times[-1])
         ]
+        # Behind a backlog a consumer paces itself. If it never had to wait, its rate says nothing of the cluster's.
+        if is_behind and sum(e["waited"] for e in near) < 0.01:
+            shares = []
         natural = 0 if is_behind else max(r.job.frame, r.job.spacing) / rate
         gap = max(e["waited"] - max(e["t"] - harmed, 0) for e in near)
         figures.append((gap - natural, slip, min(shares, default=None)))
