@@ -107,7 +107,7 @@ def test_a_wait_obeys_ctrl_c_and_loses_nothing(cluster):
 
 
 def test_a_send_that_ctrl_c_cuts_short_goes_on_from_its_position(tmp_path):
-    # These do not pack, which would make room for all of them.
+    # Just more than the nodes and the client hold. They do not pack, which would make room for all.
     x = np.random.default_rng(0).integers(1, 2**31, (1_500_001, 64), np.int32)
     program = retune.Program(frame=4096)
     program.output("y", program.stage("decimate", program.input("x", "i32[channel=64]"), by=7))

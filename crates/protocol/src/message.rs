@@ -118,6 +118,7 @@ pub enum Message {
         label: Label,
         why: Refusal,
     },
+    /// A holder that sends a copy of a settled block follows it with this, naming itself twice.
     Settled {
         label: Label,
         holders: [Holder; 2],

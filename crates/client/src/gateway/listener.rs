@@ -96,7 +96,7 @@ fn listen(
     for batch in socket::read(socket, move || monitor.was_stopped()) {
         let batch = batch?;
         batch.packets().for_each(|(from, packet)| receiver.receive(batch.now, from, packet));
-        if batch.is_after_stop {
+        if batch.is_after_stop || (obeys_stop && receiver.has_stopped(batch.now)) {
             receiver.cut_off();
         }
         receiver.follow(batch.now, shared.others.load(Relaxed));
@@ -108,10 +108,7 @@ fn listen(
             }
         }
         shared.publish(receiver);
-        if sender.is_closed()
-            || receiver.has_reached_cut(batch.now)
-            || (obeys_stop && receiver.has_stopped(batch.now))
-        {
+        if sender.is_closed() || receiver.has_reached_cut(batch.now) {
             return Ok(());
         }
     }

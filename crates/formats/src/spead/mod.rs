@@ -104,7 +104,7 @@ impl Receiver {
     /// The next stretch whose content is decided. Until it is asked for, latecomers can still get in.
     pub fn settle(&mut self, now: Duration) -> Option<Settled> {
         self.heaps.expire(now, &mut self.counts);
-        self.window.settle(now, self.stopped, &mut self.counts)
+        self.window.settle(now, &mut self.counts)
     }
 
     /// Settles nothing beyond the newest heap so far. Heaps before that still get their time to arrive, so a

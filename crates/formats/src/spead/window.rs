@@ -244,8 +244,7 @@ impl Window {
         stretches.find(|&end| end <= near).unwrap_or(0)
     }
 
-    /// `has_stopped` if a sender has said that the stream stops.
-    pub fn settle(&mut self, now: Duration, has_stopped: bool, counts: &mut Counts) -> Option<Settled> {
+    pub fn settle(&mut self, now: Duration, counts: &mut Counts) -> Option<Settled> {
         let (number, frame_end) = (self.settled / self.settings.frame, self.settings.frame_end(self.settled));
         let overdue = self.clock.overdue(now);
         let end = if overdue >= frame_end || self.frames.get(&number).is_some_and(|frame| frame.lacking == 0)
@@ -254,7 +253,7 @@ impl Window {
         } else if self.is_silent(now) {
             // It may be we who went deaf, between two digitisers' heaps. A standby would then have the rest.
             let is_long = |then| now.saturating_sub(then) >= self.settings.wait * WAITS_FOR_STANDBY;
-            let is_ending = has_stopped || self.cut.is_some() || self.clock.heard_at.is_some_and(is_long);
+            let is_ending = self.cut.is_some() || self.clock.heard_at.is_some_and(is_long);
             let common = if is_ending { u64::MAX } else { self.clock.reached_by_all() };
             self.last_heard().min(common).max(overdue).min(frame_end)
         } else {

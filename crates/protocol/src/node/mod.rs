@@ -268,7 +268,9 @@ impl Node {
         }
         self.grant();
         self.report_load();
-        self.repair.copy(&mut self.up, &mut self.holdings);
+        if let Some(receipt) = self.receipt() {
+            self.repair.copy(&mut self.up, &mut self.holdings, receipt.holder);
+        }
         self.out.extend(self.kernels.prepare(&self.up, &self.tables));
         self.keep_to_budget();
         if self.holdings.writing_bytes > 0 {

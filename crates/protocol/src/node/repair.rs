@@ -261,10 +261,10 @@ impl Repair {
             up.watch(node);
         }
         self.copying.retain(|_, &mut (_, since)| up.now < since + COPY_PATIENCE);
-        self.copy(up, holdings);
+        self.copy(up, holdings, receipt.holder);
     }
 
-    pub fn copy(&mut self, up: &mut Uplink, holdings: &mut Holdings) {
+    pub fn copy(&mut self, up: &mut Uplink, holdings: &mut Holdings, me: Holder) {
         while let Some((&(is_calm, key), &to)) = self.to_copy.first_key_value()
             && self.copying.keys().map(|label| label.len.max(PAGE)).sum::<usize>() < COPY_BYTES
             && !(is_calm && up.now < self.next_copy)
@@ -277,6 +277,10 @@ impl Repair {
                 self.next_copy = self.next_copy.max(up.now.saturating_sub(ms(100))).min(up.now) + pause;
                 self.copying.insert(item.label, (to, up.now));
                 up.send_with(Link::Node(to), Message::Put(item), bytes);
+                // The receiver would otherwise count its copy as the only one, until it hears from us again.
+                if item.settled == item.label.len {
+                    up.send(Link::Node(to), Message::Settled { label: item.label, holders: [me, me] });
+                }
                 up.watch(to);
             }
             self.to_copy.remove(&(is_calm, key));
@@ -295,13 +299,7 @@ impl Repair {
         if unreadable == 0 && worried().all(|held| held.arrived >= roster || is_double(held)) {
             self.repaired = roster;
         }
-        // A copy that has just come from another holder has no partner until that holder says so, but is no single.
-        let is_fresh_copy = |held: &Held| {
-            let is_awaited = up.now < self.worries[&held.item.label.key].awaited_until;
-            is_awaited && held.partner.is_none() && held.item.settled == held.item.label.len
-        };
-        let is_overdue =
-            |held: &&Held| held.arrived < roster || (held.item.settled > 0 && !is_fresh_copy(held));
+        let is_overdue = |held: &&Held| held.item.settled > 0 || held.arrived < roster;
         let singles = worried().filter(is_overdue).filter(|held| held.live_partner(up).is_none()).count();
         (self.repaired, (singles + unreadable) as u64)
     }
