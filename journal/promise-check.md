@@ -223,6 +223,102 @@ And from 8e87d3a to 423ce6d. No limit, load or seed of an existing test or scena
 | guarantees.md | **Looser than the design.** It excuses a gap that is under way when a switch is asked for, in an overloaded cluster too. This judge does not |
 | This check | Stricter: promise 52 is new |
 
+## After dealing late
+
+Placement, flow control, the limits of disks and the switch had all changed, so the check was repeated by someone who wrote none of that. It has three
+new jobs: `long` sums 20,011 spectra in parts, `large` has that same integration as one frame of 82 MB, and `trailing` is the feedback loop with a third reader
+12 s behind. A full store now also loses a node that stays away until the repair is over. All machines were virtual AMD EPYCs, with networks that run through tunnels.
+
+**In no run was a token wrong, was acknowledged input lost, or did a stream fail to end.** Two defects were found, of which one is mended.
+
+### On ten machines
+
+Three machines have etcd and controllers, six of four cores have nodes, and one has the clients. Four clusters share them, one for each job, with TLS.
+Sources are uneven and their input is Gaussian at changing levels. Tables and plans change throughout, and clients are killed, frozen and replaced.
+
+| commit | jobs, MB/s | disks | faults of machines | tokens compared | broken |
+|---|---|---|---|--:|---|
+| 366176d | search 100, trailing 30, large 100, fixed 70 | 1 GiB | the leader cut off from two nodes, from the clients, one way from all nodes and from etcd; all controllers down; a node cut off, paused and power-cut; an old disk; behind a backlog an empty disk, and then a power cut of all | 777,093 | a slip of 2.16 and one of 0.88 s, each in a run's first switch, while a compiler had the clients' machine |
+| 366176d | search 100, trailing 30, long 100, fixed 100 | 384 MiB | the leader paused and killed; partitions in halves and from the clients; a lossy link; a slow disk; on full disks a node lost, and then a power cut of all | 599,359 | repair, in one job of four |
+| da2f241 | search 100, trailing 30, long 100, large 100 | 1 GiB | 21 at random, 3 s apart, among them four power cuts of all nodes | 426,629 | none |
+| da2f241 | search 100, trailing 30, long 100, fixed 100 | 384 MiB | the leader cut off from two nodes, the clients and etcd, paused and killed; all controllers down; a node cut off, paused and power-cut; an old disk; on full disks a node lost, and then a power cut of all | 659,728 | none |
+| f6fc4ad | likewise | 320 MiB | likewise, with the leader cut off once | 449,592 | probably repair: one job of four had 3 single copies left after 10 s |
+
+In the calm of the last three rows, 144 switches kept every limit: at worst a stall of 0.22 s, a slip of 0.25 s and a least rate of 75%.
+These next runs had no faults and more load, on 366176d. The operator asks for one every 2 to 3 s, to a layout picked at random, whether or not it suits the load.
+
+| job, MB/s | switches | longest stall, s | worst slip, s | least rate | broke a limit |
+|---|--:|--:|--:|--:|--:|
+| search 300, alone | 25 | 0.19 | 0.21 | 69% | 0 |
+| trailing 40, alone | 22 | 0.19 | 0.13 | 84% | 0 |
+| large 300, alone | 19 | **0.55** | 0.45 | 50% | **5** |
+| search 250, trailing 40 and large 250, all at once on the same cores | 29, 28, 22 | **0.50, 0.83, 0.83** | **0.66, 0.92, 0.59** | **23%, 3%, 25%** | **3, 4, 7** |
+
+The five of `large` are two gaps of 0.8 s, where 0.27 s is natural, and both came just before or after a switch to `unfused`. In the last row several gaps came in two clusters
+at the same moment, which points at the shared machines, but that is not proven. They stand as broken, and were not repeated on a later commit.
+
+### On one machine
+
+Each machine of 8 cores ran two checks at once. Two jobs of `large` were refused for their small disks, and are left out.
+
+| commit | runs | faults | tokens compared | broken |
+|---|--:|--:|--:|---|
+| 366176d | 12 | 626 | 611,562 | output with no controller, in two runs |
+| da2f241 | 4 | 155 | 134,154 | repair, in 2 of 10 full stores |
+| da2f241 | 6 | 256 | 249,083 | repair, in 1 of 11 full stores; output with no controller just after a hang |
+| f6fc4ad | 6 | 176 | 207,834 | repair, in 1 of 10 full stores |
+
+### A sliced reader stopped as soon as the controller did (promise 18; mended in 4545181)
+
+Where sources are split along an axis, a slice of that axis can be computed beyond where another source ends the stream. So its consumer asked only for what the controller
+had marked as acknowledged, and stood still for as long as there was no leader, while whole readers went on. The old judge looked only at a whole reader.
+
+Now, after 400 ms of silence, the consumer asks for the same tokens across all sources, discards the answers, and takes them as proof. That costs the whole
+axis in traffic, but only during an outage. In the simulator, 12 s without controllers delayed such a reader by 13.9 s, and now by under 4.
+A second test shows that it still stops at the shortest source's end, and fails in 11 of 12 seeds if the proof is taken from the slice alone.
+
+**Just after a pause of input, the horizon gives almost no cover.** In seed 550912, on 366176d and again on da2f241, every reader stopped within 1.5 s of the controllers' death, where the lead is 5 s.
+All disks had come back from a hang of 5 s only 0.6 s before. By our reading of `controller/trail.rs`, 3 s without input count as a rest, after which the lead builds up from nothing again.
+Output does go on up to the horizon, so this costs only time. It is left as it is.
+
+### On full disks, repair can strand a lost node's copies (promises 1 and 15; not mended)
+
+The window leaves room, in total, to restore one node's copies. But a block's second copy cannot go to the node that has its first. Repair sends to whichever node is next
+in order, not to the emptiest. So all the others can fill up while the room that is left lies on the very node whose blocks are still single:
+
+| nodes, disk | stored on each node that is left, MiB | single copies, all on the emptiest |
+|---|---|--:|
+| 6, 200 MiB | 183, 183, 183, 183, **156** | 27 |
+| 5, 256 MiB | 233, 233, 233, **99** | 34 |
+| 5, 256 MiB | 233, 233, 232, **224** | 24 |
+
+They stay single until a consumer reads or a node is added, and status counts them all the while. Nothing was lost. But once a power cut followed, and the restarted sources
+then waited for the dead node, as [after any second loss](../docs/operations.md#after-a-second-loss). `python checks/promises --seed 612 --jobs feedback trailing --faults 'controllers|leader|source|power' --duration 100 --rate 8`
+showed it, though a seed does not fix the timing.
+
+With N equal disks, repair always fits if the backlog's two copies take no more than N - 2 disks plus what the emptiest node holds. The window allows N - 1 disks. So a cure needs either
+even filling and that smaller window (4% less at 6 nodes, 1% at 12), or a full node that hands one of its double blocks to the node with room.
+
+### Changed tests, read again
+
+From b53ab27 to da2f241.
+
+| change | as strict? |
+|---|---|
+| The maintenance test (f86ad9d) | Stricter. It undoes an earlier easing, and now asserts that the feed outlasted the maintenance |
+| The planted bug in `forget` must break `TwoCopies`, not `OneContent` | Yes, by reading. One named promise must still break, and the next planted bug still needs `OneContent` |
+| The simulator spaces rare outputs by `max(period, cost)` | **Looser, for long firings behind a backlog only.** It allows one core's time for every frame, however many nodes share the work. The first 2,000 seeds and the 300 long ones of the tests pass under the old rule too. Of 1,200 further long seeds, 10000000644 and 10000001389 then stall, for 796 and 569 ms |
+| The tuner's test asserts deals, not changes of shares | **That half now says nothing of the tuner,** since every run deals. Shares are gone, and it still needs a switch that no operator asked for |
+| How many tasks a simulated node may run | It was looser: the same total, but the extra task no longer had to overtake another. Restored in eecec33, and 2,000 seeds pass |
+| Rogue clients draw from stream 16, not 14 | Yes. Stream 14 also chose failing reads, so the two always came together. It hid nothing: 2,000 seeds pass with either |
+| `switches/backlog`, `large-state`, `twenty` | Stricter: limits on slip or least rate were added |
+| `switches/overloaded`, `too-slow`, `long/faults` | Yes. `force` came and went, and is now the default; a comment changed |
+| `switches/chosen` is `refusable` | Yes. The cluster chooses those plans itself, and may now refuse one as it would for an operator |
+| This check's judge | Changed by the one who ran it, and **not yet read by another.** Stricter: every live reader must go on without a controller. It no longer counts the three mistakes at the end of the list below |
+
+The drawn seeds report slip and least rate but do not limit them; the worst of 2,000 were 1 s and 3%, at any load. And
+`the_old_plan_bridges_the_step_to_one_that_answers_much_later` failed at 9ddd814 and ccf4ab1, with a stall of 615 ms in seed 6. It passes at da2f241.
+
 ## Mistakes of the check itself
 
 - It took `limit` for exact, but a block is admitted if it begins below it. It now allows less than one frame more.
@@ -233,6 +329,9 @@ And from 8e87d3a to 423ce6d. No limit, load or seed of an existing test or scena
 - A soak allowed 8 more open files, but a controller that becomes leader gains 14. It allows 20.
 - It looks for processes that have died only after its own `up`, so it blamed repair for a node that died in the middle of a fault.
 - The store was first filled at the start, which put the horizon, and so every table update, beyond the end of the stream.
+- A wait that began just before the calm ended was counted in full, first fault included. That made "stalls" of 0.85, 2.65 and 3.50 s. It now counts up to that fault.
+- It expected output from a consumer that was itself waiting in `commit` for a controller.
+- Behind a backlog it blamed the cluster for least rates of 14 and 25% of consumers that paced themselves and never waited.
 
 ## What it cannot see
 
