@@ -267,6 +267,7 @@ Each machine of 8 cores ran two checks at once. Two jobs of `large` were refused
 | da2f241 | 4 | 155 | 134,154 | repair, in 2 of 10 full stores |
 | da2f241 | 6 | 256 | 249,083 | repair, in 1 of 11 full stores; output with no controller just after a hang |
 | f6fc4ad | 6 | 176 | 207,834 | repair, in 1 of 10 full stores |
+| 325f440 | 2 short ones | 32 | 40,047 | none |
 
 ### A sliced reader stopped as soon as the controller did (promise 18; mended in 4545181)
 
