@@ -84,9 +84,11 @@ impl StorageNeeds {
         nodes: impl Iterator<Item = (&'a Profile, u32)> + Clone,
         saved_bytes: f64,
     ) -> u64 {
-        let shares = || nodes.clone().map(|(_, share)| f64::from(share));
-        let total: f64 = shares().sum();
-        let left = total - shares().fold(total * MIN_RESERVE, f64::max);
+        let mut shares: Vec<f64> = nodes.clone().map(|(_, share)| f64::from(share)).collect();
+        shares.sort_by(|a, b| b.total_cmp(a));
+        let total: f64 = shares.iter().sum();
+        // Two disks are left out: the one that is lost, and one whose room is of no use to its own single copies.
+        let left = total - shares.iter().take(2).sum::<f64>().max(total * MIN_RESERVE);
         let windows = nodes.clone().map(|(profile, share)| {
             let held = (2.0 * f64::from(share) / left).min(1.0 / (1.0 - MIN_RESERVE));
             let on_disk = self.on_disk(profile.disk_bytes as f64 * DISK_SHARE) / held;
@@ -153,12 +155,13 @@ mod tests {
     }
 
     #[test]
-    fn two_copies_of_the_window_fit_the_disks_that_are_left_when_one_is_lost() {
-        for nodes in [3, 4, 12, 200] {
-            let left = DISK_SHARE * (nodes - 1) as f64 / nodes as f64;
+    fn two_copies_of_the_window_fit_without_a_lost_disk_and_the_emptiest_one() {
+        for nodes in [3, 4, 5, 12, 200] {
+            // Two disks that are left simply hold everything.
+            let left = DISK_SHARE * (nodes - 2).max(2) as f64 / nodes as f64;
             assert!(2.0 * backlog(nodes, 0.0) <= left, "{nodes}");
         }
-        assert!(backlog(12, 0.0) > 0.425);
+        assert!(backlog(12, 0.0) > 0.387);
     }
 
     #[test]
