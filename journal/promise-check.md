@@ -282,7 +282,7 @@ A second test shows that it still stops at the shortest source's end, and fails 
 All disks had come back from a hang of 5 s only 0.6 s before. By our reading of `controller/trail.rs`, 3 s without input count as a rest, after which the lead builds up from nothing again.
 Output does go on up to the horizon, so this costs only time. It is left as it is.
 
-### On full disks, repair can strand a lost node's copies (promises 1 and 15; not mended)
+### On full disks, repair can strand a lost node's copies (promises 1 and 15)
 
 The window leaves room, in total, to restore one node's copies. But a block's second copy cannot go to the node that has its first. Repair sends to whichever node is next
 in order, not to the emptiest. So all the others can fill up while the room that is left lies on the very node whose blocks are still single:
@@ -299,6 +299,8 @@ showed it, though a seed does not fix the timing.
 
 With N equal disks, repair always fits if the backlog's two copies take no more than N - 2 disks plus what the emptiest node holds. The window allows N - 1 disks. So a cure needs either
 even filling and that smaller window (4% less at 6 nodes, 1% at 12), or a full node that hands one of its double blocks to the node with room.
+
+The window has since been cut to N - 2 disks, which needs neither. It costs four points of backlog on twelve nodes.
 
 ### Changed tests, read again
 
