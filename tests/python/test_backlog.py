@@ -30,7 +30,7 @@ def wait_for(cluster, what, holds):
 
 
 # The blocks are small here, so the journal takes two of the 38.7 points that the window has.
-@pytest.mark.parametrize("loudness, least", [(128, 0.36), (32, 0.45)])
+@pytest.mark.parametrize("loudness, least", [(128, 0.364), (32, 0.455)])
 def test_a_withheld_source_catches_up_and_a_node_is_restored_on_full_disks(tmp_path, loudness, least):
     tokens = int(0.62 * NODES * DISK / WIDTH)
     x = np.random.default_rng().integers(-loudness, loudness, (tokens, WIDTH), dtype=np.int8)
@@ -53,7 +53,7 @@ def test_a_withheld_source_catches_up_and_a_node_is_restored_on_full_disks(tmp_p
                 at_limit = sum(source["acknowledged"] >= run["limit"] for source in run["sources"])
                 return (
                     at_limit == count
-                    and run["limit"] * WIDTH >= (least if count == 2 else 0.36) * NODES * DISK
+                    and run["limit"] * WIDTH >= (least if count == 2 else 0.364) * NODES * DISK
                 )
 
             return holds
