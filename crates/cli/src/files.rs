@@ -48,7 +48,7 @@ impl FileArgs {
         let mut files = Files { inputs: vec![], outputs: vec![], tables: vec![] };
         let (inputs, outputs) =
             (paths(&self.inputs, &graph.inputs, "input")?, paths(&self.outputs, &graph.outputs, "output")?);
-        for (Endpoint { name, stream }, path) in graph.inputs.iter().zip(&inputs) {
+        for (Endpoint { name, stream, .. }, path) in graph.inputs.iter().zip(&inputs) {
             let shape = &graph[*stream].shape;
             let counted = Reader::count(self.count.unwrap_or(0), shape).filter(|_| name == COUNT);
             files.inputs.push(match (path, counted) {

@@ -34,7 +34,7 @@ pub(crate) fn is_mirrored(graph: &Graph, stages: &[StageId]) -> bool {
 }
 
 pub(crate) fn is_output(graph: &Graph, stream: StreamId) -> bool {
-    graph.outputs.iter().any(|output| output.stream == stream)
+    graph.planned_outputs().any(|output| output.stream == stream)
 }
 
 /// Whether a stage that is not among `stages`, which are in order, reads `stream`.
@@ -60,8 +60,8 @@ pub(crate) fn title(graph: &Graph, stages: &[StageId]) -> String {
     }
 }
 
-/// Checks that every stage is in exactly one piece, and returns which.
-pub(crate) fn partition(graph: &Graph, plan: &Plan) -> Result<Vec<usize>, PlanError> {
+/// Checks that every stage but the retired is in exactly one piece, and returns which.
+pub(crate) fn partition(graph: &Graph, plan: &Plan) -> Result<Vec<Option<usize>>, PlanError> {
     let mut pieces = vec![None; graph.stages.len()];
     for (index, piece) in plan.pieces.iter().enumerate() {
         if piece.stages.is_empty() || !piece.stages.is_sorted() {
@@ -70,7 +70,7 @@ pub(crate) fn partition(graph: &Graph, plan: &Plan) -> Result<Vec<usize>, PlanEr
             )));
         }
         for &stage in &piece.stages {
-            let Some(place) = pieces.get_mut(stage.0) else {
+            let Some(place) = pieces.get_mut(stage.0).filter(|_| !graph[stage].life.is_retired()) else {
                 return Err(PlanError(format!(
                     "there is no stage {}: is the plan for another program?",
                     stage.0
@@ -81,8 +81,10 @@ pub(crate) fn partition(graph: &Graph, plan: &Plan) -> Result<Vec<usize>, PlanEr
             }
         }
     }
-    let missing = |name| PlanError(format!("stage `{name}` is in no piece: add it to one"));
-    pieces.iter().zip(&graph.stages).map(|(piece, stage)| piece.ok_or_else(|| missing(&stage.name))).collect()
+    match graph.planned_stages().find(|stage| pieces[stage.0].is_none()) {
+        Some(stage) => Err(PlanError(format!("stage `{}` is in no piece: add it to one", graph[stage].name))),
+        None => Ok(pieces),
+    }
 }
 
 pub(crate) fn piece(graph: &Graph, piece: &Piece) -> Result<(), PlanError> {

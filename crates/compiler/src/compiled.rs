@@ -42,7 +42,7 @@ impl Compiled {
         let order = waits::order(&graph, &plan, &piece_of_stage)?;
 
         let writers = (0..graph.streams.len())
-            .map(|stream| check::writer(&graph, StreamId(stream)).map(|stage| piece_of_stage[stage.0]));
+            .map(|stream| check::writer(&graph, StreamId(stream)).and_then(|stage| piece_of_stage[stage.0]));
         let pieces = plan.pieces.iter().map(|piece| {
             let shares = piece.crew.teams().iter().scan(0, |sum, team| {
                 *sum += u64::from(team.share);
@@ -159,7 +159,7 @@ impl Compiled {
         passing.max().unwrap_or(0)
     }
 
-    /// The piece that writes `stream`. `None` for an input.
+    /// The piece that writes `stream`. `None` for an input, and for a stream that is not part of this plan.
     pub fn piece_of(&self, stream: StreamId) -> Option<usize> {
         *self.writers.get(stream.0)?
     }

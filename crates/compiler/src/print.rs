@@ -99,7 +99,7 @@ impl Compiled {
                 );
             }
         }
-        for (index, output) in graph.outputs.iter().enumerate() {
+        for (index, output) in graph.planned_outputs().enumerate() {
             lines.push(format!("  output{index} [label={:?}, shape=ellipse];", output.name));
             lines.push(edge(output.stream, format!("output{index}"), None));
         }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 
-use retune_graph::{Chain, Graph, Position, Recipe, Slice, StageId, StreamId};
+use retune_graph::{Chain, Graph, Recipe, Slice, StageId, StreamId};
 
 use crate::Piece;
 use crate::check::is_output;
@@ -87,7 +87,7 @@ impl Segment {
 
     /// The firings of the last stage in this many positions, rounded up.
     pub fn firings_in(&self, graph: &Graph, positions: u64) -> u64 {
-        graph.first_firing_from(self.last(), Position(positions))
+        graph[self.last()].rate.count_in(positions)
     }
 
     /// The memory that all workers share.

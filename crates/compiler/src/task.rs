@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use retune_graph::{Front, Graph, Name, Position, Slice, StageId, StreamId, Writer, overlap};
+use retune_graph::{Front, Graph, Life, Name, Position, Slice, StageId, StreamId, Writer, overlap};
 use serde::{Deserialize, Serialize};
 
 use crate::Compiled;
@@ -64,13 +64,15 @@ pub(crate) struct Work {
 }
 
 impl Compiled {
-    /// `None` if there is no such task, or if it is sequential and starts below the floor.
+    /// `None` if there is no such task, or if it needs a carry from below the floor.
     pub fn task(&self, id: TaskId, bounds: &Bounds) -> Option<Task> {
         let graph = &*self.graph;
         let slice = self.slice(id)?;
         let positions = self.positions(id.piece, id.unit)?;
         let sequential = self.is_sequential(id.piece);
-        if bounds.ends.len() != graph.inputs.len() || (sequential && positions.start < bounds.floor) {
+        if bounds.ends.len() != graph.inputs.len()
+            || self.has_state_within(id.piece, positions.start..bounds.floor)
+        {
             return None;
         }
         let (from, to) =
@@ -105,6 +107,13 @@ impl Compiled {
             firings,
             table_positions,
         })
+    }
+
+    /// Whether any sequential stage of a piece is at work somewhere in these positions.
+    fn has_state_within(&self, piece: usize, positions: Range<Position>) -> bool {
+        let mut stages = self.plan.pieces[piece].stages.iter().map(|&stage| &self.graph[stage]);
+        let is_at_work = |life: Life| life.has_begun(positions.end) && !life.is_over(positions.start);
+        !positions.is_empty() && stages.any(|stage| stage.is_sequential() && is_at_work(stage.life))
     }
 
     /// What a task does within some of its positions, so that cores can share it. `None` if it is sequential.
@@ -150,7 +159,8 @@ impl Compiled {
         });
         let Some((stream, tokens)) = largest else { return start.0 / graph.frame };
         let rate = graph[stream].rate;
-        let at = |token| u128::from(token) * u128::from(rate.per) / u128::from(rate.count);
+        let from = u128::from(graph.life(stream).from.0);
+        let at = |token| from + u128::from(token) * u128::from(rate.per) / u128::from(rate.count);
         let (start, end, frame) = (at(tokens.start), at(tokens.end), u128::from(graph.frame));
         let boundary = (start / frame + 1) * frame;
         let mostly_beyond = end.saturating_sub(boundary).min(frame) > boundary - start;

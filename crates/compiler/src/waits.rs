@@ -15,19 +15,18 @@ use crate::{Compiled, Plan, PlanError};
 pub(crate) const MAX_LAPS_FOR_A_PIECE: u64 = 3;
 
 /// Orders the pieces so that each comes after those whose tasks of the same positions it waits for.
-pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[usize]) -> Result<Vec<usize>, PlanError> {
+pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[Option<usize>]) -> Result<Vec<usize>, PlanError> {
     let (count, mut slack) = (plan.pieces.len(), Slack::new(graph));
     let (mut reads_from, mut waits_for) = (vec![Vec::new(); count], vec![Vec::new(); count]);
     for (index, stage) in graph.stages.iter().enumerate() {
-        let piece = piece_of[index];
+        let Some(piece) = piece_of[index] else { continue };
         for read in &stage.reads {
-            let Some(source) = writer(graph, read.stream).filter(|source| piece_of[source.0] != piece) else {
-                continue;
-            };
-            reads_from[piece].push(piece_of[source.0]);
+            let Some(source) = writer(graph, read.stream) else { continue };
+            let Some(theirs) = piece_of[source.0].filter(|&theirs| theirs != piece) else { continue };
+            reads_from[piece].push(theirs);
             let same_loop = stage.on_loop.is_some() && stage.on_loop == graph[source].on_loop;
             if !(same_loop && slack.allows(StageId(index), read, plan.pieces[piece].span)) {
-                waits_for[piece].push(piece_of[source.0]);
+                waits_for[piece].push(theirs);
             }
         }
     }
@@ -124,6 +123,10 @@ impl<'a> Slack<'a> {
     /// tokens that lie before p - `span`.
     fn allows(&mut self, reader: StageId, read: &Read, span: u64) -> bool {
         let graph = self.graph;
+        // The bounds below count from position zero, so they prove nothing about a guest that starts later.
+        if graph[reader].life.from.0 > 0 {
+            return false;
+        }
         let (least, most) = self.offsets.entry(span).or_insert_with(|| offsets(graph, span));
         let (pop, peek, delay) = (read.pop as f64, read.peek as f64, read.delay as f64);
         let needed = (most[reader.0] - 1.0) * pop + peek - delay;
@@ -157,6 +160,7 @@ fn offsets(graph: &Graph, span: u64) -> (Vec<f64>, Vec<f64>) {
                 // An even stride with these peeks would fire no later, and no earlier.
                 let (min_peek, max_peek) = match read.stride {
                     Stride::Even => (read.peek as f64, read.peek as f64),
+                    Stride::After(first) => (read.peek as f64, first as f64 + read.peek as f64),
                     Stride::Last => (pop, pop),
                     Stride::Parts(_) => (0.0, 3.0 * pop + 1.0),
                 };

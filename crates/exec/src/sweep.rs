@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_compiler::Task;
-use retune_graph::{Graph, Position, StageId};
+use retune_graph::{Graph, StageId};
 use retune_lang::{Import, Interruption, Member, Product, Subgraph};
 
 use crate::given::Given;
@@ -118,7 +118,7 @@ impl<'a> Sweep<'a> {
         let (subgraph, next) = (self.subgraph, self.periods.start);
         let Member { stage, firings, .. } = subgraph.members[0];
         // A tile is sized for stages that pass all their tokens through memory, so it is often less than a chunk.
-        let due = graph.first_firing_from(stage, Position(reach)).div_ceil(firings);
+        let due = graph[stage].rate.count_in(reach).div_ceil(firings);
         let due = due.div_ceil(subgraph.chunk).saturating_mul(subgraph.chunk);
         let written = subgraph.imports.iter().filter_map(|Import { read, first }| {
             let items = tapes[read.stream.0].as_ref()?.end() + read.delay;

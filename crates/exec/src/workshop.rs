@@ -41,6 +41,8 @@ pub(crate) enum Tool {
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key {
     stages: Vec<StageId>,
+    /// Of the last stage. A guest that never joined leaves its stage numbers to the next.
+    guest: Option<u64>,
     slice: Slice,
     tables: Vec<Hash>,
 }
@@ -48,8 +50,15 @@ struct Key {
 /// Locked while its contents are built, so that a second worker waits for that instead of building them again.
 type Slot<T = Tool> = Arc<Mutex<Option<Arc<T>>>>;
 
-/// The stages of a piece, and a slice of them.
-type PieceKey = (Vec<StageId>, Slice);
+#[derive(PartialEq, Eq, Hash)]
+struct PieceKey {
+    stages: Vec<StageId>,
+    /// As in [`Key`].
+    guest: Option<u64>,
+    /// An amendment can change these, and no kernel keeps such a stream to itself.
+    exports: Vec<StreamId>,
+    slice: Slice,
+}
 
 /// One stage's part of one version of a table.
 type TableSlice = (StageId, Region, Hash);
@@ -74,7 +83,7 @@ impl Workshop {
         tables: &dyn Tables,
     ) -> Result<(), Stopped> {
         let (graph, stages) = (&*plan.graph, &plan.plan.pieces[piece].stages);
-        for segment in &self.compile(&self.piece_slot(stages, slice), graph, stages, slice)?.segments {
+        for segment in &self.compile(&self.piece_slot(plan, piece, slice), graph, stages, slice)?.segments {
             for key in lasting_keys(graph, segment, slice, tables) {
                 self.tool(&self.slot(&key), graph, segment, &key, tables)?;
             }
@@ -87,14 +96,14 @@ impl Workshop {
         let (mut pieces, mut used) = (HashMap::new(), HashSet::new());
         for &(plan, piece, slice) in shards {
             let (graph, stages) = (&*plan.graph, &plan.plan.pieces[piece].stages);
-            let slot = self.piece_slot(stages, slice);
+            let slot = self.piece_slot(plan, piece, slice);
             let breaks = ready(&slot).map(|compiled| compiled.breaks.clone()).unwrap_or_default();
             used.extend(
                 segments(graph, stages, slice, &breaks)
                     .iter()
                     .flat_map(|it| lasting_keys(graph, it, slice, tables)),
             );
-            pieces.insert((stages.clone(), slice.clone()), slot);
+            pieces.insert(PieceKey::new(plan, piece, slice), slot);
         }
         std::mem::swap(&mut pieces, &mut lock(&self.pieces));
         let dropped: Vec<_> = lock(&self.tools).extract_if(|key, _| !used.contains(key)).collect();
@@ -156,7 +165,7 @@ impl Workshop {
         let (graph, piece) = (&*plan.graph, &plan.plan.pieces[task.id.piece]);
         let versions = Versions::new(graph, &piece.stages, tables);
         let firings = |segment: &Segment| plan.firings(task, segment.last());
-        let slot = self.piece_slot(&piece.stages, &task.slice);
+        let slot = self.piece_slot(plan, task.id.piece, &task.slice);
         let usual = built(&slot, worker, || self.compile(&slot, graph, &piece.stages, &task.slice))?;
 
         // A kernel has one version of each table, so a chain is broken where a firing would need two.
@@ -201,8 +210,8 @@ impl Workshop {
         }
     }
 
-    fn piece_slot(&self, stages: &[StageId], slice: &Slice) -> Slot<CompiledPiece> {
-        lock(&self.pieces).entry((stages.to_vec(), slice.clone())).or_default().clone()
+    fn piece_slot(&self, plan: &Compiled, piece: usize, slice: &Slice) -> Slot<CompiledPiece> {
+        lock(&self.pieces).entry(PieceKey::new(plan, piece, slice)).or_default().clone()
     }
 
     fn compile(
@@ -296,7 +305,15 @@ impl Key {
         for axis in graph[segment.last()].writes.iter().flat_map(|write| &graph[write.stream].shape.axes) {
             slice.0.retain(|name, range| *name != axis.name || range.len() < axis.len);
         }
-        Key { stages: segment.stages.clone(), slice, tables }
+        Key { stages: segment.stages.clone(), guest: graph[segment.last()].life.guest, slice, tables }
+    }
+}
+
+impl PieceKey {
+    fn new(plan: &Compiled, piece: usize, slice: &Slice) -> PieceKey {
+        let stages = plan.plan.pieces[piece].stages.clone();
+        let guest = stages.last().and_then(|&stage| plan.graph[stage].life.guest);
+        PieceKey { stages, guest, exports: plan.exports(piece).to_vec(), slice: slice.clone() }
     }
 }
 

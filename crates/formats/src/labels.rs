@@ -31,13 +31,14 @@ impl Labels {
         let rate = graph[stream].rate;
         let step = rate.per as f64 / rate.count as f64;
         // A filter's window reaches past the step, which moves the middle of what a token has seen by half as much.
-        let reach = (graph.position_of(stream, 0).0 + 1) as f64 - step;
+        let origin = origin(graph, stream);
+        let reach = (graph.position_of(stream, 0).0 + 1) as f64 - origin - step;
         let band = channelized(graph, stream).map(|(channels, positions)| Band {
             channels,
             width: observation.sample_rate / positions as f64,
             middle: observation.frequency,
         });
-        Labels { observation, first: reach / 2.0, step, band }
+        Labels { observation, first: origin + reach / 2.0, step, band }
     }
 
     /// When a token's interval begins.
@@ -70,6 +71,15 @@ impl Band {
     pub fn frequencies(&self) -> Vec<f64> {
         (0..self.channels).map(|channel| self.frequency(channel)).collect()
     }
+}
+
+/// The position from which a stream's tokens count: zero, or for a guest, that of the first token that it taps.
+fn origin(graph: &Graph, stream: StreamId) -> f64 {
+    let life = graph.life(stream);
+    let Some((_, tapped, first)) = life.guest.and_then(|guest| graph.taps(guest).next()) else {
+        return life.from.0 as f64;
+    };
+    origin(graph, tapped) + first as f64 * graph[tapped].rate.per as f64 / graph[tapped].rate.count as f64
 }
 
 /// Follows a stream's channels back to where they are made, and returns their number and the positions in a spectrum.

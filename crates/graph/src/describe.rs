@@ -10,8 +10,8 @@ impl fmt::Display for Graph {
             let stream = &self[input.stream];
             writeln!(f, "input {}: {}, rate {}", input.name, stream.shape, stream.rate)?;
         }
-        self.stages.iter().try_for_each(|stage| self.describe(stage, f))?;
-        for output in &self.outputs {
+        self.planned_stages().try_for_each(|stage| self.describe(&self[stage], f))?;
+        for output in self.planned_outputs() {
             let stream = &self[output.stream];
             writeln!(f, "output {} = {}: {}, rate {}", output.name, stream.name, stream.shape, stream.rate)?;
         }
@@ -31,6 +31,7 @@ impl Graph {
             let peek = match read.stride {
                 Stride::Even if read.peek == read.pop => String::new(),
                 Stride::Even => format!(", peek {}", read.peek),
+                Stride::After(first) => format!(", from token {first}"),
                 Stride::Last => ", see the last".into(),
                 Stride::Parts(parts) => format!(" in {} parts of up to {}", parts.count(), parts.max_len()),
             };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Op, Parts, Shape};
+use crate::{Builder, Life, Name, Op, Parts, Shape};
 
 macro_rules! index {
     ($id:ident, $item:ident, $field:ident) => {
@@ -38,6 +38,8 @@ pub struct Graph {
     pub frame: u64,
     /// See [`Graph::as_written`].
     pub original: Option<Arc<Graph>>,
+    /// What it was built from, so that it can be built again as the guest of another.
+    pub declared: Arc<Builder>,
 }
 
 /// An input or output of the program.
@@ -45,6 +47,7 @@ pub struct Graph {
 pub struct Endpoint {
     pub name: String,
     pub stream: StreamId,
+    pub life: Life,
 }
 
 /// The tokens that one writer makes, for any number of readers.
@@ -75,6 +78,14 @@ pub struct Rate {
     pub per: u64,
 }
 
+impl Rate {
+    /// How many there are in so many positions, rounded up.
+    pub fn count_in(self, positions: u64) -> u64 {
+        let count = (u128::from(positions) * u128::from(self.count)).div_ceil(u128::from(self.per));
+        count.try_into().unwrap_or(u64::MAX)
+    }
+}
+
 impl fmt::Display for Rate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.per == 1 { write!(f, "{}", self.count) } else { write!(f, "{}/{}", self.count, self.per) }
@@ -85,7 +96,7 @@ impl fmt::Display for Rate {
 pub struct Stage {
     pub name: String,
     pub op: Arc<dyn Op>,
-    /// Never empty: every stage lies downstream of an input.
+    /// Every stage lies downstream of an input, so only one that is retired has none.
     pub reads: Vec<Read>,
     pub writes: Vec<Write>,
     pub state: Option<StreamId>,
@@ -99,10 +110,11 @@ pub struct Stage {
     pub on_loop: Option<StageId>,
     /// Whether its tokens are carried and saved like those of a stage with state, instead of being computed again.
     pub is_held: bool,
+    pub life: Life,
 }
 
 /// Firing k sees items `k·pop .. k·pop + peek` of `delay` initial tokens followed by the stream.
-/// Always `1 <= pop <= peek`. Only the stages that stand in for a long fold have another [`Stride`].
+/// Always `1 <= pop <= peek`. Only taps, and the stages that stand in for a long fold, have another [`Stride`].
 #[derive(Clone, Debug)]
 pub struct Read {
     pub stream: StreamId,
@@ -124,6 +136,8 @@ pub enum Stride {
     Last,
     /// Each sees one part. The parts of one window have `pop` items between them.
     Parts(Parts),
+    /// Like `Even`, but the first so many items are passed over. This is how a guest taps a stream.
+    After(u64),
 }
 
 #[derive(Clone, Debug)]
@@ -151,7 +165,8 @@ const THINNESS: f64 = 8.0;
 
 impl Graph {
     /// The graph before its long stages were rewritten into short steps, which is what defines the bits. It has the
-    /// same inputs, outputs and tables. If a firing of that graph would not fit in memory, this is the graph itself.
+    /// same inputs, outputs and tables. If a firing of that graph would not fit in memory, or if the graph has been
+    /// amended, this is the graph itself.
     pub fn as_written(&self) -> &Graph {
         self.original.as_deref().unwrap_or(self)
     }
@@ -165,10 +180,34 @@ impl Graph {
 
     /// Whether a stream is so much smaller than the input that sending or storing it is cheap.
     pub fn is_thin(&self, stream: StreamId) -> bool {
-        let bytes = |id: StreamId| {
-            self[id].shape.bytes() as f64 * self[id].rate.count as f64 / self[id].rate.per as f64
-        };
-        bytes(stream) * THINNESS <= self.inputs.iter().map(|input| bytes(input.stream)).sum()
+        self.stream_bytes(stream) * THINNESS <= self.position_bytes()
+    }
+
+    /// The bytes of all inputs for each position.
+    pub(crate) fn position_bytes(&self) -> f64 {
+        self.inputs.iter().map(|input| self.stream_bytes(input.stream)).sum()
+    }
+
+    fn stream_bytes(&self, id: StreamId) -> f64 {
+        self[id].shape.bytes() as f64 * self[id].rate.count as f64 / self[id].rate.per as f64
+    }
+
+    /// That of the stage which writes `stream`, or whose state it is.
+    pub fn life(&self, stream: StreamId) -> Life {
+        match self[stream].writer {
+            Writer::Input(_) => Life::default(),
+            Writer::Stage(stage) | Writer::State(stage) => self[stage].life,
+        }
+    }
+
+    /// The stages that a plan must have, which are all but the retired.
+    pub fn planned_stages(&self) -> impl Iterator<Item = StageId> {
+        (0..self.stages.len()).map(StageId).filter(|&stage| !self[stage].life.is_retired())
+    }
+
+    /// The outputs that a plan must make.
+    pub fn planned_outputs(&self) -> impl Iterator<Item = &Endpoint> {
+        self.outputs.iter().filter(|output| !output.life.is_retired())
     }
 
     /// The index of the input with this name.

@@ -1,5 +1,6 @@
 //! Programs: what is computed, down to the bit. Nothing here knows of plans or nodes.
 
+mod amend;
 mod ancestry;
 mod builder;
 mod definition;
@@ -11,6 +12,7 @@ mod formula;
 mod graph;
 mod interval;
 mod kernel;
+mod life;
 mod name;
 mod op;
 mod part;
@@ -20,6 +22,7 @@ mod site;
 mod timeline;
 mod worker;
 
+pub use amend::Guest;
 pub use ancestry::components;
 pub use builder::*;
 pub use definition::*;
@@ -30,6 +33,7 @@ pub use formula::*;
 pub use graph::*;
 pub use interval::*;
 pub use kernel::*;
+pub use life::*;
 pub use name::*;
 pub use op::*;
 pub use part::*;

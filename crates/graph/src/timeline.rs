@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Elem, Graph, Name, Read, StageId, StreamId, Stride, Writer};
+use crate::{Elem, Endpoint, Graph, Life, Name, Read, StageId, StreamId, Stride, Writer};
 
 /// A chunk of held tokens spans this many frames, or more if there would be too many.
 /// Each task copies the newest chunk, and names all the others.
@@ -27,6 +27,7 @@ pub struct Front {
     pub firings: Vec<u64>,
     /// Beyond the end of some input, how many firings each stage can ever have.
     limits: Option<Vec<u64>>,
+    position: Position,
 }
 
 impl Read {
@@ -36,7 +37,9 @@ impl Read {
         match self.stride {
             _ if firings.is_empty() => start..start,
             Stride::Parts(parts) => start..parts.start(firings.end),
-            Stride::Even | Stride::Last => start..self.first_item(firings.end - 1).saturating_add(self.peek),
+            Stride::Even | Stride::Last | Stride::After(_) => {
+                start..self.first_item(firings.end - 1).saturating_add(self.peek)
+            }
         }
     }
 
@@ -45,6 +48,7 @@ impl Read {
             Stride::Even => firing.saturating_mul(self.pop),
             Stride::Last => firing.saturating_mul(self.pop).saturating_add(self.pop - 1),
             Stride::Parts(parts) => parts.start(firing),
+            Stride::After(first) => firing.saturating_mul(self.pop).saturating_add(first),
         }
     }
 
@@ -71,8 +75,10 @@ impl Read {
     /// How many firings this many tokens of the stream allow.
     pub fn firings_given(&self, tokens: u64) -> u64 {
         let items = tokens.saturating_add(self.delay);
+        let even = |items: u64| items.checked_sub(self.peek).map_or(0, |spare| spare / self.pop + 1);
         match self.stride {
-            Stride::Even => items.checked_sub(self.peek).map_or(0, |spare| spare / self.pop + 1),
+            Stride::Even => even(items),
+            Stride::After(first) => even(items.saturating_sub(first)),
             Stride::Last => items / self.pop,
             Stride::Parts(parts) => parts.complete(items),
         }
@@ -96,7 +102,28 @@ impl Graph {
 
     /// Everything that can fire, given this many tokens of each input.
     pub fn front_given(&self, inputs: Vec<u64>) -> Front {
-        let mut front = Front { inputs, firings: vec![u64::MAX; self.stages.len()], limits: None };
+        self.front_within(inputs, Position(u64::MAX), |life| life.max_count())
+    }
+
+    /// What would lie before `position` if every guest had begun and nothing were ever removed.
+    pub fn steady_front(&self, position: Position) -> Front {
+        let inputs = (0..self.inputs.len()).map(|input| self.input_before(input, position));
+        self.front_within(inputs.collect(), position, |_| u64::MAX)
+    }
+
+    /// Where the last guest joins, or zero.
+    pub fn last_arrival(&self) -> Position {
+        self.outputs.iter().map(|output| output.life.from).max().unwrap_or_default()
+    }
+
+    fn front_within(
+        &self,
+        inputs: Vec<u64>,
+        position: Position,
+        max_firings: impl Fn(&Life) -> u64,
+    ) -> Front {
+        let firings = self.stages.iter().map(|stage| max_firings(&stage.life)).collect();
+        let mut front = Front { inputs, firings, limits: None, position };
         // Loops are live, so lowering the counts until all agree finds the ones that are really reached.
         let has_loop = self.stages.iter().any(|stage| stage.on_loop.is_some());
         loop {
@@ -118,11 +145,11 @@ impl Graph {
     }
 
     /// What lies before `position`. `ends` has the length of each input, or `u64::MAX` while it is open.
-    /// Firings that need only initial tokens lie just after position zero.
+    /// Firings that need only initial tokens lie just after position zero, or just after their guest's start.
     pub fn front(&self, position: Position, ends: &[u64]) -> Front {
         if position.0 == 0 {
             let (inputs, firings) = (vec![0; self.inputs.len()], vec![0; self.stages.len()]);
-            return Front { inputs, firings, limits: None };
+            return Front { inputs, firings, limits: None, position };
         }
         let (inputs, before) = (0..self.inputs.len(), |input| self.input_before(input, position));
         // An end counts only once it has been passed, so that learning of it changes nothing before it.
@@ -131,7 +158,9 @@ impl Graph {
             let lengths = inputs.clone().map(|input| if is_over(input) { ends[input] } else { u64::MAX });
             self.front_given(lengths.collect()).firings
         });
-        Front { limits, ..self.front_given(inputs.map(|input| before(input).min(ends[input])).collect()) }
+        let inputs = inputs.map(|input| before(input).min(ends[input])).collect();
+        let max_firings = |life: &Life| if life.has_begun(position) { life.max_count() } else { 0 };
+        Front { limits, ..self.front_within(inputs, position, max_firings) }
     }
 
     /// The ends of inputs that go on for ever.
@@ -148,6 +177,12 @@ impl Graph {
         }
     }
 
+    /// The same for an output, which may have been removed while its stream goes on.
+    pub fn output_before(&self, front: &Front, output: usize) -> u64 {
+        let Endpoint { stream, life, .. } = &self.outputs[output];
+        self.written(front, *stream).min(life.max_count())
+    }
+
     /// The earliest token of each stream that anything after `front` still needs.
     ///
     /// A stage without state is run again for history that its readers peek at. A sequential stage never
@@ -158,7 +193,8 @@ impl Graph {
             let again = stage.writes.iter().map(|write| first[write.stream.0] / write.push).min();
             let firing = again.filter(|_| !stage.is_sequential()).unwrap_or(front.firings[index]);
             // It will never fire again. What longer inputs still bring it would pile up in the carry.
-            if front.limits.as_ref().is_some_and(|limits| firing >= limits[index]) {
+            let is_spent = front.limits.as_ref().is_some_and(|limits| firing >= limits[index]);
+            if is_spent || stage.life.is_over(front.position) {
                 continue;
             }
             for read in &stage.reads {
@@ -174,8 +210,9 @@ impl Graph {
     pub fn carry(&self, front: &Front) -> Vec<Name> {
         let first = self.first_needed(front);
         let names = self.streams.iter().enumerate().filter_map(|(index, stream)| {
-            let written = self.written(front, StreamId(index));
+            let (written, life) = (self.written(front, StreamId(index)), self.life(StreamId(index)));
             let tokens = match stream.writer {
+                _ if !life.has_begun(front.position) || life.is_over(front.position) => return None,
                 Writer::State(_) => written..written + 1,
                 Writer::Stage(stage) if self[stage].is_sequential() => first[index]..written,
                 _ => return None,
@@ -189,7 +226,7 @@ impl Graph {
     /// full ones without copying them. All else is in one name for each stream.
     pub fn carry_chunks(&self, mut rest: Name) -> impl Iterator<Item = Name> + use<> {
         let chunk = self.writer(rest.stream).filter(|&stage| self[stage].is_held).map_or(u64::MAX, |stage| {
-            let tokens = self.first_firing_from(stage, Position(self.frame.saturating_mul(CHUNK_FRAMES)));
+            let tokens = self[stage].rate.count_in(self.frame.saturating_mul(CHUNK_FRAMES));
             tokens.max(self.tokens_held(stage) / MAX_CHUNKS)
         });
         std::iter::from_fn(move || {
@@ -214,7 +251,7 @@ impl Graph {
         token.map(|bytes| self.tokens_held(id).saturating_mul(bytes as u64)).sum()
     }
 
-    /// The latest position that has at most `tokens` tokens of `stream` before it, were no input to end.
+    /// The latest position that has at most `tokens` tokens of `stream` before it, were nothing to end.
     /// So token number `tokens` lies in whichever span of positions contains the result.
     pub fn position_of(&self, stream: StreamId, tokens: u64) -> Position {
         let mut wanted = vec![0; self.streams.len()];
@@ -242,19 +279,18 @@ impl Graph {
                 (u128::from(wanted[input.stream.0]) * u128::from(rate.per)).div_ceil(u128::from(rate.count)),
             )
         });
-        Position(reached.max().unwrap_or(0).saturating_sub(1))
+        Position(reached.max().unwrap_or(0).saturating_sub(1)).max(self.life(stream).from)
     }
 
     /// The first firing of `stage` that uses a table version that takes effect at `position`.
     pub fn first_firing_from(&self, stage: StageId, position: Position) -> u64 {
-        let rate = self[stage].rate;
-        saturate((u128::from(position.0) * u128::from(rate.count)).div_ceil(u128::from(rate.per)))
+        self[stage].rate.count_in(position.0.saturating_sub(self[stage].life.from.0))
     }
 
     /// The positions at which a new table version would change some of these firings, or all of them.
     pub fn table_positions(&self, stage: StageId, firings: &Range<u64>) -> Range<Position> {
-        let rate = self[stage].rate;
-        let at = |firing| saturate(u128::from(firing) * u128::from(rate.per) / u128::from(rate.count));
+        let (rate, from) = (self[stage].rate, u128::from(self[stage].life.from.0));
+        let at = |firing| saturate(from + u128::from(firing) * u128::from(rate.per) / u128::from(rate.count));
         Position(at(firings.start))..Position(at(firings.end.saturating_sub(1)).saturating_add(1))
     }
 

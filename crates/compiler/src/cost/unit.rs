@@ -81,7 +81,9 @@ impl Unit {
         let plan = sampler.plan;
         let piece = &plan.plan.pieces[index];
         let mut unit = Unit { busy: 0.0, firings: vec![0.0; piece.stages.len()], needs: Vec::new() };
-        let first = SAMPLED_FRAME.saturating_mul(plan.graph.frame) / piece.span + 1;
+        let start =
+            SAMPLED_FRAME.saturating_mul(plan.graph.frame).saturating_add(plan.graph.last_arrival().0);
+        let first = start / piece.span + 1;
         // However short the span, the samples must take in a firing of the slowest stage.
         let slowest =
             piece.stages.iter().map(|&stage| 1.0 / ratio(plan.graph[stage].rate)).fold(1.0, f64::max);
@@ -176,10 +178,7 @@ impl<'a> Sampler<'a> {
 
     fn front(&mut self, position: Position) -> Rc<Front> {
         let graph = &*self.plan.graph;
-        self.fronts
-            .entry(position)
-            .or_insert_with(|| Rc::new(graph.front(position, &graph.open_ends())))
-            .clone()
+        self.fronts.entry(position).or_insert_with(|| Rc::new(graph.steady_front(position))).clone()
     }
 
     fn work(&mut self, piece: usize, unit: u64) -> Option<Work> {

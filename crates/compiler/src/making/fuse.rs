@@ -101,7 +101,9 @@ impl<'a> Groups<'a> {
 
     /// The stages of each group in order, and the groups in the order of their first stages.
     pub fn list(&self) -> Vec<Vec<StageId>> {
-        let groups = self.groups.iter().filter(|group| !group.stages.is_empty());
+        let is_planned =
+            |group: &&Group| group.stages.first().is_some_and(|&it| !self.graph[it].life.is_retired());
+        let groups = self.groups.iter().filter(is_planned);
         let mut list: Vec<Vec<StageId>> = groups.map(|group| group.stages.clone()).collect();
         list.iter_mut().for_each(|stages| stages.sort_unstable());
         list.sort_unstable();

@@ -17,12 +17,13 @@ const SPREAD: u64 = 4;
 /// Any fusion, split, span and tile may come up. `nodes` must not be empty.
 pub fn random_plan(graph: &Arc<Graph>, nodes: &[NodeId], seed: u64) -> Plan {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    let count = graph.stages.len();
+    let stages: Vec<StageId> = graph.planned_stages().collect();
+    let count = stages.len();
     let mut groups = Groups::new(graph);
     for _ in 0..rng.random_range(0..=2 * count) {
         let a = rng.random_range(0..count);
         let b = if rng.random() { (a + 1) % count } else { rng.random_range(0..count) };
-        groups.join(StageId(a), StageId(b), |_| true);
+        groups.join(stages[a], stages[b], |_| true);
     }
     let mut pieces: Vec<_> =
         groups.list().into_iter().map(|stages| (stages.clone(), span(graph, &stages, rng))).collect();

@@ -113,7 +113,7 @@ impl Style {
         if self.sequential == Sequential::Apart {
             (0..pieces.len()).rev().for_each(|index| spread_loop(graph, &mut pieces, index, machines));
         }
-        let all: Vec<_> = (0..graph.stages.len()).map(StageId).collect();
+        let all: Vec<_> = graph.planned_stages().collect();
         let all_seconds = LazyCell::new(|| seconds_per_position(graph, &all, machines));
         let pieces = pieces.into_iter().map(|(stages, span)| {
             let split = self.split(graph, &stages, machines, || *all_seconds);

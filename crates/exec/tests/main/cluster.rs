@@ -50,7 +50,13 @@ impl<'a> Cluster<'a> {
         tables: &'a Vec<Vec<TableVersion>>,
         seed: u64,
     ) -> Self {
-        let graph = &*log[0].1.graph;
+        let graph = &*log[log.len() - 1].1.graph;
+        // Reading below the floor that retired some stages needs the graph that still has them.
+        let graph = log
+            .iter()
+            .map(|(_, plan)| &*plan.graph)
+            .find(|it| it.stages.len() == graph.stages.len())
+            .unwrap();
         let bounds = Bounds { floor: Position(0), ends: lengths(graph, inputs) };
         let (snapshot, results, begun, workshop, scratch) = Default::default();
         let rng = ChaCha8Rng::seed_from_u64(seed);
@@ -60,7 +66,9 @@ impl<'a> Cluster<'a> {
     /// The tokens of an output that lie between two positions, each from the plan in force there.
     pub fn read(&mut self, output: usize, positions: Range<Position>) -> Vec<u8> {
         let stream = self.graph.outputs[output].stream;
-        let wanted = self.before(positions.start, stream)..self.before(positions.end, stream);
+        let before =
+            |position| self.graph.output_before(&self.graph.front(position, &self.bounds.ends), output);
+        let wanted = before(positions.start)..before(positions.end);
         let name = Name { stream, tokens: wanted.clone(), region: self.graph[stream].shape.whole() };
         let mut parts = Vec::new();
         for (epoch, (cut, _)) in self.log.iter().enumerate() {
@@ -72,6 +80,10 @@ impl<'a> Cluster<'a> {
         let mut bytes = vec![0; self.graph.bytes(&name)];
         gather(&parts, &name, &mut bytes);
         bytes
+    }
+
+    pub fn floor(&self) -> Position {
+        self.bounds.floor
     }
 
     /// Takes a snapshot at `floor`, and forgets all else, as after a power cut.

@@ -1,6 +1,7 @@
 mod chain;
 mod cluster;
 mod fusing;
+mod guests;
 mod kernels;
 mod local;
 mod random;

@@ -53,7 +53,7 @@ pub fn for_seeds(count: u64, check: impl Fn(u64) + Sync) {
     for_seeds_from(0, count, check);
 }
 
-fn for_seeds_from(first: u64, count: u64, check: impl Fn(u64) + Sync) {
+pub fn for_seeds_from(first: u64, count: u64, check: impl Fn(u64) + Sync) {
     let count = std::env::var("RETUNE_SEEDS").map_or(count, |count| count.parse().unwrap());
     let fails = |&seed: &u64| std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| check(seed))).is_err();
     if let Some(seed) = (first..first + count).into_par_iter().find_first(fails) {

@@ -1,6 +1,7 @@
 //! From defined stages to a [`Graph`]: the checks that need the whole program, one file for each.
 
 mod frame;
+mod guest;
 mod liveness;
 mod lower;
 mod order;
@@ -15,7 +16,7 @@ pub use sizes::MAX_BYTES;
 pub(crate) use sizes::{check_definition, check_size};
 
 use crate::{
-    Definition, Diagnostic, Endpoint, Graph, Rate, Read, ReadPort, Shape, Span, Stage, StageId, Stream,
+    Definition, Diagnostic, Endpoint, Graph, Life, Rate, Read, ReadPort, Shape, Span, Stage, StageId, Stream,
     StreamId, Table, TableId, Write, Writer, suggest,
 };
 
@@ -50,6 +51,12 @@ pub struct Builder {
     frame: Option<(u64, Span)>,
     /// Where the next item was written.
     span: Span,
+}
+
+impl std::fmt::Debug for Builder {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Builder").finish_non_exhaustive()
+    }
 }
 
 #[derive(Clone)]
@@ -114,6 +121,10 @@ impl Builder {
     }
 
     pub fn finish(&self) -> Result<Graph, Diagnostic> {
+        Ok(Graph { declared: Arc::new(self.clone()), ..self.build()? })
+    }
+
+    fn build(&self) -> Result<Graph, Diagnostic> {
         let (mut graph, order) = self.solve()?;
         graph.frame = frame::choose(&graph, self)?;
         let (fits, lowered) = (sizes::check_reads(&graph, self), lower::lower(self, &graph));
@@ -146,11 +157,12 @@ impl Builder {
             outputs: vec![],
             frame: 1,
             original: None,
+            declared: Arc::default(),
         };
         for (index, (name, shape, span)) in self.inputs.iter().enumerate() {
             check_size(shape, 1, "a token").map_err(|error| error.at(span.clone(), ""))?;
             let stream = add_stream(&mut graph, name.clone(), shape, Writer::Input(index));
-            graph.inputs.push(Endpoint { name: name.clone(), stream });
+            graph.inputs.push(Endpoint { name: name.clone(), stream, life: Life::default() });
         }
         for declared in &self.stages {
             add_stage(&mut graph, declared).map_err(|error| error.at(declared.span.clone(), ""))?;
@@ -188,7 +200,7 @@ impl Builder {
                 Some(other) => format!("`{}` and `{name}` are the same stream", other.name),
                 None if stream.0 < self.inputs.len() => format!("the output `{name}` is an input"),
                 None => {
-                    graph.outputs.push(Endpoint { name: name.clone(), stream });
+                    graph.outputs.push(Endpoint { name: name.clone(), stream, life: Life::default() });
                     continue;
                 }
             };
@@ -230,6 +242,7 @@ fn add_stage(graph: &mut Graph, declared: &Declared) -> Result<(), Diagnostic> {
         rate: ONE,
         on_loop: None,
         is_held: definition.is_held,
+        life: Life::default(),
     });
     Ok(())
 }

@@ -158,7 +158,7 @@ fn schedule(graph: &Graph, group: &Group, slice: &Slice) -> (Inlined, Vec<Port>)
         for write in &stage.writes {
             let (stream, first) = (write.stream, member.lead * write.push);
             let (mut history, mut is_stored) =
-                (0, graph.outputs.iter().any(|output| output.stream == stream));
+                (0, graph.planned_outputs().any(|output| output.stream == stream));
             for &reader in &graph[stream].readers {
                 let lead = members.binary_search_by_key(&reader, |it| it.stage).map(|at| members[at].lead);
                 for read in graph[reader].reads.iter().filter(|read| read.stream == stream) {

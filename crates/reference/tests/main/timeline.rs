@@ -56,7 +56,9 @@ fn a_front_is_what_the_interpreter_reaches_even_when_inputs_end_unevenly() {
 fn carry(case: &Case, tables: &[Vec<TableVersion>], front: &Front) -> Vec<Part> {
     let mut graph = case.graph.clone();
     let streams = (0..graph.streams.len()).map(StreamId).filter(|&stream| graph.writer(stream).is_some());
-    graph.outputs = streams.map(|stream| retune_graph::Endpoint { name: String::new(), stream }).collect();
+    graph.outputs = streams
+        .map(|stream| retune_graph::Endpoint { name: String::new(), stream, life: Default::default() })
+        .collect();
     let mut interpreter = Interpreter::new(&graph, tables);
     advance(&mut interpreter, &graph, &case.inputs(POSITIONS), front);
     let written: Vec<Vec<u8>> = (0..graph.outputs.len()).map(|output| interpreter.take(output)).collect();

@@ -25,7 +25,11 @@ pub const VERY_LONG_SEEDS: u64 = 2 * LONG_SEEDS;
 
 /// Its tables have default contents, so it needs no other file.
 pub fn program(seed: u64) -> Program {
-    let text = sketch::Sketch::draw(seed, !seed.is_multiple_of(2)).to_string();
+    written_out(seed, &sketch::Sketch::draw(seed, !seed.is_multiple_of(2)))
+}
+
+fn written_out(seed: u64, sketch: &sketch::Sketch) -> Program {
+    let text = sketch.to_string();
     let mut program = Program { file: format!("random-{seed}.toml"), text, ..Program::default() };
     if seed >= LONG_SEEDS {
         let (stages, outputs) =
@@ -45,7 +49,16 @@ pub struct Case {
 
 impl Case {
     pub fn new(seed: u64) -> Case {
-        let program = program(seed);
+        Case::of(seed, program(seed))
+    }
+
+    /// A program that can join the random program `host`, and for each of its inputs the stream to read there.
+    pub fn guest_of(host: &Graph, seed: u64) -> (Case, Vec<String>) {
+        let (sketch, taps) = sketch::Sketch::draw_guest(seed, host);
+        (Case::of(seed, written_out(seed, &sketch)), taps)
+    }
+
+    fn of(seed: u64, program: Program) -> Case {
         let graph = crate::build(&program).unwrap_or_else(|error| panic!("{}", error.render()));
         Case { seed, program, graph }
     }

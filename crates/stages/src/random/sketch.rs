@@ -6,7 +6,7 @@ use num_integer::Integer;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use retune_graph::{Axis, Elem, Shape};
+use retune_graph::{Axis, Elem, Graph, Shape, StreamId, Writer};
 
 /// Rates are counted for this many positions, so that all are whole.
 const PERIOD: u64 = 120;
@@ -64,21 +64,49 @@ impl Sketch {
             let shape = sketch.shape(&[]);
             sketch.streams.push(Stream { writer: None, shape, rate, read: false, output: false });
         }
-        let steps = sketch.rng.random_range(1..=5);
-        let certain = sketch.rng.random_range(0..steps);
+        sketch.add_stages(sequential)
+    }
+
+    /// One whose inputs are like some streams of `host`. Returns the names of those too.
+    pub fn draw_guest(seed: u64, host: &Graph) -> (Sketch, Vec<String>) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let is_open = |id: usize| host.life(StreamId(id)).removal.is_none();
+        let streams = host.streams.iter().enumerate().filter(|&(id, stream)| {
+            let is_named = !matches!(stream.writer, Writer::State(_)) && !stream.name.contains(':');
+            is_named && is_open(id) && PERIOD.is_multiple_of(stream.rate.per)
+        });
+        let (streams, count) = (Vec::from_iter(streams.map(|(_, it)| it)), rng.random_range(1..=2));
+        let tapped: Vec<_> = streams.choose_multiple(&mut rng, count).collect();
+        let mut axes: Vec<Axis> = tapped.iter().flat_map(|stream| stream.shape.axes.clone()).collect();
+        axes.sort_by(|a, b| a.name.cmp(&b.name));
+        axes.dedup();
+        let inputs = tapped.iter().map(|stream| {
+            let (shape, rate) = (stream.shape.clone(), stream.rate.count_in(PERIOD));
+            Stream { writer: None, shape, rate, read: false, output: false }
+        });
+        let sequential = rng.random();
+        let sketch = Sketch { frame: host.frame, rng, axes, streams: inputs.collect(), stages: vec![] };
+        (sketch.add_stages(sequential), tapped.iter().map(|stream| stream.name.clone()).collect())
+    }
+
+    /// Completes a sketch that has only its inputs.
+    fn add_stages(mut self, sequential: bool) -> Sketch {
+        let inputs = self.streams.len();
+        let steps = self.rng.random_range(1..=5);
+        let certain = self.rng.random_range(0..steps);
         for step in 0.. {
-            let unread_input = sketch.streams[..inputs].iter().position(|input| !input.read);
+            let unread_input = self.streams[..inputs].iter().position(|input| !input.read);
             if step >= steps && unread_input.is_none() {
                 break;
             }
-            let first = unread_input.filter(|_| step >= steps).unwrap_or_else(|| sketch.some_stream());
-            match sequential && (step == certain || sketch.chance(0.3)) {
-                true if sketch.chance(0.5) => sketch.add_loop(first),
-                stateful => sketch.add_stage(first, sketch.streams.len(), stateful),
+            let first = unread_input.filter(|_| step >= steps).unwrap_or_else(|| self.some_stream());
+            match sequential && (step == certain || self.chance(0.3)) {
+                true if self.chance(0.5) => self.add_loop(first),
+                stateful => self.add_stage(first, self.streams.len(), stateful),
             }
         }
-        sketch.choose_outputs();
-        sketch
+        self.choose_outputs();
+        self
     }
 
     fn chance(&mut self, chance: f64) -> bool {

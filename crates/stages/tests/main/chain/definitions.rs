@@ -38,7 +38,11 @@ fn golden_digests() {
             vec![TableVersion::new(Position(0), noise.make(shape, 0..1, &shape.whole()).into())];
         // Rounding to voltages would hide most changes in the last bit of a spectrum.
         let stream = graph.stages[0].writes[0].stream;
-        graph.outputs.push(retune_graph::Endpoint { name: "spectra".into(), stream });
+        graph.outputs.push(retune_graph::Endpoint {
+            name: "spectra".into(),
+            stream,
+            life: Default::default(),
+        });
 
         let shape = &graph[graph.inputs[0].stream].shape;
         let samples = (3 * sizes.integrate + sizes.taps) * sizes.channels;

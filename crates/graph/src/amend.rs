@@ -1,0 +1,231 @@
+//! Amends a running program: a guest program joins it at one position, and outputs leave it at another.
+//!
+//! A graph only grows. Nothing is renumbered, so every name keeps its meaning, and plans of the graph before and after
+//! can run side by side. Nothing up to an amendment's position changes, not even the carry there.
+//!
+//! Each input of a guest becomes a *tap*: a stage that copies a stream of the host from some token on. The guest's own
+//! firings and tokens count from zero, so its state, delays and folds start just as they do when it runs alone.
+
+use crate::{
+    Diagnostic, Endpoint, Graph, Life, Position, Read, Removal, Stage, StageId, Stream, StreamId, Stride,
+    Table, TableId, Write, Writer, suggest,
+};
+
+/// A program that is to join another.
+pub struct Guest<'a> {
+    /// Tells it from any other guest that was offered the same stage numbers.
+    pub id: u64,
+    /// Its stages, streams, tables and outputs are known to the host as `name.theirs`.
+    pub name: &'a str,
+    pub graph: &'a Graph,
+    /// For each of its inputs, the name of an output, a stream or an input of the host.
+    pub taps: &'a [String],
+    pub from: Position,
+}
+
+impl Graph {
+    pub fn with_guest(&self, guest: &Guest<'_>) -> Result<Graph, Diagnostic> {
+        self.check_guest_name(guest.name)?;
+        if guest.taps.len() != guest.graph.inputs.len() {
+            return Err(Diagnostic::new("each input of a guest needs one stream to read"));
+        }
+        let taps = guest.taps.iter().zip(&guest.graph.inputs);
+        let taps = taps.map(|(name, input)| self.find_tapped(name, &guest.graph[input.stream], guest.from));
+        let taps = taps.collect::<Result<Vec<_>, _>>()?;
+        let added = guest.graph.declared.finish_for(self, &taps)?;
+
+        let mut graph = Graph { original: None, ..self.clone() };
+        graph.append(&added, guest);
+        for (input, tapped) in guest.graph.inputs.iter().zip(taps) {
+            let place = added.stages.iter().position(|stage| stage.name == input.name);
+            let id = StageId(self.stages.len() + place.expect("each input has become a stage"));
+            let stride = Stride::After(self.first_token_from(tapped, guest.from));
+            let tap = &mut graph.stages[id.0];
+            let initial = vec![0; self[tapped].shape.elem.bytes()];
+            tap.reads = vec![Read { stream: tapped, pop: 1, peek: 1, stride, delay: 0, initial }];
+            (tap.writes[0].push, tap.rate) = (1, self[tapped].rate);
+            let readers = &mut graph.streams[tapped.0].readers;
+            readers.push(id);
+            readers.sort_unstable();
+        }
+        Ok(graph)
+    }
+
+    /// Ends these outputs at `at`, unless they end sooner, and with them each stage that no other output needs.
+    pub fn with_removal(&self, outputs: &[usize], at: Position) -> Graph {
+        let mut graph = Graph { original: None, ..self.clone() };
+        let end = |life: &mut Life, at: Position, count: u64| {
+            if life.removal.is_none_or(|earlier| at < earlier.at) {
+                life.removal = Some(Removal { at, count, is_retired: false });
+            }
+        };
+        let front = self.front(at, &self.open_ends());
+        for (_, output) in graph.outputs.iter_mut().enumerate().filter(|(index, _)| outputs.contains(index)) {
+            end(&mut output.life, at, self.written(&front, output.stream));
+        }
+        // A stage lives as long as the last output that depends on it, so the latest outputs claim theirs first.
+        let mut by_end: Vec<_> =
+            graph.outputs.iter().map(|it| (it.life.removal.map(|it| it.at), it.stream)).collect();
+        by_end.sort_by_key(|&(at, _)| std::cmp::Reverse(at.unwrap_or(Position(u64::MAX))));
+        let mut is_claimed = vec![false; self.stages.len()];
+        for (at, stream) in by_end {
+            let claimed = self.claim_upstream(stream, &mut is_claimed);
+            let Some(at) = at.filter(|_| !claimed.is_empty()) else { continue };
+            let front = self.front(at, &self.open_ends());
+            for stage in claimed {
+                end(&mut graph.stages[stage.0].life, at, front.firings[stage.0]);
+            }
+        }
+        graph
+    }
+
+    /// Disconnects all that was removed before `floor`, so that plans can leave it out and fuse the rest again.
+    pub fn with_retirement(&self, floor: Position) -> Graph {
+        let mut graph = self.clone();
+        let stages = graph.stages.iter_mut().map(|stage| &mut stage.life);
+        for life in stages.chain(graph.outputs.iter_mut().map(|output| &mut output.life)) {
+            let is_over = life.is_over(floor);
+            life.removal.iter_mut().for_each(|removal| removal.is_retired |= is_over);
+        }
+        for stage in graph.stages.iter_mut().filter(|stage| stage.life.is_retired()) {
+            (stage.reads, stage.tables, stage.state, stage.on_loop, stage.is_held) = Default::default();
+        }
+        for stream in &mut graph.streams {
+            stream.readers.retain(|reader| !graph.stages[reader.0].life.is_retired());
+        }
+        graph
+    }
+
+    /// Whether [`Graph::with_retirement`] would change anything.
+    pub fn can_retire(&self, floor: Position) -> bool {
+        self.outputs.iter().any(|output| output.life.is_over(floor) && !output.life.is_retired())
+    }
+
+    /// The output of this name, or all the outputs of the guest of this name.
+    pub fn outputs_called(&self, name: &str) -> Vec<usize> {
+        (0..self.outputs.len()).filter(|&output| is_within(&self.outputs[output].name, name)).collect()
+    }
+
+    /// The outputs that depend on a stage.
+    pub fn outputs_after(&self, stage: StageId) -> Vec<usize> {
+        let depends = |output: &usize| {
+            self.claim_upstream(self.outputs[*output].stream, &mut vec![false; self.stages.len()])
+                .contains(&stage)
+        };
+        (0..self.outputs.len()).filter(depends).collect()
+    }
+
+    /// An input that only removed stages read, if there is one.
+    pub fn unread_input(&self) -> Option<&Endpoint> {
+        let is_removed = |reader: &StageId| self[*reader].life.removal.is_some();
+        self.inputs.iter().find(|input| self[input.stream].readers.iter().all(is_removed))
+    }
+
+    /// For each tap of a guest, the stream that it reads and its first token there.
+    pub fn taps(&self, guest: u64) -> impl Iterator<Item = (&Stage, StreamId, u64)> {
+        let stages = self.stages.iter().filter(move |stage| stage.life.guest == Some(guest));
+        stages.filter_map(|stage| match stage.reads[..] {
+            [Read { stream, stride: Stride::After(first), .. }] => Some((stage, stream, first)),
+            _ => None,
+        })
+    }
+
+    /// Marks the stages that `stream` depends on, and returns those that were not marked yet.
+    fn claim_upstream(&self, stream: StreamId, is_claimed: &mut [bool]) -> Vec<StageId> {
+        let (mut open, mut claimed) = (Vec::from_iter(self.writer(stream)), Vec::new());
+        while let Some(stage) = open.pop() {
+            if !std::mem::replace(&mut is_claimed[stage.0], true) {
+                claimed.push(stage);
+                open.extend(self[stage].reads.iter().filter_map(|read| self.writer(read.stream)));
+            }
+        }
+        claimed
+    }
+
+    fn check_guest_name(&self, name: &str) -> Result<(), Diagnostic> {
+        if name.is_empty() || !name.chars().all(|it| it.is_ascii_alphanumeric() || "_-".contains(it)) {
+            return Err(Diagnostic::new(format!("a guest cannot be called `{name}`"))
+                .help("name it with letters, digits, `_` and `-`"));
+        }
+        let names = self.streams.iter().map(|it| &it.name).chain(self.outputs.iter().map(|it| &it.name));
+        match names.chain(self.tables.iter().map(|it| &it.name)).any(|taken| is_within(taken, name)) {
+            true => Err(Diagnostic::new(format!("the name `{name}` has been used in this run"))
+                .help("give the guest another name; one that was removed keeps its own, so that no reader mixes the two")),
+            false => Ok(()),
+        }
+    }
+
+    /// The stream called `name`, if it can stand in for a guest's `input` from a position on.
+    fn find_tapped(&self, name: &str, input: &Stream, from: Position) -> Result<StreamId, Diagnostic> {
+        let outputs = self.outputs.iter().map(|output| (output.name.as_str(), output.stream));
+        let streams = self.streams.iter().enumerate().map(|(id, it)| (it.name.as_str(), StreamId(id)));
+        // The stages that stand in for a long firing have a colon in their names.
+        let known = outputs.chain(streams).filter(|&(name, stream)| {
+            !name.contains(':') && !matches!(self[stream].writer, Writer::State(_))
+        });
+        let Some((_, stream)) = known.clone().find(|&(known, _)| known == name) else {
+            return Err(Diagnostic::new(format!("the running program has no stream `{name}`"))
+                .help(suggest(name, known.map(|(name, _)| name))));
+        };
+        let (life, shape) = (self.life(stream), &self[stream].shape);
+        let (problem, help) = if life.removal.is_some() {
+            (format!("`{name}` has been removed"), "read another stream")
+        } else if from < life.from {
+            (format!("`{name}` begins only at position {}", life.from.0), "start there, or later")
+        } else if *shape != input.shape {
+            let problem = format!("`{name}` is {shape}, but the input `{}` is {}", input.name, input.shape);
+            (problem, "change the guest's input, or the parameters that it depends on")
+        } else {
+            return Ok(stream);
+        };
+        Err(Diagnostic::new(problem).help(help))
+    }
+
+    /// The first token whose turn, going by the stream's rate, is not before `position`. Initial tokens can put a
+    /// stream ahead of its rate, and then it is the first that is yet to be written there.
+    fn first_token_from(&self, stream: StreamId, position: Position) -> u64 {
+        let by_rate = self[stream].rate.count_in(position.0 - self.life(stream).from.0);
+        by_rate.max(self.written(&self.front(position, &self.open_ends()), stream))
+    }
+
+    /// Appends all of `added` but its one input, which is its first stream. Whatever read that is left to be mended.
+    fn append(&mut self, added: &Graph, guest: &Guest<'_>) {
+        let (stages, streams, tables) = (self.stages.len(), self.streams.len(), self.tables.len());
+        let stage_id = |id: StageId| StageId(stages + id.0);
+        let stream_id = |id: StreamId| StreamId(streams + id.0 - 1);
+        let named = |name: &str| format!("{}.{name}", guest.name);
+        let life = Life { guest: Some(guest.id), from: guest.from, removal: None };
+        self.streams.extend(added.streams[1..].iter().map(|stream| Stream {
+            name: named(&stream.name),
+            writer: match stream.writer {
+                Writer::Stage(stage) => Writer::Stage(stage_id(stage)),
+                Writer::State(stage) => Writer::State(stage_id(stage)),
+                Writer::Input(_) => unreachable!("only the first stream is an input"),
+            },
+            readers: stream.readers.iter().copied().map(stage_id).collect(),
+            ..stream.clone()
+        }));
+        self.stages.extend(added.stages.iter().map(|stage| Stage {
+            name: named(&stage.name),
+            reads: stage.reads.iter().map(|it| Read { stream: stream_id(it.stream), ..it.clone() }).collect(),
+            writes: stage.writes.iter().map(|it| Write { stream: stream_id(it.stream), ..*it }).collect(),
+            state: stage.state.map(stream_id),
+            tables: stage.tables.iter().map(|table| TableId(tables + table.0)).collect(),
+            on_loop: stage.on_loop.map(stage_id),
+            life,
+            ..stage.clone()
+        }));
+        self.tables.extend(added.tables.iter().map(|it| Table { name: named(&it.name), ..it.clone() }));
+        let outputs = added.outputs.iter();
+        self.outputs.extend(outputs.map(|it| Endpoint {
+            name: named(&it.name),
+            stream: stream_id(it.stream),
+            life,
+        }));
+    }
+}
+
+/// Whether `name` is `scope`, or begins with it and a dot.
+fn is_within(name: &str, scope: &str) -> bool {
+    name.strip_prefix(scope).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+}
