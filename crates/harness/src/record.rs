@@ -160,6 +160,10 @@ pub enum Event {
     Abandoned {
         why: String,
     },
+    /// When the trial's clock showed zero, in seconds since 1970. It dates the lines of the processes' logs.
+    Began {
+        unix_time: f64,
+    },
     /// How the cluster was confined, and what a reader of the report must know about that.
     Setting {
         cores: usize,

@@ -30,6 +30,7 @@ mod rounds;
 mod route;
 mod source;
 pub mod status;
+mod timeline;
 mod uplink;
 pub mod view;
 

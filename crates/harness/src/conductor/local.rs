@@ -75,6 +75,7 @@ impl Local<'_> {
         let job = &self.trial.job;
         let start = unix_now() + 1.0 + 0.02 * (job.sources.len() + job.consumers.len()) as f64;
         let log = Log::open(self.records, CONDUCTOR, Clock::starting_at(start))?;
+        log.note(Event::Began { unix_time: start });
         log.note(self.rig.setting());
         self.rig.start_clients(start)?;
 

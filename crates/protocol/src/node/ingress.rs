@@ -8,7 +8,7 @@ use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::frames::{frame_tokens, source_token_bytes};
 use crate::inventory::{Condition, Page};
 use crate::view::{RunId, Standing, TableEntry};
-use crate::{Link, Message};
+use crate::{Link, Message, timeline};
 
 /// How far a source may be ahead of all that a node has heard of, in frames and in restarts.
 const UNSEEN_FRAMES: u64 = 256;
@@ -111,6 +111,7 @@ impl Node {
 
     /// An offer is refused for all that its block would be, except want of room, which a grant waits for.
     pub(super) fn offered(&mut self, from: Link, label: Label) {
+        timeline::block(label, "offered");
         let outcome = self.admit(Item { label, settled: 0 }, 0, true);
         let queue = |()| self.intake.offer(from, label).then_some(()).ok_or(Refusal::NotNow);
         if let Err(why) = outcome.and_then(queue) {
@@ -125,6 +126,7 @@ impl Node {
             let Some((link, label)) = self.intake.grant(self.up.now, Some(room).filter(|_| !is_empty)) else {
                 break;
             };
+            timeline::block(label, "granted");
             self.load.begin(self.up.now, label);
             self.up.send(link, Message::Grant { label });
         }
@@ -132,6 +134,7 @@ impl Node {
     }
 
     pub(super) fn received(&mut self, from: Link, label: Label) {
+        timeline::block(label, "received");
         if self.intake.close(from, label) {
             self.load.received(self.up.now, label.len, self.frame_bytes());
         } else if self.is_current(label.run) {
@@ -153,6 +156,7 @@ impl Node {
     }
 
     pub(super) fn written(&mut self, label: Label, outcome: Result<(), String>) {
+        timeline::block(label, "synced");
         let is_synced = outcome.is_ok();
         self.disk.wrote(self.up.now, outcome);
         self.load.written(self.up.now, label.len, self.frame_bytes());
@@ -180,6 +184,7 @@ impl Node {
     }
 
     pub(super) fn settled(&mut self, label: Label, holders: [Holder; 2]) {
+        timeline::block(label, "settled");
         if let Some(partner) = holders.into_iter().find(|holder| Some(holder.node) != self.up.me) {
             self.repair.partner(&self.up, &mut self.holdings, label, partner, true);
             self.stirred.insert(label.key);

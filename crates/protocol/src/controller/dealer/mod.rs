@@ -21,7 +21,7 @@ use crate::machine::ms;
 use crate::report::{Load, deal_interval};
 use crate::uplink::DEALER_TIMEOUT;
 use crate::view::{CANDIDATES, Roster, RunId};
-use crate::{Nodes, Time};
+use crate::{Nodes, Time, timeline};
 
 /// Frames are dealt this long before they are due, plus the time that it takes to hear and be heard.
 const LEAD: Duration = ms(100);
@@ -360,6 +360,8 @@ impl Dealer {
         if second.is_some() && holders.len() >= 2 {
             holders.swap(0, 1);
         }
+        let first = bidders.iter().find(|it| holders.first() == Some(&it.node));
+        timeline::deal(from, &holders, first.map_or(0.0, |it| it.finished - due.as_secs_f64()));
         holders
     }
 }

@@ -28,7 +28,7 @@ use crate::limits::MAX_TOKEN;
 use crate::pull::Puller;
 use crate::route::Origin;
 use crate::uplink::Uplink;
-use crate::{Job, Parcel, Time};
+use crate::{Job, Parcel, Time, timeline};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Tag {
@@ -312,7 +312,7 @@ impl Work {
         let id = entry.lane(job);
         let lane = self.lanes.entry(id).or_default();
         if old != phase {
-            tracing::trace!(unit = job.task.unit, piece = job.task.piece, ?phase, "a task moves on");
+            timeline::task(job, entry.contest.as_ref().map(|contest| contest.frame), phase);
         }
         entry.since = up.now;
         match old {

@@ -15,7 +15,7 @@ use crate::node::tables::Tables;
 use crate::node::{self, Effect, Outcome};
 use crate::report::{PieceUsage, RunningTask, Station};
 use crate::uplink::Uplink;
-use crate::{Job, Time};
+use crate::{Job, Time, timeline};
 
 pub(super) struct Started {
     pub job: Job,
@@ -206,6 +206,7 @@ impl Work {
                 usage.cost = self.processor.cost(kind, 1.0).unwrap_or(0.0);
                 self.announce(up, job);
                 let entry = self.remove(up, job);
+                timeline::task(job, entry.contest.as_ref().map(|contest| contest.frame), format_args!("Done"));
                 return Some(Made {
                     job,
                     task: entry.task,

@@ -15,7 +15,7 @@ use crate::machine::ms;
 use crate::node::holdings::Holdings;
 use crate::node::serve::Demand;
 use crate::uplink::Uplink;
-use crate::{Bid, Job, Link, Message, Time};
+use crate::{Bid, Job, Link, Message, Time, timeline};
 
 /// A bid is repeated after a quarter of the time that it names, but within these bounds.
 const BID_INTERVALS: (Duration, Duration) = (ms(40), ms(500));
@@ -81,6 +81,7 @@ impl Contest {
 
     fn bid(&mut self, up: &mut Uplink, job: Job, left: Duration) {
         (self.finish, self.next_bid, self.has_bid) = (Some(up.now + left), up.now + bid_interval(left), true);
+        timeline::bid(self.frame, left);
         tell_others(up, self.frame, job, Some(left));
     }
 

@@ -1,0 +1,33 @@
+//! Log lines that follow each frame from its deal to its result. They are off unless `RETUNE_LOG` has `timeline=trace`.
+//!
+//! `bench/late-outputs.py` reads them, and says where the slowest outputs of a trial lost their time.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use crate::Job;
+use crate::block::{Key, Label};
+
+/// `finish` is how long after the frame is due the dealer expects its result.
+pub(crate) fn deal(frame: u64, holders: &[NodeId], finish: f64) {
+    tracing::trace!(target: "timeline", frame, holders = ?Vec::from_iter(holders.iter().map(|it| it.0)), finish, "dealt");
+}
+
+/// A block has taken a step on this node: offered, granted, received, synced or settled.
+pub(crate) fn block(label: Label, step: &str) {
+    if let Key::Input { frame, source } = label.key {
+        tracing::trace!(target: "timeline", frame, source, "{step}");
+    }
+}
+
+/// A task has entered a phase, or is done. `frame` is the one whose holders it goes to, if it does.
+pub(crate) fn task(job: Job, frame: Option<u64>, step: impl Debug) {
+    let (piece, unit, shard) = (job.task.piece, job.task.unit, job.task.shard);
+    tracing::trace!(target: "timeline", frame, piece, unit, shard, "{step:?}");
+}
+
+pub(crate) fn bid(frame: u64, left: Duration) {
+    tracing::trace!(target: "timeline", frame, left = left.as_secs_f64(), "bid");
+}
