@@ -35,7 +35,7 @@ STEPS = {
 }
 BLOCK_STEPS = ("offered", "granted", "received", "synced", "settled")
 LOG_LINE = re.compile(r"(\S+) +TRACE timeline: (\w+)(.*)")
-FIELD = re.compile(r"(\w+)=(\[.*?\]|\S+)")
+FIELD = re.compile(r"(\w+)=(\S+)")
 
 
 @dataclass
@@ -86,7 +86,7 @@ class Trial:
         """For each output of the first consumer, the last frame that it covers and when it came."""
         received = [it for it in self.events["received"] if it["consumer"] == 0]
         outputs = max(it["tokens"]["end"] for it in received)
-        frames_each = max(1, len(self.events["sent"]) // len(self.events["closed"]) // outputs)
+        frames_each = max(1, sum(it["source"] == 0 for it in self.events["sent"]) // outputs)
         for it in received:
             for token in range(it["tokens"]["start"], it["tokens"]["end"]):
                 yield (token + 1) * frames_each - 1, it["at"]
@@ -121,7 +121,7 @@ class Trial:
             key = (line.who, line.step) if line.step in BLOCK_STEPS else (line.who, line.step, line.at)
             spans[key].append(line)
         for first, *rest in spans.values():
-            shown = {name: value[:16] for name, value in first.fields.items() if name in ("holders", "finish", "left")}
+            shown = {name: value[:24] for name, value in first.fields.items() if name in ("holders", "finish", "left")}
             more = f"{1 + len(rest)} blocks, until {rest[-1].at - self.due(frame):+.3f}" if rest else shown or ""
             print(f"    {first.at - self.due(frame):+.3f} {first.who} {first.step} {more}")
 

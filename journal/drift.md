@@ -14,7 +14,7 @@ A node at 0.3 speed therefore has almost nothing left, and a task of 140 ms take
 
 A real trial takes two minutes and 60 GB of memory, and on a shared machine it shows the neighbours as much as the change. So
 [a model](../crates/sim/examples/drift) runs the production state machines against processors that are only arithmetic, with
-costs from a profile. A trial takes four seconds, and `--late` tells the story of each frame that held output up. Every figure in
+costs from a profile. A trial takes four seconds, and `--records` keeps what `bench/late-outputs.py` needs. Every figure in
 this section is the model's, and is no result. [performance.md](../docs/performance.md) has the real ones.
 
     cargo run --release -p retune-sim --example drift -- scenarios/main.toml --rates 2.6,2.87 --seeds 16

@@ -44,7 +44,8 @@ pub struct Want {
     /// The nodes that were asked first. Leave the work to one of them if it can be seen to be in hand.
     pub ahead: Nodes,
     /// From a node: whether live output waits for the value, however far back that lies. If not, it is replay.
-    pub is_live: bool,
+    /// A consumer does not say, since the position that it asks for shows whether it trails.
+    pub is_live: Option<bool>,
 }
 
 /// What a holder of a frame tells the others of the frame's task, while it means to run it.
@@ -185,7 +186,7 @@ pub enum Message {
 
 impl Message {
     /// Raise it with any change to how a message is encoded. Peers that differ refuse each other.
-    pub const VERSION: u32 = 7;
+    pub const VERSION: u32 = 8;
 
     /// The right that a caller needs in order to send this.
     pub fn right(&self) -> Right {

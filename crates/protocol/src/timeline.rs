@@ -9,10 +9,12 @@ use retune_compiler::NodeId;
 
 use crate::Job;
 use crate::block::{Key, Label};
+use crate::view::Roster;
 
 /// `finish` is how long after the frame is due the dealer expects its result.
-pub(crate) fn deal(frame: u64, holders: &[NodeId], finish: f64) {
-    tracing::trace!(target: "timeline", frame, holders = ?Vec::from_iter(holders.iter().map(|it| it.0)), finish, "dealt");
+pub(crate) fn deal(frame: u64, holders: &[NodeId], roster: &Roster, finish: f64) {
+    let names = || Vec::from_iter(holders.iter().map(|&node| roster.name(node))).join(",");
+    tracing::trace!(target: "timeline", frame, holders = %names(), finish, "dealt");
 }
 
 /// A block has taken a step on this node: offered, granted, received, synced or settled.

@@ -127,7 +127,7 @@ impl Node {
             Via::Job(job) => {
                 let Want { ahead, is_live, .. } = &self.demand.wants[&asker];
                 let (is_first, is_live) =
-                    (ahead.is_empty(), (!self.clients.contains(asker.0)).then_some(*is_live));
+                    (ahead.is_empty(), is_live.filter(|_| !self.clients.contains(asker.0)));
                 if !self.serve_result(asker) && !self.work.demand(&mut self.up, job, asker, is_first, is_live)
                 {
                     // It is below our floor, or of a retired plan. The asker will learn that, and ask otherwise.

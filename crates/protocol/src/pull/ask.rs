@@ -115,7 +115,7 @@ impl<T> Ask<T> {
             self.sent.retain(|(other, _)| *other != node);
             self.sent.push(told);
             let (name, ahead) = (self.route.name.clone(), self.nodes[told.1..rank].into());
-            let is_live = self.origin.is_live();
+            let is_live = up.me.map(|_| self.origin.is_live());
             let want = Want { id: self.id, run, routing: up.view().routing(), name, via, ahead, is_live };
             up.send(Link::Node(node), Message::Want(want));
         }

@@ -1,6 +1,5 @@
 //! One trial: a controller, the nodes, and clients that are never short of processors.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,26 +7,25 @@ use std::time::Duration;
 
 use rand::Rng;
 use retune_graph::{Graph, Position, Program, Slice};
+use retune_harness::record::Event;
 use retune_harness::scenario::{Drift, Scenario, Switches, dice};
 use retune_harness::who::Role;
 use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::node::Node;
 use retune_protocol::request::{Reply, Request, Submission, Switch, Target};
 use retune_protocol::view::{Profile, Run, RunId, TableEntry, View};
-use retune_protocol::{Consumer, Operator, Source, StateMachine, Time};
+use retune_protocol::{Consumer, Delivery, Operator, Source, StateMachine, Time};
 
 use crate::Options;
 use crate::links::Links;
 use crate::node::{ModelNode, zeros};
+use crate::recorder::Recorder;
 use crate::updates::Updater;
 use crate::wires::{CONTROLLER, Wires};
 
 const STEP: Duration = Duration::from_millis(1);
 const OPERATOR: usize = 1;
 const FIRST_NODE: usize = 2;
-
-/// A frame that comes this long after the one before it has held output up.
-const STALL: f64 = 0.3;
 
 type Pauses = Peekable<Box<dyn Iterator<Item = Range<f64>>>>;
 
@@ -58,8 +56,8 @@ pub struct Cluster<'a> {
     nodes: Vec<(ModelNode, Option<Drift>, Pauses)>,
     /// With its bytes in a frame, and its next frame.
     sources: Vec<(Source, usize, u64)>,
-    /// With when it last had an output.
-    consumers: Vec<(Consumer, f64)>,
+    consumers: Vec<Consumer>,
+    recorder: Option<Recorder>,
 }
 
 fn build(program: &Program) -> Result<Arc<Graph>, String> {
@@ -125,6 +123,10 @@ impl<'a> Cluster<'a> {
             nodes: nodes.collect(),
             sources: Vec::new(),
             consumers: Vec::new(),
+            recorder: options.records.as_ref().map(|records| {
+                let folder = records.join(format!("{:.0}-{seed}", rate / 1e6));
+                Recorder::new(&folder, scenario).expect("the folder is new, and can be written")
+            }),
             scenario,
             options,
             program,
@@ -137,7 +139,7 @@ impl<'a> Cluster<'a> {
         self.open_clients();
         let (mut switches, mut updater) = (0, Updater::default());
         let (measured, bytes_before) = (self.scenario.load.window(), self.wires.bytes);
-        let (mut delays, mut slowest_receipt, mut late) = (Vec::new(), 0f64, BTreeSet::new());
+        let (mut delays, mut slowest_receipt) = (Vec::new(), 0f64);
         loop {
             self.step();
             let (time, frame) = (self.time(), self.graph.frame);
@@ -153,25 +155,25 @@ impl<'a> Cluster<'a> {
                 updater.step(&mut self.operator, updates, &self.graph, time, position);
             }
             let lateness = |frames: u64| time - (frames + 1) as f64 / self.frames_a_second;
-            for (source, bytes, next) in &mut self.sources {
+            let note = |event| self.recorder.iter().zip([event]).for_each(|(it, event)| it.note(time, event));
+            for (number, (source, bytes, next)) in self.sources.iter_mut().enumerate() {
                 while lateness(*next) >= 0.0 && source.has_room() {
                     source.push(zeros(*bytes));
                     *next += 1;
+                    note(Event::Sent { source: number, upto: *next * frame, making: 0.0 });
                 }
             }
-            for (consumer, delivered) in &mut self.consumers {
-                let head = consumer.position().filter(|_| time > *delivered + STALL);
-                while let Some(delivery) = consumer.take() {
-                    consumer.confirm(delivery.first + delivery.count);
-                    *delivered = time;
-                    late.extend(head.map(|head| head + 1).filter(|&unit| lateness(unit) > self.options.late));
-                    delays.extend(measured.contains(&time).then(|| lateness(delivery.first + 1)));
+            for (number, consumer) in self.consumers.iter_mut().enumerate() {
+                while let Some(Delivery { first, count, .. }) = consumer.take() {
+                    consumer.confirm(first + count);
+                    note(Event::Received { consumer: number, tokens: first..first + count });
+                    delays.extend(measured.contains(&time).then(|| lateness(first + 1)));
                 }
             }
             let receipt = self.sources.iter().map(|(source, ..)| lateness(source.acknowledged() / frame));
             let receipt = receipt.fold(0.0, f64::max);
             slowest_receipt = slowest_receipt.max(receipt * f64::from(measured.contains(&time)));
-            let delay = lateness(self.consumers[0].0.position().unwrap_or(0) + 1);
+            let delay = lateness(self.consumers[0].position().unwrap_or(0) + 1);
             if self.options.timeline && self.now.as_millis().is_multiple_of(500) {
                 self.print_line(delay, receipt);
             }
@@ -209,7 +211,6 @@ impl<'a> Cluster<'a> {
         if self.options.timeline {
             self.print_decisions();
         }
-        late.into_iter().for_each(|unit| self.print_story(unit));
         figures
     }
 
@@ -281,19 +282,26 @@ impl<'a> Cluster<'a> {
         let outputs = self.graph.outputs.iter().cycle().take(self.scenario.consumers.len());
         for (number, output) in outputs.enumerate() {
             let (name, output) = (format!("consumer{number}"), &output.name);
-            self.consumers.push((
-                Consumer::new(&name, output, Slice::default(), None, 1 << 30, build, number as u64),
-                0.0,
+            self.consumers.push(Consumer::new(
+                &name,
+                output,
+                Slice::default(),
+                None,
+                1 << 30,
+                build,
+                number as u64,
             ));
         }
         self.until(|cluster| cluster.sources.iter().all(|(source, ..)| source.found().is_some()));
         self.start = Some(self.now);
+        self.note(Event::Began { unix_time: self.now.as_secs_f64() });
     }
 
     fn step(&mut self) {
         self.now += STEP;
         let (now, time, wires) = (self.now, self.time(), &mut self.wires);
         wires.step(STEP);
+        self.recorder.iter().for_each(|recorder| recorder.turn_to(now, Role::Controller.number(0)));
         wires.deliver(now, CONTROLLER, &mut self.controller);
         while let Some(effect) = self.controller.poll(now) {
             match effect {
@@ -307,7 +315,17 @@ impl<'a> Cluster<'a> {
         let writers = self.nodes.iter().filter(|(node, ..)| node.is_writing()).count().max(1);
         let disk_bytes = self.options.disk.unwrap_or(0.0) * 1e9 * STEP.as_secs_f64() / writers as f64;
         for (number, (node, drift, pauses)) in self.nodes.iter_mut().enumerate() {
-            while pauses.next_if(|pause| pause.end <= time).is_some() {}
+            let (who, recorder) = (Role::Node.number(number), &self.recorder);
+            recorder.iter().for_each(|recorder| recorder.turn_to(now, who));
+            while let Some(Range { start, end }) = pauses.next_if(|pause| pause.end <= time) {
+                recorder.iter().for_each(|it| it.note(start, Event::Paused { who, seconds: end - start }));
+            }
+            if let Some((recorder, drift)) = recorder.as_ref().zip(drift.as_ref())
+                && now.as_millis().is_multiple_of(50)
+            {
+                let speed = (drift.speed(time) * 100.0).round() / 100.0;
+                recorder.note(time, Event::Slowed { who, speed, sudden: false });
+            }
             if pauses.peek().is_none_or(|pause| !pause.contains(&time)) {
                 let speed = drift.as_ref().filter(|_| time >= 0.0).map_or(1.0, |drift| drift.speed(time));
                 let taken = self.options.noise * dice(now.as_millis() as u64 / 250, number).random::<f64>();
@@ -318,7 +336,7 @@ impl<'a> Cluster<'a> {
         for ((source, ..), process) in self.sources.iter_mut().zip(&mut processes) {
             wires.serve_client(now, process, source);
         }
-        for ((consumer, _), process) in self.consumers.iter_mut().zip(processes) {
+        for (consumer, process) in self.consumers.iter_mut().zip(processes) {
             wires.serve_client(now, process, consumer);
         }
     }
@@ -343,26 +361,8 @@ impl<'a> Cluster<'a> {
         println!();
     }
 
-    fn print_story(&self, unit: u64) {
-        let due = self.start.expect("it has begun").as_secs_f64() + (unit + 1) as f64 / self.frames_a_second;
-        let diaries = self.nodes.iter().enumerate().flat_map(|(number, (node, ..))| {
-            node.diary
-                .iter()
-                .filter(|entry| entry.0 == unit)
-                .map(move |(_, time, what)| (*time, number, what))
-        });
-        let (mut entries, mut said): (Vec<_>, _) = (diaries.collect(), BTreeMap::new());
-        entries.sort();
-        entries.dedup();
-        print!("unit {unit}, due at {:.1}:", (unit + 1) as f64 / self.frames_a_second);
-        for (time, number, what) in entries {
-            // Claims are repeated all the time.
-            let is_claim = what.starts_with("says Claimed");
-            if said.insert(number, is_claim) != Some(true) || !is_claim {
-                print!("  {:.2} node{number} {what};", time.as_secs_f64() - due);
-            }
-        }
-        println!();
+    fn note(&self, event: Event) {
+        self.recorder.iter().for_each(|recorder| recorder.note(self.time(), event.clone()));
     }
 
     fn print_decisions(&mut self) {

@@ -1,13 +1,14 @@
 //! A scenario's slowdowns and pauses, with the production state machines on a model of the processors.
 //!
 //! Nothing is computed and nothing is checked, so its figures are never results. It shows without noise, and in
-//! seconds, how a change to ingress, stealing or the tuner moves the delay.
+//! seconds, how a change to ingress, dealing or the tuner moves the delay.
 //!
 //!     cargo run --release -p retune-sim --example drift -- scenarios/main.toml --rates 2.4,2.6 --seeds 8
 
 mod cluster;
 mod links;
 mod node;
+mod recorder;
 mod updates;
 mod wires;
 
@@ -57,9 +58,9 @@ pub struct Options {
     /// A line for each half second, and the controller's decisions.
     #[arg(long)]
     timeline: bool,
-    /// Tell the story of each frame that held output up for longer than this.
-    #[arg(long, default_value_t = f64::INFINITY)]
-    late: f64,
+    /// Leave each trial's record in a new folder under this one, for `bench/late-outputs.py`.
+    #[arg(long)]
+    records: Option<PathBuf>,
 }
 
 fn main() -> anyhow::Result<()> {

@@ -9,7 +9,7 @@ use retune_graph::Part;
 use retune_protocol::block::Label;
 use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome, TableIndex};
 use retune_protocol::report::Meters;
-use retune_protocol::{Bid, Message, Net, StateMachine, Time};
+use retune_protocol::{Net, StateMachine, Time};
 
 use crate::Options;
 use crate::wires::Wires;
@@ -75,8 +75,6 @@ pub struct ModelNode {
     pub meters: Meters,
     pub wasted: f64,
     pub tasks: u64,
-    /// What it did about each unit, and when.
-    pub diary: Vec<(u64, Time, String)>,
 }
 
 impl ModelNode {
@@ -98,7 +96,6 @@ impl ModelNode {
             meters: Meters::default(),
             wasted: 0.0,
             tasks: 0,
-            diary: Vec::new(),
         }
     }
 
@@ -232,8 +229,6 @@ impl ModelNode {
             true => Outcome::Abandoned,
             false => Outcome::Made(task.makes.iter().chain(&task.carry_out).map(part).collect()),
         };
-        let ending = if done.is_abandoned { "stops" } else { "finishes" };
-        self.diary.push((task.id.unit, now, ending.into()));
         self.wasted += done.spent * f64::from(done.is_abandoned);
         self.tasks += u64::from(!done.is_abandoned);
 
@@ -244,10 +239,7 @@ impl ModelNode {
     fn perform(&mut self, now: Time, effect: Effect, wires: &mut Wires) {
         match effect {
             Effect::Net(net) => {
-                if let Net::Send { message, body, .. } = &net {
-                    if let Message::Bid(Bid { job, left, .. }) = message {
-                        self.diary.push((job.task.unit, now, format!("bids {left:.2?}")));
-                    }
+                if let Net::Send { body, .. } = &net {
                     self.sending += MESSAGE + body.len() as f64 * SENDING;
                     self.meters.sent_bytes += body.len() as u64;
                 }
@@ -262,7 +254,6 @@ impl ModelNode {
                 self.building = Some((tables, bytes as f64 * BUILDING));
             }
             Effect::Run(work) => {
-                self.diary.push((work.task.id.unit, now, "starts".into()));
                 let left = seconds_for(&work) * self.kernels;
                 self.running.push(Running { work, started: now, left, spent: 0.0, is_abandoned: false });
             }

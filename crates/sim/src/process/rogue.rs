@@ -166,7 +166,7 @@ impl Aim<'_> {
 
     fn want(&self, id: usize, routing: u64, name: Name, frame: u64) -> (Link, Message) {
         let (id, via) = ((self.round as u64) << 32 | id as u64, Via::Block(Key::Input { frame, source: 0 }));
-        let want = Want { id, run: self.run, routing, name, via, ahead: Default::default(), is_live: false };
+        let want = Want { id, run: self.run, routing, name, via, ahead: Default::default(), is_live: None };
         (self.node, Message::Want(want))
     }
 

@@ -361,7 +361,7 @@ impl Dealer {
             holders.swap(0, 1);
         }
         let first = bidders.iter().find(|it| holders.first() == Some(&it.node));
-        timeline::deal(from, &holders, first.map_or(0.0, |it| it.finished - due.as_secs_f64()));
+        timeline::deal(from, &holders, table.roster, first.map_or(0.0, |it| it.finished - due.as_secs_f64()));
         holders
     }
 }

@@ -206,7 +206,11 @@ impl Work {
                 usage.cost = self.processor.cost(kind, 1.0).unwrap_or(0.0);
                 self.announce(up, job);
                 let entry = self.remove(up, job);
-                timeline::task(job, entry.contest.as_ref().map(|contest| contest.frame), format_args!("Done"));
+                timeline::task(
+                    job,
+                    entry.contest.as_ref().map(|contest| contest.frame),
+                    format_args!("Done"),
+                );
                 return Some(Made {
                     job,
                     task: entry.task,
