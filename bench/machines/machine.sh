@@ -4,7 +4,8 @@
 #
 #   machine.sh up | down
 #   machine.sh trial NAME LEAD SCENARIO [FLAG...]    starts in LEAD seconds; the flags are those of `retune bench`
-#   machine.sh harm NAME kill|pause|slow WHO FROM [UNTIL]    beside a trial; times count from its start
+#   machine.sh harm NAME kill|pause|slow|drift WHO FROM [UNTIL]    beside a trial; times count from its start
+#   machine.sh raw NAME SECONDS    raw TCP from the sources' machines to the nodes', in MB/s
 #   machine.sh check NAME [CONDUCTOR_RECORD]
 #   machine.sh pack NAME FOLDER
 set -eu
@@ -118,28 +119,67 @@ until_second() {
     sleep "$(awk "BEGIN { left = $1 - $EPOCHREALTIME; print (left > 0 ? left : 0) }")"
 }
 
-# Does nothing on a machine that does not run WHO. Otherwise it notes what it did in the record.
+# Lets a process run for so many hundredths of each 50 ms, until a time.
+throttle() {
+    local pid=$1 stopped=$((500 - 5 * $2))
+    while ((EPOCHSECONDS < $3)); do
+        if ((stopped)); then kill -STOP "$pid" && sleep "${stopped}e-4" && kill -CONT "$pid"; fi
+        sleep "$((500 - stopped))e-4"
+    done
+}
+
+# The speed of a drifting process at some second, in hundredths. In each minute it takes 15 s to fall to 0.4,
+# stays there for 30 s, and takes 15 s to recover.
+drifting_speed() {
+    local from_peak=$(($1 % 60 < 30 ? $1 % 60 : 60 - $1 % 60))
+    echo $((from_peak < 15 ? 100 - 4 * from_peak : 40))
+}
+
+# WHO may be a pattern, such as 'node*[05]'. A machine harms its first process that matches, and notes that in the record.
 harm() {
-    local folder=$WORK/$1 how=$2 who=$3 start pid
+    local folder=$WORK/$1 how=$2 start file second speed
     until [[ -s $folder/start ]]; do sleep 1; done
     start=$(<"$folder/start")
     until_second $((start + $4))
-    [[ -e $WORK/pids/$who ]] || return 0
-    pid=$(<"$WORK/pids/$who")
+    file=$(compgen -G "$WORK/pids/$3" | head -n 1)
+    [[ -n $file ]] || return 0
+    local who=${file##*/} pid
+    pid=$(<"$file")
     note() { echo "{\"at\":$1,\"event\":{$2}}" >>"$folder/harm-$who.jsonl"; }
-    local fault="\"fault\":0,\"on\":[\"$who\"]" slowed="\"who\":\"$who\",\"sudden\":true"
-    if [[ $how == slow ]]; then
-        note "$4" "\"slowed\":{$slowed,\"speed\":0.4}"
-        while ((EPOCHSECONDS < start + $5)); do kill -STOP "$pid" && sleep 0.03 && kill -CONT "$pid" && sleep 0.02; done
-        note "$5" "\"slowed\":{$slowed,\"speed\":1}"
-        return
-    fi
-    note "$4" "\"fault_began\":{$fault,\"kind\":{\"kind\":\"$how\"}}"
-    if [[ $how == kill ]]; then kill -KILL "$pid"; else kill -STOP "$pid"; fi
-    (($# > 4)) || return 0
-    until_second $((start + $5))
-    if [[ $how == kill ]]; then up; else kill -CONT "$pid"; fi
-    note "$5" "\"fault_ended\":{$fault}"
+    note_speed() { note "$1" "\"slowed\":{\"who\":\"$who\",\"speed\":${2}e-2,\"sudden\":$3}"; }
+    case $how in
+    slow)
+        note_speed "$4" 40 true
+        throttle "$pid" 40 $((start + $5))
+        note_speed "$5" 100 true
+        ;;
+    drift)
+        for ((second = $4; second < $5; second++)); do
+            # Up to 12 s apart, so that all are at their slowest together for part of each minute.
+            speed=$(drifting_speed $((second + ME % 13)))
+            note_speed "$second" "$speed" false
+            throttle "$pid" "$speed" $((start + second + 1))
+        done
+        note_speed "$5" 100 false
+        ;;
+    kill | pause)
+        local fault="\"fault\":$4,\"on\":[\"$who\"]"
+        note "$4" "\"fault_began\":{$fault,\"kind\":{\"kind\":\"$how\"}}"
+        if [[ $how == kill ]]; then kill -KILL "$pid"; else kill -STOP "$pid"; fi
+        (($# > 4)) || return 0
+        until_second $((start + $5))
+        if [[ $how == kill ]]; then up; else kill -CONT "$pid"; fi
+        note "$5" "\"fault_ended\":{$fault}"
+        ;;
+    esac
+}
+
+raw() {
+    local start index receivers=() senders=()
+    start=$(agree_on_start "$1" "${LEAD:-8}")
+    for index in $(each "$SERVING"); do receivers+=("${hosts[index]}"); done
+    for index in $(each "$FEEDING"); do senders+=("${hosts[index]}"); done
+    python3 "${0%/*}/raw_tcp.py" "${hosts[ME]}" "$start" "$2" --receivers "${receivers[@]}" --senders "${senders[@]}"
 }
 
 check() {
@@ -179,6 +219,6 @@ pack() {
 }
 
 case ${1-} in
-up | down | trial | harm | check | pack) "$@" ;;
-*) sed -n '2,9s/^# \?//p' "$0" >&2 && exit 2 ;;
+up | down | raw | trial | harm | check | pack) "$@" ;;
+*) sed -n '2,10s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac
