@@ -59,8 +59,15 @@ impl Gaussian {
         }
         let (runs, token_bytes) = (runs(noise, shape, region), 2 * region.elements());
         assert!(into.len().is_multiple_of(token_bytes), "not a whole number of tokens");
-        let mut at = 0;
-        for token in first..first + (into.len() / token_bytes) as u64 {
+        let (mut at, mut first) = (0, first);
+        // A source with a few antennas would spend most of its time setting up the general loop.
+        if let [run @ Run { len: ..=VECTOR, .. }] = &runs[..] {
+            while let Some(room) = into[at..].first_chunk_mut() {
+                *room = self.first_vector(run, first);
+                (at, first) = (at + token_bytes, first + 1);
+            }
+        }
+        for token in first..first + ((into.len() - at) / token_bytes) as u64 {
             for run in &runs {
                 // The last vector may reach into the next run, which then overwrites it.
                 let padded = run.len.next_multiple_of(VECTOR);
@@ -80,17 +87,36 @@ impl Gaussian {
     /// Fills `into`, which is whole vectors.
     #[inline(always)]
     fn sum(&self, run: &Run, token: u64, into: &mut [u8]) {
+        let [a, b, c, d] = self.stretches(run, token);
+        let terms = a.iter().zip(b).zip(c.iter().zip(d));
+        for (sum, ((&a, &b), (&c, &d))) in into.as_chunks_mut::<VECTOR>().0.iter_mut().zip(terms) {
+            *sum = add([a, b, c, d]);
+        }
+    }
+
+    #[inline(always)]
+    fn first_vector(&self, run: &Run, token: u64) -> [u8; VECTOR] {
+        let [a, b, c, d] = self.stretches(run, token);
+        add([a[0], b[0], c[0], d[0]])
+    }
+
+    /// The four that make up a run of a token.
+    #[inline(always)]
+    fn stretches(&self, run: &Run, token: u64) -> [&[[i8; VECTOR]]; 4] {
         // One draw has 16 bits for each pool.
         let starts = draw(run.key, token);
         let stretch = |pool: usize| {
             let start = (starts >> (16 * pool)) as usize % POOL + run.offset % STRETCH;
-            self.pools[pool][start..][..STRETCH].as_chunks().0.iter().map(|&values| i8x16::from_array(values))
+            self.pools[pool][start..][..STRETCH].as_chunks().0
         };
-        let terms = stretch(0).zip(stretch(1)).zip(stretch(2).zip(stretch(3)));
-        for (sum, ((a, b), (c, d))) in into.as_chunks_mut::<VECTOR>().0.iter_mut().zip(terms) {
-            *sum = bytemuck::cast((a + b).saturating_add(c + d));
-        }
+        [stretch(0), stretch(1), stretch(2), stretch(3)]
     }
+}
+
+#[inline(always)]
+fn add([a, b, c, d]: [[i8; VECTOR]; 4]) -> [u8; VECTOR] {
+    let vector = i8x16::from_array;
+    bytemuck::cast((vector(a) + vector(b)).saturating_add(vector(c) + vector(d)))
 }
 
 fn runs(noise: Noise, shape: &Shape, region: &Region) -> Vec<Run> {

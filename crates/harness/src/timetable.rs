@@ -22,8 +22,12 @@ impl Clock {
         self.at_anchor + self.anchor.elapsed().as_secs_f64()
     }
 
+    /// Even the shortest sleep lasts until the timer's next millisecond, and a late source would hardly catch up.
     pub async fn until(&self, time: f64) {
-        sleep(time - self.now()).await;
+        match time - self.now() {
+            ..=0.0 => tokio::task::yield_now().await,
+            left => sleep(left).await,
+        }
     }
 }
 

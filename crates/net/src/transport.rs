@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Mutex;
+use std::sync::{Mutex, Once};
 use std::task::{Context, Poll};
 
 use nix::libc;
@@ -54,6 +54,13 @@ struct Inner {
     low_water: usize,
 }
 
+/// rustls allocates each record anew. Once a write is over, glibc would return those pages to the system, and the next
+/// write would fault them in again. But it keeps twice as much as the largest mapping that it has seen freed.
+fn keep_heap_between_writes() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| drop(std::hint::black_box(Vec::<u8>::with_capacity(4 * SEALED_BYTES))));
+}
+
 /// Both users run in one task, so the lock is never contended.
 pub struct Transport(Mutex<Inner>);
 
@@ -63,6 +70,7 @@ impl Transport {
     }
 
     pub fn encrypted(mut tls: TlsStream<ReadAhead<TcpStream>>) -> Transport {
+        keep_heap_between_writes();
         match &mut tls {
             TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(SEALED_BYTES)),
             TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(SEALED_BYTES)),
