@@ -135,16 +135,20 @@ drifting_speed() {
     echo $((from_peak < 15 ? 100 - 4 * from_peak : 40))
 }
 
-# WHO may be a pattern, such as 'node*[05]'. A machine harms its first process that matches, and notes that in the record.
+# WHO may be a pattern, such as 'node*[05]'. Each machine harms those of its processes that match.
 harm() {
-    local folder=$WORK/$1 how=$2 start file second speed
-    until [[ -s $folder/start ]]; do sleep 1; done
-    start=$(<"$folder/start")
+    local start file
+    until [[ -s $WORK/$1/start ]]; do sleep 1; done
+    start=$(<"$WORK/$1/start")
     until_second $((start + $4))
-    file=$(compgen -G "$WORK/pids/$3" | head -n 1)
-    [[ -n $file ]] || return 0
-    local who=${file##*/} pid
-    pid=$(<"$file")
+    for file in $(compgen -G "$WORK/pids/$3"); do harm_one "$1" "$2" "${file##*/}" "${@:4}" & done
+    wait
+}
+
+# Notes what it does in the record.
+harm_one() {
+    local folder=$WORK/$1 how=$2 who=$3 pid second speed
+    pid=$(<"$WORK/pids/$who")
     note() { echo "{\"at\":$1,\"event\":{$2}}" >>"$folder/harm-$who.jsonl"; }
     note_speed() { note "$1" "\"slowed\":{\"who\":\"$who\",\"speed\":${2}e-2,\"sudden\":$3}"; }
     case $how in
