@@ -82,11 +82,15 @@ def summary(report):
         return f"{rate:.0f} " + (f"NO ({trial['shortfalls'][0][:34]})" if trial["shortfalls"] else "held")
 
     outputs = report["outputs"]
-    parts = [
-        ", ".join(map(attempt, report["trials"])),
-        "delay " + "/".join(figure(report["delay"][which]) for which in ("p50", "p99", "max")),
-        f"stall {figure(report['longest_stall'])}",
-        f"refused {report['refused_bytes'] / MB:.0f}",
+    parts = [", ".join(map(attempt, report["trials"]))]
+    # Flat out, nothing falls due, so nothing is late or refused.
+    if report["trials"][-1]["offered_rate"]:
+        parts += [
+            "delay " + "/".join(figure(report["delay"][which]) for which in ("p50", "p99", "max")),
+            f"stall {figure(report['longest_stall'])}",
+            f"refused {report['refused_bytes'] / MB:.0f}",
+        ]
+    parts += [
         f"repeated {figure(report['repeated_work'])}",
         f"core-s/GB {figure(report['cpu_per_gb'])} and {figure(report.get('source_cpu_per_gb'))}",
         f"memory {report['peak_memory'] / MB:.0f}",

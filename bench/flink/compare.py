@@ -51,8 +51,7 @@ def trial(bench, options, system, kind):
     with bench.flink(settings(system, kind)) as cluster:
         if kind == "rate":
             return trials.flink_rate(bench, cluster, settings(system, kind), options.warm_up, options.hold)
-        # A first job lets the JVMs compile their code and build the kernels.
-        trials.flink_rate(bench, cluster, settings(system, kind), 2, 2)
+        trials.flink_warm_up(bench, cluster, settings(system, kind))
         return trials.flink_events(bench, cluster, settings(system, kind), options.rate * 1e6)
 
 

@@ -21,6 +21,8 @@ UNIT_BYTES = 64 << 20
 HISTORY = 7 / 64
 # Seconds of delay within which a stream counts as recovered, as in docs/benchmarks.md.
 DEADLINE = 2
+# Seconds for which Flink runs flat out before the events.
+WARM_UP = 4
 
 
 def read(path):
@@ -107,6 +109,15 @@ def flink_job(bench, cluster, settings, start, period):
     yield settings | own, consumer
     assert not (twice := consumer.committed_twice()), f"Flink committed these twice: {twice}"
     bench.digests += consumer.digests
+
+
+def flink_warm_up(bench, cluster, settings):
+    """A first job lets the JVMs compile their code and build the kernels."""
+    with flink_job(bench, cluster, settings, 0, 0) as (settings, consumer):
+        job = cluster.submit(settings)
+        wait_for("the first output", lambda: consumer.in_order(consumer.arrived))
+        time.sleep(WARM_UP)
+        cluster.cancel(job)
 
 
 def flink_rate(bench, cluster, settings, warm_up, hold):
