@@ -105,9 +105,25 @@ Two larger windows lost. At 95%, which is where nodes stop taking copies, five b
 
 ## In little memory
 
-The simulator's scenario 25215 has a chain of state and nodes with hardly more memory than a few tasks need. With seeds 25210 to 25329,
-six runs crawl and six overstep their allowance, by under 2%. Before this design two crawled and none overstepped. No output is wrong.
+The simulator's scenario 25215 has two stages with state, and nodes with hardly more memory than a few tasks need. With seeds 25330 to 25629,
+37 of 300 runs crawled or overstepped their allowance by under 3%. No output was wrong. A chain was being computed from its start for every new unit.
 
-- We guessed that separate lanes for live and replayed work were to blame, since each always admits its oldest task. With one lane for both, 14 failed instead of 11.
-- One trace showed a node waiting 180 ms for each block that it had missed while it was away, before it asked the others. It now asks them at once. That run passes, but 12 others fail, where 11 did.
-- Another trace shows a chain being computed from its start for every new unit, so its carry is not being kept. The likely reason is that results get no room once the oldest tasks fill it. That is still open.
+The cause was carry in tasks that wait. Each time that a chain started again, the task that it had reached went back to waiting, and kept its carry.
+In one trace such tasks held 16.7 KB of a node's 19.8 KB, so results got no room at all, and the chain lost each output as it made it. Three things changed:
+
+- A task that waits behind another of its lane gives up its carry when results would lose their share, and asks for it again later.
+- Results give way only to bytes that tasks hold. Room that is reserved for needs which have yet to arrive no longer counts.
+- The newest carry of each chain comes on top of the results' share.
+
+| seeds 25210 to 25329 | failed |
+|---|--:|
+| before | 7 of 120 |
+| only bytes that are held count | 3 |
+| and waiting tasks give up their carry | 0 or 1, by the exact shares |
+| and tips come on top (**built**) | 0, and 0 of the next 120, in 30% less simulated time |
+
+Two variants close to the last each failed once in 300 further seeds. There the oldest tasks of three plans held more than all the room, which no
+order of eviction can cure. Such a node still crawls.
+
+**Wrong guesses.** We blamed separate lanes for live and replayed work, since each always admits its oldest task, but with one lane for both more runs failed.
+A node also waited 180 ms for each block that it had missed while it was away. It now asks the others at once, but that was not the cause either.

@@ -44,6 +44,8 @@ pub struct Tally {
     pub held_switches: u64,
     /// Tasks with state that ran behind the foremost reader.
     pub replayed_tasks: u64,
+    /// Tasks with state that a node ran although it had run them before, since it last started.
+    pub rerun_tasks: u64,
     /// Plans that were retired while an older one stayed.
     pub retired_out_of_turn: u64,
     /// Deliveries from an old plan, of tokens that the consumer knew to be a newer plan's.
@@ -157,6 +159,7 @@ impl Tally {
         self.most_planned_bytes = self.most_planned_bytes.max(other.most_planned_bytes);
         self.held_switches += other.held_switches;
         self.replayed_tasks += other.replayed_tasks;
+        self.rerun_tasks += other.rerun_tasks;
         self.retired_out_of_turn += other.retired_out_of_turn;
         self.served_beyond_the_cut += other.served_beyond_the_cut;
         self.sources_at_limit += other.sources_at_limit;

@@ -21,15 +21,7 @@ impl Node {
 
     /// Blocks stay in memory with whatever tasks and results leave of the budget.
     pub(super) fn keep_to_budget(&mut self) {
-        let room = self.room();
-        // A new plan may wait long for the old one's state. Without any results, that could never catch up.
-        let busy = self.work.bytes() - self.work.awaited_carry_bytes() + self.holdings.writing_bytes;
-        // Results keep a tenth, unless the oldest tasks of several plans, which are always admitted, need that too.
-        self.results.shrink(
-            (room + room / 10)
-                .saturating_sub(busy)
-                .min(room.saturating_sub(busy).clamp(room / 10, room * 3 / 10)),
-        );
+        self.shrink_results();
         for frame in self.work.take_spent_frames() {
             self.holdings.uncache_frames(frame..frame + 1);
         }
@@ -45,6 +37,18 @@ impl Node {
                 cold,
             );
         }
+    }
+
+    /// Results get three tenths of the room, and the tips of chains come on top. They give way only to bytes that
+    /// tasks really hold: a chain that loses its results to a mere reservation starts again, over and over.
+    fn shrink_results(&mut self) {
+        let (room, writing) = (self.room(), self.holdings.writing_bytes);
+        let (min_share, share) = (room / 10, room * 3 / 10);
+        self.work.shed_early_carry((self.work.held_bytes() + writing + share).saturating_sub(room));
+        let busy = self.work.held_bytes() + writing;
+        let wanted = room.saturating_sub(busy).clamp(min_share, share + self.results.tip_bytes());
+        // The oldest tasks of several plans are all admitted, and may need even the results' least share.
+        self.results.shrink(wanted.min((room + min_share).saturating_sub(busy)));
     }
 
     /// Input that is kept beyond the floor need not be in memory.

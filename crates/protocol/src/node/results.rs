@@ -64,6 +64,10 @@ impl Results {
         self.bytes_by_worth.iter().sum()
     }
 
+    pub fn tip_bytes(&self) -> usize {
+        self.bytes_by_worth[Worth::Tip as usize]
+    }
+
     pub fn keep(&mut self, part: Part, job: Job, is_carry: bool) {
         let (stream, end) = (part.name.stream, part.name.tokens.end);
         let mut alike = self.by_name.range((stream, end, 0)..=(stream, end, u64::MAX));

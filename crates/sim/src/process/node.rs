@@ -1,6 +1,6 @@
 //! A node's shell. Tasks are really computed, but take the time that a model gives them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,8 @@ pub struct NodeShell {
     scratch: Scratch,
     preparing: Option<(Arc<Workshop>, Shards, Arc<TableIndex>)>,
     running: BTreeMap<u64, Running>,
+    /// The tasks with state that it has started, by piece, shard and positions.
+    started: BTreeSet<(RunId, usize, usize, Position, Position)>,
 }
 
 struct Running {
@@ -105,6 +107,7 @@ impl NodeShell {
             scratch: Scratch::default(),
             preparing: None,
             running: BTreeMap::new(),
+            started: BTreeSet::new(),
         }
     }
 
@@ -134,6 +137,10 @@ impl NodeShell {
         world.tally.stood_in += u64::from(plan.is_sequential(task.id.piece) && !is_ours);
         let is_behind = task.positions.end <= self.node.outlook().view.marks.delivered;
         world.tally.replayed_tasks += u64::from(plan.is_sequential(task.id.piece) && is_behind);
+        if plan.is_sequential(task.id.piece) {
+            let key = (work.run, task.id.piece, task.id.shard, task.positions.start, task.positions.end);
+            world.tally.rerun_tasks += u64::from(!self.started.insert(key));
+        }
         let given = opened(&work);
         if !world.is_given_up(self.index) {
             world.observer.computed_from(work.run, &given);

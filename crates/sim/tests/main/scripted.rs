@@ -305,6 +305,21 @@ fn results_give_way_when_three_plans_with_state_fill_a_nodes_memory() {
 }
 
 #[test]
+fn a_chain_that_starts_again_in_little_memory_is_not_starved_by_the_carry_of_its_own_later_tasks() {
+    // One stage with state feeds another, whose carry grows to a fifth of a node's memory. Each restart loses results.
+    let faults = [
+        (0, Fault::RollingRestart(ms(1080))),
+        (40, Fault::ControllersDown(ms(1600))),
+        (990, crash(0, Return::Intact, 4000)),
+    ];
+    let mut scenario = script(25_215, 4, &faults);
+    scenario.programs[0].switches = vec![ms(1400), ms(1500), ms(3500)];
+    scenario.limit_memory(9);
+    let tally = holds(0..32, |seed| varied(&scenario, seed));
+    assert!(tally.rerun_tasks > 100, "no chain started again");
+}
+
+#[test]
 fn of_two_claims_that_cross_on_a_new_kind_of_task_one_stands() {
     // The last plan's only task is offered to two idle holders at once.
     holds(61_008..61_009, |seed| Scenario::draw(seed, None));

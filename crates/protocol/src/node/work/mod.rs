@@ -64,7 +64,7 @@ struct Entry {
     /// The needs that it neither has nor is asking for.
     unasked: Vec<Name>,
     carry: Vec<Parcel>,
-    /// Carry that came while older tasks of its lane were ahead of it, and is asked for again once it is admitted.
+    /// Carry that it let go of while older tasks of its lane were ahead of it. It asks again once it is admitted.
     declined_carry: Vec<Name>,
     /// Only for a task that goes to holders.
     contest: Option<Contest>,
@@ -91,6 +91,17 @@ impl Entry {
     fn early_carry_bytes(&self) -> usize {
         let is_early = matches!(self.phase, Phase::StandingBy | Phase::Waiting);
         self.carry.iter().filter(|_| is_early).map(|parcel| parcel.body.len()).sum()
+    }
+
+    /// For a task that is admitted.
+    fn held_bytes(&self) -> usize {
+        let body = |parcel: &Parcel| parcel.body.len();
+        let carry: usize = self.carry.iter().map(body).sum();
+        if self.phase == Phase::Gathering {
+            return carry + self.needs.iter().map(body).sum::<usize>();
+        }
+        let carry_out: usize = self.task.carry_out.iter().map(|name| self.plan.graph.bytes(name)).sum();
+        self.bytes + self.needs.iter().map(Parcel::excess).sum::<usize>() + carry + carry_out
     }
 
     fn lane(&self, job: Job) -> LaneId {
@@ -169,13 +180,32 @@ impl Work {
         self.lanes.values().map(|lane| lane.bytes + lane.carry_bytes).sum::<usize>() + self.early_carry_bytes
     }
 
-    /// The part of [`Work::bytes`] that is set aside for lanes whose carry has yet to come.
-    pub fn awaited_carry_bytes(&self) -> usize {
-        let lacks = |job| self.entries[&job].carry.is_empty() && self.puller.is_waiting(Tag::Carry(job));
-        let lanes = self.lanes.iter().filter(|&(&(epoch, ..), lane)| {
-            lane.carry_bytes > 0 && lane.admitted.iter().all(|&task| lacks(Job { epoch, task }))
+    /// What the tasks hold, or are about to fill. Unlike [`Work::bytes`], it leaves out the room that is only reserved
+    /// for tasks that are gathering, whose needs may be long in coming.
+    pub fn held_bytes(&self) -> usize {
+        let admitted = self.lanes.iter().flat_map(|(&(epoch, ..), lane)| {
+            lane.admitted.iter().map(move |&task| self.entries[&Job { epoch, task }].held_bytes())
         });
-        lanes.map(|(_, lane)| lane.carry_bytes).sum()
+        admitted.sum::<usize>() + self.early_carry_bytes
+    }
+
+    /// Takes the carry from tasks that wait behind others of their lanes, the youngest first, until `bytes` are free.
+    /// They ask for it again when they are admitted.
+    ///
+    /// Each time that a chain starts again, the task that it had reached is left waiting with its carry. Such tasks
+    /// would in the end fill the memory that the chain needs to get back to them.
+    pub fn shed_early_carry(&mut self, bytes: usize) {
+        let target = self.early_carry_bytes.saturating_sub(bytes);
+        for &(_, job) in self.by_start.iter().rev() {
+            if self.early_carry_bytes <= target {
+                break;
+            }
+            let entry = self.entries.get_mut(&job).expect("the index lists tasks");
+            if entry.phase == Phase::Waiting && self.lanes[&entry.lane(job)].has_older(job.task) {
+                self.early_carry_bytes -= entry.early_carry_bytes();
+                entry.declined_carry.extend(entry.carry.drain(..).map(|parcel| parcel.name));
+            }
+        }
     }
 
     /// How many tasks have their input, and wait for memory or a core.
