@@ -8,8 +8,10 @@ use crate::{Compiled, Machine, Machines, NodeId, PlanError, bytes_text, waits};
 /// Where a team is the limit, input is spread as evenly as this part of the team's rate allows.
 const NEARLY: f64 = 0.99;
 /// A team's work is divided in advance, so the slowest member at each moment holds up the rest. Such work can
-/// therefore fill only this part of a node. What the dealer gives it fills the rest.
+/// therefore fill only this part of a node.
 const MAX_TEAM_LOAD: f64 = 0.85;
+/// That loss shrinks with this power of the teams' part in a node's load, since the dealer can take the rest elsewhere.
+const WAITING_EXPONENT: i32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prediction {
@@ -129,10 +131,11 @@ impl Ledger {
             }
         });
         let mut nodes: Vec<NodeLoad> = times.collect();
-        let limits = nodes.iter().flat_map(|node| {
+        let limits = nodes.iter().zip(&machines.nodes).zip(&self.shared).flat_map(|((node, machine), shared)| {
+            let capacity = machine.capacity();
             let times = [
-                (node.processor, Resource::Processor),
-                (node.link, Resource::Link),
+                (with_waiting(node.processor, shared.processor / capacity.processor), Resource::Processor),
+                (with_waiting(node.link, shared.received.max(shared.sent) / capacity.sent), Resource::Link),
                 (node.disk, Resource::Disk),
             ];
             times.map(|(time, resource)| (time, Bottleneck { node: node.id, resource }))
@@ -147,14 +150,8 @@ impl Ledger {
                 Bottleneck { node: nodes[node].id, resource: Resource::Sequence(piece) },
             ))
         });
-        let in_teams = machines.nodes.iter().zip(&self.shared).flat_map(|(node, load)| {
-            let capacity = node.capacity() * MAX_TEAM_LOAD;
-            let link = load.received.max(load.sent) / capacity.sent;
-            [(load.processor / capacity.processor, Resource::Processor), (link, Resource::Link)]
-                .map(|(time, resource)| (time, Bottleneck { node: node.id, resource }))
-        });
         let absent = |node| (f64::INFINITY, Bottleneck { node, resource: Resource::Absent });
-        let limits = limits.chain(sequences).chain(in_teams).chain(self.missing.map(absent));
+        let limits = limits.chain(sequences).chain(self.missing.map(absent));
         // Dealing makes many nodes equally busy. Of those the first is named, whatever the rounding.
         let (time, bottleneck) =
             limits.reduce(|a, b| if b.0 > a.0 * (1.0 + 1e-6) { b } else { a }).unwrap_or(absent(NodeId(0)));
@@ -177,6 +174,12 @@ impl Ledger {
             nodes,
         }
     }
+}
+
+/// How long a resource is taken up, if it works for `busy` and `in_teams` of that is shared with other nodes.
+fn with_waiting(busy: f64, in_teams: f64) -> f64 {
+    let fixed = if in_teams < busy { in_teams / busy } else { 1.0 };
+    busy * (1.0 + (MAX_TEAM_LOAD.recip() - 1.0) * fixed.powi(WAITING_EXPONENT))
 }
 
 /// Close bounds on the value between zero and `high` at which `is_below` stops holding.

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use retune_graph::{Axis, Graph, Slice};
+use retune_graph::{Axis, Graph, Slice, StageId};
 
 use super::fuse::is_sequential;
-use crate::cost::{Ledger, Load};
+use crate::cost::{Ledger, Load, bytes_per_position};
 use crate::{
     Choices, Circuit, Compiled, Crew, Machine, Machines, Piece, PieceChoice, Plan, PlanError, Shard, Split,
     Team, independent_axes, seat,
@@ -13,6 +13,9 @@ use crate::{
 
 /// Slices start on multiples of this where the axis is long enough, because kernels work on whole vectors.
 const GRAIN: usize = 16;
+
+/// An axis that runs along the vectors is cut only between them if it has at least this many.
+const MIN_VECTORS: usize = 4;
 
 /// The share of the team that gets most.
 const LARGEST_SHARE: f64 = 10_000.0;
@@ -44,6 +47,8 @@ struct Job {
     axis: Option<Axis>,
     /// Zero if it goes to the holders.
     team: usize,
+    /// The finest cut of the axis.
+    min_grain: usize,
 }
 
 pub(super) fn place(
@@ -130,8 +135,8 @@ impl Job {
     fn new(graph: &Graph, piece: &PieceChoice) -> Result<Job, PlanError> {
         let sequential = is_sequential(graph, &piece.stages);
         Ok(match &piece.split {
-            Split::Holders => Job { sequential, axis: None, team: 0 },
-            Split::Whole => Job { sequential, axis: None, team: 1 },
+            Split::Holders => Job { sequential, axis: None, team: 0, min_grain: 1 },
+            Split::Whole => Job { sequential, axis: None, team: 1, min_grain: 1 },
             Split::Axis { axis: name, team } => {
                 let found =
                     independent_axes(graph, &piece.stages).into_iter().find(|axis| axis.name == *name);
@@ -139,15 +144,18 @@ impl Job {
                 let axis = found.ok_or_else(|| {
                     PlanError(format!("piece `{}` cannot be split along `{name}`", title()))
                 })?;
-                Job { sequential, team: (*team).clamp(1, axis.len), axis: Some(axis) }
+                let min_grain = min_grain(graph, &piece.stages, &axis);
+                let team = (*team).clamp(1, axis.len.div_ceil(min_grain));
+                Job { sequential, team, axis: Some(axis), min_grain }
             }
         })
     }
 
-    /// The fewest grains that a member of a team gets on average. A sequential piece is cut finer, since it has no
-    /// other team to even out what rounding leaves uneven.
-    fn grains(&self) -> usize {
-        if self.sequential { 2 } else { 1 }
+    /// Slices start on multiples of this. Each member gets at least one grain on average. A sequential piece is cut
+    /// twice as fine, since it has no other team to even out what rounding leaves uneven.
+    fn grain(&self, len: usize, members: usize) -> usize {
+        let grains = members * if self.sequential { 2 } else { 1 };
+        (1 << (len / grains).max(1).ilog2()).clamp(self.min_grain, GRAIN)
     }
 
     /// Divides the piece in proportion to each node's ability.
@@ -177,7 +185,7 @@ impl Job {
             let whole = self.axis.as_ref().map_or(1, |axis| axis.len);
             let slices: Vec<_> = members
                 .into_iter()
-                .zip(apportion(whole, &weights, self.grains()))
+                .zip(apportion(whole, &weights, self.grain(whole, weights.len())))
                 .filter(|&(_, len)| len > 0)
                 .collect();
             let paces = slices.iter().map(|&(node, len)| abilities[node] * whole as f64 / len as f64);
@@ -237,9 +245,19 @@ impl Staffing {
     }
 }
 
+/// A whole vector if `axis` is the innermost of the piece's heaviest stream, and otherwise 1. Kernels take lanes that do
+/// not fill a vector one at a time, so 24 lanes cost more than 32.
+fn min_grain(graph: &Graph, stages: &[StageId], axis: &Axis) -> usize {
+    let written = stages.iter().flat_map(|&stage| &graph[stage].writes).map(|write| write.stream);
+    let heaviest =
+        written.max_by(|&a, &b| bytes_per_position(graph, a).total_cmp(&bytes_per_position(graph, b)));
+    let innermost = heaviest.and_then(|stream| graph[stream].shape.axes.last());
+    let is_vectorised = innermost.is_some_and(|it| it.name == axis.name);
+    if is_vectorised && axis.len >= MIN_VECTORS * GRAIN { GRAIN } else { 1 }
+}
+
 /// Cuts `len` into whole grains so that the largest length for its weight is as small as it can be.
-fn apportion(len: usize, weights: &[f64], grains_each: usize) -> Vec<usize> {
-    let grain = (1 << (len / weights.len() / grains_each).max(1).ilog2()).min(GRAIN);
+fn apportion(len: usize, weights: &[f64], grain: usize) -> Vec<usize> {
     let (grains, total) = (len.div_ceil(grain), weights.iter().sum::<f64>());
     // Rounded down with a margin, so that no error of rounding can hand out more than there is.
     let mut counts: Vec<usize> =

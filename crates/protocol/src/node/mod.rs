@@ -6,6 +6,7 @@
 //! Blocks come in by `ingress`, rest in `holdings`, and are kept double by `repair`. Requests come in by `serve`,
 //! and become tasks in `work`.
 
+mod bandwidth;
 mod clients;
 mod disk_health;
 mod effect;

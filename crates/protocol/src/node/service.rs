@@ -8,6 +8,7 @@ use std::time::Duration;
 use retune_compiler::Piece;
 use retune_graph::StageId;
 
+use super::bandwidth::Bandwidth;
 use crate::Time;
 use crate::estimate::{Average, SILENCE_FACTOR};
 use crate::machine::ms;
@@ -22,8 +23,6 @@ const SLOW: f64 = 0.8;
 const MIN_SPEED: f64 = 0.02;
 /// In tasks, and in frames.
 const COST_MEMORY: f64 = 8.0;
-/// The most by which the moving average of a link's rate reads high.
-const MAX_BIAS: f64 = 1.3;
 /// Stops are averaged over this long. None counts for longer than `MAX_STOP`, so it takes several to make a node slow.
 const STOP_MEMORY: Duration = ms(5000);
 const MAX_STOP: Duration = ms(1500);
@@ -47,25 +46,16 @@ pub(super) struct Throughput {
     seconds_per_byte: Average,
     /// Since when it has been busy without finishing anything.
     busy_since: Option<Time>,
-    /// The seconds and bytes of the present stretch of transfers, and the rate of the last one.
-    stretch: (f64, f64),
-    stretch_rate: Option<f64>,
-    /// How many bytes make a stretch that ends in idleness long enough to count.
-    min_stretch: f64,
+    bandwidth: Bandwidth,
 }
 
 impl Throughput {
     /// Call whenever it may have become busy or idle.
     pub fn set_busy(&mut self, now: Time, is_busy: bool) {
         self.busy_since = self.busy_since.or(Some(now)).filter(|_| is_busy);
-        if !is_busy && self.stretch.1 >= self.min_stretch {
-            self.end_stretch();
+        if !is_busy {
+            self.bandwidth.idle();
         }
-    }
-
-    fn end_stretch(&mut self) {
-        let (seconds, bytes) = std::mem::take(&mut self.stretch);
-        self.stretch_rate = (seconds > 0.0).then(|| bytes / seconds).or(self.stretch_rate);
     }
 
     /// The estimate goes by about the last `memory` bytes.
@@ -76,18 +66,12 @@ impl Throughput {
             self.time_for((8 * bytes).max(memory / 2)).map_or(Duration::MAX, |time| time.max(MAX_SAMPLE));
         let (seconds, bytes) = ((now - since).min(longest).as_secs_f64(), bytes.max(1) as f64);
         self.seconds_per_byte.record(seconds / bytes, bytes, memory as f64);
-        (self.stretch, self.min_stretch) =
-            ((self.stretch.0 + seconds, self.stretch.1 + bytes), memory as f64 / 4.0);
-        if self.stretch.1 >= 4.0 * memory as f64 {
-            self.end_stretch();
-        }
+        self.bandwidth.moved(seconds, bytes, memory as f64);
     }
 
-    /// Bytes a second. The moving average is quick to show a change, but reads high once a frame is in: blocks share
-    /// the link, so the last to end seem fast. The rate of the last whole stretch of transfers corrects that.
+    /// The bytes a second that it can carry. The moving average says instead how long the next frame will take.
     pub fn rate(&self) -> Option<f64> {
-        let average = Some(self.seconds_per_byte.get()?.recip()).filter(|rate| rate.is_finite())?;
-        Some(self.stretch_rate.map_or(average, |rate| rate.clamp(average / MAX_BIAS, average)))
+        self.bandwidth.get()
     }
 
     fn time_for(&self, bytes: usize) -> Option<Duration> {
@@ -249,10 +233,12 @@ mod tests {
     #[test]
     fn blocks_that_share_a_link_show_its_whole_rate() {
         let mut link = Throughput::default();
-        link.set_busy(ms(0), true);
-        link.moved(ms(20), 1000, 4000);
-        link.moved(ms(40), 3000, 4000);
-        link.set_busy(ms(40), false);
+        for start in (0..10).map(|frame| ms(100 * frame)) {
+            link.set_busy(start, true);
+            link.moved(start + ms(20), 1000, 4000);
+            link.moved(start + ms(40), 3000, 4000);
+            link.set_busy(start + ms(40), false);
+        }
         assert_eq!(link.rate(), Some(100_000.0));
     }
 

@@ -55,18 +55,6 @@ impl Level {
         Some(if apart(present, dependable) < LARGE_CHANGE || is_held_down { dependable } else { present })
     }
 
-    /// There is no new sample. If the last two agree they still hold, and count again now and then: a node whose link
-    /// has become slow is dealt nothing more by which to show it.
-    pub fn repeat(&mut self, now: Duration) {
-        let mut newest = self.samples.iter().rev().copied();
-        if let (Some((then, last)), Some((_, before))) = (newest.next(), newest.next())
-            && now >= then + MEMORY / 2
-            && apart(last, before) < LARGE_CHANGE
-        {
-            self.record(now, last);
-        }
-    }
-
     pub fn record(&mut self, now: Duration, sample: f64) {
         if !sample.is_normal() || sample < 0.0 {
             return;
@@ -122,17 +110,6 @@ mod tests {
         assert_eq!((feed(&mut level, 2, 0.3), level.present()), (1.0, Some(0.3)));
         assert_eq!(feed(&mut level, 1, 0.3), 0.3);
         assert_eq!(feed(&mut level, 3, 1.0), 1.0);
-    }
-
-    #[test]
-    fn two_low_samples_and_then_none_are_believed_but_one_is_not() {
-        for (samples, level_after) in [(1, 1.0), (2, 0.2)] {
-            let mut level = Level::new(0.75);
-            feed(&mut level, 10, 1.0);
-            (0..samples).for_each(|_| level.record(Duration::from_secs(10), 0.2));
-            (11..20).for_each(|second| level.repeat(Duration::from_secs(second)));
-            assert_eq!(level.dependable(), Some(level_after));
-        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The cluster as the compiler should see it: the rates that nodes report, and what work really costs on them.
 
 mod costs;
+mod efficiency;
 mod level;
 mod node;
 
@@ -15,7 +16,7 @@ use self::costs::Overhead;
 use self::level::Level;
 pub(crate) use self::level::{LARGE_CHANGE, MEMORY, NOISE};
 pub use self::node::{Cause, Slowness};
-use self::node::{NodeModel, Norms, Rates};
+use self::node::{NodeModel, Norms, Rates, Timing};
 use crate::numbers::{apart, median};
 use crate::{Situation, Usage};
 
@@ -62,12 +63,12 @@ impl Model {
     /// Prices are learnt only while `is_settled`, since building kernels is no cost of traffic.
     pub fn learn(&mut self, at: &Situation, is_settled: bool) {
         let nodes = || at.machines.nodes.iter().filter_map(|node| self.nodes.get(&node.id));
-        let mut costs: BTreeMap<_, Vec<f64>> = BTreeMap::new();
-        // Negated, so that of two nodes the faster is the norm.
-        nodes()
-            .flat_map(NodeModel::costs)
-            .for_each(|(piece, cost)| costs.entry(piece).or_default().push(-cost));
-        let costs = costs.into_iter().filter_map(|(piece, all)| Some((piece, -median(all)?))).collect();
+        let mut timings: BTreeMap<_, Vec<Timing>> = BTreeMap::new();
+        for (piece, timing) in nodes().flat_map(NodeModel::timings) {
+            timings.entry(piece).or_default().push(timing);
+        }
+        let timings =
+            timings.into_iter().filter_map(|(piece, all)| Some((piece, Timing::usual(&all)?))).collect();
         let rates = medians(&Vec::from_iter(nodes().map(|node| node.rates(Level::present))));
 
         let predicted = predict(at.plan, &self.costs.apply(at.machines.clone()));
@@ -76,7 +77,7 @@ impl Model {
         // A node stores two frames for each that it computes.
         self.norms = Norms {
             rates,
-            costs,
+            timings,
             ample: AMPLE * 2.0 * rates.speed.unwrap_or(0.0) * cores / predicted.seconds_per_byte,
         };
         let units = at.plan.plan.pieces.iter().zip(&predicted.piece_seconds).map(|(piece, seconds)| {
@@ -84,8 +85,9 @@ impl Model {
             seconds * piece.span as f64 / shards as f64
         });
         self.transit = units.sum::<f64>() / speed;
-        self.costs
-            .learn_stages(at.plan, &predicted, |piece| self.norms.costs.get(&(at.epoch, piece)).copied());
+        self.costs.learn_stages(at.plan, &predicted, |piece| {
+            Some(self.norms.timings.get(&(at.epoch, piece))?.cost)
+        });
         // From one delivery to the next, however long an integration takes.
         if at.delivered > self.delivered {
             let positions = at.delivered - std::mem::replace(&mut self.delivered, at.delivered);
@@ -108,8 +110,19 @@ impl Model {
     }
 
     /// `known` with the rates that its nodes are about to be depended on for. Plans are made for these.
+    ///
+    /// A node that is named as slow is counted on for less than it shows. Its rates are the least certain, and if it
+    /// cannot keep up with a shard it holds back all the others.
     pub fn upcoming(&self, known: &Machines) -> Machines {
-        self.machines(known, Level::upcoming)
+        let mut machines = self.machines(known, Level::upcoming);
+        for node in &mut machines.nodes {
+            match self.slowness(node.id).map(|slowness| slowness.cause) {
+                Some(Cause::Processor(_) | Cause::Stopped(_)) => node.speed /= NOISE,
+                Some(Cause::Link { .. }) => node.link_rate /= NOISE,
+                Some(Cause::Disk { .. }) | None => {}
+            }
+        }
+        machines
     }
 
     fn machines(&self, known: &Machines, level: fn(&Level) -> Option<f64>) -> Machines {
@@ -141,12 +154,12 @@ impl Model {
     }
 
     pub fn has_timed_any(&self) -> bool {
-        !self.norms.costs.is_empty()
+        !self.norms.timings.is_empty()
     }
 
     /// Whether every piece of the newest plan has been timed.
     pub fn has_timed(&self, at: &Situation) -> bool {
-        (0..at.plan.plan.pieces.len()).all(|piece| self.norms.costs.contains_key(&(at.epoch, piece)))
+        (0..at.plan.plan.pieces.len()).all(|piece| self.norms.timings.contains_key(&(at.epoch, piece)))
     }
 
     pub fn speed(&self, node: NodeId) -> Option<f64> {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use retune_compiler::rate_text;
 
-use super::level::{Level, NOISE};
-use crate::numbers::since;
-use crate::{Service, Usage};
+use super::efficiency::Efficiency;
+use super::level::Level;
+use crate::numbers::{median, since};
+use crate::{PieceUsage, Service, Usage};
 
 /// A processor below this part of the usual speed is named as slow.
 const SLOW_PROCESSOR: f64 = 0.7;
@@ -21,6 +22,8 @@ const MOSTLY_STOPPED: f64 = 0.5;
 const TRAFFIC_QUANTILE: f64 = 0.75;
 /// A node's first tasks of a piece find cold caches, so it is compared with others only after this many.
 const MIN_TASKS: u64 = 8;
+/// Nor is it compared on tasks that are smaller than this part of the usual ones.
+const MIN_TASK_SIZE: f64 = 0.4;
 
 /// An epoch, and a piece of its plan.
 pub(super) type PieceId = (u64, usize);
@@ -33,12 +36,34 @@ pub(super) struct Rates {
     pub disk: Option<f64>,
 }
 
+/// How a node does one piece.
+#[derive(Clone, Copy)]
+pub(super) struct Timing {
+    /// Processor seconds for one position.
+    pub cost: f64,
+    /// The work in one task.
+    pub size: f64,
+}
+
+impl Timing {
+    fn of(piece: &PieceUsage) -> Timing {
+        Timing { cost: piece.cost, size: piece.work / piece.tasks.max(1) as f64 }
+    }
+
+    /// The median of each figure. Of two nodes, the faster sets the cost.
+    pub fn usual(all: &[Timing]) -> Option<Timing> {
+        Some(Timing {
+            cost: -median(all.iter().map(|it| -it.cost))?,
+            size: median(all.iter().map(|it| it.size))?,
+        })
+    }
+}
+
 /// What a node is compared with: the median node. Nothing here says what a machine ought to do.
 #[derive(Clone, Default)]
 pub(super) struct Norms {
     pub rates: Rates,
-    /// Processor seconds for one position.
-    pub costs: BTreeMap<PieceId, f64>,
+    pub timings: BTreeMap<PieceId, Timing>,
     /// A link or a disk with more bytes a second than this holds no processor back.
     pub ample: f64,
 }
@@ -98,15 +123,21 @@ pub(super) struct NodeModel {
     speed: Level,
     link: Level,
     disk: Level,
-    /// How much it gets done in a second of processor time, where the median node has 1.
-    efficiency: f64,
+    efficiency: Efficiency,
     slowness: Option<Slowness>,
 }
 
 impl NodeModel {
     pub fn new(usage: &Usage) -> NodeModel {
         let [speed, link, disk] = [0.5, TRAFFIC_QUANTILE, TRAFFIC_QUANTILE].map(Level::new);
-        NodeModel { latest: usage.clone(), speed, link, disk, efficiency: 1.0, slowness: None }
+        NodeModel {
+            latest: usage.clone(),
+            speed,
+            link,
+            disk,
+            efficiency: Efficiency::default(),
+            slowness: None,
+        }
     }
 
     pub fn latest(&self) -> &Usage {
@@ -121,45 +152,47 @@ impl NodeModel {
         Rates { speed: of(&self.speed), link: of(&self.link), disk: of(&self.disk) }
     }
 
-    /// The processor seconds that one position of each piece takes here.
-    pub fn costs(&self) -> impl Iterator<Item = (PieceId, f64)> {
+    pub fn timings(&self) -> impl Iterator<Item = (PieceId, Timing)> {
         let timed = self.latest.pieces.iter().filter(|piece| piece.cost > 0.0);
-        timed.map(|piece| ((piece.epoch, piece.piece), piece.cost))
+        timed.map(|piece| ((piece.epoch, piece.piece), Timing::of(piece)))
     }
 
     pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
-        let compared = usage.pieces.iter().filter(|piece| piece.tasks >= MIN_TASKS).filter_map(|piece| {
-            Some((piece.work * norms.costs.get(&(piece.epoch, piece.piece))?, piece.work * piece.cost))
-        });
-        let (usual, own) = compared.fold((0.0, 0.0), |sums, it| (sums.0 + it.0, sums.1 + it.1));
-        if own > 0.0 {
-            self.efficiency = usual / own;
+        let seconds = since(usage.clock, self.latest.clock);
+        // A throttled processor loses its caches whenever it is held up, and would still be blamed for that afterwards.
+        let is_throttled = |usual: f64| usage.service.speed.is_some_and(|own| own < SLOW_PROCESSOR * usual);
+        if !norms.rates.speed.is_some_and(is_throttled) {
+            let (usual, own) = self.new_work(usage, norms);
+            self.efficiency.record(seconds, usual, own);
         }
         let Service { speed, stopped, link_rate, disk_rate } = usage.service;
         let running = (stopped > MOSTLY_STOPPED).then_some(1.0 - stopped);
         if let Some(granted) = speed.into_iter().chain(running).reduce(f64::min) {
-            self.speed.record(now, granted * self.efficiency);
+            self.speed.record(now, granted * self.efficiency.get());
         }
         // Receiving and writing take processor time, so on a slow processor they say nothing of the link or the disk.
-        if self.relative_speed(norms) >= SLOW_PROCESSOR {
-            // An idle node repeats its last rates, and one bad transfer must not count many times over.
-            // Before any input has come, the disk has been timed only on tables.
-            let has_stored = usage.disk_bytes > self.latest.disk_bytes && link_rate.is_some();
+        // Before any input has come, the disk has been timed only on tables.
+        if let Some(link_rate) = link_rate.filter(|_| self.relative_speed(norms) >= SLOW_PROCESSOR) {
             // The node times only its input, which shares the link with the answers of other nodes.
             let received = usage.meters.received_bytes.saturating_sub(self.latest.meters.received_bytes);
-            let carried = received as f64 / since(usage.clock, self.latest.clock);
-            let link_rate = link_rate.filter(|rate| has_stored || carried * NOISE > *rate);
-            let samples = [link_rate.map(|rate| rate.max(carried)), disk_rate.filter(|_| has_stored)];
-            for (level, sample) in [&mut self.link, &mut self.disk].into_iter().zip(samples) {
-                match sample {
-                    Some(rate) => level.record(now, rate),
-                    None => level.repeat(now),
-                }
-            }
+            self.link.record(now, link_rate.max(received as f64 / seconds));
+            disk_rate.into_iter().for_each(|rate| self.disk.record(now, rate));
         }
         self.latest.clone_from(usage);
         let since = self.slowness.map_or(now, |old| old.since);
         self.slowness = self.cause(norms).map(|cause| Slowness { since, cause });
+    }
+
+    /// The processor seconds of the tasks since the last report: what the median node would have taken, and what this
+    /// one took. Much smaller tasks than the median node's are left out, since they are dearer on any processor.
+    fn new_work(&self, usage: &Usage, norms: &Norms) -> (f64, f64) {
+        let timed = usage.pieces.iter().filter(|piece| piece.tasks >= MIN_TASKS).filter_map(|piece| {
+            let (own, usual) = (Timing::of(piece), norms.timings.get(&(piece.epoch, piece.piece))?);
+            let old = self.latest.pieces.iter().find(|it| (it.epoch, it.piece) == (piece.epoch, piece.piece));
+            let work = (piece.work - old?.work).max(0.0);
+            (own.size >= MIN_TASK_SIZE * usual.size).then_some((work * usual.cost, work * own.cost))
+        });
+        timed.fold((0.0, 0.0), |sums, it| (sums.0 + it.0, sums.1 + it.1))
     }
 
     fn relative_speed(&self, norms: &Norms) -> f64 {

@@ -244,12 +244,12 @@ impl Switching {
         } else if load * HORIZON.as_secs_f64() < cost {
             return Err("At so light a load no switch could repay its cost".into());
         }
-        let dependable = model.dependable(&at.machines);
-        self.backoff.take_if(|backoff| !are_alike(&backoff.machines, &dependable));
+        self.backoff.take_if(|backoff| !are_alike(&backoff.machines, &model.dependable(&at.machines)));
         if self.backoff.as_ref().is_some_and(|backoff| at.now < backoff.until) {
             return Err("The last switch failed, and the nodes have not changed since".into());
         }
-        let changed = self.last_change(at.now, &dependable, demand);
+        let upcoming = model.upcoming(&at.machines);
+        let changed = self.last_change(at.now, &upcoming, demand);
         // Under steady conditions the only thing that could change the verdict is noise in the costs.
         let is_open = at.now < changed + HORIZON || standing.is_behind;
         let searched = self.verdict.as_ref().map_or(at.now, |(then, _)| *then);
@@ -261,20 +261,21 @@ impl Switching {
         if standing.is_behind && demand * NOISE > standing.modelled {
             self.lessons.forget_old(at.now);
         }
-        let why = match search(at.plan, &model.upcoming(&at.machines), [&dependable, present], &self.lessons)
-        {
+        let why = match search(at.plan, &upcoming, present, &self.lessons) {
             None => "No other plan is predicted to be faster".into(),
             Some(Candidate { proposal, gain }) => {
                 let change = change(at.plan, &proposal.compiled);
                 let offer = format!("{change} should gain {gain}, and a switch costs {cost:.1} s");
                 let saving = load * (1.0 - gain.least.recip());
-                // A change in a node has lasted a while by the time that it is believed.
-                let unseen = if changed == at.now { MEMORY.as_secs_f64() } else { 0.0 };
+                // A change in a node has lasted a while by the time that it moves the median of the samples.
+                let unseen = if changed == at.now { MEMORY.as_secs_f64() / 2.0 } else { 0.0 };
+                // Nodes that change together are seen to a moment apart, and one plan should answer them all.
+                let is_first_sight = regret.is_none();
                 let regret =
                     regret.map_or(saving * unseen, |regret| regret + saving * since(at.now, searched));
                 if saving * HORIZON.as_secs_f64() < cost {
                     format!("{offer}, which is too little to be sure of repaying it")
-                } else if regret < cost {
+                } else if regret < cost || is_first_sight {
                     self.regret = Some(regret);
                     format!("{offer}; waiting to see whether that lasts")
                 } else {

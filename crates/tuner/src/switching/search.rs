@@ -29,12 +29,12 @@ impl fmt::Display for Gain {
     }
 }
 
-/// The best plan for `machines`, if that is better than `plan`. The bounds of its gain also cover `other_views` of the
-/// same nodes. The result depends on the arguments alone.
+/// The best plan for `machines`, if that is better than `plan`. The bounds of its gain also cover the same nodes as
+/// they are at `present`. The result depends on the arguments alone.
 pub(super) fn search(
     plan: &Compiled,
     machines: &Machines,
-    other_views: [&Machines; 2],
+    present: &Machines,
     lessons: &Lessons,
 ) -> Option<Candidate> {
     let (own, to_beat) = (structure(plan), predict(plan, machines).rate);
@@ -50,9 +50,8 @@ pub(super) fn search(
     ];
     let others = proposals.into_iter().flatten().filter(|new| *new.plan() != plan.plan);
     let (expected, proposal) = others.map(|new| (gain(&new), new)).max_by(|a, b| a.0.total_cmp(&b.0))?;
-    let [a, b] = other_views
-        .map(|view| trust(&proposal) * predict(&proposal.compiled, view).rate / predict(plan, view).rate);
-    let (least, most) = (expected.min(a).min(b) / MODEL_ERROR, expected.max(a).max(b) * MODEL_ERROR);
+    let now = trust(&proposal) * predict(&proposal.compiled, present).rate / predict(plan, present).rate;
+    let (least, most) = (expected.min(now) / MODEL_ERROR, expected.max(now) * MODEL_ERROR);
     let gain = Gain { expected, least, most };
     (expected > 1.0).then_some(Candidate { proposal, gain })
 }

@@ -48,17 +48,20 @@ fn recorded_drift_is_left_to_the_dealer() {
     }
 }
 
-/// In both recordings a node is now and then a third slower for many seconds, which the dealer cannot make up for.
+#[test]
+fn recorded_pauses_do_not_move_heavy_state() {
+    assert_eq!(replay("pauses", &program("heavy-search"), 0.7), []);
+}
+
+/// In this recording a node is now and then a third slower for many seconds, which the dealer cannot make up for.
 #[test]
 fn heavy_state_is_moved_only_when_the_plan_is_nearly_full() {
-    for trace in ["pauses", "crowded"] {
-        let switches = replay(trace, &program("heavy-search"), 0.7);
-        println!("{trace}: {} switches", switches.len());
-        assert!(!switches.is_empty(), "no node was ever slow enough");
-        for (_, why) in &switches {
-            // Each reason begins with the megabytes a second that come in, and those that the plan can carry.
-            let rates = Vec::from_iter(why.split(' ').filter_map(|word| word.parse::<f64>().ok()));
-            assert!(why.contains("it is behind") || rates[0] > 0.8 * rates[1], "{why}");
-        }
+    let switches = replay("crowded", &program("heavy-search"), 0.7);
+    println!("{} switches", switches.len());
+    assert!(!switches.is_empty(), "no node was ever slow enough");
+    for (_, why) in &switches {
+        // Each reason begins with the megabytes a second that come in, and those that the plan can carry.
+        let rates = Vec::from_iter(why.split(' ').filter_map(|word| word.parse::<f64>().ok()));
+        assert!(why.contains("it is behind") || rates[0] > 0.8 * rates[1], "{why}");
     }
 }

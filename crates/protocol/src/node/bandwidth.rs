@@ -1,0 +1,123 @@
+//! Estimates the bandwidth of a link or a disk from the transfers that it makes anyway.
+//!
+//! A slow sender or a busy processor can hold a transfer up, but nothing makes one faster than the link. So the estimate
+//! is a high quantile of recent rates, much as in BBR. The window is counted in busy time: a link is found to be slow
+//! only after it has been slow for half a second, however rarely it is used.
+
+use std::collections::VecDeque;
+
+/// The window holds this many seconds of transfers, or `MAX_BURSTS` if that is less.
+const WINDOW_SECONDS: f64 = 0.5;
+const MAX_BURSTS: usize = 64;
+/// There is no estimate until the window is full, or has this many bursts. The first ones open connections.
+const MIN_BURSTS: usize = 8;
+/// This part of the bytes in the window moved at the estimated rate or faster.
+const FASTER_PART: f64 = 0.25;
+/// A shorter burst than this many frames is joined to the next, since buffers would flatter it.
+const MIN_BURST_FRAMES: f64 = 0.5;
+/// A burst is ended after this many frames even if the link stays busy.
+const MAX_BURST_FRAMES: f64 = 4.0;
+
+/// Transfers that follow one another with no idle time. They are timed together, because blocks that share a link
+/// all end at about the same time.
+#[derive(Clone, Copy, Default)]
+struct Burst {
+    seconds: f64,
+    bytes: f64,
+}
+
+impl Burst {
+    fn rate(self) -> f64 {
+        self.bytes / self.seconds
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Bandwidth {
+    /// Oldest first.
+    window: VecDeque<Burst>,
+    open: Burst,
+    frame_bytes: f64,
+}
+
+impl Bandwidth {
+    /// A block has ended, `seconds` after the last one did or after the link became busy.
+    pub fn moved(&mut self, seconds: f64, bytes: f64, frame_bytes: f64) {
+        self.open = Burst { seconds: self.open.seconds + seconds, bytes: self.open.bytes + bytes };
+        self.frame_bytes = frame_bytes;
+        self.end_burst(MAX_BURST_FRAMES);
+    }
+
+    /// There is nothing more to move for now.
+    pub fn idle(&mut self) {
+        self.end_burst(MIN_BURST_FRAMES);
+    }
+
+    fn end_burst(&mut self, min_frames: f64) {
+        if self.open.seconds == 0.0 || self.open.bytes < min_frames * self.frame_bytes {
+            return;
+        }
+        self.window.push_back(std::mem::take(&mut self.open));
+        while self.window.len() > MAX_BURSTS || self.seconds() - self.window[0].seconds >= WINDOW_SECONDS {
+            self.window.pop_front();
+        }
+    }
+
+    fn seconds(&self) -> f64 {
+        self.window.iter().map(|burst| burst.seconds).sum()
+    }
+
+    /// In bytes a second.
+    pub fn get(&self) -> Option<f64> {
+        if self.window.len() < MIN_BURSTS && self.seconds() < WINDOW_SECONDS {
+            return None;
+        }
+        let mut fastest_first = Vec::from(self.window.clone());
+        fastest_first.sort_by(|a, b| b.rate().total_cmp(&a.rate()));
+        let mut left = FASTER_PART * fastest_first.iter().map(|burst| burst.bytes).sum::<f64>();
+        let quantile = fastest_first.into_iter().find(|burst| {
+            left -= burst.bytes;
+            left <= 0.0
+        });
+        quantile.map(Burst::rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FRAME: f64 = 1e6;
+
+    /// Moves one frame at each of these rates, in MB/s, and returns the estimate in the same unit.
+    fn send(link: &mut Bandwidth, rates: &[f64]) -> Option<f64> {
+        for rate in rates {
+            link.moved(1.0 / rate, FRAME, FRAME);
+            link.idle();
+        }
+        link.get().map(|rate| (rate / 1e6).round())
+    }
+
+    #[test]
+    fn transfers_that_are_held_up_do_not_lower_the_estimate() {
+        let mut link = Bandwidth::default();
+        assert_eq!(send(&mut link, &[20.0, 50.0]), None);
+        assert_eq!(send(&mut link, &[1000.0, 30.0, 100.0].repeat(20)), Some(1000.0));
+    }
+
+    #[test]
+    fn a_cap_shows_after_half_a_second_of_transfers_and_its_end_after_a_few_frames() {
+        let mut link = Bandwidth::default();
+        send(&mut link, &[1000.0; 100]);
+        assert_eq!(send(&mut link, &[20.0; 6]), Some(1000.0));
+        assert_eq!(send(&mut link, &[20.0; 5]), Some(20.0));
+        assert_eq!(send(&mut link, &[1000.0; 4]), Some(1000.0));
+    }
+
+    #[test]
+    fn a_link_that_is_never_idle_is_timed_too() {
+        let mut link = Bandwidth::default();
+        (0..40).for_each(|_| link.moved(0.025, FRAME / 4.0, FRAME));
+        assert_eq!(link.get().map(f64::round), Some(10e6));
+    }
+}
