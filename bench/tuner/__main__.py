@@ -6,8 +6,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from rows import ROWS, together
-from runs import ROOT, Lab, Run
+from rows import ROWS
+from runs import ROOT, Lab, Run, together
 
 
 def main():
@@ -20,12 +20,13 @@ def main():
     parser.add_argument("--noise-seconds", type=int, default=600, help="for each program under noise")
     parser.add_argument("--plan-seconds", type=int, default=5, help="for each plan of an offline search")
     parser.add_argument("--folder", type=Path, help="for the records; runs that are already there are not repeated")
-    parser.add_argument("--retune", type=Path, help="a built program, with examples/many_plans beside it")
+    parser.add_argument("--retune", type=Path, help="a built program, with its examples beside it")
     options = parser.parse_args()
     if unknown := set(options.rows) - set(ROWS):
         parser.error(f"there is no row {', '.join(unknown)}")
     if not options.retune:
-        subprocess.run(["cargo", "build", "--release", "--bins", "--example", "many_plans"], cwd=ROOT, check=True)
+        examples = ["--example", "many_plans", "--example", "frozen_plans"]
+        subprocess.run(["cargo", "build", "--release", "--workspace", "--bins", *examples], cwd=ROOT, check=True)
     retune = (options.retune or ROOT / "target/release/retune").resolve()
     folder = (options.folder or Path(tempfile.mkdtemp(prefix="retune-tuner-"))).resolve()
     lab = Lab(retune, folder, options)

@@ -3,9 +3,9 @@
 import re
 import statistics
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
-from runs import NODES, ROOT, scenario_file
+import phases
+from runs import NODES, ROOT, each, in_turn, scenario_file, speed, together
 
 ONE_SLOW = (NODES - 0.7) / NODES
 LOAD = 0.8
@@ -14,22 +14,8 @@ PROGRAMS = sorted(path.stem for path in (ROOT / "programs").glob("*.toml"))
 LAYOUTS = ("dealt", "held-turn", "corner-turn", "fetched", "unfused")
 
 
-def together(function, items):
-    items = list(items)
-    with ThreadPoolExecutor(len(items)) as pool:
-        return list(pool.map(function, items))
-
-
 def seeded(lab, name, *words, **changes):
     return together(lambda seed: lab.run(f"{name}-{seed}", *words, **changes), range(lab.seeds))
-
-
-def each(values, form="{:.1f}"):
-    return "/".join("never" if value is None else form.format(value) for value in values)
-
-
-def speed(rate):
-    return f"{rate / 1e6:.1f}MB/s"
 
 
 def undisturbed(lab, program="kestrel", **define):
@@ -59,58 +45,6 @@ def first(series, start, condition):
 
 def within(times, limit):
     return all(time is not None and time <= limit for time in times)
-
-
-def phases(lab, name):
-    """The live tuner against frozen plans: the compiler's best for all nodes, and for each phase's good ones."""
-    scenario, settings = f"tuner/{name}.toml", scenario_file("tuner/phases.toml")
-    own = scenario_file(scenario)
-    # The kernel grants no less than a twentieth of a core, so the slowest nodes here need half a core to be slowed from.
-    share = max(0.5, 1 / lab.scale)
-    cluster = {"core_share": share, "memory": f"{1500 * share:.0f}MB", "disk": f"{1500 * share:.0f}MB"}
-    cap = speed(share * 1e6 * float(settings["fault"][0]["rate"].removesuffix("MB/s")))
-
-    def run(label, seconds, *flags):
-        starts = [20 + seconds * phase for phase in range(4)]
-        fault = [settings["fault"][0] | {"rate": cap, "lasting": seconds}]
-        slowdown = [it | {"from": a, "until": b} for it, a, b in zip(settings["slowdown"], starts[1:], starts[2:])]
-        changes = {"cluster": cluster, "fault": fault, "slowdown": slowdown, "load": {"hold": 3 * seconds}}
-        return lab.run(f"{name}-{label}", scenario, None, flags, **changes), list(zip(starts, starts[1:]))
-
-    def frozen(thirds):
-        file = lab.folder / f"{name}-{thirds}.plan"
-        speeds = ",".join("1" if thirds[node * 3 // NODES] == "1" else "0.01" for node in range(NODES))
-        program = ROOT / "scenarios/tuner" / own["program"]
-        plan(lab, program, {}, f"--nodes={NODES}", f"--speeds={speeds}", f"--save={file}", "--force")
-        # Only the steady end of each phase counts, which favours the frozen plans.
-        done, spans = run(thirds, 20, "--no-tuner", f"--plan={file}")
-        # A plan file numbers nodes in the order in which they joined, which need not be that of their names.
-        joined = [int(it["name"].removeprefix("node")) for it in done.statuses[0][1]["nodes"]]
-        if any(thirds[number * 3 // NODES] != thirds[node * 3 // NODES] for number, node in enumerate(joined)):
-            misplaced.append(thirds)
-        return [done.mean_rate(end - 10, end) for _, end in spans]
-
-    misplaced = []
-    lab.folder.mkdir(parents=True, exist_ok=True)
-    jobs = [lambda seed=seed: run(f"live{seed}", 60) for seed in range(lab.seeds)]
-    jobs += [lambda thirds=thirds: frozen(thirds) for thirds in ("111", "011", "101", "110")]
-    results = together(lambda job: job(), jobs)
-    live, plans = results[: lab.seeds], results[lab.seeds :]
-    rates = [[done.mean_rate(*span) for span in spans] for done, spans in live]
-    # The plan that the tuner ends a phase on may be better than any of the frozen ones.
-    settled = [[done.mean_rate(end - 20, end) for _, end in spans] for done, spans in live]
-    best = [max(it[phase] for it in plans + settled) for phase in range(3)]
-    lines = [(not misplaced, "frozen plans on the nodes meant for them", f"{len(misplaced)} were not, which flatters the tuner")]
-    for words, over in ("in its worst phase", min), ("over all phases", statistics.mean):
-        to_beat = max(map(over, plans))
-        gains = [over(it) / to_beat for it in rates]
-        figures = f"{each(gains, '{:.2f}')} times {speed(to_beat)}"
-        lines.append((min(gains) >= 1.3, f"1.3 times the best frozen plan, {words}", figures))
-    parts = [[100 * rate / most for rate, most in zip(it, best)] for it in rates]
-    figures = ", ".join(each(it, "{:.0f}") for it in parts) + f"% of {each(map(speed, best), '{}')}"
-    lines.append((min(map(min, parts)) >= 85, "85% of the best plan for each phase", figures))
-    switches = [[done.switches(*span) for span in spans] for done, spans in live]
-    return [*lines, (max(map(max, switches)) <= 2, "2 switches a phase", ", ".join(each(it, "{}") for it in switches))]
 
 
 def links(lab):
@@ -259,21 +193,9 @@ def structure(lab, name):
     return [(min(gains) > 1.05 and min(switches) > 0, "a new structure that gains", text)]
 
 
-def in_turn(lab, name, program, plans, seconds):
-    """Runs each plan flat out for so long. Gives its rate, its forecast, and the model's last word on it."""
-    switches = {"count": len(plans), "first": 6, "every": seconds, "plans": [str(plan) for plan in plans]}
-    load = {"rate": "flat-out", "warm_up": 0, "hold": 8 + seconds * len(plans)}
-    run = lab.run(name, "calm.toml", program, ["--no-tuner"], switches=switches, load=load)
-    steps, commits = run.events("switch"), run.events("epoch")
-    found = {}
-    for began, step in (entry for entry in steps if entry[1]["step"] == "retire"):
-        # A plan runs on until the next is committed, and building its kernels takes little from it.
-        ended = next((at for at, _ in commits if at > began), min(began + seconds, load["hold"] - 1))
-        told = [status["run"] for at, status in run.statuses if began <= at < ended - 0.3]
-        if ended - began >= 3 and told:
-            measured = run.rate(began + 0.5, ended)
-            found[plans[step["number"] - 1]] = (measured, told[-1]["forecast"], told[-1]["capacity"])
-    return found
+def undisturbed_run(lab, program):
+    """A way to make runs of a program with no tuner and nothing to disturb it."""
+    return lambda name, **changes: lab.run(name, "calm.toml", program, ["--no-tuner"], **changes)
 
 
 def survey(lab, program):
@@ -283,11 +205,7 @@ def survey(lab, program):
             words = [lab.retune.parent / "examples/many_plans", ROOT / f"programs/{program}.toml"]
             defines = [f"{name}={value}" for name, value in lab.defines(program).items()]
             subprocess.run([*words, str(NODES), str(PLANS), folder, *defines], check=True)
-    plans = sorted(folder.iterdir())
-    found = in_turn(lab, f"survey-{program}", program, plans, lab.plan_seconds)
-    # A slow switch takes the time of the plans after it.
-    skipped = [plan for plan in plans if plan not in found]
-    return found | (in_turn(lab, f"rest-{program}", program, skipped, lab.plan_seconds + 3) if skipped else {})
+    return lab.survey(undisturbed_run(lab, program), f"survey-{program}", sorted(folder.iterdir()))
 
 
 def bad_plan(lab, program):
@@ -297,7 +215,8 @@ def bad_plan(lab, program):
     )
     # The best of many short runs is partly luck, so the leaders run again for longer.
     leaders = sorted(plans, key=plans.get)[-3:]
-    winner, (best, *_) = max(in_turn(lab, f"final-{program}", program, leaders, 14).items(), key=lambda it: it[1])
+    finals = in_turn(undisturbed_run(lab, program), f"final-{program}", leaders, 14)
+    winner, (best, *_) = max(finals.items(), key=lambda it: it[1])
     parts = [100 * run.rate(60, 79) / best for run in runs]
     switches = [run.switches() for run in runs]
     last = [max((at for at, _ in run.events("epoch")), default=None) for run in runs]
@@ -315,8 +234,10 @@ def bad_plan(lab, program):
 
 
 ROWS = {
-    "phases": lambda lab: phases(lab, "phases"),
-    "phases-monitor": lambda lab: phases(lab, "phases-monitor"),
+    "phases": lambda lab: phases.flat_out(lab, "phases"),
+    "phases-monitor": lambda lab: phases.flat_out(lab, "phases-monitor"),
+    "steady": lambda lab: phases.steady(lab, "phases"),
+    "steady-monitor": lambda lab: phases.steady(lab, "phases-monitor"),
     "links": links,
     "guilty": guilty,
     "stopped": lambda lab: [line for lines in together(lambda it: stopped(lab, it), (0.2, 1, 5)) for line in lines],

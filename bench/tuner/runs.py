@@ -10,6 +10,7 @@ import threading
 import time
 import tomllib
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
@@ -17,7 +18,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 NODES = 12
 # How runs' names begin, the most urgent first: those that others take their load from, and then the longest.
-URGENT = ("undisturbed", "all-", "noise", "survey", "drift", "flapping", "phases", "rest", "final")
+URGENT = ("undisturbed", "all-", "noise", "survey", "drift", "flapping", "phases", "final")
 
 
 class Lanes:
@@ -76,6 +77,14 @@ class Lab:
                 self.write_scenario(run.folder / "scenario.toml", scenario, program, changes)
                 self.make(run.folder, flags)
         return run
+
+    def survey(self, make_run, name, plans):
+        """As `in_turn`, for every plan. A slow switch takes the time of the plans after it, so those run again."""
+        found = {}
+        for attempt in range(3):
+            if left := [plan for plan in plans if plan not in found]:
+                found |= in_turn(make_run, f"{name}-{attempt}", left, self.plan_seconds + 3 * attempt)
+        return found
 
     def write_scenario(self, path, scenario, program, changes):
         settings = {"extends": str(ROOT / "scenarios" / scenario)}
@@ -152,6 +161,37 @@ class Run:
 
     def broken(self):
         return [promise["number"] for promise in self.report["promises"] if promise["outcome"] == "broken"]
+
+
+def in_turn(make_run, name, plans, seconds):
+    """Runs each plan flat out for so long. Gives its rate, its forecast, and the model's last word on it."""
+    switches = {"count": len(plans), "first": 6, "every": seconds, "plans": [str(plan) for plan in plans]}
+    load = {"rate": "flat-out", "warm_up": 0, "hold": 8 + seconds * len(plans)}
+    run = make_run(name, switches=switches, load=load)
+    steps, commits = run.events("switch"), run.events("epoch")
+    found = {}
+    for began, step in (entry for entry in steps if entry[1]["step"] == "retire"):
+        # A plan runs on until the next is committed, and building its kernels takes little from it.
+        ended = next((at for at, _ in commits if at > began), min(began + seconds, load["hold"] - 1))
+        told = [status["run"] for at, status in run.statuses if began <= at < ended - 0.3]
+        if ended - began >= 3 and told:
+            measured = run.rate(began + 0.5, ended)
+            found[plans[step["number"] - 1]] = (measured, told[-1]["forecast"], told[-1]["capacity"])
+    return found
+
+
+def together(function, items):
+    items = list(items)
+    with ThreadPoolExecutor(len(items)) as pool:
+        return list(pool.map(function, items))
+
+
+def each(values, form="{:.1f}"):
+    return "/".join("never" if value is None else form.format(value) for value in values)
+
+
+def speed(rate):
+    return f"{rate / 1e6:.1f}MB/s"
 
 
 def scenario_file(name):

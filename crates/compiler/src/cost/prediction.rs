@@ -131,15 +131,22 @@ impl Ledger {
             }
         });
         let mut nodes: Vec<NodeLoad> = times.collect();
-        let limits = nodes.iter().zip(&machines.nodes).zip(&self.shared).flat_map(|((node, machine), shared)| {
-            let capacity = machine.capacity();
-            let times = [
-                (with_waiting(node.processor, shared.processor / capacity.processor), Resource::Processor),
-                (with_waiting(node.link, shared.received.max(shared.sent) / capacity.sent), Resource::Link),
-                (node.disk, Resource::Disk),
-            ];
-            times.map(|(time, resource)| (time, Bottleneck { node: node.id, resource }))
-        });
+        let limits =
+            nodes.iter().zip(&machines.nodes).zip(&self.shared).flat_map(|((node, machine), shared)| {
+                let capacity = machine.capacity();
+                let times = [
+                    (
+                        with_waiting(node.processor, shared.processor / capacity.processor),
+                        Resource::Processor,
+                    ),
+                    (
+                        with_waiting(node.link, shared.received.max(shared.sent) / capacity.sent),
+                        Resource::Link,
+                    ),
+                    (node.disk, Resource::Disk),
+                ];
+                times.map(|(time, resource)| (time, Bottleneck { node: node.id, resource }))
+            });
         let sequential = (0..self.pieces.len()).filter(|&piece| plan.is_sequential(piece));
         let sequences = sequential.filter_map(|piece| {
             let (node, time) = self.pieces[piece].slowest?;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use retune_client::status::Status;
 use retune_client::{Client, DEFAULT_SUBSCRIPTION, SubmitOptions, Switch, Target};
-use retune_compiler::Plan;
+use retune_compiler::{Crew, Plan};
 use retune_graph::Position;
 use tokio::sync::watch;
 
@@ -42,7 +42,7 @@ pub async fn submit(trial: &Trial, client: &Client) -> Result<()> {
         hedging: cluster.hedging,
         dealing: cluster.dealing,
         tune: cluster.tuner,
-        first_plan: Switch { to: target(trial, cluster.plan.as_deref())?, ..Switch::default() },
+        first_plan: Switch { to: target(trial, client, cluster.plan.as_deref())?, ..Switch::default() },
         ..SubmitOptions::default()
     };
     client
@@ -53,15 +53,27 @@ pub async fn submit(trial: &Trial, client: &Client) -> Result<()> {
 }
 
 /// A plan file, a layout by name, or else the cluster's own choice.
-fn target(trial: &Trial, plan: Option<&str>) -> Result<Target> {
+fn target(trial: &Trial, client: &Client, plan: Option<&str>) -> Result<Target> {
     Ok(match plan {
         Some(file) if Path::new(file).is_file() => {
             let plan = Plan::parse(&std::fs::read_to_string(file)?, trial.job.graph());
-            Target::Plan(plan.with_context(|| format!("cannot use the plan {file}"))?)
+            Target::Plan(by_name(plan.with_context(|| format!("cannot use the plan {file}"))?, client))
         }
         Some(layout) => Target::Layout(layout.into()),
         None => Target::Best,
     })
+}
+
+/// In a scenario's plan file, 3 is `node3`, as in its faults. The cluster numbers nodes in the order in which they joined.
+fn by_name(mut plan: Plan, client: &Client) -> Plan {
+    let view = client.view();
+    for piece in &mut plan.pieces {
+        let Crew::Teams(teams) = &mut piece.crew else { continue };
+        for node in teams.iter_mut().flat_map(|team| &mut team.shards).flat_map(|shard| &mut shard.nodes) {
+            *node = view.roster.find(&Role::Node.number(node.0 as usize).to_string()).unwrap_or(*node);
+        }
+    }
+    plan
 }
 
 impl<'a> Conductor<'a> {
@@ -127,7 +139,7 @@ impl<'a> Conductor<'a> {
         let Some(switches) = &self.trial.scenario.switches else { return Ok(()) };
         let mut plans = switches.plans.iter().cycle();
         for number in 1..=switches.count {
-            let to = target(self.trial, plans.next().map(String::as_str))?;
+            let to = target(self.trial, self.client, plans.next().map(String::as_str))?;
             let switch = Switch {
                 to,
                 stop_the_world: switches.stop_the_world,

@@ -192,7 +192,7 @@ impl Controller {
         let Switching { nodes, reason, .. } = self.switching.take().expect("a switch is under way");
         // A consumer tells where its next output lies, which after a long integration is far beyond any work.
         let frontier = self.flow.frontier.position();
-        let answered = self.consumers().map(|(consumer, _)| consumer.answered.min(frontier)).max();
+        let answered = self.consumers().map(|reader| self.reached(reader).min(frontier)).max();
         let cut = answered.map_or(Position(0), |answered| self.cut(answered));
         let plans = edit!(self, plans);
         let entry = PlanEntry { cut, ..plans.proposed.take().expect("a plan was proposed") };
@@ -207,6 +207,13 @@ impl Controller {
         self.place(&nodes);
         self.set_basis(nodes);
         self.decide(Some(epoch), reason);
+    }
+
+    /// Where the work for a reader stands. Shards with state go each at their own pace, and then the slowest counts: it
+    /// is often the reason for the switch, and must not be left to finish all that the others have run ahead with.
+    fn reached(&self, (reader, stream): Reader) -> Position {
+        let graph = &self.log.draft.run.as_ref().expect("plans belong to a run").graph;
+        if graph.is_sequential() { graph.position_of(stream, reader.delivered) } else { reader.answered }
     }
 
     fn lead(&self, least: Duration) -> Duration {

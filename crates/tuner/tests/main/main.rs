@@ -3,5 +3,7 @@
 mod cases;
 mod phases;
 mod plant;
+#[path = "../../examples/frozen_plans/search.rs"]
+mod search;
 mod traces;
 mod why;

@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use retune_compiler::{Compiled, Layout, Proposal, predict, sensible_choices};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use retune_compiler::{Compiled, Layout, Proposal, best};
 use retune_graph::Graph;
 use retune_tuner::Tuner;
 
 use crate::cases::{NODES, noisy, start};
 use crate::plant::{Condition, Plant, SOUND, truth};
+use crate::search;
 
 const PHASE_SECONDS: f64 = 60.0;
 
@@ -21,24 +24,26 @@ fn condition(phase: usize, node: usize) -> Condition {
     }
 }
 
-/// Every sensible structure, placed for each phase and for every weighting of the thirds, with its rate in each phase.
+/// Each with its rate in each phase.
 fn frozen_plans(graph: &Arc<Graph>) -> Vec<(Compiled, [f64; 3])> {
-    let machines = |of: &dyn Fn(usize) -> Condition| truth(graph, &Vec::from_iter((0..NODES).map(of)));
-    let phases = [0, 1, 2].map(|phase| machines(&|node| condition(phase, node)));
-    let weights = (0..27).map(|code| [code % 3, code / 3 % 3, code / 9].map(|digit| [0.01, 0.5, 1.0][digit]));
-    let weighted = weights.map(|weights| machines(&|node| Condition { granted: weights[node / 4], ..SOUND }));
-    let plans = phases.iter().cloned().chain(weighted).flat_map(|machines| {
-        let choices = sensible_choices(graph, &machines).into_iter();
-        choices.filter_map(move |(_, choices)| Some(Proposal::new(graph, &choices, &machines).ok()?.compiled))
-    });
-    let rates = |plan: &Compiled| phases.each_ref().map(|machines| predict(plan, machines).rate);
+    let conditions = |phase| Vec::from_iter((0..NODES).map(|node| condition(phase, node)));
+    let phases = [0, 1, 2].map(|phase| truth(graph, &conditions(phase)));
+    let rates = |plan: &Compiled| search::rates(plan, &phases).try_into().unwrap();
+    let plans = search::frozen_plans(graph, &phases).into_iter();
     plans.map(|plan| (rates(&plan), plan)).map(|(rates, plan)| (plan, rates)).collect()
 }
 
-fn run_phase(plant: &mut Plant, tuner: &mut Tuner, phase: usize) -> f64 {
+fn run_phase(plant: &mut Plant, tuner: &mut Tuner, condition: impl Fn(usize) -> Condition) -> f64 {
     let delivered = plant.delivered;
-    plant.run(tuner, PHASE_SECONDS, noisy(|node, _| condition(phase, node)));
+    plant.run(tuner, PHASE_SECONDS, noisy(|node, _| condition(node)));
     (plant.delivered - delivered) / PHASE_SECONDS
+}
+
+fn freeze(name: &str, plan: &Compiled) -> (Plant, Tuner) {
+    let (mut plant, tuner) = start(name, Layout::Dealt, 2.0);
+    let machines = truth(&plan.graph, &[SOUND; NODES]);
+    (plant.present, plant.paused) = (Proposal::of(plan.clone(), &machines).unwrap(), true);
+    (plant, tuner)
 }
 
 /// Runs the best few plans by `score` under the same noise as the tuner has, and returns the best score that results.
@@ -47,11 +52,8 @@ fn best_frozen(name: &str, plans: &mut [(Compiled, [f64; 3])], score: impl Fn([f
     let mut seen = BTreeSet::new();
     let leaders = plans.iter().filter(|(plan, _)| seen.insert(plan.summary())).take(5);
     let scores = leaders.map(|(plan, _)| {
-        let (mut plant, mut tuner) = start(name, Layout::Dealt, 2.0);
-        let plan = Compiled::new(plan.graph.clone(), plan.plan.clone()).unwrap();
-        let machines = truth(&plan.graph, &[SOUND; NODES]);
-        (plant.present, plant.paused) = (Proposal::of(plan, &machines).unwrap(), true);
-        score([0, 1, 2].map(|phase| run_phase(&mut plant, &mut tuner, phase)))
+        let (mut plant, mut tuner) = freeze(name, plan);
+        score([0, 1, 2].map(|phase| run_phase(&mut plant, &mut tuner, |node| condition(phase, node))))
     });
     scores.fold(0.0, f64::max)
 }
@@ -65,7 +67,7 @@ fn the_tuner_beats_every_frozen_plan_and_comes_near_the_best_of_each_phase() {
         plant.run(&mut tuner, 20.0, noisy(|_, _| SOUND));
         let live = [0, 1, 2].map(|phase| {
             let switches = plant.switches.len();
-            let rate = run_phase(&mut plant, &mut tuner, phase);
+            let rate = run_phase(&mut plant, &mut tuner, |node| condition(phase, node));
             let part = rate / best_frozen(name, &mut plans, |rates| rates[phase]);
             println!("{name}: {:.0}% of the best plan for phase {phase}", 100.0 * part);
             assert!(part > 0.85 && plant.switches.len() <= switches + 2, "{:#?}", plant.switches);
@@ -79,5 +81,36 @@ fn the_tuner_beats_every_frozen_plan_and_comes_near_the_best_of_each_phase() {
             plans.len()
         );
         assert!(worst > 1.3 && mean > 1.0);
+    }
+}
+
+/// Nobody chose these phases: in each, a random part of the nodes has slow processors or scarce links.
+#[test]
+fn the_tuner_comes_near_the_best_plan_in_random_phases() {
+    let programs =
+        ["heavy-search", "monitor", "search", "kestrel", "receiver", "kurtosis", "echo", "tracking"];
+    for (seed, name) in (0..).zip(programs.repeat(2)) {
+        let (mut plant, mut tuner) = start(name, Layout::Dealt, 2.0);
+        let (graph, mut rng) = (plant.present.compiled.graph.clone(), ChaCha8Rng::seed_from_u64(seed));
+        let fair_link = plant.limit / NODES as f64;
+        plant.run(&mut tuner, 20.0, noisy(|_, _| SOUND));
+        for phase in 0..4 {
+            let trouble = match rng.random() {
+                true => Condition { granted: rng.random_range(0.1..0.6), ..SOUND },
+                false => Condition { link: fair_link * rng.random_range(0.5..3.0), ..SOUND },
+            };
+            let part = rng.random_range(0.1..1.2);
+            let conditions = [(); NODES].map(|()| if rng.random::<f64>() < part { trouble } else { SOUND });
+            let switches = plant.switches.len();
+            let live = run_phase(&mut plant, &mut tuner, |node| conditions[node]);
+            let (_, best) = best(&graph, &truth(&graph, &conditions)).unwrap();
+            let (mut frozen, mut paused) = freeze(name, &best.compiled);
+            let part = live / run_phase(&mut frozen, &mut paused, |node| conditions[node]);
+            let switches = &plant.switches[switches..];
+            assert!(
+                part > 0.85 && switches.len() <= 2,
+                "{name}, seed {seed}, phase {phase}: {part} {switches:#?}"
+            );
+        }
     }
 }
