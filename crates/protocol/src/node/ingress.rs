@@ -135,8 +135,8 @@ impl Node {
 
     pub(super) fn received(&mut self, from: Link, label: Label) {
         timeline::block(label, "received");
-        if self.intake.close(from, label) {
-            self.load.received(self.up.now, label.len, self.frame_bytes());
+        if let Some(granted) = self.intake.close(from, label) {
+            self.load.received(granted..self.up.now, label.len, self.frame_bytes());
         } else if self.is_current(label.run) {
             self.load.begin(self.up.now, label);
         }

@@ -39,12 +39,14 @@ pub(super) struct Intake {
 struct Sender {
     offers: BTreeMap<Key, Label>,
     grants: BTreeMap<Key, (Label, Time)>,
+    /// Grants that have left the window. On a very slow link their blocks still come, and are all that it is timed by.
+    lapsed: BTreeMap<Key, (Label, Time)>,
     last_told: Time,
 }
 
 impl Sender {
     fn blocks(&self) -> usize {
-        self.offers.len() + self.grants.len()
+        self.offers.len() + self.grants.len() + self.lapsed.len()
     }
 
     fn in_flight(&self) -> usize {
@@ -93,7 +95,7 @@ impl Intake {
         self.in_flight += sender.in_flight();
         self.granted_bytes += sender.granted_bytes();
         self.next.extend(sender.next().map(|key| (key, link)));
-        if sender.offers.is_empty() && sender.grants.is_empty() {
+        if sender.blocks() == 0 {
             self.senders.remove(&link);
         }
         result
@@ -106,16 +108,20 @@ impl Intake {
         let max_blocks = if self.blocks < self.max_blocks { MAX_OFFERS } else { 1 };
         self.edit(link, |sender| {
             sender.grants.remove(&label.key);
+            sender.lapsed.remove(&label.key);
             let has_room = sender.blocks() < max_blocks;
             has_room.then(|| sender.offers.insert(label.key, label)).is_some()
         })
     }
 
-    /// The block has come, or will not. Returns whether it had been granted.
-    pub fn close(&mut self, link: Link, label: Label) -> bool {
+    /// The block has come, or will not. Returns when it was granted, if it was.
+    pub fn close(&mut self, link: Link, label: Label) -> Option<Time> {
         self.edit(link, |sender| {
             sender.offers.extract_if(label.key..=label.key, |_, offered| *offered == label).count();
-            sender.grants.extract_if(label.key..=label.key, |_, (granted, _)| *granted == label).count() > 0
+            let take = |grants: &mut BTreeMap<Key, (Label, Time)>| {
+                grants.extract_if(label.key..=label.key, |_, (granted, _)| *granted == label).next()
+            };
+            take(&mut sender.grants).or_else(|| take(&mut sender.lapsed)).map(|(_, (_, granted))| granted)
         })
     }
 
@@ -148,7 +154,8 @@ impl Intake {
         due.retain(|&link| {
             self.edit(link, |sender| {
                 sender.last_told = now;
-                sender.grants.retain(|_, (_, granted)| now < *granted + GRANT_TIMEOUT);
+                let old = sender.grants.extract_if(.., |_, (_, granted)| now >= *granted + GRANT_TIMEOUT);
+                sender.lapsed.extend(old);
                 !sender.grants.is_empty()
             })
         });
@@ -191,7 +198,7 @@ mod tests {
         let mut intake = offered(frame(6).chain(frame(5)));
         assert_eq!(grants(&mut intake, ms(0)), Vec::from_iter(frame(5).take(8)));
         let (link, label) = block(5, 0, 4 << 20);
-        assert!(intake.close(link, label));
+        assert_eq!(intake.close(link, label), Some(ms(0)));
         assert_eq!(grants(&mut intake, ms(0)), [block(5, 8, 4 << 20)]);
     }
 
@@ -201,6 +208,16 @@ mod tests {
         assert_eq!(grants(&mut intake, ms(0)).len(), 8);
         assert_eq!((intake.tick(ms(900)).len(), grants(&mut intake, ms(900)).len()), (8, 0));
         assert_eq!((intake.tick(ms(1000)).len(), grants(&mut intake, ms(1000)).len()), (0, 1));
+    }
+
+    #[test]
+    fn a_block_that_comes_after_its_grant_has_lapsed_can_still_be_timed() {
+        let (link, label) = block(0, 0, 1 << 20);
+        let mut intake = offered([(link, label)]);
+        grants(&mut intake, ms(5));
+        intake.tick(ms(2000));
+        assert!(!intake.is_receiving());
+        assert_eq!((intake.close(link, label), intake.is_idle()), (Some(ms(5)), true));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What a node tells the dealer: the seconds of work that wait at its link, its disk and its processor.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::service::Throughput;
@@ -68,8 +69,10 @@ impl LoadMeter {
         self.disk.set_busy(now, is_writing);
     }
 
-    pub fn received(&mut self, now: Time, bytes: usize, frame_bytes: usize) {
-        self.link.moved(now, bytes, frame_bytes);
+    /// `transfer` lasts from a block's grant until it has come.
+    pub fn received(&mut self, transfer: Range<Time>, bytes: usize, frame_bytes: usize) {
+        self.link.was_busy_since(transfer.start);
+        self.link.moved(transfer.end, bytes, frame_bytes);
     }
 
     /// `processor`, with the rates of the link and the disk.

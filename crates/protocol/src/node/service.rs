@@ -46,6 +46,7 @@ pub(super) struct Throughput {
     seconds_per_byte: Average,
     /// Since when it has been busy without finishing anything.
     busy_since: Option<Time>,
+    last_finished: Time,
     bandwidth: Bandwidth,
 }
 
@@ -58,8 +59,15 @@ impl Throughput {
         }
     }
 
+    /// A transfer that had been given up on is about to finish after all.
+    pub fn was_busy_since(&mut self, start: Time) {
+        let since = start.max(self.last_finished);
+        self.busy_since = Some(self.busy_since.map_or(since, |known| known.min(since)));
+    }
+
     /// The estimate goes by about the last `memory` bytes.
     pub fn moved(&mut self, now: Time, bytes: usize, memory: usize) {
+        self.last_finished = now;
         let Some(since) = self.busy_since.replace(now) else { return };
         // A sender's pause must not count in full. But a small block may have shared its wait with large ones.
         let longest =
@@ -121,9 +129,13 @@ impl Processor {
     /// A tick that was `due` has come. If it is very late, the process has stood still since the last one. Nothing else
     /// shows that on a node with little to do, whose few tasks fit between its stops.
     pub fn tick(&mut self, now: Time, due: Time) {
-        let Some(last) = self.ticked.replace(now) else { return };
+        let memory = STOP_MEMORY.as_secs_f64();
+        let Some(last) = self.ticked.replace(now) else {
+            // Starting up makes some ticks late, and those must not be all that there is to go by.
+            return self.stopped.record(0.0, memory, memory);
+        };
         let weight = now.saturating_sub(last).min(MAX_STOP).as_secs_f64();
-        self.stopped.record(f64::from(now > due + MAX_SAMPLE), weight, STOP_MEMORY.as_secs_f64());
+        self.stopped.record(f64::from(now > due + MAX_SAMPLE), weight, memory);
     }
 
     /// Its part of what the node tells the tuner.
