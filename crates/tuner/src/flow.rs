@@ -63,10 +63,19 @@ impl Flow {
     /// Whether consumers have waited behind a backlog throughout, so that [`Flow::delivery`] is all that the plan can
     /// do. `transit` is the seconds that a unit takes to pass through the plan.
     pub fn is_behind(&self, transit: f64) -> bool {
+        self.has_lagged(WINDOW, transit)
+    }
+
+    /// Whether consumers wait behind a backlog just now.
+    pub fn is_lagging(&self, transit: f64) -> bool {
+        self.has_lagged(Duration::ZERO, transit)
+    }
+
+    fn has_lagged(&self, time: Duration, transit: f64) -> bool {
         let (usual, Some(newest)) = (self.demand() * (BEHIND_SECONDS + transit), self.marks.back()) else {
             return false;
         };
-        let mut recent = self.marks.iter().filter(|mark| mark.time + WINDOW >= newest.time);
+        let mut recent = self.marks.iter().filter(|mark| mark.time + time >= newest.time);
         recent.all(|mark| mark.wanted && mark.ingested.saturating_sub(mark.delivered) as f64 > usual)
     }
 

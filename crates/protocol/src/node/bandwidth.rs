@@ -2,12 +2,14 @@
 //!
 //! A slow sender or a busy processor can hold a transfer up, but nothing makes one faster than the link. So the estimate
 //! is a high quantile of recent rates, much as in BBR. The window is counted in busy time: a link is found to be slow
-//! only after it has been slow for half a second, however rarely it is used.
+//! only after it has been slow for a quarter of a second, however rarely it is used.
 
 use std::collections::VecDeque;
 
-/// The window holds this many seconds of transfers, or `MAX_BURSTS` if that is less.
-const WINDOW_SECONDS: f64 = 0.5;
+/// The window is full when it has so many seconds and frames of transfers. One late frame therefore never fills it.
+const WINDOW_SECONDS: f64 = 0.25;
+const WINDOW_FRAMES: f64 = 1.5;
+/// It holds no more bursts than this, full or not.
 const MAX_BURSTS: usize = 64;
 /// There is no estimate until the window is full, or has this many bursts. The first ones open connections.
 const MIN_BURSTS: usize = 8;
@@ -58,18 +60,20 @@ impl Bandwidth {
             return;
         }
         self.window.push_back(std::mem::take(&mut self.open));
-        while self.window.len() > MAX_BURSTS || self.seconds() - self.window[0].seconds >= WINDOW_SECONDS {
+        while self.window.len() > MAX_BURSTS || self.is_full_without(1) {
             self.window.pop_front();
         }
     }
 
-    fn seconds(&self) -> f64 {
-        self.window.iter().map(|burst| burst.seconds).sum()
+    fn is_full_without(&self, oldest: usize) -> bool {
+        let bursts = || self.window.iter().skip(oldest);
+        bursts().map(|burst| burst.seconds).sum::<f64>() >= WINDOW_SECONDS
+            && bursts().map(|burst| burst.bytes).sum::<f64>() >= WINDOW_FRAMES * self.frame_bytes
     }
 
     /// In bytes a second.
     pub fn get(&self) -> Option<f64> {
-        if self.window.len() < MIN_BURSTS && self.seconds() < WINDOW_SECONDS {
+        if self.window.len() < MIN_BURSTS && !self.is_full_without(0) {
             return None;
         }
         let mut fastest_first = Vec::from(self.window.clone());
@@ -102,15 +106,16 @@ mod tests {
     fn transfers_that_are_held_up_do_not_lower_the_estimate() {
         let mut link = Bandwidth::default();
         assert_eq!(send(&mut link, &[20.0, 50.0]), None);
-        assert_eq!(send(&mut link, &[1000.0, 30.0, 100.0].repeat(20)), Some(1000.0));
+        assert_eq!(send(&mut link, &[30.0, 100.0, 1000.0].repeat(20)), Some(1000.0));
+        assert_eq!(send(&mut link, &[0.5]), Some(1000.0));
     }
 
     #[test]
-    fn a_cap_shows_after_half_a_second_of_transfers_and_its_end_after_a_few_frames() {
+    fn a_cap_shows_after_a_quarter_of_a_second_of_transfers_and_its_end_after_a_few_frames() {
         let mut link = Bandwidth::default();
         send(&mut link, &[1000.0; 100]);
-        assert_eq!(send(&mut link, &[20.0; 6]), Some(1000.0));
-        assert_eq!(send(&mut link, &[20.0; 5]), Some(20.0));
+        assert_eq!(send(&mut link, &[20.0; 3]), Some(1000.0));
+        assert_eq!(send(&mut link, &[20.0; 3]), Some(20.0));
         assert_eq!(send(&mut link, &[1000.0; 4]), Some(1000.0));
     }
 

@@ -20,8 +20,6 @@ use self::node::{NodeModel, Norms, Rates, Timing};
 use crate::numbers::{apart, median};
 use crate::{Situation, Usage};
 
-/// A link or a disk is ample if it has this many times the rate that a usual processor can keep up with.
-const AMPLE: f64 = 2.0;
 /// Input comes in bursts, so a link cannot be kept full. This part of its rate is what clusters were seen to use.
 const USABLE_LINK: f64 = 0.85;
 
@@ -75,11 +73,9 @@ impl Model {
         let speed = rates.speed.unwrap_or(1.0);
         let cores = median(at.machines.nodes.iter().map(|node| node.cores as f64)).unwrap_or(1.0);
         // A node stores two frames for each that it computes.
-        self.norms = Norms {
-            rates,
-            timings,
-            ample: AMPLE * 2.0 * rates.speed.unwrap_or(0.0) * cores / predicted.seconds_per_byte,
-        };
+        let input = rates.speed.unwrap_or(0.0) * cores / predicted.seconds_per_byte;
+        self.norms =
+            Norms { rates, timings, ample_link: predicted.wire_ratio * input, ample_disk: 2.0 * input };
         let units = at.plan.plan.pieces.iter().zip(&predicted.piece_seconds).map(|(piece, seconds)| {
             let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
             seconds * piece.span as f64 / shards as f64

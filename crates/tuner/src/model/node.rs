@@ -7,7 +7,7 @@ use std::time::Duration;
 use retune_compiler::rate_text;
 
 use super::efficiency::Efficiency;
-use super::level::Level;
+use super::level::{Level, MEMORY};
 use crate::numbers::{median, since};
 use crate::{PieceUsage, Service, Usage};
 
@@ -65,7 +65,8 @@ pub(super) struct Norms {
     pub rates: Rates,
     pub timings: BTreeMap<PieceId, Timing>,
     /// A link or a disk with more bytes a second than this holds no processor back.
-    pub ample: f64,
+    pub ample_link: f64,
+    pub ample_disk: f64,
 }
 
 /// That a node is slower than the others, since when, and why.
@@ -124,6 +125,8 @@ pub(super) struct NodeModel {
     link: Level,
     disk: Level,
     efficiency: Efficiency,
+    /// Until then, the node's own rates for its link and its disk date from when its processor was throttled.
+    throttled_until: Duration,
     slowness: Option<Slowness>,
 }
 
@@ -136,6 +139,7 @@ impl NodeModel {
             link,
             disk,
             efficiency: Efficiency::default(),
+            throttled_until: Duration::ZERO,
             slowness: None,
         }
     }
@@ -159,9 +163,11 @@ impl NodeModel {
 
     pub fn observe(&mut self, now: Duration, usage: &Usage, norms: &Norms) {
         let seconds = since(usage.clock, self.latest.clock);
-        // A throttled processor loses its caches whenever it is held up, and would still be blamed for that afterwards.
-        let is_throttled = |usual: f64| usage.service.speed.is_some_and(|own| own < SLOW_PROCESSOR * usual);
-        if !norms.rates.speed.is_some_and(is_throttled) {
+        // A throttled processor loses its caches, and receives and writes slowly. That says nothing of the hardware.
+        let granted = usage.service.speed.zip(norms.rates.speed).map_or(1.0, |(own, usual)| own / usual);
+        if granted < SLOW_PROCESSOR {
+            self.throttled_until = now + MEMORY;
+        } else {
             let (usual, own) = self.new_work(usage, norms);
             self.efficiency.record(seconds, usual, own);
         }
@@ -170,9 +176,9 @@ impl NodeModel {
         if let Some(granted) = speed.into_iter().chain(running).reduce(f64::min) {
             self.speed.record(now, granted * self.efficiency.get());
         }
-        // Receiving and writing take processor time, so on a slow processor they say nothing of the link or the disk.
         // Before any input has come, the disk has been timed only on tables.
-        if let Some(link_rate) = link_rate.filter(|_| self.relative_speed(norms) >= SLOW_PROCESSOR) {
+        let is_sound = now >= self.throttled_until && self.relative_speed(norms) >= SLOW_PROCESSOR;
+        if let Some(link_rate) = link_rate.filter(|_| is_sound) {
             // The node times only its input, which shares the link with the answers of other nodes.
             let received = usage.meters.received_bytes.saturating_sub(self.latest.meters.received_bytes);
             self.link.record(now, link_rate.max(received as f64 / seconds));
@@ -203,13 +209,17 @@ impl NodeModel {
         if self.latest.service.stopped > MOSTLY_STOPPED {
             return Some(Cause::Stopped(self.latest.service.stopped));
         }
-        let (own, usual) = (self.rates(Level::present), norms.rates);
         let speed = self.relative_speed(norms);
         if speed < SLOW_PROCESSOR {
             return Some(Cause::Processor(speed));
         }
-        let is_slow = |&(rate, usual): &(f64, f64)| rate < (SLOW_TRAFFIC * usual).min(norms.ample);
-        match (own.link.zip(usual.link).filter(is_slow), own.disk.zip(usual.disk).filter(is_slow)) {
+        let slow = |own: &Level, usual: Option<f64>, ample: f64| {
+            // The higher of the two levels, so that a fall must have lasted.
+            let (rate, usual) = (own.present()?.max(own.dependable()?), usual?);
+            (rate < (SLOW_TRAFFIC * usual).min(ample)).then_some((own.present()?, usual))
+        };
+        let link = slow(&self.link, norms.rates.link, norms.ample_link);
+        match (link, slow(&self.disk, norms.rates.disk, norms.ample_disk)) {
             (Some((rate, usual)), disk) if disk.is_none_or(|(disk, _)| rate < disk) => {
                 Some(Cause::Link { rate, usual })
             }

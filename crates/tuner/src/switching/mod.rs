@@ -80,6 +80,8 @@ struct Standing {
     modelled: f64,
     ingest: f64,
     delivery: f64,
+    /// Whether there is a backlog now, and whether there has been one for some seconds.
+    is_lagging: bool,
     is_behind: bool,
 }
 
@@ -146,6 +148,7 @@ impl Switching {
             modelled: prediction.positions_per_second,
             ingest: flow.ingest(),
             delivery: flow.delivery(),
+            is_lagging: flow.is_lagging(model.transit()),
             is_behind: flow.is_behind(model.transit()),
         };
         if let Some(decision) = self.review(at, model, &present, standing) {
@@ -237,7 +240,7 @@ impl Switching {
         standing: Standing,
     ) -> Result<(Proposal, String), String> {
         let demand = standing.ingest.max(standing.delivery);
-        let load = if standing.is_behind { 1.0 } else { (demand / standing.modelled).min(1.0) };
+        let load = if standing.is_lagging { 1.0 } else { (demand / standing.modelled).min(1.0) };
         let (cost, regret) = (self.cost(), self.regret.take());
         if at.now < self.held_until {
             return Err("The operator has just chosen it".into());
