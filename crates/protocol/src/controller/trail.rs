@@ -20,7 +20,7 @@ pub(super) struct Trail {
     steps: VecDeque<(Time, u64)>,
     /// The first step of the present spell of movement. How long that one took is not known.
     spell_began: Option<Time>,
-    /// How far ahead the last leader had the horizon, until the stream next rests.
+    /// The lead from before this spell, or from the last leader. It holds until the spell has a pace of its own.
     inherited: u64,
 }
 
@@ -29,7 +29,11 @@ impl Trail {
         match self.steps.back() {
             None => self.inherited = marks.horizon.0.saturating_sub(marks.ingested.0),
             Some(&(_, last)) if marks.ingested.0 <= last => return,
-            Some(&(then, _)) if now >= then + AT_REST => (self.spell_began, self.inherited) = (Some(now), 0),
+            Some(&(then, _)) if now >= then + AT_REST => {
+                // Halving keeps one fast spell from putting updates off for ever, if only short ones follow it.
+                self.inherited /= 2;
+                (self.inherited, self.spell_began) = (self.ahead(lead), Some(now));
+            }
             Some(_) => _ = self.spell_began.get_or_insert(now),
         }
         self.steps.push_back((now, marks.ingested.0));
@@ -51,7 +55,7 @@ impl Trail {
     }
 
     /// The lead in positions. It builds up as the stream keeps moving, so that a short burst does not push
-    /// updates far off.
+    /// updates far off, and it outlasts a pause.
     pub fn ahead(&self, lead: Duration) -> u64 {
         let (Some(&(now, position)), Some(began)) = (self.steps.back(), self.spell_began) else { return 0 };
         let (then, earlier) = self.before(pace_over(lead).min(now - began)).unwrap_or((now, position));
@@ -106,6 +110,24 @@ mod tests {
         let trail = &mut Trail::default();
         follow(trail, 0, steady(0..20_000));
         assert!(follow(trail, 0, steady(22_000..40_000)).iter().all(|lead| lead.abs_diff(5000) <= 1));
+    }
+
+    #[test]
+    fn the_lead_outlasts_a_pause_whether_or_not_the_sources_catch_up() {
+        for skipped in [0, 5000] {
+            let trail = &mut Trail::default();
+            follow(trail, 0, steady(0..20_000));
+            let leads = follow(trail, 0, steady(25_000..40_000).map(|(time, at)| (time, at - skipped)));
+            assert!(leads.iter().all(|lead| lead.abs_diff(5000) <= 1), "{leads:?}");
+        }
+    }
+
+    #[test]
+    fn the_lead_of_a_steady_spell_fades_if_only_small_bursts_follow() {
+        let trail = &mut Trail::default();
+        follow(trail, 0, steady(0..20_000));
+        let leads = follow(trail, 0, (1..=4).map(|burst| (20_000 + 60_000 * burst, 20_000 + burst)));
+        assert_eq!(leads, [5000, 2500, 1250, 625]);
     }
 
     #[test]
