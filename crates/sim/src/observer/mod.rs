@@ -1,5 +1,6 @@
 //! The outside observer. It knows what clients sent and got, and what is on the disks, and judges by that alone.
 
+mod effort;
 mod input;
 mod output;
 mod plans;
@@ -8,7 +9,9 @@ mod smoothness;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -20,6 +23,7 @@ use retune_protocol::status::Status;
 use retune_protocol::view::RunId;
 use retune_stages::random::Case;
 
+use self::effort::Effort;
 use self::input::Fed;
 pub use self::input::Loss;
 use self::output::Read;
@@ -86,6 +90,8 @@ pub struct Record {
     pub tables: Vec<Vec<TableVersion>>,
     pub feeds: Vec<Fed>,
     pub readings: Vec<Read>,
+    /// Kept only in a calm scenario.
+    effort: Effort,
     /// Each input as its sources send it, unless they contradict themselves.
     inputs: Vec<Part>,
 }
@@ -169,7 +175,7 @@ impl Record {
             feeds: workload.feeds.iter().map(|plan| Fed::new(plan.tokens)).collect(),
             readings: readings.collect(),
             inputs: inputs.collect(),
-
+            effort: Effort::default(),
             workload: workload.clone(),
             case,
             graph,
@@ -183,13 +189,20 @@ impl Record {
 
     /// When that sample falls due.
     pub fn due(&self, reading: usize, token: u64) -> Time {
-        let Workload { period, cost, readings, .. } = &self.workload;
-        let rate = self.graph[self.graph.outputs[readings[reading].output].stream].rate;
-        // With a backlog, outputs that are dozens of frames apart are spaced by the work on those frames.
-        let is_rare = rate.per / rate.count > SNAPSHOT_FRAMES * self.graph.frame;
-        let nanos = if is_rare { period.max(cost) } else { period }.as_nanos()
-            * u128::from(self.position_of(reading, token).0);
+        let nanos = self.workload.period.as_nanos() * u128::from(self.position_of(reading, token).0);
         self.began + Time::from_nanos((nanos / u128::from(self.graph.frame)) as u64)
+    }
+
+    /// How much of `times` went into the frames before a token of a reading, if its tokens are dozens of frames apart.
+    /// It is never more than one core should need for them.
+    fn work_before(&self, reading: usize, token: u64, times: Range<Time>) -> Duration {
+        let Some(last) = token.checked_sub(1) else { return Duration::ZERO };
+        let positions = self.position_of(reading, last)..self.position_of(reading, token);
+        let frames = (positions.end.0 - positions.start.0) as f64 / self.graph.frame as f64;
+        if frames <= SNAPSHOT_FRAMES as f64 {
+            return Duration::ZERO;
+        }
+        self.effort.spent_on(&positions, &times).min(self.workload.cost.mul_f64(frames))
     }
 
     /// All input before this position has fallen due.

@@ -1,7 +1,9 @@
 //! The promises about output: exact, once, in order, and without a stall at a switch.
 
-use retune_graph::{Name, Part, TableVersion};
-use retune_protocol::view::View;
+use std::ops::Range;
+
+use retune_graph::{Name, Part, Position, TableVersion};
+use retune_protocol::view::{RunId, View};
 use retune_protocol::{Delivery, Time};
 
 use super::smoothness::{Arrival, MAX_STALL};
@@ -50,6 +52,12 @@ impl Observer {
         self.switches.observe(now, plans.log.len() + usize::from(plans.proposed.is_some()) > 1);
     }
 
+    pub fn task_started(&mut self, run: RunId, positions: Range<Position>, times: Range<Time>) {
+        if self.is_calm {
+            self.runs[run.0 as usize - 1].effort.record(positions, times);
+        }
+    }
+
     pub fn is_switching(&self) -> bool {
         self.switches.is_under_way()
     }
@@ -70,8 +78,13 @@ impl Observer {
     pub fn delivered(&mut self, now: Time, run: usize, reading: usize, delivery: Delivery) {
         let record = &mut self.runs[run];
         let (first, end) = (delivery.first, delivery.first + delivery.count);
-        let arrival =
-            Arrival { at: now, due: record.due(reading, end.saturating_sub(1)), epoch: delivery.epoch };
+        let since = record.readings[reading].arrivals.last().map(|last| last.at);
+        let arrival = Arrival {
+            at: now,
+            due: record.due(reading, end.saturating_sub(1)),
+            work: since.map(|since| record.work_before(reading, first, since..now)).unwrap_or_default(),
+            epoch: delivery.epoch,
+        };
         let read = &mut record.readings[reading];
         if record.workload.readings[reading].is_best_effort {
             read.skip_to(first);

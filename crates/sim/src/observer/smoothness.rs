@@ -40,6 +40,8 @@ pub struct Arrival {
     pub at: Time,
     /// When the last sample that it needs fell due.
     pub due: Time,
+    /// For a rare output, how long nodes have worked on it since the one before. Otherwise zero.
+    pub work: Duration,
     pub epoch: u64,
 }
 
@@ -49,7 +51,7 @@ impl Arrival {
     }
 
     pub fn stall_since(&self, last: &Arrival) -> Duration {
-        (self.at - last.at).saturating_sub(self.due - last.due)
+        (self.at - last.at).saturating_sub((self.due - last.due).max(self.work))
     }
 }
 
@@ -122,7 +124,12 @@ mod tests {
     fn outputs_that_are_doled_out_hide_the_stall_but_not_the_slip_or_the_rate() {
         let at =
             |index: u64| if (50..70).contains(&index) { (250 * index - 7500).min(7000) } else { 100 * index };
-        let arrival = |index| Arrival { at: ms(at(index) + 50), due: ms(100 * index), epoch: 1 + index / 50 };
+        let arrival = |index| Arrival {
+            at: ms(at(index) + 50),
+            due: ms(100 * index),
+            work: ms(0),
+            epoch: 1 + index / 50,
+        };
         let mut switches = Switches::default();
         switches.observe(ms(4500), true);
         switches.observe(ms(7000), false);

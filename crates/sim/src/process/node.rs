@@ -141,6 +141,7 @@ impl NodeShell {
             let key = (work.run, task.id.piece, task.id.shard, task.positions.start, task.positions.end);
             world.tally.rerun_tasks += u64::from(!self.started.insert(key));
         }
+        world.observer.task_started(work.run, task.positions.clone(), world.now()..world.now() + duration);
         let given = opened(&work);
         if !world.is_given_up(self.index) {
             world.observer.computed_from(work.run, &given);

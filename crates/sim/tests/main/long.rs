@@ -21,6 +21,16 @@ fn long_firings_keep_every_promise() {
 }
 
 #[test]
+fn behind_a_backlog_rare_outputs_are_spaced_by_their_work_and_no_more() {
+    for seed in [LONG_SEEDS + 644, LONG_SEEDS + 1389] {
+        let scenario = Scenario::draw(seed, None);
+        let workload = &scenario.programs[0];
+        assert!(scenario.is_calm && workload.cost > 10 * workload.period, "there is no backlog");
+        assert!(holds(0..1, |_| scenario.clone()).switches > 0);
+    }
+}
+
+#[test]
 fn input_is_freed_within_an_integration_that_the_disks_could_not_hold() {
     let tally = holds(VERY_LONG_SEEDS..VERY_LONG_SEEDS + 12, |seed| {
         let (mut scenario, graph) = (Scenario::without_faults(seed, Some(3), true), Case::new(seed).graph);
