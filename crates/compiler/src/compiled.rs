@@ -1,7 +1,7 @@
 //! A checked plan, and the way from a name to the tasks that make it and the nodes that run them.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use retune_graph::{Graph, Name, Position, RUN_BYTES, Slice, StreamId};
 
@@ -32,6 +32,8 @@ struct Facts {
     streams: Vec<StreamId>,
     /// For each team, the sum of the shares up to and including its own.
     shares_through: Vec<u64>,
+    /// For [`Compiled::home_frame`], which works it out when it is first needed.
+    input_offset: OnceLock<i64>,
 }
 
 impl Compiled {
@@ -60,6 +62,7 @@ impl Compiled {
                 mirrored: check::is_mirrored(&graph, &piece.stages),
                 exports: check::exports(&graph, &piece.stages),
                 shares_through: shares.collect(),
+                input_offset: OnceLock::new(),
             }
         });
         let dealt = plan.pieces.iter().map(|piece| piece.crew.teams()).filter(|teams| teams.len() > 1);
@@ -172,6 +175,10 @@ impl Compiled {
     /// All the streams that a piece reads or writes, in order.
     pub(crate) fn streams(&self, piece: usize) -> &[StreamId] {
         &self.pieces[piece].streams
+    }
+
+    pub(crate) fn input_offset(&self, piece: usize) -> &OnceLock<i64> {
+        &self.pieces[piece].input_offset
     }
 
     /// How many tasks make up a unit.

@@ -6,6 +6,7 @@ use retune_graph::{Front, Graph, Life, Name, Position, Slice, StageId, StreamId,
 use serde::{Deserialize, Serialize};
 
 use crate::Compiled;
+use crate::cost::steady_position;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId {
@@ -48,6 +49,8 @@ pub struct Task {
 
 /// No run gets this far, and stopping here keeps sums of positions from overflowing.
 const LAST_POSITION: u64 = 1 << 62;
+/// How many units are looked at to find where a piece's input lies.
+const OFFSET_SAMPLES: usize = 5;
 
 impl Bounds {
     /// All of a run whose inputs have not ended.
@@ -145,26 +148,47 @@ impl Compiled {
     }
 
     /// The frame that most of a task's input lies in, whatever the bounds. Of two equals, the earlier.
+    ///
+    /// All units of a piece are taken to lie alike towards their input. In truth that varies, if firings do not divide
+    /// the span. But one frame's holders would then get two units now and then, and the second would be a unit late.
     pub fn home_frame(&self, id: TaskId) -> u64 {
         let Some(positions) = self.positions(id.piece, id.unit) else { return 0 };
-        self.home_frame_of(self.open_work(id.piece, &positions).needs, positions.start)
+        let offset = self.input_offset(id.piece).get_or_init(|| self.median_input_offset(id.piece));
+        positions.start.0.saturating_add_signed(*offset) / self.graph.frame
     }
 
-    /// The same for a unit that starts at `start`, and has these needs.
-    pub(crate) fn home_frame_of(&self, needs: Vec<(StreamId, Range<u64>)>, start: Position) -> u64 {
+    /// From the start of a unit to the middle of its input, over a few units that have something to make.
+    fn median_input_offset(&self, piece: usize) -> i64 {
+        let (graph, span) = (&*self.graph, self.plan.pieces[piece].span);
+        let next_busy_unit = |from: Position| {
+            let front = graph.steady_front(from);
+            let next = |&stream: &StreamId| graph.position_of(stream, graph.written(&front, stream));
+            self.positions(piece, self.exports(piece).iter().map(next).min()?.0 / span)
+        };
+        let first = next_busy_unit(steady_position(graph).min(Position(LAST_POSITION)));
+        let units = std::iter::successors(first, |unit| next_busy_unit(unit.end)).take(OFFSET_SAMPLES);
+        let offsets = units.filter_map(|unit| {
+            let [from, to] = [unit.start, unit.end].map(|at| graph.steady_front(at));
+            let middle = self.middle_of(self.work(piece, &from, &to, None).needs)?;
+            i64::try_from(middle as i128 - i128::from(unit.start.0)).ok()
+        });
+        let mut offsets = Vec::from_iter(offsets);
+        offsets.sort_unstable();
+        offsets.get(offsets.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// The middle position of the largest need, or of its first two frames. Inputs go before other streams.
+    fn middle_of(&self, needs: Vec<(StreamId, Range<u64>)>) -> Option<u128> {
         let graph = &*self.graph;
-        let largest = needs.into_iter().max_by_key(|(stream, tokens)| {
+        let (stream, tokens) = needs.into_iter().max_by_key(|(stream, tokens)| {
             let bytes = (tokens.end - tokens.start).saturating_mul(graph[*stream].shape.bytes() as u64);
             (matches!(graph[*stream].writer, Writer::Input(_)), bytes)
-        });
-        let Some((stream, tokens)) = largest else { return start.0 / graph.frame };
+        })?;
         let rate = graph[stream].rate;
         let from = u128::from(graph.life(stream).from.0);
         let at = |token| from + u128::from(token) * u128::from(rate.per) / u128::from(rate.count);
-        let (start, end, frame) = (at(tokens.start), at(tokens.end), u128::from(graph.frame));
-        let boundary = (start / frame + 1) * frame;
-        let mostly_beyond = end.saturating_sub(boundary).min(frame) > boundary - start;
-        (start / frame) as u64 + u64::from(mostly_beyond)
+        let length = (at(tokens.end) - at(tokens.start)).min(2 * u128::from(graph.frame));
+        Some(at(tokens.start) + length.saturating_sub(1) / 2)
     }
 
     /// The span of a unit, or `None` if there is no such unit.
@@ -172,16 +196,6 @@ impl Compiled {
         let span = self.plan.pieces.get(piece)?.span;
         let end = unit.checked_add(1)?.checked_mul(span).filter(|&end| end <= LAST_POSITION)?;
         Some(Position(end - span)..Position(end))
-    }
-
-    fn open_work(&self, piece: usize, positions: &Range<Position>) -> Work {
-        let ends = Bounds::open(&self.graph).ends;
-        self.work(
-            piece,
-            &self.graph.front(positions.start, &ends),
-            &self.graph.front(positions.end, &ends),
-            None,
-        )
     }
 
     /// `kept` is the first token of each stream that is still wanted.

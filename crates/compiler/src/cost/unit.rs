@@ -9,7 +9,7 @@ use retune_graph::{Front, Graph, Position, Slice, StageId, StreamId};
 use crate::segment::least_tile;
 use crate::task::Work;
 use crate::waits::ratio;
-use crate::{Compiled, Crew, Machines, Piece, Segment, segments};
+use crate::{Compiled, Crew, Machines, Piece, Segment, TaskId, segments};
 
 /// Enough to average over units that are shorter than a firing, or out of step with the frames.
 const SAMPLES: u64 = 16;
@@ -44,6 +44,11 @@ pub(super) struct Need {
     /// Those of both that are sure to be on the same node, because reader and origin follow one frame.
     pub tokens_at_home: f64,
     pub origins_at_home: f64,
+}
+
+/// A position from which units are typical: all stages have begun, and initial tokens are used up.
+pub(crate) fn steady_position(graph: &Graph) -> Position {
+    Position(SAMPLED_FRAME.saturating_mul(graph.frame).saturating_add(graph.last_arrival().0))
 }
 
 pub(crate) fn bytes_per_position(graph: &Graph, stream: StreamId) -> f64 {
@@ -81,9 +86,7 @@ impl Unit {
         let plan = sampler.plan;
         let piece = &plan.plan.pieces[index];
         let mut unit = Unit { busy: 0.0, firings: vec![0.0; piece.stages.len()], needs: Vec::new() };
-        let start =
-            SAMPLED_FRAME.saturating_mul(plan.graph.frame).saturating_add(plan.graph.last_arrival().0);
-        let first = start / piece.span + 1;
+        let first = steady_position(&plan.graph).0 / piece.span + 1;
         // However short the span, the samples must take in a firing of the slowest stage.
         let slowest =
             piece.stages.iter().map(|&stage| 1.0 / ratio(plan.graph[stage].rate)).fold(1.0, f64::max);
@@ -168,12 +171,11 @@ impl Unit {
 pub(super) struct Sampler<'a> {
     plan: &'a Compiled,
     fronts: HashMap<Position, Rc<Front>>,
-    homes: HashMap<(usize, u64), u64>,
 }
 
 impl<'a> Sampler<'a> {
     pub fn new(plan: &'a Compiled) -> Self {
-        Sampler { plan, fronts: HashMap::new(), homes: HashMap::new() }
+        Sampler { plan, fronts: HashMap::new() }
     }
 
     fn front(&mut self, position: Position) -> Rc<Front> {
@@ -187,15 +189,9 @@ impl<'a> Sampler<'a> {
     }
 
     /// The frame whose first holder runs a unit, if the piece goes to holders.
-    fn home(&mut self, piece: usize, unit: u64) -> Option<u64> {
-        if self.plan.plan.pieces[piece].crew != Crew::Holders {
-            return None;
-        }
-        if !self.homes.contains_key(&(piece, unit)) {
-            let (needs, start) = (self.work(piece, unit)?.needs, self.plan.positions(piece, unit)?.start);
-            self.homes.insert((piece, unit), self.plan.home_frame_of(needs, start));
-        }
-        Some(self.homes[&(piece, unit)])
+    fn home(&self, piece: usize, unit: u64) -> Option<u64> {
+        let is_held = self.plan.plan.pieces[piece].crew == Crew::Holders;
+        is_held.then(|| self.plan.home_frame(TaskId { piece, unit, shard: 0 }))
     }
 
     /// How many tokens of `stream` lie before the start of a frame or unit.

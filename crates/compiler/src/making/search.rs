@@ -222,5 +222,5 @@ const VARIATIONS: [Variation; 3] = [
             .to_vec(),
     },
     |style| [USUAL_TEAM / 2, USUAL_TEAM / 4].map(|team| Style { team, ..style }).to_vec(),
-    |style| [1, 2, -2].map(|doublings| Style { doublings, ..style }).to_vec(),
+    |style| [1, 2, -2, -4].map(|doublings| Style { doublings, ..style }).to_vec(),
 ];

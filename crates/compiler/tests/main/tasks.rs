@@ -1,7 +1,10 @@
 //! The tasks of a plan, and whom they go to.
 
+use std::sync::Arc;
+
 use retune_compiler::{Bounds, Layout, Machines, NodeId, TaskId};
-use retune_graph::Position;
+use retune_graph::{Graph, Position};
+use retune_stages::random::Case;
 
 use crate::toy::{parse, propose, sonar};
 
@@ -55,4 +58,23 @@ fn any_run_of_units_is_dealt_close_to_the_shares() {
             assert!((dealt.count() as u64).abs_diff(count * share / 40) <= 3.min(3 * share));
         }
     }
+}
+
+#[test]
+fn no_frame_is_home_to_two_units_even_if_firings_do_not_divide_it() {
+    let graphs = (0..300).map(|seed| Arc::new(Case::new(seed).graph)).filter(|graph| !graph.is_sequential());
+    let is_uneven = |graph: &Arc<Graph>| {
+        graph.streams.iter().any(|it| !(graph.frame * it.rate.count).is_multiple_of(it.rate.per))
+    };
+    let mut pieces = 0;
+    for graph in graphs.filter(is_uneven) {
+        let plan = propose(&graph, Layout::Dealt, &Machines::alike(4)).compiled;
+        let is_dealt = |&index: &usize| plan.nodes(unit(index, 0)).is_none();
+        for piece in (0..plan.plan.pieces.len()).filter(is_dealt) {
+            let homes = Vec::from_iter((100..140).map(|number| plan.home_frame(unit(piece, number))));
+            assert!(homes.is_sorted_by(|a, b| a < b), "{homes:?}");
+            pieces += 1;
+        }
+    }
+    assert!(pieces > 10);
 }

@@ -63,6 +63,7 @@ fn live_output_does_not_wait_for_a_replay_when_memory_is_short() {
         readings.push(Reading { behind: ms(10_000), ..readings[0].clone() });
         scenario
     });
+    assert_smooth(&tally);
     assert!(tally.replayed_tasks > 1000, "nothing had to be computed again");
 }
 
@@ -74,12 +75,9 @@ fn the_old_plan_bridges_the_step_to_one_that_answers_much_later() {
             let shape = &graph[stage.writes[0].stream].shape;
             stage.independent.iter().any(|axis| shape.axis(axis).is_some_and(|it| shape.axes[it].len >= 4))
         };
-        // Otherwise one frame's holders may get two units, and a dealt plan then has gaps with no switch near.
-        let is_prompt = graph.stages.iter().flat_map(|stage| &stage.reads).all(|read| read.delay == 0)
-            && graph.streams.iter().all(|it| (graph.frame * it.rate.count).is_multiple_of(it.rate.per));
-        !graph.is_sequential() && is_prompt && graph.stages.iter().all(is_wide)
+        !graph.is_sequential() && graph.stages.iter().all(is_wide)
     };
-    let tally = holds(0..8, |index| {
+    let tally = holds(0..40, |index| {
         let mut scenario = steady(index, 8, is_splittable, 20, ms(160));
         let workload = &mut scenario.programs[0];
         (workload.cost, workload.layouts) = (ms(650), vec![Layout::CornerTurn, Layout::Dealt]);
