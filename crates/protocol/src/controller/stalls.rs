@@ -14,8 +14,8 @@ use crate::view::Subscription;
 
 /// What a new plan may add to the wait for an output. The rest of the promise's 500 ms is for the work itself.
 const BEARABLE: Duration = ms(350);
-/// Busy nodes finish their tasks together, so output has gaps as long as a task.
-const MAX_TASK_TIME: Duration = ms(500);
+/// Frames are dealt one by one, so a node may get two longer units in a row, and output then waits for both.
+const MAX_TASK_TIME: Duration = ms(250);
 /// A plan is taken to carry a load if its forecast reaches this share of it, since forecasts err.
 const MIN_SHARE_OF_LOAD: f64 = 0.9;
 /// If even the present plan can hardly carry the load, a new one need reach only this share of its rate.

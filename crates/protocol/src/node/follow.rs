@@ -68,6 +68,7 @@ impl Node {
             orphans.extend(self.demand.wants.keys());
         }
         self.reconsider(orphans);
+        self.work.follow_reader(view.marks.delivered);
         self.lookahead.follow(&mut self.up, &mut self.work.puller, self.demand.has_parked());
         self.snapshots.pull(&mut self.up, &mut self.work.puller, &self.holdings);
     }

@@ -193,6 +193,11 @@ impl Processor {
         self.overhead.get().unwrap_or(0.0) * bytes as f64
     }
 
+    /// The seconds of a core that the tasks which are running have had.
+    pub fn progress(&self) -> f64 {
+        self.progress
+    }
+
     /// What is left of running tasks that cost `cost` in all. One that has overrun is not about to end for that.
     pub fn left_of(&self, cost: f64) -> f64 {
         (cost - self.progress).abs().max(cost / 8.0)

@@ -170,9 +170,8 @@ fn varied(scenario: &Scenario, seed: u64) -> Scenario {
 fn a_consumer_that_is_ahead_is_not_stalled_by_one_that_catches_up() {
     // Under a backlog on two nodes, with a cheap output and a costly one that has state.
     let scenario = Scenario::without_faults(16_201, None, true);
-    holds(16..32, |seed| varied(&scenario, seed));
-    // Here it runs ahead between subscribing and its first regular report, and a switch falls in that time.
-    holds(162..163, |seed| varied(&scenario, seed));
+    // So many, because each way to starve it shows in only one seed of a few hundred.
+    holds(0..400, |seed| varied(&scenario, seed));
     // Here it shares its first pieces with two others, whose turns must not pass for its own.
     holds(18_385..18_386, |seed| Scenario::without_faults(seed, None, true));
 }

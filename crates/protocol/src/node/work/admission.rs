@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use retune_compiler::Compiled;
 
-use super::{Class, Lane, Phase, Work};
+use super::{Class, Lane, Phase, Track, Work};
 use crate::Job;
 use crate::machine::ms;
 use crate::uplink::Uplink;
@@ -76,7 +76,7 @@ impl Work {
         if class == Class::Replay || self.has_older_plan(epoch) {
             return even;
         }
-        let newer = || self.lanes.range((epoch + 1, 0, Class::Overdue, None)..).map(|(_, lane)| lane);
+        let newer = || self.lanes.range((epoch + 1, 0, Class::Overdue, Track::Main)..).map(|(_, lane)| lane);
         let taken: usize = newer().map(|lane| lane.bytes + lane.carry_bytes).sum();
         even.max(most_bytes.saturating_sub(taken) / (self.lanes.len() - newer().count()).max(1))
     }

@@ -66,12 +66,34 @@ struct Entry {
     carry: Vec<Parcel>,
     /// Carry that it let go of while older tasks of its lane were ahead of it. It asks again once it is admitted.
     declined_carry: Vec<Name>,
+    track: Track,
     /// Only for a task that goes to holders.
     contest: Option<Contest>,
 }
 
-/// An epoch, a piece, a class, and with state a shard: work that lags must not crowd out work that is being read.
-type LaneId = (u64, usize, Class, Option<usize>);
+/// An epoch, a piece, a class and a track: work that lags must not crowd out work that is being read.
+type LaneId = (u64, usize, Class, Track);
+
+/// Keeps apart the tasks of one piece that different readers wait for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Track {
+    Main,
+    /// Live tasks that the foremost reader has passed. If another reader needs many of them, the foremost one's next
+    /// task must not wait until all are done.
+    Behind,
+    /// With state, each shard's tasks follow one another.
+    Shard(usize),
+}
+
+impl Track {
+    fn of(plan: &Compiled, task: &Task, class: Class, delivered: Position) -> Track {
+        match class {
+            _ if plan.is_sequential(task.id.piece) => Track::Shard(task.id.shard),
+            Class::Live if task.positions.end <= delivered => Track::Behind,
+            _ => Track::Main,
+        }
+    }
+}
 
 impl Entry {
     /// Whether it will do for the task as that is defined now. A rising floor trims the task in which it lies, and
@@ -86,6 +108,11 @@ impl Entry {
     /// Whether it is ours to run, and has yet to start.
     fn is_queued(&self) -> bool {
         matches!(self.phase, Phase::Waiting | Phase::Gathering | Phase::Ready)
+    }
+
+    /// What its lane counts for it while it is admitted.
+    fn admitted_bytes(&self) -> usize {
+        self.bytes + self.needs.iter().map(Parcel::excess).sum::<usize>()
     }
 
     fn early_carry_bytes(&self) -> usize {
@@ -105,8 +132,7 @@ impl Entry {
     }
 
     fn lane(&self, job: Job) -> LaneId {
-        let shard = self.plan.is_sequential(job.task.piece).then_some(job.task.shard);
-        (job.epoch, job.task.piece, self.priority.class, shard)
+        (job.epoch, job.task.piece, self.priority.class, self.track)
     }
 }
 
@@ -123,6 +149,10 @@ struct Lane {
 }
 
 impl Lane {
+    fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.admitted.is_empty()
+    }
+
     fn has_older(&self, task: TaskId) -> bool {
         self.waiting.first().into_iter().chain(self.admitted.first()).any(|&other| other < task)
     }
@@ -275,10 +305,12 @@ impl Work {
         let fraction = shape.region(&task.slice).elements() as f64 / shape.elements() as f64;
         let (kind, work) = (Kind::of(piece), (positions.end.0 - positions.start.0) as f64 * fraction);
         let time = self.processor.cost(kind, work).map(|cost| self.processor.time_for(cost));
+        let priority = Priority::new(up.view(), job.epoch, positions, time, is_live);
         let entry = Entry {
             bytes: names.map(|name| plan.graph.bytes(name)).sum(),
             contest: plan.nodes(job.task).is_none().then(|| Contest::new(plan.home_frame(job.task))),
-            priority: Priority::new(up.view(), job.epoch, positions, time, is_live),
+            priority,
+            track: Track::of(&plan, &task, priority.class, up.view().marks.delivered),
             kind,
             work,
             askers: BTreeSet::new(),
@@ -360,7 +392,7 @@ impl Work {
         }
         if is_admitted(old) && !is_admitted(phase) {
             lane.admitted.remove(&job.task);
-            lane.bytes -= entry.bytes + entry.needs.iter().map(Parcel::excess).sum::<usize>();
+            lane.bytes -= entry.admitted_bytes();
             // Its requests stand. Older work may exist only because of them, and that is what it was evicted for.
             entry.unasked.extend(entry.needs.drain(..).map(|parcel| parcel.name));
         } else if is_admitted(phase) && !is_admitted(old) {
@@ -381,7 +413,7 @@ impl Work {
             entry.unasked.clone_from(&entry.task.needs);
             self.puller.cancel(up, Tag::Needs(job));
         }
-        if lane.waiting.is_empty() && lane.admitted.is_empty() {
+        if lane.is_empty() {
             self.lanes.remove(&id);
         }
         self.check_gathered(up, job);
@@ -414,6 +446,28 @@ impl Work {
             }
         }
         self.check_gathered(up, job);
+    }
+
+    /// Moves the tasks that the foremost reader has just passed to [`Track::Behind`].
+    pub fn follow_reader(&mut self, delivered: Position) {
+        let begun = self.by_start.iter().take_while(|&&(start, _)| start < delivered);
+        for &(_, job) in begun {
+            let entry = self.entries.get_mut(&job).expect("only tasks that exist are listed");
+            let old = entry.lane(job);
+            entry.track = Track::of(&entry.plan, &entry.task, entry.priority.class, delivered);
+            let Some(from) = self.lanes.get_mut(&old).filter(|_| old != entry.lane(job)) else { continue };
+            let (is_waiting, is_admitted) = (from.waiting.remove(&job.task), from.admitted.remove(&job.task));
+            let bytes = if is_admitted { entry.admitted_bytes() } else { 0 };
+            from.bytes -= bytes;
+            if from.is_empty() {
+                self.lanes.remove(&old);
+            }
+            if is_waiting || is_admitted {
+                let to = self.lanes.entry(entry.lane(job)).or_default();
+                if is_admitted { &mut to.admitted } else { &mut to.waiting }.insert(job.task);
+                to.bytes += bytes;
+            }
+        }
     }
 
     /// Drops the tasks that the view has changed or retired, and returns who wanted them.

@@ -77,10 +77,8 @@ impl Work {
             let job = jobs.find(|job| self.entries[job].phase == Phase::Ready)?;
             let entry = &self.entries[&job];
             let since = lane.served.max(entry.since);
-            let is_short = || {
-                let cost = self.processor.cost(entry.kind, entry.work);
-                cost.is_some_and(|cost| self.processor.time_for(cost) < MAX_SHORT_TASK)
-            };
+            // A kind of task that has never been timed counts as short, or a new plan might never get its first turn.
+            let is_short = || self.processor.time_for(self.cost(job)) < MAX_SHORT_TASK;
             let is_due = entry.priority.class == Class::Replay || (is_catching_up && is_short());
             is_due.then_some((since, entry.priority, job))
         });
@@ -95,6 +93,12 @@ impl Work {
     /// In seconds of a core. Zero until a task of its kind has finished here.
     pub(super) fn cost(&self, job: Job) -> f64 {
         self.entries.get(&job).and_then(|entry| self.processor.cost(entry.kind, entry.work)).unwrap_or(0.0)
+    }
+
+    /// Whether the task is running, and has had more than half of the processor time that it should need.
+    pub(super) fn is_mostly_done(&self, job: Job) -> bool {
+        let running: f64 = self.running.values().map(|started| self.cost(started.job)).sum();
+        self.running.values().any(|started| started.job == job) && self.processor.progress() > running / 2.0
     }
 
     /// What is left of the tasks that are running, and of those of teams that are ready to. Of the latter only those count

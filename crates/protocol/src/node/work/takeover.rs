@@ -106,6 +106,10 @@ impl Contest {
 
 impl Work {
     pub fn heard(&mut self, up: &mut Uplink, demand: &Demand, Bid { job, by, left, .. }: Bid) {
+        // A bid is only a forecast, and an idle node's is a hopeful one. Most of a task is too much to stake on it.
+        if left.is_some() && self.is_mostly_done(job) {
+            return;
+        }
         let is_first = self.is_first(demand, job);
         let Some(entry) = self.entries.get_mut(&job).filter(|entry| entry.phase != Phase::Failed) else {
             return;
