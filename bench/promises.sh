@@ -1,5 +1,5 @@
 #!/bin/bash
-# Takes every figure of docs/guarantees.md, and prints one line for each.
+# Takes the figures of docs/guarantees.md about failures, and prints one line for each. switches.sh has the others.
 #
 # usage: bench/promises.sh [FIGURE]...
 #
@@ -17,24 +17,10 @@ for given in ${RATES:-}; do rates[${given%=*}]=${given#*=}; done
 declare -A yardsticks=(
   [dealt]="calm --plan dealt"
   [turned]="calm --plan corner-turn"
-  [four]="calm --plan corner-turn --nodes 4"
-  [large]="switches/large-state-calm"
-  [unfused]="switches/large-state-calm --plan unfused"
 )
 
 # A name, the load, a scenario and its settings.
 figures="
-dealt-alone         70%turned  calm --plan dealt --no-tuner --hold 10
-turned-alone        70%turned  calm --plan corner-turn --no-tuner --hold 10
-twenty              70%turned  switches/twenty
-twenty-search       70%turned  switches/twenty-search
-stop-the-world      70%turned  switches/twenty --stop-the-world
-two-hundred         70%turned  switches/two-hundred
-backlog            100%four    switches/backlog
-overloaded         520MB/s     switches/overloaded
-large-state         70%large   switches/large-state
-large-unfused       14MB/s     switches/large-state-unfused
-large-layouts       70%unfused switches/large-state-layouts
 kill                70%dealt   faults/kill
 kill-search         70%dealt   faults/kill-search
 kill-at-95          95%dealt   faults/kill
@@ -54,7 +40,7 @@ control             40%dealt   faults/control
 clients             40%dealt   faults/clients
 "
 # These are only for comparison, so what they miss does not count.
-controls=" stop-the-world no-hedging kill-at-95 "
+controls=" no-hedging kill-at-95 "
 
 bench() {
   local name=$1 rate=$2 scenario=$3
@@ -78,8 +64,7 @@ def spread(f): map(f) | sort | "\(.[length / 2 | floor] | ms)/\(.[-1] | ms)";
   "refused \(.refused_bytes / 1e6 | round) MB", "memory \(.peak_memory / 1e6 | round) MB x\(.memory_creep // 0 | ms / 1e3)",
   (.repeated_work // 0 | select(. >= 0.001) | "repeated \(ms / 10)%"),
   (.switches | map(select(.requested)) | select(length > 0)
-    | "\(length) switches: stall \(spread(.stall)) slip \(spread(.slip // 0)) least rate \(map(.least_rate // 1) | min * 100 | floor)% takeover \(spread(.takeover))",
-      (map(.backlog) | min | select(. > 5e9) | "backlog \(. / 1e9 | floor) GB")),
+    | "\(length) switches: stall \(spread(.stall)) slip \(spread(.slip // 0)) least rate \(map(.least_rate // 1) | min * 100 | floor)% takeover \(spread(.takeover))"),
   (.faults | select(length > 0) | "recovery \(map(.recovery) | max | ms)",
     (map(.restored // empty) | select(length > 0) | "restored \(max | ms)")),
   (.promises[] | select(.outcome == "broken") | "BROKE \(.number)"),

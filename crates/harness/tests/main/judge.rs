@@ -226,3 +226,17 @@ fn a_switch_is_measured_with_its_backlog() {
     let report = judged(|it| _ = (with_switch(it), hold_up(it, 20.0..40.0, delivers)));
     assert!((10.0..10.4).contains(&(report.measures.switches[0].backlog / report.measures.offered_rate)));
 }
+
+#[test]
+fn one_refused_switch_fails_a_run_even_if_it_was_not_forced() {
+    let mut trial = trial();
+    trial.scenario.switches = toml::from_str("count = 2\nfirst = 20\nevery = 10\nrefusable = true").ok();
+    let passes = |second: Event| {
+        let mut record = flawless(&trial);
+        record.push(Entry { at: 21.0, event: Event::Switch { number: 1, step: SwitchStep::Retire } });
+        record.push(Entry { at: 31.0, event: second });
+        Report::new(&trial, &record, &record, Audit::default()).passed
+    };
+    assert!(passes(Event::Switch { number: 2, step: SwitchStep::Retire }));
+    assert!(!passes(Event::RequestFailed { what: "switch 2".into(), why: "too slow".into() }));
+}

@@ -39,6 +39,14 @@ fn the_main_job_is_not_eased() {
 }
 
 #[test]
+fn switches_beyond_a_plan_s_limit_are_forced() {
+    for name in ["overloaded", "too-slow"] {
+        let scenario = Scenario::read(&scenarios().join(format!("switches/{name}.toml"))).unwrap();
+        assert!(scenario.switches.is_some_and(|switches| switches.count > 0 && !switches.refusable));
+    }
+}
+
+#[test]
 fn any_minute_of_the_drift_is_a_fair_sample() {
     for (seed, start) in [(1, 0.0), (2, 10.0), (3, 47.3)] {
         let drifts = main_job().drifts(seed);
