@@ -26,6 +26,7 @@ pub struct Compiled {
 #[derive(Clone, Debug)]
 struct Facts {
     sequential: bool,
+    follows_state: bool,
     mirrored: bool,
     exports: Vec<StreamId>,
     /// All that its stages read or write, in order.
@@ -58,6 +59,7 @@ impl Compiled {
             streams.dedup();
             Facts {
                 streams,
+                follows_state: false,
                 sequential: piece.stages.iter().any(|&stage| graph[stage].is_sequential()),
                 mirrored: check::is_mirrored(&graph, &piece.stages),
                 exports: check::exports(&graph, &piece.stages),
@@ -69,7 +71,12 @@ impl Compiled {
         let nodes: BTreeSet<_> =
             dealt.flatten().flat_map(|team| &team.shards).flat_map(|shard| &shard.nodes).collect();
         let circuit = Circuit::of(nodes.len());
-        Ok(Compiled { writers: writers.collect(), pieces: pieces.collect(), order, circuit, graph, plan })
+        let (writers, mut pieces): (Vec<_>, Vec<_>) = (writers.collect(), pieces.collect());
+        for &index in &order {
+            let mut makers = pieces[index].streams.iter().filter_map(|stream| writers[stream.0]);
+            pieces[index].follows_state = makers.any(|it| pieces[it].sequential || pieces[it].follows_state);
+        }
+        Ok(Compiled { writers, pieces, order, circuit, graph, plan })
     }
 
     /// Splits tokens that a stage writes among the tasks that make them, in order of unit.
@@ -128,6 +135,11 @@ impl Compiled {
 
     pub fn is_sequential(&self, piece: usize) -> bool {
         self.pieces[piece].sequential
+    }
+
+    /// Whether the piece is sequential, or reads what comes from one that is.
+    pub fn follows_state(&self, piece: usize) -> bool {
+        self.pieces[piece].follows_state
     }
 
     /// Whether the first two nodes of each shard both run all its tasks, so that neither can hold up the output.

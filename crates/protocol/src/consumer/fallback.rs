@@ -17,8 +17,9 @@ use crate::machine::ms;
 const TAKEOVER_TIMEOUT: Duration = ms(100);
 /// The first batch is one unit. Each is twice the one before, up to this much of the stream.
 const MAX_BATCH: Duration = ms(400);
-/// The usual pace of output is measured over this long.
+/// The usual pace of output is measured over this long, and over at least so many deliveries.
 const HISTORY: Duration = ms(2000);
+const MIN_DELIVERIES: usize = 8;
 
 /// Decides when to ask the old plan, and for how much. All counts are in tokens.
 #[derive(Default)]
@@ -27,6 +28,8 @@ pub(super) struct Fallback {
     history: VecDeque<(Time, u64)>,
     /// Since when the next token has been waited for.
     waiting_since: Option<Time>,
+    /// How much further apart outputs have turned out to be than the history says.
+    extra_spacing: Duration,
     /// The end of the newest batch, and its size.
     asked: u64,
     batch: u64,
@@ -35,22 +38,27 @@ pub(super) struct Fallback {
 impl Fallback {
     /// The plan in charge has answered, and `delivered` tokens are in.
     pub fn plan_answered(&mut self, now: Time, delivered: u64) {
-        (self.waiting_since, self.asked, self.batch) = (None, 0, 0);
+        (self.waiting_since, self.extra_spacing, self.asked, self.batch) = Default::default();
         self.history.pop_back_if(|&mut (then, _)| then == now);
         self.history.push_back((now, delivered));
-        while self.history.len() > 2 && self.history[0].0 + HISTORY < now {
+        while self.history.len() > MIN_DELIVERIES && self.history[0].0 + HISTORY < now {
             self.history.pop_front();
         }
     }
 
     /// Call while token `delivered` is awaited from a new plan. Returns how many tokens to ask the old plan for, if
-    /// it is time. `unit` is the least that is worth asking for.
-    pub fn poll(&mut self, now: Time, delivered: u64, unit: u64) -> Option<u64> {
+    /// it is time. `unit` is the least that is worth asking for, and `has_input` says whether that can be computed yet.
+    pub fn poll(&mut self, now: Time, delivered: u64, unit: u64, has_input: bool) -> Option<u64> {
         if delivered < self.asked {
             return None;
         }
         let (spacing, max_batch) = self.usual_pace().unwrap_or_default();
-        if now < *self.waiting_since.get_or_insert(now) + spacing + TAKEOVER_TIMEOUT {
+        if now < *self.waiting_since.get_or_insert(now) + spacing + self.extra_spacing + TAKEOVER_TIMEOUT {
+            return None;
+        }
+        // If the old plan were always asked ahead of the input, there would be no pause, and it might win for ever.
+        if !has_input {
+            self.extra_spacing += TAKEOVER_TIMEOUT;
             return None;
         }
         self.batch = (2 * self.batch).min(max_batch).max(unit);
@@ -84,16 +92,16 @@ mod tests {
     #[test]
     fn the_old_plan_is_asked_only_once_an_output_is_late() {
         let mut fallback = flowing();
-        assert_eq!([500, 649, 650].map(|now| fallback.poll(ms(now), 10, 1)), [None, None, Some(1)]);
+        assert_eq!([500, 649, 650].map(|now| fallback.poll(ms(now), 10, 1, true)), [None, None, Some(1)]);
         fallback.asked_until(11);
-        assert_eq!(fallback.poll(ms(5000), 10, 1), None);
+        assert_eq!(fallback.poll(ms(5000), 10, 1, true), None);
     }
 
     #[test]
     fn batches_grow_to_a_limit_and_start_afresh_once_the_new_plan_has_answered() {
         let (mut fallback, mut delivered, mut batches) = (flowing(), 10, Vec::new());
         for now in 500..1300 {
-            if let Some(batch) = fallback.poll(ms(now), delivered, 1) {
+            if let Some(batch) = fallback.poll(ms(now), delivered, 1, true) {
                 delivered += batch;
                 fallback.asked_until(delivered);
                 batches.push(batch);
@@ -101,6 +109,22 @@ mod tests {
         }
         assert_eq!(batches, [1, 2, 4, 8, 8]);
         fallback.plan_answered(ms(1300), delivered + 1);
-        assert_eq!([1300, 2000].map(|now| fallback.poll(ms(now), delivered + 1, 1)), [None, Some(1)]);
+        assert_eq!([1300, 2000].map(|now| fallback.poll(ms(now), delivered + 1, 1, true)), [None, Some(1)]);
+    }
+
+    #[test]
+    fn delay_rises_even_if_the_input_has_slowed_down_since_the_pace_was_measured() {
+        // A token's input now comes every second, and the old plan takes 300 ms over it.
+        let input_at = |token: u64| 500 + 1000 * (token - 9);
+        let (mut fallback, mut now, mut delay) = (flowing(), 500, 0);
+        for token in 10..30 {
+            while fallback.poll(ms(now), token, 1, now >= input_at(token)).is_none() {
+                now += 10;
+            }
+            fallback.asked_until(token + 1);
+            now = now.max(input_at(token)) + 300;
+            delay = now - input_at(token);
+        }
+        assert!(delay > 2000, "a new plan that answers after 2 s would never win against {delay} ms");
     }
 }

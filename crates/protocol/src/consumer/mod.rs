@@ -328,7 +328,8 @@ impl Consumer {
             return;
         }
         let unit = unit_end(graph, &old.plan, stream, first) - first;
-        let Some(batch) = reading.fallback.poll(self.up.now, first, unit) else { return };
+        let has_input = run.is_computable(&reading.name(first..first + 1));
+        let Some(batch) = reading.fallback.poll(self.up.now, first, unit, has_input) else { return };
         let end = unit_end(graph, &old.plan, stream, first + batch - 1).min(asked);
         let origin = Origin::Need { epoch: old.epoch, is_live: false };
         reading.fallback.asked_until(end);

@@ -89,6 +89,8 @@ impl Track {
     fn of(plan: &Compiled, task: &Task, class: Class, delivered: Position) -> Track {
         match class {
             _ if plan.is_sequential(task.id.piece) => Track::Shard(task.id.shard),
+            // What comes from state comes in order, so no reader can be ahead in it.
+            _ if plan.follows_state(task.id.piece) => Track::Main,
             Class::Live if task.positions.end <= delivered => Track::Behind,
             _ => Track::Main,
         }

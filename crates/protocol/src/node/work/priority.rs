@@ -30,7 +30,7 @@ pub(super) enum Class {
     /// It has been passed over for long enough. Only a task that is being started is in this class.
     Overdue,
     Live,
-    /// It is for a snapshot, or for output that the foremost reader had passed by the time that it was asked for.
+    /// It is for a snapshot, or for output that the foremost reader had left half a window behind when it was asked for.
     Replay,
 }
 
@@ -43,7 +43,8 @@ impl Priority {
         time: Option<Duration>,
         is_live: Option<bool>,
     ) -> Priority {
-        let is_live = is_live.unwrap_or(positions.end > view.marks.delivered);
+        // Punctual readers are always a little apart, most of all those of outputs that are made from each other.
+        let is_live = is_live.unwrap_or(positions.end.0 + view.marks.window / 2 > view.marks.delivered.0);
         let class = if is_live { Class::Live } else { Class::Replay };
         let log = &view.plans.log;
         // What a new plan needs from before its cut must not hold up the old plan's last outputs.
