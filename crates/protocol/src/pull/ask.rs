@@ -6,11 +6,15 @@ use smallvec::SmallVec;
 
 use crate::dice::mix;
 use crate::estimate::SLACK;
+use crate::limits::MAX_NODES_AHEAD;
 use crate::outlook::Running;
 use crate::route::{Origin, Route};
 use crate::uplink::Uplink;
 use crate::view::CANDIDATES;
 use crate::{Link, Message, Nodes, Time, Via, Want};
+
+/// Each round of a search for a block asks this many times as many nodes as the last.
+const SEARCH_GROWTH: usize = 4;
 
 pub(super) struct Ask<T> {
     pub id: u64,
@@ -61,8 +65,10 @@ impl<T> Ask<T> {
     }
 
     /// Whether it has been waited for, or has trailed another answer, for longer than is usual for stored input.
+    /// The more nodes have been asked, the longer that is.
     pub fn is_overdue(&self, now: Time) -> bool {
-        self.awaited.or(self.overtaken).is_some_and(|since| now >= since + SLACK)
+        let rounds = self.width.div_ceil(CANDIDATES) as u32;
+        self.awaited.or(self.overtaken).is_some_and(|since| now >= since + SLACK * rounds * rounds)
     }
 
     pub fn relied_on(&self) -> Option<NodeId> {
@@ -74,8 +80,23 @@ impl<T> Ask<T> {
     }
 
     pub fn widen(&mut self, up: &mut Uplink) {
-        self.width = CANDIDATES;
+        self.width = self.width.max(CANDIDATES);
         self.send(up);
+    }
+
+    /// Asks more nodes for a block of `frame`: all its candidates, and then those to which its source would have
+    /// turned next. A block that full candidates refused lies there, and repair cannot bring it until they have room.
+    pub fn search(&mut self, up: &mut Uplink, frame: u64) {
+        if self.width >= CANDIDATES {
+            self.width *= SEARCH_GROWTH;
+            let view = up.view();
+            for node in view.placements.order(&view.roster, frame) {
+                if self.nodes.len() < self.width && !self.nodes.contains(&node) {
+                    self.nodes.push(node);
+                }
+            }
+        }
+        self.widen(up);
     }
 
     /// Turns to the next node, if there is one.
@@ -114,7 +135,8 @@ impl<T> Ask<T> {
             }
             self.sent.retain(|(other, _)| *other != node);
             self.sent.push(told);
-            let (name, ahead) = (self.route.name.clone(), self.nodes[told.1..rank].into());
+            let (name, ahead) =
+                (self.route.name.clone(), self.nodes[told.1..rank.min(told.1 + MAX_NODES_AHEAD)].into());
             let is_live = up.me.map(|_| self.origin.is_live());
             let want = Want { id: self.id, run, routing: up.view().routing(), name, via, ahead, is_live };
             up.send(Link::Node(node), Message::Want(want));

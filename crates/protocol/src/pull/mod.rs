@@ -21,7 +21,6 @@ use crate::machine::ms;
 use crate::report::Waiting;
 use crate::route::{Origin, Route, Router};
 use crate::uplink::{News, Uplink};
-use crate::view::CANDIDATES;
 use crate::{Parcel, Time, Via};
 
 /// With no neighbours to compare it with, an answer is late after this long.
@@ -265,8 +264,11 @@ impl<T: Copy + Ord> Puller<T> {
                     ask.give_up(up);
                 } else if is_late && !is_costly && run.hedging && self.hedges >= 1.0 && ask.give_up(up) {
                     self.hedges -= 1.0;
-                } else if is_input && ask.width < CANDIDATES && exists && ask.is_overdue(now) {
-                    ask.widen(up);
+                } else if let Some(Via::Block(Key::Input { frame, .. })) = ask.route.via
+                    && exists
+                    && ask.is_overdue(now)
+                {
+                    ask.search(up, frame);
                 }
                 match ask.relied_on() {
                     Some(node) if !up.peers.is_silent(node) => up.watch(node),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use retune_protocol::view::Dealing;
 use retune_sim::scenario::When;
 use retune_sim::{Fault, Return, Scenario, Tally, Target};
 
@@ -46,6 +47,22 @@ fn a_dealer_that_lags_is_overtaken_by_the_ring() {
 fn two_dealers_cost_only_time() {
     let tally = under(&[(2000, Fault::Depose), (6000, Fault::Depose)]);
     assert!(tally.stale_deals > 0, "no deposed dealer went on dealing");
+}
+
+#[test]
+fn output_flows_while_all_the_candidates_of_some_frames_are_full() {
+    let tally = holds(0..16, |seed| {
+        let mut scenario = Scenario::without_faults(seed, Some(6), true);
+        scenario.programs.truncate(1);
+        let workload = &mut scenario.programs[0];
+        workload.lengthen(600, ms(20));
+        // The ring goes on giving frames to full nodes, as a dealer must when nearly all are full.
+        (workload.dealing, workload.switches, workload.cost) = (Dealing::Ring, Vec::new(), ms(5));
+        workload.table_updates.clear();
+        let faults = (0..4).map(|node| (When::After(ms(1000)), Fault::FullDisk(node, ms(10_000)))).collect();
+        Scenario { is_calm: false, faults, ..scenario }
+    });
+    assert!(tally.worst_delay < ms(8000), "output waited for room: {:?}", tally.worst_delay);
 }
 
 #[test]
