@@ -130,7 +130,7 @@ impl Entry {
             return carry + self.needs.iter().map(body).sum::<usize>();
         }
         let carry_out: usize = self.task.carry_out.iter().map(|name| self.plan.graph.bytes(name)).sum();
-        self.bytes + self.needs.iter().map(Parcel::excess).sum::<usize>() + carry + carry_out
+        self.admitted_bytes() + carry + carry_out
     }
 
     fn lane(&self, job: Job) -> LaneId {
