@@ -13,6 +13,7 @@ mod faults;
 mod noise;
 mod observer;
 mod process;
+pub mod scale;
 pub mod scenario;
 mod sweep;
 mod world;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use retune_protocol::{Message, Right, Time};
 
-use self::agenda::Agenda;
+pub use self::agenda::Agenda;
 pub use self::control::{Commit, ControlStore};
 pub use self::disk::{Change, Disk, Image};
 pub use self::network::{Cut, Host, Network, Side};

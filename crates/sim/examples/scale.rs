@@ -1,0 +1,85 @@
+//! Runs the model of a large cluster, and prints its traffic.
+//!
+//!     cargo run --release -p retune-sim --example scale -- --nodes 200 --cores 4 --sources 171 --consumers 8 --frames 600
+//!     cargo run --release -p retune-sim --example scale -- --nodes 100,1000 -D antennas=64 -D channels=256 -D beams=32 -D integrate=256
+
+use std::time::Duration;
+
+use clap::Parser;
+use retune_sim::scale::{Cluster, Figures, Purpose, Setup};
+
+const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
+
+#[derive(Parser)]
+struct Options {
+    /// One run for each of these sizes.
+    #[arg(long, value_delimiter = ',', required = true)]
+    nodes: Vec<usize>,
+    #[arg(long, default_value_t = 1)]
+    cores: usize,
+    /// Put all nodes on one machine with so many cores.
+    #[arg(long)]
+    shared_cores: Option<usize>,
+    #[arg(long, default_value_t = 64)]
+    sources: usize,
+    #[arg(long, default_value_t = 2)]
+    consumers: usize,
+    /// Frames a second.
+    #[arg(long, default_value_t = 238.0)]
+    frames: f64,
+    /// GB/s of each link, each way.
+    #[arg(long, default_value_t = 0.6)]
+    link: f64,
+    /// A parameter of the standard chain.
+    #[arg(short = 'D', value_name = "NAME=VALUE")]
+    defines: Vec<String>,
+    /// The first layout, and any to switch to in turn.
+    #[arg(long, value_delimiter = ',', default_value = "dealt")]
+    layouts: Vec<String>,
+    /// Of each measurement, and of the warm-up before the first.
+    #[arg(long, default_value_t = 3)]
+    seconds: u64,
+}
+
+fn main() {
+    let options = Options::parse();
+    let defines = options.defines.iter().map(|it| it.split_once('=').expect("a parameter is NAME=VALUE"));
+    let defines: Vec<_> = defines.map(|(name, value)| (name.into(), value.into())).collect();
+    let loaded = retune_stages::load(PROGRAM, defines).unwrap_or_else(|error| panic!("{}", error.render()));
+    let duration = Duration::from_secs(options.seconds);
+    for &nodes in &options.nodes {
+        let mut cluster = Cluster::start(Setup {
+            program: loaded.program.clone(),
+            layout: options.layouts[0].clone(),
+            frames_per_second: options.frames,
+            nodes,
+            cores_per_node: options.cores,
+            shared_cores: options.shared_cores,
+            sources: options.sources,
+            consumers: options.consumers,
+            link_rate: options.link * 1e9,
+            seed: 1,
+        });
+        print(&format!("{nodes} nodes, warming up"), &cluster.run(duration));
+        print(&format!("{nodes} nodes"), &cluster.run(duration));
+        for layout in &options.layouts[1..] {
+            cluster.switch_to(layout);
+            print(&format!("{nodes} nodes, switching to {layout}"), &cluster.run(duration));
+        }
+    }
+}
+
+fn print(title: &str, figures: &Figures) {
+    let Figures { frames, worst_delay, last_delay, leader_cores, dealer_cores, marked_down, .. } = figures;
+    println!(
+        "{title}: {frames} frames; delay {worst_delay:.2?} at worst, {last_delay:.2?} at the end; {marked_down} marked \
+         down; the leader took {leader_cores:.3} of a core, {dealer_cores:.3} to deal"
+    );
+    let purposes = Purpose::ALL.map(|purpose| format!("{:>18}", format!("{purpose:?}")));
+    println!("  messages, kB a second{}", purposes.concat());
+    for (who, traffic) in [("leader", figures.leader), ("node", figures.node), ("source", figures.source)] {
+        let counts = Purpose::ALL.map(|purpose| traffic.of(&[purpose]));
+        let counts = counts.map(|count| format!("{:9.1}{:9.1}", count.messages, count.bytes / 1e3));
+        println!("  {who:21}{}", counts.concat());
+    }
+}

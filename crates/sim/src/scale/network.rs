@@ -1,0 +1,104 @@
+//! Connections between the model's processes. They keep order, and long messages queue for the links at both ends.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use retune_protocol::{Link, Time};
+
+use super::hardware::Server;
+
+const LATENCY: Duration = Duration::from_micros(300);
+/// A message no longer than this slips in between the packets of other connections.
+const PACKET_BYTES: usize = 9000;
+
+/// An index into the model's processes.
+pub type Pid = usize;
+
+/// One end of a connection. Connection n has the ends 2n, which dialled, and 2n + 1.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct End(usize);
+
+impl End {
+    pub fn peer(self) -> End {
+        End(self.0 ^ 1)
+    }
+}
+
+struct Socket {
+    owner: Pid,
+    link: Link,
+    is_open: bool,
+    /// Of the last message on its way here.
+    last_arrival: Time,
+}
+
+struct Interface {
+    ends: HashMap<Link, End>,
+    sending: Server,
+    receiving: Server,
+}
+
+pub struct Network {
+    interfaces: Vec<Interface>,
+    sockets: Vec<Socket>,
+    /// Bytes a second of every process's link, each way.
+    link_rate: f64,
+}
+
+impl Network {
+    pub fn new(processes: usize, link_rate: f64) -> Network {
+        let interface =
+            |_| Interface { ends: HashMap::new(), sending: Server::new(1), receiving: Server::new(1) };
+        Network { interfaces: (0..processes).map(interface).collect(), sockets: Vec::new(), link_rate }
+    }
+
+    pub fn end(&self, pid: Pid, link: Link) -> Option<End> {
+        self.interfaces[pid].ends.get(&link).copied()
+    }
+
+    /// The open connections of a process, oldest first.
+    pub fn ends(&self, pid: Pid) -> Vec<End> {
+        let mut ends: Vec<End> = self.interfaces[pid].ends.values().copied().collect();
+        ends.sort_unstable_by_key(|end| end.0);
+        ends
+    }
+
+    pub fn owner(&self, end: End) -> (Pid, Link) {
+        (self.sockets[end.0].owner, self.sockets[end.0].link)
+    }
+
+    pub fn is_open(&self, end: End) -> bool {
+        self.sockets[end.0].is_open
+    }
+
+    /// Returns the caller's end.
+    pub fn dial(&mut self, from: Pid, link: Link, to: Pid) -> End {
+        let first = self.sockets.len();
+        for (owner, link) in [(from, link), (to, Link::Caller(first as u64))] {
+            self.interfaces[owner].ends.insert(link, End(self.sockets.len()));
+            self.sockets.push(Socket { owner, link, is_open: true, last_arrival: Time::ZERO });
+        }
+        End(first)
+    }
+
+    pub fn close(&mut self, end: End) {
+        let socket = &mut self.sockets[end.0];
+        if std::mem::replace(&mut socket.is_open, false) {
+            self.interfaces[socket.owner].ends.remove(&socket.link);
+        }
+    }
+
+    /// Returns when so many bytes, sent from `end` now, reach its peer.
+    pub fn transmit(&mut self, now: Time, end: End, bytes: usize) -> Time {
+        let mut arrival = now;
+        if bytes > PACKET_BYTES {
+            let time = Duration::from_secs_f64(bytes as f64 / self.link_rate);
+            let sent = self.interfaces[self.sockets[end.0].owner].sending.serve(now, time);
+            let received = self.interfaces[self.sockets[end.peer().0].owner].receiving.serve(now, time);
+            arrival = sent.max(received);
+        }
+        let last = &mut self.sockets[end.peer().0].last_arrival;
+        *last = (arrival + LATENCY).max(*last);
+        *last
+    }
+}

@@ -1,0 +1,84 @@
+//! A node whose disk holds nothing and whose workers compute nothing. Both only take time.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_graph::{Name, Part};
+use retune_protocol::Time;
+use retune_protocol::node::{Assignment, Event, Outcome};
+use retune_protocol::report::Meters;
+
+/// Processor seconds for one byte of input, through the whole chain.
+const ARITHMETIC: f64 = 2.2e-9;
+/// Processor seconds that any task takes, however small.
+const TASK_OVERHEAD: f64 = 30e-6;
+
+/// Memory that is never written is all one page, so it costs nothing to keep and little to sum.
+pub fn zeros(bytes: usize) -> Bytes {
+    static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 1 << 30].into());
+    ZEROS.slice(..bytes)
+}
+
+/// All cores of a node, which work together on its most urgent task.
+pub struct Workers {
+    cores: u32,
+    /// Each with whether it has been abandoned.
+    waiting: Vec<(Assignment, bool)>,
+    /// With when it started, and its processor time.
+    running: Option<(Assignment, bool, Time, Duration)>,
+    meters: Meters,
+}
+
+impl Workers {
+    pub fn new(cores: usize) -> Workers {
+        Workers { cores: cores as u32, waiting: Vec::new(), running: None, meters: Meters::default() }
+    }
+
+    pub fn meters(&self) -> Meters {
+        self.meters.clone()
+    }
+
+    pub fn add(&mut self, work: Assignment) {
+        self.waiting.push((work, false));
+    }
+
+    pub fn abandon(&mut self, ticket: u64) {
+        self.waiting.iter_mut().for_each(|(work, is_abandoned)| *is_abandoned |= work.ticket == ticket);
+    }
+
+    /// Starts a task if none is running. Returns how long it takes at full speed.
+    pub fn start(&mut self, now: Time, bytes_per_position: f64) -> Option<Duration> {
+        let next = (0..self.waiting.len()).filter(|_| self.running.is_none());
+        let next = next.min_by_key(|&index| (!self.waiting[index].1, self.waiting[index].0.priority))?;
+        let (work, is_abandoned) = self.waiting.swap_remove(next);
+        let arithmetic = if is_abandoned { 0.0 } else { positions(&work) * bytes_per_position * ARITHMETIC };
+        let processor = Duration::from_secs_f64(TASK_OVERHEAD + arithmetic);
+        self.running = Some((work, is_abandoned, now, processor));
+        Some(processor / self.cores)
+    }
+
+    pub fn finish(&mut self, now: Time) -> Event {
+        let (Assignment { ticket, plan, task, .. }, is_abandoned, started, processor) =
+            self.running.take().expect("a task was started");
+        self.meters.processor += processor;
+        self.meters.workers.processor += processor;
+        self.meters.workers.granted += processor;
+        self.meters.workers.elapsed += (now - started) * self.cores;
+        let part = |name: &Name| Part { name: name.clone(), bytes: zeros(plan.graph.bytes(name)) };
+        let outcome = match is_abandoned {
+            true => Outcome::Abandoned,
+            false => Outcome::Made(task.makes.iter().chain(&task.carry_out).map(part).collect()),
+        };
+        Event::Finished { ticket, outcome, elapsed: now - started, processor }
+    }
+}
+
+/// A task's positions, times its part of the whole chain. All stages count alike.
+fn positions(Assignment { plan, task, .. }: &Assignment) -> f64 {
+    let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
+    let shape = &graph[graph[stages[0]].writes[0].stream].shape;
+    let of_piece = shape.region(&task.slice).elements() as f64 / shape.elements() as f64;
+    let of_chain = stages.len() as f64 / graph.stages.len() as f64;
+    (task.positions.end.0 - task.positions.start.0) as f64 * of_piece * of_chain
+}
