@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_compiler::NodeId;
+use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Fault, Position};
 pub use retune_tuner::{Meters, PieceUsage, Service, Usage, WorkerTime};
 use serde::{Deserialize, Serialize};
@@ -58,12 +58,14 @@ pub struct RunningTask {
     pub elapsed: Duration,
 }
 
-/// How long a node would take for more input. It tells the dealer in answer to every round.
+/// How long a node would take for more input. It tells the dealer with every beat, and in answer to every round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
     pub run: RunId,
     /// How much of the deal log it has.
     pub dealt: DealCursor,
+    /// The first frame beyond that whose holders it needs to know, unless it hears of every round anyway.
+    pub awaited: Option<u64>,
     /// The frame after the last that it has begun to receive. The queues cover only frames before this.
     pub next_frame: u64,
     pub link: Station,
@@ -83,6 +85,11 @@ pub struct Station {
 /// The time between the dealer's rounds. It grows with the cluster, so that the dealer's load stays level.
 pub(crate) fn deal_interval(nodes: usize) -> Duration {
     Duration::from_micros(400 * nodes as u64).clamp(ms(20), ms(200))
+}
+
+/// Whether every node is told of every round. In a large cluster that would be most of the leader's traffic.
+pub(crate) fn hears_every_round(nodes: usize) -> bool {
+    Circuit::of(nodes).is_none()
 }
 
 /// The oldest value that someone has asked for and not got.

@@ -18,7 +18,7 @@ impl Controller {
     pub(super) fn follow(&mut self, link: Link, run: RunId, have: DealCursor, sent: Time) {
         let dealer = self.dealer.as_ref().filter(|dealer| dealer.run() == run && self.may_deal());
         let (Some(dealer), Some(caller)) = (dealer, self.callers.get_mut(&link)) else { return };
-        caller.follows_deals = true;
+        caller.dealt = Some(dealer.cursor());
         let message =
             Message::Dealt { batch: dealer.batch_for(have), echo: dealer.is_dealing().then_some(sent) };
         self.send(link, message);
@@ -27,7 +27,9 @@ impl Controller {
     pub(super) fn hear_load(&mut self, link: Link, load: Load) {
         let node = self.callers.get(&link).and_then(|caller| caller.node);
         if let (Some(dealer), Some(node)) = (&mut self.dealer, node) {
-            dealer.hear(self.now, node, load);
+            if dealer.hear(self.now, node, load) && self.may_deal() {
+                self.tell_deals(link);
+            }
             self.deal();
         }
     }
@@ -59,14 +61,18 @@ impl Controller {
                 .unwrap_or(1),
             deals_by_queue: view.run.as_ref().is_some_and(|run| run.dealing != Dealing::Ring),
         };
-        let Some(batch) = dealer.round(self.now, &table) else { return };
-        // Nodes first, so that they know a deal by the time that its blocks and requests come.
-        let followers = self.callers.iter().filter(|(_, caller)| caller.follows_deals);
-        let mut links: Vec<(bool, Link)> =
-            followers.map(|(&link, caller)| (caller.node.is_none(), link)).collect();
-        links.sort();
-        for (_, link) in links {
-            self.send(link, Message::Dealt { batch: batch.clone(), echo: None });
+        let Some(audience) = dealer.round(self.now, &table) else { return };
+        for link in self.nodes_first(|caller| caller.node.is_none_or(|node| audience.contains(&node))) {
+            self.tell_deals(link);
+        }
+    }
+
+    /// Sends a follower the deals that it has not been sent.
+    fn tell_deals(&mut self, link: Link) {
+        let (Some(dealer), Some(caller)) = (&self.dealer, self.callers.get_mut(&link)) else { return };
+        if let Some(have) = caller.dealt.filter(|&have| have < dealer.cursor()) {
+            caller.dealt = Some(dealer.cursor());
+            self.send(link, Message::Dealt { batch: dealer.batch_for(have), echo: None });
         }
     }
 }

@@ -45,6 +45,10 @@ impl Log {
             return None;
         }
         self.asked = now;
+        let version = self.next();
+        if self.draft.view.roster.changed == version {
+            self.draft.view.roster.edit(version).date_changes(&self.committed.roster, version);
+        }
         let (expect, view) = (self.committed.version(), self.committing.insert(self.draft.view.clone()));
         Some(Effect::Commit { expect, version: view.version(), entries: view.update_since(expect).entries() })
     }

@@ -16,13 +16,16 @@ use crate::view::{Doubt, Member, Profile, Standing, State};
 
 impl Controller {
     pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64) -> Option<NodeId> {
-        if let Err(error) = check_room_for_node(self.view(), &profile) {
-            tracing::warn!(name = profile.name, "a node cannot join: {error}");
-            return None;
-        }
         let roster = &self.view().roster;
         let node = roster.find(&profile.name).unwrap_or(NodeId(roster.0.len() as u32));
         let old = roster.get(node).cloned();
+        // The check reads the whole roster, and after a change of leader every node joins again.
+        if old.as_ref().is_none_or(|old| old.profile != profile)
+            && let Err(error) = check_room_for_node(self.view(), &profile)
+        {
+            tracing::warn!(name = profile.name, "a node cannot join: {error}");
+            return None;
+        }
         let is_taken = self.detector.link(node).is_some_and(|other| other != link) && !self.is_quiet(node);
         if is_taken
             && old
@@ -44,7 +47,7 @@ impl Controller {
                 "joined"
             );
             let (since, doubt) = (self.log.next(), old.and_then(|_| self.doubt()));
-            let member = Member { profile, boot, state: State::Up, since, doubt, standing: Standing::Member };
+            let member = Member { doubt, ..Member::new(profile, boot, since) };
             let members = &mut edit!(self, roster).0;
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,

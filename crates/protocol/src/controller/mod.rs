@@ -5,6 +5,7 @@
 
 mod absence;
 mod admission;
+mod broadcast;
 mod clients;
 mod dealer;
 mod dealing;
@@ -35,6 +36,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use retune_tuner::Tuner;
 
+use self::broadcast::Broadcasts;
 use self::dealer::Dealer;
 use self::decisions::Decisions;
 use self::detector::FailureDetector;
@@ -45,7 +47,7 @@ use self::requests::Outcome;
 use self::retirement::Retirement;
 use self::switch::{Order, Switching};
 use self::tuning::Deliberation;
-use crate::deals::DealLog;
+use crate::deals::{DealCursor, DealLog};
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::report::{ClientReport, NodeReport};
@@ -59,8 +61,6 @@ pub use self::planner::{Errand, ErrandOutcome};
 const TICK: Duration = ms(50);
 /// A stream at rest moves no mark. A commit is made this often all the same, or a hung store would not show.
 const COMMIT_EVERY: Duration = ms(1000);
-/// In a larger cluster, nodes get a new roster with the answer to their next beat, which spreads the load.
-const MOST_TOLD_AT_ONCE: usize = 64;
 
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant)]
@@ -86,6 +86,9 @@ pub struct Controller {
     /// The version of this term's first commit. Until that is done, another leader may be ahead of us.
     term_began: u64,
     callers: BTreeMap<Link, Caller>,
+    broadcasts: Broadcasts,
+    /// The newest committed version for which no broadcast is waiting.
+    announced: u64,
     detector: FailureDetector,
     /// The last from each node's present process.
     reports: BTreeMap<NodeId, NodeReport>,
@@ -116,7 +119,8 @@ struct Caller {
     node: Option<NodeId>,
     /// A node that remembers a history which we lack.
     dissents: bool,
-    follows_deals: bool,
+    /// How much of the deal log it has been sent, if it follows that.
+    dealt: Option<DealCursor>,
 }
 
 struct Client {
@@ -161,6 +165,8 @@ impl Controller {
             reports: BTreeMap::new(),
             log: Log::new(view, build),
             callers: BTreeMap::new(),
+            broadcasts: Broadcasts::default(),
+            announced: 0,
             clients: BTreeMap::new(),
             pending: Vec::new(),
             owed: Vec::new(),
@@ -205,24 +211,34 @@ impl Controller {
     pub fn committed(&mut self, now: Time) {
         self.now = self.now.max(now);
         let (old, new) = (self.log.confirm(), &self.log.committed);
-        let version = new.version();
-        let is_roster_only = new.routing() == new.roster.changed && new.plans.changed < version;
-        let tells_nodes =
-            new.routing() > old.routing() && (new.roster.0.len() <= MOST_TOLD_AT_ONCE || !is_roster_only);
-        let tells_clients = new.routing() > old.routing();
+        if new.routing() > old.routing() || new.version() == self.term_began {
+            self.broadcasts.want();
+        }
+        self.broadcasts.follow_marks(&new.marks);
         if new.run_id() != old.run_id() {
             self.dealer = new.run_id().map(|run| Dealer::new(run, self.term_began, self.now));
+            self.callers.values_mut().for_each(|caller| caller.dealt = None);
         }
-        // Nodes first, so that they know a plan by the time that clients ask for its work.
-        let mut links: Vec<(bool, Link)> =
-            self.callers.iter().map(|(&link, caller)| (caller.node.is_none(), link)).collect();
-        links.sort();
-        for (is_client, link) in links {
-            if version == self.term_began || if is_client { tells_clients } else { tells_nodes } {
-                self.tell(link);
-            }
+        self.broadcast();
+    }
+
+    /// Sends everybody the committed view if that is due, and then the replies that waited for it.
+    fn broadcast(&mut self) {
+        if self.broadcasts.take(self.now, self.callers.len()) {
+            self.nodes_first(|_| true).into_iter().for_each(|link| self.tell(link));
+        }
+        if !self.broadcasts.is_waiting() {
+            self.announced = self.log.committed.version();
         }
         self.pay();
+    }
+
+    /// The links of some callers, in the order in which to give them news. Nodes must know of a plan or a deal by
+    /// the time that its blocks and requests come from clients.
+    fn nodes_first(&self, is_chosen: impl Fn(&Caller) -> bool) -> Vec<Link> {
+        let chosen = self.callers.iter().filter(|(_, caller)| is_chosen(caller));
+        let (nodes, clients): (Vec<_>, Vec<_>) = chosen.partition(|(_, caller)| caller.node.is_some());
+        nodes.into_iter().chain(clients).map(|(&link, _)| link).collect()
     }
 
     pub fn finish_errand(&mut self, now: Time, outcome: ErrandOutcome) {
@@ -259,10 +275,10 @@ impl Controller {
         }
     }
 
-    /// A reply follows the view that it speaks of.
+    /// A reply follows the view that it speaks of, so that no client is ahead of the nodes that it turns to next.
     fn pay(&mut self) {
-        let committed = self.log.committed.version();
-        for (_, link, id, reply) in self.owed.extract_if(.., |owed| owed.0 <= committed).collect::<Vec<_>>() {
+        let announced = self.announced;
+        for (_, link, id, reply) in self.owed.extract_if(.., |owed| owed.0 <= announced).collect::<Vec<_>>() {
             self.tell(link);
             self.send(link, Message::Reply { id, reply: Box::new(reply) });
         }
@@ -387,6 +403,7 @@ impl StateMachine for Controller {
         self.deal();
         self.advance_switch();
         self.planner.forget_old(self.now);
+        self.broadcast();
         self.retry_pending();
         self.replan();
         self.tune();

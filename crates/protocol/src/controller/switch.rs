@@ -86,11 +86,11 @@ impl Controller {
             reason +=
                 "; both plans do not fit in memory, so the new one starts when the old one has finished";
         }
-        let plans = edit!(self, plans);
+        let (since, plans) = (self.log.next(), edit!(self, plans));
         plans.last_epoch += 1;
         let epoch = plans.last_epoch;
         plans.proposed =
-            Some(PlanEntry { epoch, cut: Position(0), plan: Arc::new(proposal.compiled.plan), held });
+            Some(PlanEntry { epoch, since, cut: Position(0), plan: Arc::new(proposal.compiled.plan), held });
         self.switching = Some(Switching {
             nodes,
             reason,

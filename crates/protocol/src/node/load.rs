@@ -9,7 +9,7 @@ use crate::block::{Key, Label};
 use crate::frames::position_bytes;
 use crate::limits::MAX_DURATION;
 use crate::machine::ms;
-use crate::report::{Load, Service, Station, deal_interval};
+use crate::report::{Load, Service, Station, deal_interval, hears_every_round};
 use crate::{Link, Message, Time};
 
 /// Sources go by the clock, so once one has offered its part of a frame, the rest are expected for this long.
@@ -32,6 +32,8 @@ pub(super) struct LoadMeter {
     is_asked: bool,
     has_news: bool,
     reported: Time,
+    /// The frame whose deal the dealer knows that we wait for.
+    awaited: Option<u64>,
     dealt: Time,
     probed: Time,
 }
@@ -42,7 +44,7 @@ impl LoadMeter {
     }
 
     pub fn begin_run(&mut self) {
-        (self.next_frame, self.newest) = Default::default();
+        (self.next_frame, self.newest, self.awaited) = Default::default();
     }
 
     pub fn ask(&mut self) {
@@ -108,18 +110,27 @@ impl Node {
         }
     }
 
-    /// Answers the dealer, or tells it unasked that the stream has moved on.
+    /// Answers the dealer, or tells it unasked that the stream has moved on or that we wait for an earlier deal.
     pub(super) fn report_load(&mut self) {
-        let (now, meter) = (self.up.now, &mut self.load);
+        let (now, awaited, meter) = (self.up.now, self.awaited_deal(), &mut self.load);
+        let dealt = self.up.outlook.deals.cursor().end;
+        let waits_unknown =
+            awaited.is_some_and(|frame| meter.awaited.is_none_or(|known| !(dealt..=frame).contains(&known)));
         let is_news_due =
             meter.has_news && now >= meter.reported + deal_interval(self.up.view().roster.0.len());
-        if !meter.is_asked && !is_news_due {
+        if !meter.is_asked && !is_news_due && !waits_unknown {
             return;
         }
-        (meter.is_asked, meter.has_news, meter.reported) = (false, false, now);
+        (meter.is_asked, meter.has_news, meter.reported, meter.awaited) = (false, false, now, awaited);
         if let Some(load) = self.load().filter(|_| self.up.is_connected() && self.receipt().is_some()) {
             self.up.send(Link::Controller, Message::Load(load));
         }
+    }
+
+    fn awaited_deal(&self) -> Option<u64> {
+        let first =
+            self.work.puller.first_undealt().filter(|_| !hears_every_round(self.up.view().roster.0.len()));
+        first.map(|frame| frame.max(self.up.outlook.deals.cursor().end))
     }
 
     fn load(&self) -> Option<Load> {
@@ -139,6 +150,7 @@ impl Node {
         Some(Load {
             run: self.up.view().run_id()?,
             dealt: self.up.outlook.deals.cursor(),
+            awaited: meter.awaited,
             next_frame,
             link: bounded(meter.link.station(incoming, frame_bytes)),
             disk: bounded(disk),

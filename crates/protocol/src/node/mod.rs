@@ -316,7 +316,7 @@ impl StateMachine for Node {
             }
             return;
         }
-        if link == Link::Controller && matches!(message, Message::Dealt { .. }) {
+        if link == Link::Controller && matches!(message, Message::Dealt { echo: None, .. }) {
             self.load.ask();
         }
         let message = self.up.receive(now, link, message);

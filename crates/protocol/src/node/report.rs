@@ -46,6 +46,7 @@ impl Node {
         }
         let report = Box::new(if self.receipt().is_some() { self.report() } else { NodeReport::default() });
         self.up.beat(Message::Beat { have, report }, interval);
+        self.load.ask();
         self.remember();
         self.cool();
     }

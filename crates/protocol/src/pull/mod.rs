@@ -89,6 +89,11 @@ impl<T: Copy + Ord> Puller<T> {
         self.asks.len()
     }
 
+    /// The first frame that some request cannot be routed without.
+    pub fn first_undealt(&self) -> Option<u64> {
+        self.undealt.first().map(|&(frame, _)| frame)
+    }
+
     fn tagged(&self, tag: T) -> impl Iterator<Item = u64> + '_ {
         self.by_tag.range((tag, 0)..=(tag, u64::MAX)).map(|&(_, id)| id)
     }

@@ -29,6 +29,8 @@ const MAX_COPIES: usize = CANDIDATES + 1;
 /// block would be no sooner than the youngest.
 const MAX_BLOCKS: usize = 32;
 const MAX_BYTES: usize = 256 << 20;
+/// The oldest blocks get these. Where every block takes a while, a ping for each would be a fifth of all messages.
+const MAX_PINGS_PER_TICK: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Copies {
@@ -156,10 +158,12 @@ impl Copies {
     /// Has every block that is on offer looked at again, and the silence of the nodes that it waits for noticed.
     pub fn tick(&mut self, up: &mut Uplink) {
         self.shunned.retain(|_, until| up.now < *until);
+        let mut pings = 0;
         for (&frame, block) in self.blocks.range(..self.next_frame) {
             self.dirty.insert(frame);
-            let awaited = block.copies.iter().filter(|copy| !matches!(copy.state, State::Stored(_)));
-            awaited.for_each(|copy| up.watch_since(copy.node, block.offered));
+            for copy in block.copies.iter().filter(|copy| !matches!(copy.state, State::Stored(_))) {
+                pings += usize::from(pings < MAX_PINGS_PER_TICK && up.watch_since(copy.node, block.offered));
+            }
         }
     }
 

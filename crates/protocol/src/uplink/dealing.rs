@@ -1,6 +1,6 @@
 //! Keeps a process's copy of the deal log fresh, and notices when the dealer has fallen silent.
 //!
-//! The dealer sends new deals to all its followers. Each also asks with every beat for whatever it lacks, and the
+//! The dealer sends new deals to the followers that need them. Each also asks with every beat for whatever it lacks, and the
 //! time that the answer takes shows whether the dealer is keeping up. One that gets no timely answer asks nodes
 //! instead. So a process that is cut off from the controller still deals like the others, and when the dealer has
 //! died, all come to know the same last deals.

@@ -119,10 +119,13 @@ impl Uplink {
     }
 
     /// The same, for an answer to what we said at `since`, which will do in place of a ping if it comes soon.
-    pub fn watch_since(&mut self, node: NodeId, since: Time) {
-        if self.me != Some(node) && self.peers.watch(self.now, node, since) {
+    /// Returns whether it took a ping.
+    pub fn watch_since(&mut self, node: NodeId, since: Time) -> bool {
+        let needs_ping = self.me != Some(node) && self.peers.watch(self.now, node, since);
+        if needs_ping {
             self.ping(node);
         }
+        needs_ping
     }
 
     fn ping(&mut self, node: NodeId) {

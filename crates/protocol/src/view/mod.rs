@@ -3,6 +3,7 @@
 //! An old view can waste time but cannot make an answer wrong.
 
 mod budget;
+mod delta;
 mod fills;
 mod ledger;
 mod lineage;
@@ -13,6 +14,7 @@ mod run;
 use std::ops::Deref;
 use std::sync::Arc;
 
+use retune_compiler::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use fills::*;
@@ -58,6 +60,8 @@ macro_rules! sections {
             pub since: u64,
             pub head: Head,
             $(pub $name: Option<Section<$kind>>,)*
+            /// In place of the roster, if few of its members have changed.
+            pub members: Option<Section<Vec<(NodeId, Member)>>>,
         }
 
         impl View {
@@ -66,10 +70,12 @@ macro_rules! sections {
             }
 
             pub fn update_since(&self, since: u64) -> Update {
-                Update { since, head: self.head(), $($name: (self.$name.changed > since).then(|| self.$name.clone()),)* }
+                $(let $name = (self.$name.changed > since).then(|| self.$name.clone());)*
+                Update { since, head: self.head(), members: None, $($name,)* }
             }
 
-            pub(crate) fn apply(&mut self, update: Update) {
+            pub(crate) fn apply(&mut self, mut update: Update) {
+                update.expand(self);
                 $(if let Some(section) = update.$name.filter(|new| new.changed > self.$name.changed) {
                     self.$name = section;
                 })*
@@ -154,6 +160,7 @@ impl View {
         if have.term != update.head.term {
             update.lineage = Some(self.lineage.clone());
         }
+        update.abridge();
         update
     }
 }

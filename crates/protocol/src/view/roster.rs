@@ -32,7 +32,7 @@ pub enum State {
     Down,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     pub profile: Profile,
     pub boot: u64,
@@ -41,6 +41,8 @@ pub struct Member {
     pub since: u64,
     pub doubt: Option<Doubt>,
     pub standing: Standing,
+    /// The version in which any of the above last changed.
+    pub changed: u64,
 }
 
 /// How far a node that is down has been given up. Each step includes those before it.
@@ -59,7 +61,7 @@ pub enum Standing {
 
 /// A node went down or restarted, so it may have had blocks that it will never show again.
 /// Until every one of those is known to have two other copies, its "I have nothing there" proves nothing.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Doubt {
     pub version: u64,
     /// It can have had nothing beyond this.
@@ -67,6 +69,19 @@ pub struct Doubt {
 }
 
 impl Member {
+    /// One that has come up in version `since`, and is in no doubt.
+    pub fn new(profile: Profile, boot: u64, since: u64) -> Member {
+        Member {
+            profile,
+            boot,
+            state: State::Up,
+            since,
+            doubt: None,
+            standing: Standing::Member,
+            changed: since,
+        }
+    }
+
     /// Whether it is down, and may yet come back with blocks that nobody else has.
     pub fn is_awaited(&self) -> bool {
         self.state == State::Down && self.doubt.is_some() && self.standing < Standing::Expelled
@@ -133,6 +148,15 @@ impl Roster {
     /// Whether this holder's word still stands.
     pub fn vouches_for(&self, holder: Holder) -> bool {
         self.is_alive(holder.node) && self.get(holder.node).is_some_and(|member| member.since == holder.since)
+    }
+
+    /// Dates the members that differ from those of `old`.
+    pub(crate) fn date_changes(&mut self, old: &Roster, version: u64) {
+        for (index, member) in self.0.iter_mut().enumerate() {
+            if old.0.get(index) != Some(member) {
+                member.changed = version;
+            }
+        }
     }
 
     pub fn name(&self, node: NodeId) -> &str {

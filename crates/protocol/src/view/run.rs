@@ -96,6 +96,8 @@ pub struct Plans {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlanEntry {
     pub epoch: u64,
+    /// The version in which it was proposed. Every view from then until it retires has it.
+    pub since: u64,
     pub cut: Position,
     pub plan: Arc<Plan>,
     /// Its work waits until the older plans have retired.

@@ -121,7 +121,10 @@ impl Cluster {
             agenda: Agenda::new(),
             processes: Vec::new(),
             processors: Vec::new(),
-            network: Network::new(FIRST_NODE + setup.nodes + setup.sources + setup.consumers, setup.link_rate),
+            network: Network::new(
+                FIRST_NODE + setup.nodes + setup.sources + setup.consumers,
+                setup.link_rate,
+            ),
             store: Store::new(),
             sizes: Sizes::default(),
             feeds: Vec::new(),
@@ -213,7 +216,11 @@ impl Cluster {
 
     /// Asks for a switch to a layout, and does not wait for it.
     pub fn switch_to(&mut self, layout: &str) {
-        self.request(Request::Switch(Switch { to: Target::Layout(layout.into()), force: true, ..Switch::default() }));
+        self.request(Request::Switch(Switch {
+            to: Target::Layout(layout.into()),
+            force: true,
+            ..Switch::default()
+        }));
     }
 
     pub fn status(&mut self) -> Status {
@@ -363,10 +370,12 @@ impl Cluster {
             self.consumers.push(pid);
         }
         self.run_until("the clients to open", |cluster| {
-            cluster.processes[FIRST_NODE + cluster.setup.nodes..].iter().all(|process| match &process.machine {
-                Machine::Source(source) => source.found().is_some(),
-                Machine::Consumer(consumer) => consumer.position().is_some(),
-                _ => true,
+            cluster.processes[FIRST_NODE + cluster.setup.nodes..].iter().all(|process| {
+                match &process.machine {
+                    Machine::Source(source) => source.found().is_some(),
+                    Machine::Consumer(consumer) => consumer.position().is_some(),
+                    _ => true,
+                }
             })
         });
     }

@@ -222,7 +222,9 @@ impl Cluster {
                         node::Effect::Read(label) => {
                             (DISK_LATENCY, node::Event::Read(label, Ok(zeros(label.len))))
                         }
-                        node::Effect::Prepare { .. } => (PREPARING, node::Event::Prepared { unreadable: None }),
+                        node::Effect::Prepare { .. } => {
+                            (PREPARING, node::Event::Prepared { unreadable: None })
+                        }
                         other => {
                             match other {
                                 node::Effect::Net(effect) => sent.push(effect),

@@ -91,7 +91,7 @@ pub struct Sizes {
 
 impl Sizes {
     /// The length and checksum that the network puts round each message.
-    const FRAMING_BYTES: usize = 16;
+    const FRAMING_BYTES: usize = 20;
 
     pub fn of(&mut self, message: &mut Message) -> usize {
         let Message::Update(update) = message else { return Self::FRAMING_BYTES + encoded_bytes(message) };

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
+use crate::deals::DealCursor;
 use crate::machine::ms;
 use crate::report::{Load, Station};
 
@@ -13,12 +14,17 @@ const MIN_SERVICE: f64 = 20e-6;
 /// The share of a node that `status` shows is taken over about this long.
 const SHARE_MEMORY: Duration = ms(3000);
 
+/// Only the oldest of them matters, until the node answers.
+const MAX_UNANSWERED: usize = 64;
+
 /// Seconds for each of the link, the disk and the processor.
 pub(super) type Seconds = [f64; 3];
 
 pub(super) struct Forecast {
     load: Option<Load>,
     heard: Time,
+    /// The rounds that it has been told of and has not answered: where the log ended, and when.
+    unanswered: VecDeque<(DealCursor, Time)>,
     /// The time that a frame takes. Where the node has measured nothing yet, it is taken to be like the others.
     service: Seconds,
     /// The deals that its report does not cover.
@@ -39,8 +45,15 @@ fn stations(load: &Load) -> [Station; 3] {
 
 impl Forecast {
     pub fn new(now: Time) -> Forecast {
-        let (pending, service) = (VecDeque::new(), [MIN_SERVICE; 3]);
-        Forecast { load: None, heard: now, service, pending, last_dealt: now, recent_frames: (0.0, now) }
+        Forecast {
+            load: None,
+            heard: now,
+            unanswered: VecDeque::new(),
+            service: [MIN_SERVICE; 3],
+            pending: VecDeque::new(),
+            last_dealt: now,
+            recent_frames: (0.0, now),
+        }
     }
 
     /// The mean of what the nodes have measured.
@@ -70,7 +83,25 @@ impl Forecast {
     }
 
     pub fn hear(&mut self, now: Time, load: Load) {
+        self.unanswered.retain(|&(told, _)| told > load.dealt);
         (self.load, self.heard) = (Some(load), now);
+    }
+
+    pub fn tell(&mut self, now: Time, dealt: DealCursor) {
+        if self.unanswered.len() < MAX_UNANSWERED {
+            self.unanswered.push_back((dealt, now));
+        }
+        self.load.iter_mut().for_each(|load| _ = load.awaited.take_if(|frame| *frame < dealt.end));
+    }
+
+    /// Whether it waits to learn who holds some frame before `end`.
+    pub fn awaits(&self, end: u64) -> bool {
+        self.load.as_ref().and_then(|load| load.awaited).is_some_and(|frame| frame < end)
+    }
+
+    /// A node answers each round that it is told of, and reports unasked at least every `interval`.
+    pub fn owes_report_since(&self, interval: Duration) -> Time {
+        self.unanswered.front().map_or(Time::MAX, |&(_, told)| told).min(self.heard + interval)
     }
 
     /// Call before each round. Frames before `ingested` are stored, if not here then on a spare.

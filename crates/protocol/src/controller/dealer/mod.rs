@@ -4,11 +4,12 @@
 //! The dealer adds what it has dealt since, and chooses the earliest finish. The previous frame's node is the second
 //! holder, because that one needs the start of this frame as look-ahead.
 //!
-//! It hears only from nodes, and speaks to everybody once a round, so its load does not grow with the frame rate.
+//! It hears only from nodes, and speaks once a round, so its load does not grow with frames times sources. In a large
+//! cluster a round goes to the clients and to the nodes that it concerns. The others catch up with their next beat.
 
 mod forecast;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use retune_compiler::{Circuit, NodeId, seat};
@@ -18,7 +19,8 @@ use crate::deals::{DealBatch, DealCursor, DealLog};
 use crate::dice::mix;
 use crate::estimate::{Average, SILENCE_FACTOR, SLACK};
 use crate::machine::ms;
-use crate::report::{Load, deal_interval};
+use crate::node::beat_interval;
+use crate::report::{Load, deal_interval, hears_every_round};
 use crate::uplink::DEALER_TIMEOUT;
 use crate::view::{CANDIDATES, Roster, RunId};
 use crate::{Nodes, Time, timeline};
@@ -66,7 +68,7 @@ pub(super) struct Dealer {
     /// The first frame that no node has begun to receive, as it stood in each of the last rounds.
     frontier: VecDeque<(Time, u64)>,
     moved: Option<Time>,
-    /// Where the log ended after each round that some node may not have heard of.
+    /// Where the log ended after each round that no node has answered yet.
     spoken: VecDeque<(u64, Time)>,
     /// Seconds from a round until the first node's answer.
     lag: Average,
@@ -149,6 +151,10 @@ impl Dealer {
         self.run
     }
 
+    pub fn cursor(&self) -> DealCursor {
+        self.log.cursor()
+    }
+
     /// The first that has not been dealt.
     pub fn next_frame(&self) -> u64 {
         self.log.cursor().end
@@ -174,32 +180,30 @@ impl Dealer {
         shares.filter(|_| total > 0.0).collect()
     }
 
-    pub fn hear(&mut self, now: Time, node: NodeId, load: Load) {
+    /// Returns whether the node waits for a deal that has been made already.
+    pub fn hear(&mut self, now: Time, node: NodeId, load: Load) -> bool {
         if load.run != self.run {
-            return;
+            return false;
         }
-        let answered = self.spoken.iter().rposition(|&(end, _)| self.has_heard(&load, end));
-        let is_first = |&index: &usize| {
-            let mut loads = self.nodes.values().filter_map(Forecast::load);
-            !loads.any(|other| self.has_heard(other, self.spoken[index].0))
-        };
-        if let Some(index) = answered.filter(|&index| self.spoken[index].0 == load.dealt.end).filter(is_first)
+        let dealt = self.log.cursor();
+        while let Some((end, spoken)) =
+            self.spoken.pop_front_if(|&mut (end, _)| load.dealt >= DealCursor { end, ..dealt })
         {
-            self.lag.record((now - self.spoken[index].1).as_secs_f64(), 1.0, LAG_MEMORY);
+            if end == load.dealt.end {
+                self.lag.record((now - spoken).as_secs_f64(), 1.0, LAG_MEMORY);
+            }
         }
-        self.nodes.entry(node).or_insert_with(|| Forecast::new(now)).hear(now, load);
-    }
-
-    fn has_heard(&self, load: &Load, end: u64) -> bool {
-        load.dealt >= DealCursor { end, ..self.log.cursor() }
+        let forecast = self.nodes.entry(node).or_insert_with(|| Forecast::new(now));
+        forecast.hear(now, load);
+        forecast.awaits(dealt.end)
     }
 
     pub fn is_due(&self, now: Time, nodes: usize) -> bool {
         now >= self.last_round + deal_interval(nodes)
     }
 
-    /// Deals the frames that will soon be due. Returns what to tell every follower.
-    pub fn round(&mut self, now: Time, table: &Table) -> Option<DealBatch> {
+    /// Deals the frames that will soon be due. If there were any, returns the nodes that must be told now.
+    pub fn round(&mut self, now: Time, table: &Table) -> Option<BTreeSet<NodeId>> {
         // Sources that lost us meanwhile have gone on by the ring, and the first news is of where they were then.
         if now > std::mem::replace(&mut self.last_round, now) + DEALER_TIMEOUT {
             self.listening = Some(now);
@@ -235,12 +239,14 @@ impl Dealer {
             self.deal(Nodes::new(), until);
         }
         let seated = self.seat(now, table, until);
+        let total_share: u64 = table.shares.iter().map(|&(_, share)| u64::from(share)).sum();
         while let from = self.log.cursor().end
             && from < until
         {
             let wait = Duration::from_secs_f64(from.saturating_sub(frontier) as f64 / rate.max(1.0));
             let due = now + wait.min(IDLE_TIMEOUT);
-            let holders = self.choose(now, due, frames, neighbourhood(&seated, table.circuit, from), table);
+            let pool = neighbourhood(&seated, table.circuit, from);
+            let holders = self.choose(now, due, frames, pool, total_share, table);
             for (rank, node) in holders.iter().take(2).enumerate() {
                 let forecast = self.nodes.get_mut(node).expect("it was seated");
                 forecast.add(now, from..from + frames, due, rank == 0);
@@ -253,8 +259,27 @@ impl Dealer {
             while self.spoken.get(1).is_some_and(|&(_, then)| now > then + IDLE_TIMEOUT) {
                 self.spoken.pop_front();
             }
-            self.batch_for(before)
+            self.audience(now, before.end, table)
         })
+    }
+
+    /// The nodes that are to hold the frames from `first` on, or that wait to learn who does. Each owes an answer.
+    fn audience(&mut self, now: Time, first: u64, table: &Table) -> BTreeSet<NodeId> {
+        let dealt = self.log.cursor();
+        let mut audience = BTreeSet::new();
+        for (holders, _) in self.log.within(first..dealt.end) {
+            audience.extend(holders);
+            // The ring may give frames to any node.
+            if holders.is_empty() || hears_every_round(table.roster.0.len()) {
+                audience.extend(table.roster.iter().map(|(node, _)| node));
+                break;
+            }
+        }
+        audience.extend(self.nodes.iter().filter(|(_, it)| it.awaits(dealt.end)).map(|(&node, _)| node));
+        for &node in &audience {
+            self.nodes.entry(node).or_insert_with(|| Forecast::new(now)).tell(now, dealt);
+        }
+        audience
     }
 
     fn deal(&mut self, holders: Nodes, end: u64) {
@@ -300,24 +325,29 @@ impl Dealer {
         seated
     }
 
-    /// For how long a node has owed an answer, beyond the time that the quickest take.
+    /// For how long a node has owed a report, beyond the time that the quickest take.
     fn silence(&self, now: Time, node: NodeId, table: &Table) -> Duration {
-        let load = self.nodes[&node].load();
-        let heard =
-            self.spoken.partition_point(|&(end, _)| load.is_some_and(|load| self.has_heard(load, end)));
-        let grace = self.lag() + deal_interval(table.roster.0.len());
-        self.spoken.get(heard).map_or(Duration::ZERO, |&(_, spoken)| (now - spoken).saturating_sub(grace))
+        let nodes = table.roster.0.len();
+        let owed_since = self.nodes[&node].owes_report_since(2 * beat_interval(nodes));
+        now.saturating_sub(owed_since + self.lag() + deal_interval(nodes)).min(IDLE_TIMEOUT)
     }
 
-    fn choose(&self, now: Time, due: Time, frames: u64, pool: Vec<NodeId>, table: &Table) -> Nodes {
+    fn choose(
+        &self,
+        now: Time,
+        due: Time,
+        frames: u64,
+        pool: Vec<NodeId>,
+        total_share: u64,
+        table: &Table,
+    ) -> Nodes {
         let from = self.log.cursor().end;
-        let total: u64 = table.shares.iter().map(|&(_, share)| u64::from(share)).sum();
         let copies = 2.0 * table.limit.saturating_sub(table.first_frame) as f64;
         let bidder = |node: NodeId| {
             let share =
                 table.shares.binary_search_by_key(&node, |&(node, _)| node).map(|at| table.shares[at].1);
             let (forecast, quota) =
-                (&self.nodes[&node], copies * f64::from(share.unwrap_or(0)) / total as f64);
+                (&self.nodes[&node], copies * f64::from(share.unwrap_or(0)) / total_share as f64);
             let (stored, finished) = forecast.finish(due, frames, self.unasked.of(node));
             let absent = (self.silence(now, node, table) * SILENCE_FACTOR).as_secs_f64();
             // Without the jitter, equal nodes would always come in one order, and each would have only two partners.

@@ -1,6 +1,6 @@
 use super::*;
 use crate::report::Station;
-use crate::view::{Member, Profile, Standing, State};
+use crate::view::{Member, Profile};
 
 const RUN: RunId = RunId(1);
 const STEP: Duration = ms(20);
@@ -23,7 +23,7 @@ impl Cluster {
     fn new(milliseconds: &[u64]) -> Cluster {
         let member = |index| {
             let profile = Profile { host: format!("host{index}"), ..Profile::default() };
-            Member { profile, boot: 0, state: State::Up, since: 0, doubt: None, standing: Standing::Member }
+            Member::new(profile, 0, 0)
         };
         Cluster {
             dealer: Dealer::new(RUN, 1, Time::ZERO),
@@ -58,7 +58,11 @@ impl Cluster {
         {
             let processor = Station { queued: free.saturating_sub(now), per_frame: Some(each) };
             let (dealt, (link, disk)) = (self.dealer.log.cursor(), Default::default());
-            self.dealer.hear(now, node, Load { run: RUN, dealt, next_frame, link, disk, processor });
+            self.dealer.hear(
+                now,
+                node,
+                Load { run: RUN, dealt, awaited: None, next_frame, link, disk, processor },
+            );
         }
         let table = Table {
             roster: &self.roster,
