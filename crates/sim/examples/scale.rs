@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use retune_sim::scale::{Cluster, Figures, Purpose, Setup};
+use retune_sim::scale::{Cluster, Figures, Overload, Purpose, Setup};
 
 const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
 
@@ -39,6 +39,12 @@ struct Options {
     /// Of each measurement, and of the warm-up before the first.
     #[arg(long, default_value_t = 3)]
     seconds: u64,
+    /// Then impose these, lift them, and wait for the cluster to recover. For example: leader=0.02,store=3
+    #[arg(long, value_delimiter = ',')]
+    overload: Vec<Overload>,
+    /// The seconds for which they last.
+    #[arg(long, default_value_t = 30)]
+    lasting: u64,
 }
 
 fn main() {
@@ -66,14 +72,24 @@ fn main() {
             cluster.switch_to(layout);
             print(&format!("{nodes} nodes, switching to {layout}"), &cluster.run(duration));
         }
+        if !options.overload.is_empty() {
+            options.overload.iter().for_each(|&overload| cluster.impose(overload));
+            print("overloaded", &cluster.run(Duration::from_secs(options.lasting)));
+            cluster.lift_overloads();
+            let seconds = cluster.recover(Duration::from_secs(1), Duration::from_secs(60));
+            let delays: Vec<_> = seconds.iter().map(|it| format!("{:.1}", it.last_delay.as_secs_f64())).collect();
+            let marked_down: u64 = seconds.iter().map(|it| it.marked_down).sum();
+            println!("lifted: {marked_down} more marked down; delay after each second: {}", delays.join(" "));
+        }
     }
 }
 
 fn print(title: &str, figures: &Figures) {
     let Figures { frames, worst_delay, last_delay, leader_cores, dealer_cores, marked_down, .. } = figures;
+    let Figures { plans, dials, .. } = figures;
     println!(
         "{title}: {frames} frames; delay {worst_delay:.2?} at worst, {last_delay:.2?} at the end; {marked_down} marked \
-         down; the leader took {leader_cores:.3} of a core, {dealer_cores:.3} to deal"
+         down, {plans} plans, {dials} dials; the leader took {leader_cores:.3} of a core, {dealer_cores:.3} to deal"
     );
     let purposes = Purpose::ALL.map(|purpose| format!("{:>18}", format!("{purpose:?}")));
     println!("  messages, kB a second{}", purposes.concat());

@@ -8,6 +8,7 @@
 mod hardware;
 mod network;
 mod node;
+mod overload;
 mod process;
 mod store;
 mod traffic;
@@ -25,6 +26,7 @@ use retune_protocol::{Consumer, Draft, Operator, Packing, Source, Time};
 use self::hardware::Server;
 use self::network::{Network, Pid};
 use self::node::{Workers, zeros};
+pub use self::overload::Overload;
 use self::process::{Input, Machine, Process};
 use self::store::Store;
 use self::traffic::Sizes;
@@ -80,6 +82,8 @@ pub struct Figures {
     pub marked_down: u64,
     pub plans: u64,
     pub dials: u64,
+    /// At the end.
+    pub nodes_down: usize,
 }
 
 enum Event {
@@ -105,6 +109,8 @@ pub struct Cluster {
     due: Vec<Time>,
     part_due: f64,
     frames_per_second: f64,
+    /// What breaks the connections to the leader, and when it does so next.
+    storm: Option<(Overload, Time)>,
     worst_delay: Duration,
     leader_time: Duration,
     dealer_time: Duration,
@@ -132,6 +138,7 @@ impl Cluster {
             due: Vec::new(),
             part_due: 0.0,
             frames_per_second: 0.0,
+            storm: None,
             worst_delay: Duration::ZERO,
             leader_time: Duration::ZERO,
             dealer_time: Duration::ZERO,
@@ -145,7 +152,7 @@ impl Cluster {
         cluster.start_nodes();
         cluster.submit();
         cluster.open_clients();
-        cluster.set_load(1.0);
+        cluster.lift_overloads();
         cluster
     }
 
@@ -173,45 +180,8 @@ impl Cluster {
             marked_down: self.store.marked_down() - marked_down,
             plans: self.store.plans() - plans,
             dials: self.dials,
+            nodes_down: self.store.down(),
         }
-    }
-
-    /// How many nodes are marked down.
-    pub fn nodes_down(&self) -> usize {
-        self.store.down()
-    }
-
-    /// Sets the input to so many times the setup's rate.
-    pub fn set_load(&mut self, times: f64) {
-        self.frames_per_second = self.setup.frames_per_second * times;
-    }
-
-    pub fn set_leader_speed(&mut self, speed: f64) {
-        self.processors[self.processes[LEADER].processors[0]].set_speed(speed);
-    }
-
-    /// Of the nodes with these numbers, and of any that share their cores.
-    pub fn set_node_speed(&mut self, nodes: std::ops::Range<usize>, speed: f64) {
-        let processors = self.processes[FIRST_NODE..][nodes].iter().flat_map(|process| process.processors);
-        processors.for_each(|processor| self.processors[processor].set_speed(speed));
-    }
-
-    /// How long a commit takes. `None` is the usual time.
-    pub fn set_store_delay(&mut self, delay: Option<Duration>) {
-        self.store.set_delay(delay.unwrap_or(Store::USUAL_DELAY));
-    }
-
-    /// Breaks every connection to the leader, so that everybody dials again at once.
-    pub fn disconnect_leader(&mut self) {
-        for end in self.network.ends(LEADER).into_iter().flat_map(|end| [end, end.peer()]) {
-            self.post(self.network.owner(end).0, Input::Lost(end));
-        }
-    }
-
-    /// Replaces the leader with one that knows only what is in the store.
-    pub fn replace_leader(&mut self) {
-        self.processes[LEADER].machine = self.elect();
-        self.disconnect_leader();
     }
 
     /// Asks for a switch to a layout, and does not wait for it.
@@ -266,7 +236,10 @@ impl Cluster {
         match self.agenda.next().expect("clients are always served again") {
             Event::Wake(pid) => self.wake(pid),
             Event::Post(pid, input) => self.post(pid, *input),
-            Event::ServeClients => self.serve_clients(),
+            Event::ServeClients => {
+self.blow();
+self.serve_clients();
+}
         }
     }
 

@@ -1,0 +1,101 @@
+//! The ways in which the model's cluster can be overloaded.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use super::process::Input;
+use super::store::Store;
+use super::{Cluster, FIRST_NODE, Figures, LEADER};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Overload {
+    /// The leader's processor runs at this speed.
+    Leader(f64),
+    /// The processors of all nodes do.
+    Nodes(f64),
+    /// Every commit takes this long.
+    Store(Duration),
+    /// The input comes at so many times its rate.
+    Input(f64),
+    /// Every connection to the leader breaks this often.
+    Reconnections(Duration),
+    /// A new leader takes over this often.
+    Elections(Duration),
+}
+
+/// Such as `leader=0.02` or `store=3`. Times are in seconds.
+impl FromStr for Overload {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Overload, String> {
+        let (kind, number) = text.split_once('=').ok_or("expected a kind, `=` and a number")?;
+        let number: f64 = number.parse().ok().filter(|&it| it > 0.0).ok_or("expected a number above 0")?;
+        let time = Duration::try_from_secs_f64(number).map_err(|error| error.to_string())?;
+        Ok(match kind {
+            "leader" => Overload::Leader(number),
+            "nodes" => Overload::Nodes(number),
+            "store" => Overload::Store(time),
+            "input" => Overload::Input(number),
+            "reconnections" => Overload::Reconnections(time),
+            "elections" => Overload::Elections(time),
+            _ => return Err("the kinds are leader, nodes, store, input, reconnections and elections".into()),
+        })
+    }
+}
+
+impl Cluster {
+    /// It lasts until [`Cluster::lift_overloads`].
+    pub fn impose(&mut self, overload: Overload) {
+        match overload {
+            Overload::Leader(speed) => self.set_speed(LEADER..LEADER + 1, speed),
+            Overload::Nodes(speed) => self.set_speed(FIRST_NODE..FIRST_NODE + self.setup.nodes, speed),
+            Overload::Store(delay) => self.store.set_delay(delay),
+            Overload::Input(times) => self.frames_per_second = self.setup.frames_per_second * times,
+            Overload::Reconnections(_) | Overload::Elections(_) => {
+                self.storm = Some((overload, self.now()));
+                self.blow();
+            }
+        }
+    }
+
+    pub fn lift_overloads(&mut self) {
+        [Overload::Leader(1.0), Overload::Nodes(1.0), Overload::Store(Store::USUAL_DELAY), Overload::Input(1.0)]
+            .into_iter()
+            .for_each(|usual| self.impose(usual));
+        self.storm = None;
+    }
+
+    /// Runs until output is less than `delay` behind and no node is down, or else for `timeout`.
+    /// Returns the figures of each second.
+    pub fn recover(&mut self, delay: Duration, timeout: Duration) -> Vec<Figures> {
+        let mut seconds = Vec::new();
+        while (seconds.len() as u64) < timeout.as_secs()
+            && seconds.last().is_none_or(|last: &Figures| last.worst_delay >= delay || last.nodes_down > 0)
+        {
+            seconds.push(self.run(Duration::from_secs(1)));
+        }
+        seconds
+    }
+
+    fn set_speed(&mut self, pids: std::ops::Range<usize>, speed: f64) {
+        let processors = self.processes[pids].iter().flat_map(|process| process.processors);
+        processors.for_each(|processor| self.processors[processor].set_speed(speed));
+    }
+
+    /// Breaks every connection to the leader, if the next gust of a storm is due.
+    pub(super) fn blow(&mut self) {
+        let now = self.now();
+        let Some((storm @ (Overload::Reconnections(every) | Overload::Elections(every)), _)) =
+            self.storm.filter(|&(_, due)| now >= due)
+        else {
+            return;
+        };
+        self.storm = Some((storm, now + every));
+        if matches!(storm, Overload::Elections(_)) {
+            self.processes[LEADER].machine = self.elect();
+        }
+        for end in self.network.ends(LEADER).into_iter().flat_map(|end| [end, end.peer()]) {
+            self.post(self.network.owner(end).0, Input::Lost(end));
+        }
+    }
+}
