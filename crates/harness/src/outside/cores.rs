@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
+use nix::errno::Errno;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
@@ -30,9 +31,25 @@ impl Cores {
 
     /// Holds this thread to these cores, and whatever it starts from now on.
     pub fn enter(&self) -> Result<()> {
+        Ok(sched_setaffinity(Pid::from_raw(0), &self.mask()?)?)
+    }
+
+    /// Moves every thread of another process to these cores. One that has ended meanwhile is passed over.
+    pub fn confine(&self, pid: u32) -> Result<()> {
+        let mask = self.mask()?;
+        for thread in std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+            match sched_setaffinity(Pid::from_raw(thread.file_name().to_string_lossy().parse()?), &mask) {
+                Ok(()) | Err(Errno::ESRCH) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn mask(&self) -> Result<CpuSet> {
         let mut mask = CpuSet::new();
         self.0.iter().try_for_each(|&core| mask.set(core))?;
-        Ok(sched_setaffinity(Pid::from_raw(0), &mask)?)
+        Ok(mask)
     }
 
     pub fn seat(&self, nodes: usize, cores_each: usize) -> Seating {

@@ -143,6 +143,11 @@ impl Saboteur<'_> {
                 self.rig.member(who).start(&["--other-bytes"])?;
             }
             Kind::Pause {} => self.rig.member(who).hold(),
+            Kind::Crowd { cores } => {
+                let mut few = self.rig.member(Role::Node.number(0)).cores.clone();
+                few.0.truncate(cores.get());
+                self.rig.member(who).pid().into_iter().try_for_each(|pid| few.confine(pid))?;
+            }
             Kind::FlippedBits { count } => {
                 let mut member = self.rig.member(who);
                 member.excused = true;
@@ -163,6 +168,10 @@ impl Saboteur<'_> {
             Kind::Kill { disk: Disk::Empty } => folder::empty(&data)?,
             Kind::Kill { disk: Disk::Stale | Disk::EarlierRun } => copy(self.saved(who), data).await?,
             Kind::Pause {} => self.rig.member(who).release(),
+            Kind::Crowd { .. } => {
+                let member = self.rig.member(who);
+                member.pid().into_iter().try_for_each(|pid| member.cores.confine(pid))?;
+            }
             Kind::Drain {} => conductor.drain(who, false).await,
             _ => self.set_condition(who, false)?,
         }

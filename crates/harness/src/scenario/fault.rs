@@ -1,6 +1,7 @@
 //! What goes wrong, to whom and when. Adding and draining nodes are scheduled in the same way.
 
 use std::fmt;
+use std::num::NonZeroUsize;
 use std::str::FromStr;
 
 use anyhow::{Result, bail, ensure};
@@ -38,6 +39,10 @@ pub enum Kind {
     /// A kill in which writes that were not synced vanish or tear.
     PowerLoss {},
     Pause {},
+    /// The targets all share this many of the first node's cores.
+    Crowd {
+        cores: NonZeroUsize,
+    },
     /// Cuts the targets off from `from`, or else from everybody else.
     Partition {
         #[serde(default)]
@@ -144,7 +149,7 @@ impl Kind {
 
     fn can_strike(&self, role: Role) -> bool {
         match self {
-            Kind::Kill { disk: Disk::Intact } | Kind::Pause {} => true,
+            Kind::Kill { disk: Disk::Intact } | Kind::Pause {} | Kind::Crowd { .. } => true,
             Kind::Partition { .. } | Kind::Link { .. } => true,
             Kind::OtherBytes {} => role == Role::Source,
             Kind::Drain {} | Kind::Kill { disk: Disk::EarlierRun } => role == Role::Node,
@@ -236,6 +241,7 @@ impl fmt::Display for Kind {
             Kind::Kill { disk: Disk::EarlierRun } => "kill, back from an earlier run",
             Kind::PowerLoss {} => "power loss",
             Kind::Pause {} => "pause",
+            Kind::Crowd { .. } => "crowd",
             Kind::Partition { one_way: None, .. } => "partition",
             Kind::Partition { .. } => "one-way partition",
             Kind::Link { .. } => "bad link",
