@@ -167,6 +167,8 @@ pub enum Message {
     },
     Beat {
         have: Head,
+        /// By the leader's clock, the report was made no earlier than this. `None` at first on each connection.
+        as_of: Option<Time>,
         report: Box<NodeReport>,
     },
     Watch {

@@ -74,7 +74,9 @@ fn main() {
         }
         if !options.overload.is_empty() {
             options.overload.iter().for_each(|&overload| cluster.impose(overload));
-            print("overloaded", &cluster.run(Duration::from_secs(options.lasting)));
+            for _ in 0..options.lasting.div_ceil(options.seconds) {
+                print("overloaded", &cluster.run(duration));
+            }
             cluster.lift_overloads();
             let seconds = cluster.recover(Duration::from_secs(1), Duration::from_secs(60));
             let delays: Vec<_> = seconds.iter().map(|it| format!("{:.1}", it.last_delay.as_secs_f64())).collect();

@@ -5,7 +5,8 @@
 //! a client's own network is more often at fault than a node, and a client may lie.
 //!
 //! When many nodes go quiet at once, the likeliest cause is the controller itself, or an overload that marking
-//! nodes down would make worse. The detector then doubts itself, and waits longer.
+//! nodes down would make worse. The detector then doubts itself, and waits longer. How much longer it learns from the
+//! nodes that turn out to be alive: a dead node never speaks again, but overloaded ones keep arriving late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use retune_compiler::NodeId;
 use crate::machine::ms;
 use crate::node::beat_interval;
 use crate::rounds::ROUND_EVERY;
+use crate::uplink::redial_spread;
 use crate::{Link, Time};
 
 /// Longer than nearly any pause, which hedging rides out more cheaply.
@@ -29,6 +31,10 @@ const MAX_PAUSE: Duration = ms(6500);
 const MIN_QUIET_FOR_SELF_DOUBT: usize = 3;
 /// While it does, a node may be silent for this many timeouts.
 const TIMEOUTS_IN_SELF_DOUBT: u32 = 3;
+/// Or for this many times as long as a hundredth of the nodes have lately been silent without being dead.
+const GAPS_IN_SELF_DOUBT: u32 = 3;
+/// "Lately" is so many timeouts.
+const GAP_MEMORY: u32 = 10;
 /// How long nodes take to find that a link works again, and to report it.
 const SETTLING_TIME: Duration = ms(3000);
 /// A node may be banned once its links to a third of the others are broken, within these bounds.
@@ -41,6 +47,8 @@ const MAX_BAN: Duration = ms(120_000);
 pub(super) struct FailureDetector {
     nodes: BTreeMap<NodeId, Presence>,
     self_doubt_until: Time,
+    /// What is added to every deadline until then.
+    grace: Duration,
     /// After a node has gone down, the others need time to take back what they said because of it.
     next_ban: Time,
     /// Since when some node has had enough broken links to be banned.
@@ -52,6 +60,10 @@ struct Presence {
     /// Whether this process has sent a heartbeat to this leader.
     has_beaten: bool,
     last_beat: Time,
+    /// When its last report was made, at the earliest. That is long before `last_beat` if the controller is behind.
+    reported: Option<Time>,
+    /// When a silence of more than a timeout last ended, and the length of the longest lately.
+    gap: Option<(Time, Duration)>,
     /// It is overdue after this, unless the detector doubts itself.
     deadline: Time,
     /// Since when it has been up with no gap in its heartbeats. Broken links from before that prove nothing.
@@ -68,6 +80,8 @@ impl Presence {
             link: None,
             has_beaten: false,
             last_beat: now,
+            reported: None,
+            gap: None,
             deadline: now + FIRST_BEAT_TIMEOUT,
             steady_since: now,
             unreachable: Vec::new(),
@@ -81,7 +95,7 @@ impl FailureDetector {
     /// For a new leader, which has heard from none of `nodes` yet.
     pub fn new(now: Time, nodes: impl IntoIterator<Item = NodeId>) -> FailureDetector {
         let nodes = nodes.into_iter().map(|node| (node, Presence::new(now))).collect();
-        FailureDetector { nodes, self_doubt_until: now, next_ban: now, broken_since: None }
+        FailureDetector { nodes, self_doubt_until: now, grace: Duration::ZERO, next_ban: now, broken_since: None }
     }
 
     /// A new process has taken the node's name, so all that was known of the old one is dropped.
@@ -94,10 +108,23 @@ impl FailureDetector {
     }
 
     pub fn disconnected(&mut self, now: Time, node: NodeId, link: Link) {
+        let timeout = RECONNECT_TIMEOUT + redial_spread(self.nodes.len());
         if let Some(presence) = self.nodes.get_mut(&node).filter(|presence| presence.link == Some(link)) {
             presence.link = None;
-            presence.deadline = presence.deadline.min(now + RECONNECT_TIMEOUT);
+            presence.deadline = presence.deadline.min(now + timeout);
         }
+    }
+
+    /// Call before [`Self::beat`]. `as_of` is when the node made the report that came with it, if it knows.
+    pub fn date_report(&mut self, now: Time, node: NodeId, as_of: Option<Time>) {
+        let timeout = self.silence_timeout();
+        let presence = self.nodes.get_mut(&node).expect("only a connected node beats");
+        let gap = now - presence.reported.unwrap_or(presence.last_beat);
+        if gap > timeout {
+            let earlier = presence.gap.filter(|&(ended, _)| now < ended + timeout * GAP_MEMORY);
+            presence.gap = Some(earlier.filter(|&(_, length)| length > gap).unwrap_or((now, gap)));
+        }
+        presence.reported = as_of.map(|time| time.min(now));
     }
 
     /// Records a heartbeat of a connected node, which names the peers that the node cannot reach.
@@ -124,11 +151,7 @@ impl FailureDetector {
 
     /// Returns those of `alive` that are to be marked down now. It always leaves two, since input needs two.
     pub fn check(&mut self, now: Time, alive: &[NodeId]) -> Vec<NodeId> {
-        let quiet = alive.iter().filter(|&&node| self.is_quiet(now, node)).count();
-        if quiet >= MIN_QUIET_FOR_SELF_DOUBT.max(alive.len() / 10) {
-            // The doubt outlasts its cause, so that the last nodes to recover get a whole timeout.
-            self.self_doubt_until = now + self.silence_timeout();
-        }
+        self.examine_self(now, alive);
         // If all look dead, it is more likely that we are cut off, and then our opinion must not stop them.
         let most = if self.hears_a_node(now) { alive.len().saturating_sub(2) } else { 0 };
         let mut failed: Vec<NodeId> =
@@ -142,13 +165,45 @@ impl FailureDetector {
         failed
     }
 
+    /// Decides whether to doubt itself, and how much longer to wait if so.
+    fn examine_self(&mut self, now: Time, alive: &[NodeId]) {
+        let (timeout, quiet_after) = (self.silence_timeout(), self.quiet_timeout());
+        let is_late = |it: &Presence| {
+            it.reported.is_some_and(|reported| now > reported + quiet_after)
+                || it.gap.is_some_and(|(ended, _)| now < ended + timeout)
+        };
+        let suspects = alive.iter().filter(|&&node| self.is_quiet(now, node) || is_late(&self.nodes[&node]));
+        if suspects.count() < MIN_QUIET_FOR_SELF_DOUBT.max(alive.len() / 10) {
+            return;
+        }
+        // The doubt outlasts its cause, so that the last nodes to recover get a whole timeout.
+        self.self_doubt_until = now + timeout;
+        let gaps = self.nodes.values().filter_map(|presence| presence.gap);
+        let recent = gaps.filter(|&(ended, _)| now < ended + timeout * GAP_MEMORY);
+        let mut lengths: Vec<Duration> = recent.map(|(_, length)| length).collect();
+        lengths.sort_unstable();
+        let usual = lengths.into_iter().nth_back(MIN_QUIET_FOR_SELF_DOUBT.max(self.nodes.len() / 100) - 1);
+        let patience = (usual.unwrap_or_default() * GAPS_IN_SELF_DOUBT).max(timeout * TIMEOUTS_IN_SELF_DOUBT);
+        self.grace = patience - timeout;
+    }
+
+    /// How old the node's last report may be. `None` if there is none, or no telling.
+    pub fn report_age(&self, now: Time, node: NodeId) -> Option<Duration> {
+        Some(now - self.nodes.get(&node)?.reported?)
+    }
+
+    /// Whether the node is connected, and its last report is known to be no older than a few heartbeats.
+    pub fn is_report_fresh(&self, now: Time, node: NodeId) -> bool {
+        !self.is_quiet(now, node) && self.report_age(now, node).is_some_and(|age| age <= self.quiet_timeout())
+    }
+
     pub fn link(&self, node: NodeId) -> Option<Link> {
         self.nodes.get(&node)?.link
     }
 
     /// Whether the node is not connected, or has missed a few heartbeats.
     pub fn is_quiet(&self, now: Time, node: NodeId) -> bool {
-        let timeout = beat_interval(self.nodes.len()) * 4;
+        let timeout = self.quiet_timeout();
         self.nodes.get(&node).is_none_or(|it| it.link.is_none() || now > it.last_beat + timeout)
     }
 
@@ -182,15 +237,17 @@ impl FailureDetector {
         MIN_SILENCE_TIMEOUT.max(beat_interval(self.nodes.len()) * 5)
     }
 
-    fn doubts_itself(&self, now: Time) -> bool {
+    fn quiet_timeout(&self) -> Duration {
+        beat_interval(self.nodes.len()) * 4
+    }
+
+    pub fn doubts_itself(&self, now: Time) -> bool {
         now < self.self_doubt_until
     }
 
     /// Self-doubt also covers closed links, because nodes hang up on a controller that is slow to answer.
     fn is_overdue(&self, now: Time, node: NodeId) -> bool {
-        let presence = &self.nodes[&node];
-        let extra_timeouts = if self.doubts_itself(now) { TIMEOUTS_IN_SELF_DOUBT - 1 } else { 0 };
-        now > presence.deadline + self.silence_timeout() * extra_timeouts
+        now > self.nodes[&node].deadline + if self.doubts_itself(now) { self.grace } else { Duration::ZERO }
     }
 
     /// Bans one node at a time, and never more than half of them, since the rest would be no better off.
@@ -276,6 +333,7 @@ mod tests {
                 for (index, peers) in (0..self.size).filter_map(|index| Some((index, beat(index)?))) {
                     let node = NodeId(index);
                     self.detector.connected(self.now, node, link(index));
+                    self.detector.date_report(self.now, node, Some(self.now));
                     self.detector.beat(self.now, node, peers.into_iter().map(NodeId).collect());
                     if !self.alive.contains(&node) && self.detector.readmit(self.now, node) {
                         self.alive.push(node);
@@ -350,6 +408,29 @@ mod tests {
         assert_eq!(cluster.failed, NONE);
         cluster.silence(STEP, |node| node < 6);
         assert_eq!(cluster.failed, [0, 1, 2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn nodes_that_speak_only_every_twelve_seconds_are_marked_down_once_at_most() {
+        let mut cluster = Cluster::healthy(12);
+        for _ in 0..10 {
+            cluster.silence(ms(12_000), |node| node < 6);
+            cluster.silence(STEP, |_| false);
+        }
+        assert_eq!(cluster.failed, [0, 1, 2, 3, 4, 5]);
+        // The lesson is forgotten once it no longer holds.
+        cluster.silence(MIN_SILENCE_TIMEOUT * (GAP_MEMORY + 1), |_| false);
+        cluster.silence(MIN_SILENCE_TIMEOUT * TIMEOUTS_IN_SELF_DOUBT + STEP, |node| node < 6);
+        assert_eq!(cluster.alive.len(), 6);
+    }
+
+    #[test]
+    fn a_report_that_waited_in_a_queue_is_not_fresh_when_it_arrives() {
+        let Cluster { mut detector, now, .. } = Cluster::healthy(3);
+        assert!(detector.is_report_fresh(now, NodeId(0)));
+        detector.date_report(now, NodeId(0), Some(now - ms(3000)));
+        detector.beat(now, NodeId(0), Vec::new());
+        assert!(!detector.is_quiet(now, NodeId(0)) && !detector.is_report_fresh(now, NodeId(0)));
     }
 
     #[test]

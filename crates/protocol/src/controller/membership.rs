@@ -10,8 +10,8 @@ use retune_compiler::NodeId;
 use super::Controller;
 use super::admission::check_room_for_node;
 use super::log::edit;
-use crate::Link;
 use crate::report::NodeReport;
+use crate::{Link, Time};
 use crate::view::{Doubt, Member, Profile, Standing, State};
 
 impl Controller {
@@ -64,11 +64,12 @@ impl Controller {
         self.view().run.is_some().then(|| Doubt { version: self.log.next(), limit: self.view().marks.limit })
     }
 
-    pub(super) fn beat(&mut self, node: NodeId, report: NodeReport) {
+    pub(super) fn beat(&mut self, node: NodeId, as_of: Option<Time>, report: NodeReport) {
         if self.view().roster[node].standing == Standing::Expelled {
             return;
         }
         self.measure_node(node, &report);
+        self.detector.date_report(self.now, node, as_of);
         self.detector.beat(self.now, node, report.silent.clone());
         self.reports.insert(node, report);
         if !self.view().roster.is_alive(node) && self.detector.readmit(self.now, node) {

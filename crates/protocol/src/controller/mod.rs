@@ -53,7 +53,7 @@ use crate::outlook::{Build, Outlook};
 use crate::report::{ClientReport, NodeReport};
 use crate::request::{Origin, Reply, Request, Target};
 use crate::status::StoreMember;
-use crate::view::{Head, Progress, View};
+use crate::view::{Head, Progress, Update, View};
 use crate::{Link, Message, Net, StateMachine, Time};
 
 pub use self::planner::{Errand, ErrandOutcome};
@@ -267,7 +267,7 @@ impl Controller {
     fn tell(&mut self, link: Link) {
         let view = &self.log.committed;
         if let Some(caller) = self.callers.get_mut(&link).filter(|_| view.version() >= self.term_began) {
-            let update = Box::new(view.update_for(caller.have));
+            let update = Box::new(Update { clock: self.now, ..view.update_for(caller.have) });
             if view.lineage.extends(view.version(), caller.have) {
                 caller.have = view.head();
             }
@@ -344,10 +344,10 @@ impl StateMachine for Controller {
                     self.greet(link, have).node = self.join(link, profile, boot);
                 }
             }
-            Message::Beat { have, report } => {
+            Message::Beat { have, as_of, report } => {
                 let node = self.greet(link, have).node;
                 match node {
-                    Some(node) if self.detector.link(node) == Some(link) => self.beat(node, *report),
+                    Some(node) if self.detector.link(node) == Some(link) => self.beat(node, as_of, *report),
                     Some(_) => return self.hang_up(link),
                     None => {}
                 }

@@ -122,7 +122,7 @@ impl Node {
             return;
         }
         (meter.is_asked, meter.has_news, meter.reported, meter.awaited) = (false, false, now, awaited);
-        if let Some(load) = self.load().filter(|_| self.up.is_connected() && self.receipt().is_some()) {
+        if let Some(load) = self.load().filter(|_| self.up.is_heeded() && self.receipt().is_some()) {
             self.up.send(Link::Controller, Message::Load(load));
         }
     }

@@ -7,13 +7,14 @@ use crate::block::Label;
 use crate::machine::ms;
 use crate::report::{NodeReport, Usage};
 use crate::view::Head;
-use crate::{Message, Time};
+use crate::{Link, Message, Time};
 
 const REMEMBER_EVERY: Duration = ms(5000);
 
-/// The controller's load stays level from 200 nodes to 1,000. Any rarer, and one late beat would look like a death.
+/// The leader gets 1,000 beats a second from 200 nodes to 1,000, and 2,500 from 2,500 nodes on. Rarer beats mean that
+/// a death is noticed later.
 pub(crate) fn beat_interval(nodes: usize) -> Duration {
-    ms((nodes as u64).clamp(200, 1000))
+    ms((nodes as u64).clamp(200, 1000).max(nodes as u64 * 2 / 5))
 }
 
 pub(super) struct Chores {
@@ -32,20 +33,13 @@ impl Chores {
 impl Node {
     pub(super) fn beat(&mut self) {
         let (have, interval) = (self.up.view().head(), beat_interval(self.up.view().roster.0.len()));
-        if !self.up.is_connected() || (self.receipt().is_none() && self.up.now >= self.chores.next_join) {
+        if !self.up.is_connected() || (self.receipt().is_none() && self.up.is_heeded() && self.up.now >= self.chores.next_join) {
             self.chores.next_join = self.up.now + ms(1000);
-            self.up.beat(
-                Message::Join {
-                    profile: self.profile.clone(),
-                    boot: self.boot,
-                    have,
-                    remembered: self.up.head,
-                },
-                interval,
-            );
+            let (profile, boot, remembered) = (self.profile.clone(), self.boot, self.up.head);
+            self.up.send(Link::Controller, Message::Join { profile, boot, have, remembered });
         }
         let report = Box::new(if self.receipt().is_some() { self.report() } else { NodeReport::default() });
-        self.up.beat(Message::Beat { have, report }, interval);
+        self.up.beat(Message::Beat { have, as_of: self.up.leader_time(), report }, interval);
         self.load.ask();
         self.remember();
         self.cool();

@@ -15,6 +15,8 @@ use crate::{Link, Message, Nodes, Time, Via, Want};
 
 /// Each round of a search for a block asks this many times as many nodes as the last.
 const SEARCH_GROWTH: usize = 4;
+/// Not counting those whose links are lost. When so many are silent too, the cause is overload, and more would add to it.
+const MAX_STAND_INS: usize = 2;
 
 pub(super) struct Ask<T> {
     pub id: u64,
@@ -119,7 +121,9 @@ impl<T> Ask<T> {
             (true, false) => up.peers.is_silent(node),
             (true, true) => up.peers.is_absent(node),
         };
-        if let (Via::Job(job), true) = (via, self.nodes.iter().all(|&node| is_out(node))) {
+        let stand_ins = self.nodes[self.route.nodes.len()..].iter().filter(|&&node| !up.peers.is_lost(node));
+        let needs_stand_in = self.nodes.iter().all(|&node| is_out(node)) && stand_ins.count() < MAX_STAND_INS;
+        if let (Via::Job(job), true) = (via, needs_stand_in) {
             // Any node can run any task. All who want this shard try the same stand-ins in the same order.
             let others = up.view().roster.serving().filter(|node| !is_out(*node));
             let shard = (job.task.piece as u64) << 48 | (job.task.shard as u64) << 32;

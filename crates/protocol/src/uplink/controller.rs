@@ -1,4 +1,7 @@
 //! The link to whichever controller leads: beats, and requests that outlive a leader.
+//!
+//! A leader that is behind must not be pushed further behind. So beats wait for their answers, the timeout backs off
+//! while answers are slow, and nodes that lose the leader together dial again at different times.
 
 use std::time::Duration;
 
@@ -10,15 +13,33 @@ use crate::view::RunId;
 use crate::{Link, Message, Time};
 
 const CLIENT_BEAT: Duration = ms(100);
-const CONTROLLER_SILENT: Duration = ms(2000);
-const CONTROLLER_REDIAL: Duration = ms(50);
+/// No more beats than this wait for an answer, which bounds the leader's queue.
+const MAX_UNANSWERED_BEATS: u32 = 2;
+/// A leader that says nothing for this long is hung up on. It may be frozen, and another may lead by now.
+const MIN_TIMEOUT: Duration = ms(2000);
+/// In a large cluster the timeout may back off to so much for each node, since all would dial again together.
+const TIMEOUT_PER_NODE: Duration = ms(16);
+const MAX_TIMEOUT: Duration = ms(30_000);
+const REDIAL_DELAY: Duration = ms(50);
+
+/// The time over which nodes spread their calls after losing the leader. It then gets 2,000 a second.
+pub(crate) fn redial_spread(nodes: usize) -> Duration {
+    Duration::from_micros(500) * nodes as u32
+}
 
 #[derive(Default)]
 pub(super) struct ControllerLink {
     open: bool,
     pub next_beat: Time,
+    interval: Duration,
+    unanswered_beats: u32,
+    /// Since when the leader has said nothing at all, although a beat was due.
     unanswered_since: Option<Time>,
+    /// The longest that it has lately kept us waiting.
+    longest_wait: Duration,
     heard: Option<Time>,
+    /// The leader's clock as it sent its last update on this connection, and ours as that arrived.
+    clocks: Option<(Time, Time)>,
     failed_dials: u32,
     /// Whether a leader has sent a view that we believe on this connection. Requests wait for that, so one that
     /// fails while no leader is in reach is known not to have acted.
@@ -26,26 +47,50 @@ pub(super) struct ControllerLink {
 }
 
 impl ControllerLink {
-    pub fn hear(&mut self, now: Time) {
-        (self.heard, self.unanswered_since, self.failed_dials) = (Some(now), None, 0);
+    pub fn hear(&mut self, now: Time, message: &Message) {
+        let waited = self.unanswered_since.take().map_or(Duration::ZERO, |since| now.saturating_sub(since));
+        self.longest_wait = self.longest_wait.max(waited);
+        (self.heard, self.failed_dials) = (Some(now), 0);
+        if let Message::Update(update) = message {
+            self.longest_wait = waited.max(self.longest_wait * 3 / 4);
+            // A new leader answers no beat until its first commit, and then all at once.
+            let is_first = self.clocks.replace((update.clock, now)).is_none();
+            self.unanswered_beats = if is_first { 0 } else { self.unanswered_beats.saturating_sub(1) };
+        }
     }
 
-    pub fn lose(&mut self, now: Time) {
+    pub fn lose(&mut self, now: Time, jitter: Duration) {
         self.failed_dials += 1;
-        self.next_beat = now + CONTROLLER_REDIAL * self.failed_dials.min(6);
-        (self.open, self.is_led, self.unanswered_since) = (false, false, None);
+        self.next_beat = now + REDIAL_DELAY * self.failed_dials.min(6) + jitter;
+        (self.open, self.is_led, self.unanswered_beats, self.unanswered_since, self.clocks) = Default::default();
     }
 
     /// Returns whether a beat has gone unanswered for too long. Our own `lull` does not count.
-    pub fn tick(&mut self, now: Time, lull: Duration) -> bool {
-        self.unanswered_since = self.unanswered_since.map(|since| since + lull);
-        self.unanswered_since.is_some_and(|since| now >= since + CONTROLLER_SILENT)
+    pub fn tick(&mut self, now: Time, lull: Duration, nodes: usize) -> bool {
+        let Some(since) = &mut self.unanswered_since else { return false };
+        *since += lull;
+        let longest = (TIMEOUT_PER_NODE * nodes as u32).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        let timeout = (self.longest_wait * 2).clamp(MIN_TIMEOUT, longest);
+        let is_overdue = now >= *since + timeout;
+        if is_overdue {
+            self.longest_wait = timeout;
+        }
+        is_overdue
+    }
+
+    /// Returns whether the beat is to be sent. The next is due after `interval` either way.
+    fn beat(&mut self, now: Time, interval: Duration) -> bool {
+        (self.open, self.next_beat, self.interval) = (true, now + interval, interval);
+        self.unanswered_since.get_or_insert(now);
+        let has_room = self.unanswered_beats < MAX_UNANSWERED_BEATS;
+        self.unanswered_beats += u32::from(has_room);
+        has_room
     }
 }
 
 impl Uplink {
     pub fn has_controller(&self) -> bool {
-        self.controller.heard.is_some_and(|heard| self.now < heard + CONTROLLER_SILENT)
+        self.controller.heard.is_some_and(|heard| self.now < heard + MIN_TIMEOUT.max(2 * self.controller.interval))
     }
 
     pub fn controller_silence(&self) -> Duration {
@@ -54,6 +99,16 @@ impl Uplink {
 
     pub fn is_connected(&self) -> bool {
         self.controller.open
+    }
+
+    /// Whether the leader is connected, and has no backlog of our beats.
+    pub fn is_heeded(&self) -> bool {
+        self.controller.open && self.controller.unanswered_beats < MAX_UNANSWERED_BEATS
+    }
+
+    /// A time on the leader's clock that has surely come. It lets the leader tell how long a report has waited.
+    pub fn leader_time(&self) -> Option<Time> {
+        self.controller.clocks.map(|(theirs, ours)| theirs.saturating_add(self.now - ours))
     }
 
     pub fn beat_is_due(&self) -> bool {
@@ -69,11 +124,10 @@ impl Uplink {
     }
 
     pub fn beat(&mut self, message: Message, next_in: Duration) {
-        self.send(Link::Controller, message);
-        self.controller.next_beat = self.now + next_in;
-        self.controller.unanswered_since.get_or_insert(self.now);
-        self.controller.open = true;
-        self.follow_dealer(next_in);
+        if self.controller.beat(self.now, next_in) {
+            self.send(Link::Controller, message);
+            self.follow_dealer(next_in);
+        }
     }
 
     pub fn beat_as_client(&mut self, report: ClientReport) {
@@ -123,5 +177,43 @@ impl Uplink {
     /// The same for every request that has no reply.
     pub fn withdraw_all(&mut self) -> bool {
         self.outbox.withdraw_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::{Head, View};
+
+    const INTERVAL: Duration = ms(1000);
+
+    fn update() -> Message {
+        Message::Update(Box::new(View::default().update_for(Head::default())))
+    }
+
+    /// The seconds until it hangs up on a leader that never answers.
+    fn time_out(link: &mut ControllerLink, nodes: usize) -> u64 {
+        link.beat(Time::ZERO, INTERVAL);
+        let seconds = (0..).find(|&seconds| link.tick(ms(1000 * seconds), Duration::ZERO, nodes));
+        link.lose(Time::ZERO, Duration::ZERO);
+        seconds.unwrap()
+    }
+
+    #[test]
+    fn each_answer_makes_room_for_one_more_beat() {
+        let mut link = ControllerLink::default();
+        link.hear(Time::ZERO, &update());
+        assert_eq!([(); 3].map(|()| link.beat(Time::ZERO, INTERVAL)), [true, true, false]);
+        link.hear(Time::ZERO, &update());
+        assert_eq!([(); 2].map(|()| link.beat(Time::ZERO, INTERVAL)), [true, false]);
+    }
+
+    #[test]
+    fn the_timeout_backs_off_only_in_a_large_cluster_and_returns_with_prompt_answers() {
+        let (mut small, mut large) = <(ControllerLink, ControllerLink)>::default();
+        assert_eq!([(); 3].map(|()| time_out(&mut small, 12)), [2, 2, 2]);
+        assert_eq!([(); 5].map(|()| time_out(&mut large, 1000)), [2, 4, 8, 16, 16]);
+        (0..10).for_each(|_| large.hear(Time::ZERO, &update()));
+        assert_eq!(time_out(&mut large, 1000), 2);
     }
 }

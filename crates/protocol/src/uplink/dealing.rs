@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::{News, Uplink};
 use crate::deals::DealBatch;
 use crate::machine::ms;
+use crate::report::deal_interval;
 use crate::rounds::neighbours;
 use crate::view::View;
 use crate::{Link, Message, Time};
@@ -97,7 +98,9 @@ impl Uplink {
         }
         self.outlook.is_dealer_silent = is_silent;
         if !contact.is_direct(now) && now >= contact.next_gossip {
-            contact.next_gossip = now + GOSSIP_INTERVAL * if is_silent { 5 } else { 1 };
+            // The nodes of a large cluster all ask together, and are in no more hurry than the dealer.
+            let round = deal_interval(self.me.map_or(0, |_| self.outlook.view.roster.0.len()));
+            contact.next_gossip = now + GOSSIP_INTERVAL.max(round) * if is_silent { 5 } else { 1 };
             let mut nodes = neighbours(self);
             if nodes.is_empty() {
                 nodes = self.view().roster.alive().filter(|&node| Some(node) != self.me).collect();

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 use self::controller::ControllerLink;
+pub(crate) use self::controller::redial_spread;
 pub(crate) use self::dealing::DEALER_TIMEOUT;
 use self::dealing::DealerContact;
 use self::outbox::Outbox;
@@ -140,7 +141,7 @@ impl Uplink {
             Link::Node(node) if self.me != Some(node) && self.peers.heard(self.now, node) => {
                 self.news.push_back(News::Back(node));
             }
-            Link::Controller => self.controller.hear(self.now),
+            Link::Controller => self.controller.hear(self.now, &message),
             _ => {}
         }
         match message {
@@ -179,7 +180,11 @@ impl Uplink {
                 self.peers.lose(self.now, node);
                 self.news.push_back(News::Lost(node));
             }
-            Link::Controller => self.controller.lose(self.now),
+            Link::Controller => {
+                // Clients are few, and the stream waits for them.
+                let spread = redial_spread(self.me.map_or(0, |_| self.view().roster.0.len()));
+                self.controller.lose(self.now, spread * (self.dice.roll() % 1024) as u32 / 1024);
+            }
             Link::Caller(_) => {}
         }
     }
@@ -201,7 +206,7 @@ impl Uplink {
                 Chore::FellSilent(node) => self.news.push_back(News::Silent(node)),
             }
         }
-        if self.controller.tick(self.now, lull) {
+        if self.controller.tick(self.now, lull, self.outlook.view.roster.0.len()) {
             self.hang_up(Link::Controller);
         }
         self.chase_rumour();

@@ -1,4 +1,7 @@
 //! Our own opinion of the nodes that we have dialled. A wrong one costs only time.
+//!
+//! Every timeout here grows with the time that pings usually take. If all peers are slow, to turn from one to another
+//! gains nothing, and to hang up and ask everything again is how an overload comes to feed itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,7 +16,7 @@ const QUIET: Duration = ms(60);
 /// periods of 100 ms must not look dead.
 const SILENT: Duration = ms(200);
 /// Where links are full, every ping queues behind data. To ask elsewhere then would only fill them further.
-const SILENT_IN_A_CROWD: Duration = ms(1000);
+const SILENT_IN_A_CROWD: Duration = ms(15_000);
 /// Whoever stands in for state must do all since the snapshot again, which is not worth it for a hiccup.
 const ABSENT: Duration = ms(1000);
 /// After a partition TCP can take minutes to try again; a fresh connection does not.
@@ -66,7 +69,7 @@ impl Peers {
     }
 
     pub fn accused(&self, now: Time) -> Vec<NodeId> {
-        self.uneasy.iter().copied().filter(|&node| self.silent_for(now, node) > ACCUSED).collect()
+        self.uneasy.iter().copied().filter(|&node| self.silent_for(now, node) > ACCUSED.max(self.patience() * 3)).collect()
     }
 
     pub fn known(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -123,12 +126,12 @@ impl Peers {
             let peer = self.peers.get_mut(&node).expect("an uneasy peer is a peer");
             if let Some(pinged) = &mut peer.pinged {
                 *pinged = now.min(*pinged + lull);
-                if now >= *pinged + HOPELESS {
+                if now >= *pinged + HOPELESS.max(patience * 4) {
                     chores.push(Chore::HangUp(node));
                 } else if now >= *pinged + patience && peer.silent_since.is_none() {
                     peer.silent_since = Some(now);
                     chores.push(Chore::FellSilent(node));
-                } else if now >= *pinged + ABSENT && !std::mem::replace(&mut peer.is_absent, true) {
+                } else if now >= *pinged + ABSENT.max(patience) && !std::mem::replace(&mut peer.is_absent, true) {
                     chores.push(Chore::FellSilent(node));
                 }
             } else if peer.lost.is_some_and(|redial| now >= redial) && is_alive(node) {

@@ -17,6 +17,8 @@ use std::sync::Arc;
 use retune_compiler::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::Time;
+
 pub use fills::*;
 pub use ledger::*;
 pub use lineage::*;
@@ -59,6 +61,8 @@ macro_rules! sections {
         pub struct Update {
             pub since: u64,
             pub head: Head,
+            /// The leader's, as it sent this. Zero from anybody else.
+            pub clock: Time,
             $(pub $name: Option<Section<$kind>>,)*
             /// In place of the roster, if few of its members have changed.
             pub members: Option<Section<Vec<(NodeId, Member)>>>,
@@ -71,7 +75,7 @@ macro_rules! sections {
 
             pub fn update_since(&self, since: u64) -> Update {
                 $(let $name = (self.$name.changed > since).then(|| self.$name.clone());)*
-                Update { since, head: self.head(), members: None, $($name,)* }
+                Update { since, head: self.head(), clock: Time::ZERO, members: None, $($name,)* }
             }
 
             pub(crate) fn apply(&mut self, mut update: Update) {
