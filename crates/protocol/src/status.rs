@@ -15,6 +15,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// Blocks of input, tables and snapshots that are known to be readable on fewer than two nodes.
     pub single_copies: u64,
+    /// The nodes whose figures are out of date. Unless this is zero, there may be more single copies than are counted.
+    pub stale_nodes: usize,
     /// Copies whose last read failed. Their nodes keep them, read them again and fetch replacements.
     pub unreadable_copies: u64,
     /// In plain words, whatever holds up output or ingress.
@@ -150,6 +152,10 @@ pub struct NodeStatus {
     pub in_doubt: bool,
     /// Whether it is in doubt and running again.
     pub catching_up: bool,
+    /// Whether it is not down, and its figures below are old, or from before it knew of the latest loss of a node.
+    pub stale: bool,
+    /// The most that can have passed since it made them, if that is known. It includes their wait at the controller.
+    pub report_age_seconds: Option<f64>,
     /// Its part of the frames that were dealt in the last few seconds.
     pub share: f64,
     /// As measured, where a median node with a core to itself has 1.

@@ -79,7 +79,8 @@ fn main() {
             }
             cluster.lift_overloads();
             let seconds = cluster.recover(Duration::from_secs(1), Duration::from_secs(60));
-            let delays: Vec<_> = seconds.iter().map(|it| format!("{:.1}", it.last_delay.as_secs_f64())).collect();
+            let delays: Vec<_> =
+                seconds.iter().map(|it| format!("{:.1}", it.last_delay.as_secs_f64())).collect();
             let marked_down: u64 = seconds.iter().map(|it| it.marked_down).sum();
             println!("lifted: {marked_down} more marked down; delay after each second: {}", delays.join(" "));
         }

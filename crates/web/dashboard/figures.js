@@ -21,10 +21,11 @@ function chart(history, key, top) {
 }
 
 // Nobody counts the blocks of a node that has only just gone, or those whose two holders have both gone.
-function copies({ single_copies, nodes, run }) {
+function copies({ single_copies, stale_nodes, nodes, run }) {
   if (single_copies) return { tone: "warn", value: counted(single_copies, "block"), note: "on only one node" };
   const doubted = run ? nodes.filter(node => node.in_doubt || node.state === "silent").length : 0;
   if (doubted) return { tone: "warn", value: "in doubt", note: `checking what ${counted(doubted, "node")} held` };
+  if (run && stale_nodes) return { tone: "warn", value: "unknown", note: `no fresh figures from ${counted(stale_nodes, "node")}` };
   return { tone: "good", value: "2 of each", note: "acknowledged block" };
 }
 

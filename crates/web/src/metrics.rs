@@ -17,6 +17,9 @@ const OF_CLUSTER: &[Figure<Status>] = &[
     ("epoch", "The number of the newest plan.", |it| it.epoch as f64),
     ("unreadable_copies", "Copies on disk whose last read failed.", |it| it.unreadable_copies as f64),
     ("single_copies", "Blocks, tables and snapshots on only one node.", |it| it.single_copies as f64),
+    ("stale_nodes", "Nodes whose figures are out of date, so that single copies may be uncounted.", |it| {
+        it.stale_nodes as f64
+    }),
     ("waiting_for", "How many things the status says are being waited for.", |it| {
         it.waiting_for.len() as f64
     }),

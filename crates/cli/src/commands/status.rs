@@ -43,6 +43,12 @@ fn describe(status: &status::Status) -> String {
     if status.single_copies > 0 {
         lines.push(format!("blocks with only one copy: {}", status.single_copies));
     }
+    if status.stale_nodes > 0 && status.run.is_some() {
+        lines.push(format!(
+            "nodes whose figures are out of date: {}; blocks with only one copy may be uncounted",
+            status.stale_nodes
+        ));
+    }
     lines.extend(status.store_members.iter().filter_map(store_trouble));
     lines.extend(status.waiting_for.iter().map(|what| format!("waiting for {what}")));
     let mut parts = vec![lines.join("\n") + "\n"];
@@ -122,7 +128,9 @@ fn nodes(nodes: &[NodeStatus]) -> String {
     let rows = nodes.iter().map(|node| {
         [
             node.name.clone(),
-            node.state.clone() + if node.catching_up { ", catching up" } else { "" },
+            node.state.clone()
+                + if node.catching_up { ", catching up" } else { "" }
+                + if node.stale && node.state == "up" { ", stale" } else { "" },
             format!("{:.0}%", node.share * 100.0),
             node.speed.map_or("?".into(), |speed| format!("{speed:.2}"))
                 + &node.blame.as_ref().map_or(String::new(), |blame| format!(", slow {blame}")),

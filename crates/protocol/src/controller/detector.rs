@@ -95,7 +95,13 @@ impl FailureDetector {
     /// For a new leader, which has heard from none of `nodes` yet.
     pub fn new(now: Time, nodes: impl IntoIterator<Item = NodeId>) -> FailureDetector {
         let nodes = nodes.into_iter().map(|node| (node, Presence::new(now))).collect();
-        FailureDetector { nodes, self_doubt_until: now, grace: Duration::ZERO, next_ban: now, broken_since: None }
+        FailureDetector {
+            nodes,
+            self_doubt_until: now,
+            grace: Duration::ZERO,
+            next_ban: now,
+            broken_since: None,
+        }
     }
 
     /// A new process has taken the node's name, so all that was known of the old one is dropped.

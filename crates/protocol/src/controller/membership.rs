@@ -11,8 +11,8 @@ use super::Controller;
 use super::admission::check_room_for_node;
 use super::log::edit;
 use crate::report::NodeReport;
-use crate::{Link, Time};
 use crate::view::{Doubt, Member, Profile, Standing, State};
+use crate::{Link, Time};
 
 impl Controller {
     pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64) -> Option<NodeId> {

@@ -41,10 +41,12 @@ impl Controller {
     fn describe(&self) -> Status {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
         let shares = self.dealer.as_ref().map(Dealer::shares).unwrap_or_default();
-        let nodes =
-            view.roster.iter().filter(|(_, member)| member.standing == Standing::Member).map(
-                |(node, member)| self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0)),
-            );
+        let last_loss =
+            view.roster.0.iter().filter_map(|member| Some(member.doubt?.version)).max().unwrap_or(0);
+        let members = view.roster.iter().filter(|(_, member)| member.standing == Standing::Member);
+        let nodes = members.map(|(node, member)| {
+            self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0), last_loss)
+        });
         let nodes: Vec<NodeStatus> = nodes.collect();
         let figures = run.map(|run| self.run_status(run));
         Status {
@@ -52,6 +54,7 @@ impl Controller {
             state: self.state().into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
                 + self.scarce(view.roster.alive()),
+            stale_nodes: nodes.iter().filter(|node| node.stale).count(),
             unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
             waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| self.waiting_for(run, it)),
             run: figures,
@@ -62,8 +65,10 @@ impl Controller {
         }
     }
 
-    fn node_status(&self, node: NodeId, member: &Member, share: f64) -> NodeStatus {
+    /// A node counts the copies that it shared with a lost one only once it has the view of version `last_loss`.
+    fn node_status(&self, node: NodeId, member: &Member, share: f64, last_loss: u64) -> NodeStatus {
         let report = self.report(node).cloned().unwrap_or_default();
+        let is_fresh = self.detector.is_report_fresh(self.now, node) && report.version >= last_loss;
         let state = match member.state {
             State::Down => "down",
             _ if self.is_quiet(node) => "silent",
@@ -82,6 +87,8 @@ impl Controller {
             cores: member.profile.cores,
             catching_up: member.doubt.is_some() && member.state != State::Down,
             in_doubt: member.doubt.is_some(),
+            stale: member.state != State::Down && !is_fresh,
+            report_age_seconds: self.detector.report_age(self.now, node).map(|age| age.as_secs_f64()),
             share,
             speed: self.speed(node),
             blame: self.blame(node),

@@ -53,7 +53,19 @@ impl Controller {
         lines.extend(self.waiting_for_values());
         let late = self.view().holding_subscriptions().filter_map(|it| self.waiting_for_consumer(run, it));
         lines.extend(late.take(MOST_MENTIONED));
+        lines.extend(self.waiting_for_reports());
         lines
+    }
+
+    fn waiting_for_reports(&self) -> Option<String> {
+        let alive = self.view().roster.alive();
+        let late = alive.filter(|&node| !self.detector.is_report_fresh(self.now, node)).count();
+        (late > 1 && self.detector.doubts_itself(self.now)).then(|| {
+            format!(
+                "reports from {late} nodes; with so many late, the controller suspects an overload, and waits longer \
+                 before it marks any down"
+            )
+        })
     }
 
     fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {

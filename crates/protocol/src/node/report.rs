@@ -33,7 +33,9 @@ impl Chores {
 impl Node {
     pub(super) fn beat(&mut self) {
         let (have, interval) = (self.up.view().head(), beat_interval(self.up.view().roster.0.len()));
-        if !self.up.is_connected() || (self.receipt().is_none() && self.up.is_heeded() && self.up.now >= self.chores.next_join) {
+        if !self.up.is_connected()
+            || (self.receipt().is_none() && self.up.is_heeded() && self.up.now >= self.chores.next_join)
+        {
             self.chores.next_join = self.up.now + ms(1000);
             let (profile, boot, remembered) = (self.profile.clone(), self.boot, self.up.head);
             self.up.send(Link::Controller, Message::Join { profile, boot, have, remembered });

@@ -62,7 +62,8 @@ impl ControllerLink {
     pub fn lose(&mut self, now: Time, jitter: Duration) {
         self.failed_dials += 1;
         self.next_beat = now + REDIAL_DELAY * self.failed_dials.min(6) + jitter;
-        (self.open, self.is_led, self.unanswered_beats, self.unanswered_since, self.clocks) = Default::default();
+        (self.open, self.is_led, self.unanswered_beats, self.unanswered_since, self.clocks) =
+            Default::default();
     }
 
     /// Returns whether a beat has gone unanswered for too long. Our own `lull` does not count.
@@ -90,7 +91,9 @@ impl ControllerLink {
 
 impl Uplink {
     pub fn has_controller(&self) -> bool {
-        self.controller.heard.is_some_and(|heard| self.now < heard + MIN_TIMEOUT.max(2 * self.controller.interval))
+        self.controller
+            .heard
+            .is_some_and(|heard| self.now < heard + MIN_TIMEOUT.max(2 * self.controller.interval))
     }
 
     pub fn controller_silence(&self) -> Duration {

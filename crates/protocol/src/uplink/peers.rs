@@ -69,7 +69,11 @@ impl Peers {
     }
 
     pub fn accused(&self, now: Time) -> Vec<NodeId> {
-        self.uneasy.iter().copied().filter(|&node| self.silent_for(now, node) > ACCUSED.max(self.patience() * 3)).collect()
+        self.uneasy
+            .iter()
+            .copied()
+            .filter(|&node| self.silent_for(now, node) > ACCUSED.max(self.patience() * 3))
+            .collect()
     }
 
     pub fn known(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -131,7 +135,9 @@ impl Peers {
                 } else if now >= *pinged + patience && peer.silent_since.is_none() {
                     peer.silent_since = Some(now);
                     chores.push(Chore::FellSilent(node));
-                } else if now >= *pinged + ABSENT.max(patience) && !std::mem::replace(&mut peer.is_absent, true) {
+                } else if now >= *pinged + ABSENT.max(patience)
+                    && !std::mem::replace(&mut peer.is_absent, true)
+                {
                     chores.push(Chore::FellSilent(node));
                 }
             } else if peer.lost.is_some_and(|redial| now >= redial) && is_alive(node) {

@@ -237,9 +237,9 @@ impl Cluster {
             Event::Wake(pid) => self.wake(pid),
             Event::Post(pid, input) => self.post(pid, *input),
             Event::ServeClients => {
-self.blow();
-self.serve_clients();
-}
+                self.blow();
+                self.serve_clients();
+            }
         }
     }
 

@@ -59,9 +59,14 @@ impl Cluster {
     }
 
     pub fn lift_overloads(&mut self) {
-        [Overload::Leader(1.0), Overload::Nodes(1.0), Overload::Store(Store::USUAL_DELAY), Overload::Input(1.0)]
-            .into_iter()
-            .for_each(|usual| self.impose(usual));
+        [
+            Overload::Leader(1.0),
+            Overload::Nodes(1.0),
+            Overload::Store(Store::USUAL_DELAY),
+            Overload::Input(1.0),
+        ]
+        .into_iter()
+        .for_each(|usual| self.impose(usual));
         self.storm = None;
     }
 
