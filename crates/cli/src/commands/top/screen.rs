@@ -106,11 +106,13 @@ impl Screen {
 
     fn draw_figures(&self, frame: &mut Frame, area: Rect) {
         let [rate, delay, backlog, single] = self.history[0];
+        let is_stale = self.status.stale_nodes > 0 && self.status.run.is_some();
+        let single = format!("{single}{}", if is_stale { " or more" } else { "" });
         let figures = [
             ("rate", format!("{}/s", bytes(rate)), Color::Green),
             ("delay", format!("{:.1} s", delay as f64 / 1e3), Color::Blue),
             ("backlog", bytes(backlog), Color::Magenta),
-            ("single copies", single.to_string(), Color::Yellow),
+            ("single copies", single, Color::Yellow),
         ];
         let areas: [Rect; 4] = Layout::horizontal([Constraint::Fill(1); 4]).areas(area);
         for (index, (name, value, colour)) in figures.into_iter().enumerate() {
