@@ -74,7 +74,7 @@ impl Pair {
             let join =
                 Message::Join { profile: member.profile.clone(), boot: member.boot, have, remembered: have };
             let report = NodeReport { run: view.run_id(), prepared: u64::MAX, ..NodeReport::default() };
-            for message in [join, Message::Beat { have, report: report.into() }] {
+            for message in [join, Message::Beat { have, as_of: None, report: report.into() }] {
                 controller.receive(now, Link::Caller(id.0.into()), message, Bytes::new());
             }
         }
