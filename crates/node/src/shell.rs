@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use retune_net::{Listener, Security};
+use retune_protocol::StateMachine;
 use retune_protocol::block::Label;
 use retune_protocol::node::{Effect, Event, Memo, Node};
 use retune_protocol::report::Meters;
 use retune_protocol::view::RunId;
-use retune_protocol::{StateMachine, Time};
 use retune_shell::Links;
 use retune_store::{Found, Store};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -20,7 +20,6 @@ use crate::{Error, Settings, meters, reader};
 
 /// A node that has just been killed holds its folder until the system has cleared it away, which can take seconds.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
-const METER_EVERY: Duration = Duration::from_millis(50);
 
 /// Runs a node for ever. Give it a runtime with one thread, and make a panic end the process.
 ///
@@ -48,7 +47,6 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         writer: Writer::start(store, memo_file, answers),
         settings,
         run: None,
-        metered: None,
         refusal: None,
         disk_trouble: None,
     };
@@ -106,7 +104,6 @@ struct Shell {
     workers: Workers,
     reads: Sender<Label>,
     writer: Writer,
-    metered: Option<Time>,
     /// What the log last said of each, so that it is said once.
     refusal: Option<String>,
     disk_trouble: Option<String>,
@@ -179,11 +176,9 @@ impl Shell {
 
     /// Just before a tick, which may report the readings.
     fn meter(&mut self) {
-        let now = self.links.now();
-        if now < self.node.next_tick() || self.metered.is_some_and(|last| now < last + METER_EVERY) {
+        if self.links.now() < self.node.next_tick() {
             return;
         }
-        self.metered = Some(now);
         self.workers.free_idle_scratch();
         let traffic = self.links.total();
         self.node.meter(Meters {

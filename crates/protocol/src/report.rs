@@ -71,6 +71,8 @@ pub struct Load {
     pub link: Station,
     pub disk: Station,
     pub processor: Station,
+    /// Whether its processor is slow. It then measures that by itself, and needs no frame to show a recovery.
+    pub is_probing: bool,
 }
 
 /// One resource of a node, as a queue.

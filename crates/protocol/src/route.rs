@@ -89,7 +89,8 @@ impl Router<'_> {
             let mut nodes = self.outlook.candidates(frame);
             let rank = nodes.iter().position(|&node| Some(node) == self.me);
             if let Some(rank) = rank {
-                nodes[..=rank].rotate_right(1);
+                // A spare that wants a frame has usually found its first holder slow, so that one is asked last.
+                nodes[..=rank].reverse();
             }
             // A block that is due here nearly always comes, so the others need not be bothered yet.
             let width = if rank.is_some_and(|rank| rank < 2) { 1 } else { CANDIDATES };
@@ -180,7 +181,9 @@ impl Router<'_> {
             let frame = plan.home_frame(task);
             let undealt = self.undealt(frame);
             match self.outlook.is_routable(frame) {
-                true => Route { name, via, nodes: self.outlook.candidates(frame), width: 2, undealt },
+                true => {
+                    Route { name, via, nodes: self.outlook.candidates(frame), width: CANDIDATES, undealt }
+                }
                 false => Route::unknown(name, undealt),
             }
         });

@@ -31,6 +31,8 @@ pub struct Scenario {
     pub is_calm: bool,
     /// All nodes have one core of the same speed, but each task takes up to a fifth more or less than usual.
     pub is_even: bool,
+    /// Consumers have the right of members, as on a cluster without credentials.
+    pub trusts_consumers: bool,
     /// One after the other. All but the last are stopped part of the way.
     pub programs: Vec<Workload>,
     pub faults: Vec<(When, Fault)>,
@@ -212,6 +214,7 @@ impl Scenario {
             is_calm,
             declared_memory_bytes: None,
             is_even: false,
+            trusts_consumers: false,
             programs: cases.iter().map(|case| Workload::draw(case, nodes, is_calm, chance)).collect(),
             faults: Vec::new(),
             is_garbled: false,

@@ -59,6 +59,10 @@ pub struct Tally {
     pub deals: u64,
     pub deals_to_the_ring: u64,
     pub stale_deals: u64,
+    /// The longest queue for a processor that the dealer was told of.
+    pub longest_queue: Duration,
+    /// Tasks that a frame's spare took over by itself, while those who asked still relied on a holder.
+    pub taken_by_spares: u64,
     pub table_updates: u64,
     /// Requests that reached a leader late or again, and those of them that found a later run there.
     pub replays: u64,
@@ -167,6 +171,8 @@ impl Tally {
         self.deals += other.deals;
         self.deals_to_the_ring += other.deals_to_the_ring;
         self.stale_deals += other.stale_deals;
+        self.longest_queue = self.longest_queue.max(other.longest_queue);
+        self.taken_by_spares += other.taken_by_spares;
         self.last_switch = self.last_switch.max(other.last_switch);
         self.table_updates += other.table_updates;
         self.replays += other.replays;

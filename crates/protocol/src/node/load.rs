@@ -43,6 +43,10 @@ impl LoadMeter {
         !self.has_news
     }
 
+    pub fn link(&self) -> &Throughput {
+        &self.link
+    }
+
     pub fn begin_run(&mut self) {
         (self.next_frame, self.newest, self.awaited) = Default::default();
     }
@@ -97,6 +101,15 @@ impl Node {
     pub(super) fn frame_bytes(&self) -> usize {
         let graph = self.up.outlook.run.as_ref().map(|run| &run.graph);
         graph.map_or(1, |graph| (position_bytes(graph) * graph.frame as f64).ceil() as usize)
+    }
+
+    /// Of the frames that have been dealt to this node, and have yet to begin to arrive.
+    pub(super) fn dealt_bytes(&self) -> usize {
+        let Some(run) = &self.up.outlook.run else { return 0 };
+        let first = self.load.next_frame.max(self.up.view().marks.ingested.0 / run.graph.frame);
+        let deals = self.up.outlook.deals.within(first..u64::MAX);
+        let ours = deals.filter(|(holders, _)| holders.iter().take(2).any(|&node| Some(node) == self.up.me));
+        (ours.map(|(_, frames)| frames).sum::<u64>() as usize).saturating_mul(self.frame_bytes())
     }
 
     pub(super) fn probe(&mut self) {
@@ -155,6 +168,7 @@ impl Node {
             link: bounded(meter.link.station(incoming, frame_bytes)),
             disk: bounded(disk),
             processor: bounded(self.work.station(&self.up, next_frame, frame_bytes)),
+            is_probing: self.work.processor.is_slow(),
         })
     }
 }

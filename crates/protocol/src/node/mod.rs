@@ -54,7 +54,7 @@ use self::serve::Demand;
 use self::snapshots::Snapshots;
 use self::tables::Tables;
 pub use self::work::Priority;
-use self::work::{Tag, Work};
+use self::work::{Input, Tag, Work};
 use crate::block::{Key, Label, SourceId, checksum};
 use crate::outlook::{Build, Outlook};
 use crate::report::Meters;
@@ -340,8 +340,10 @@ impl StateMachine for Node {
         self.work.processor.tick(now, self.up.next_tick());
         self.up.tick(now);
         self.digest();
-        let incoming_bytes = self.intake.waiting_bytes(u64::MAX) + self.holdings.writing_bytes / 2;
-        self.work.tick(&mut self.up, &self.holdings, &self.demand, incoming_bytes);
+        let incoming_bytes =
+            self.intake.waiting_bytes(u64::MAX) + self.holdings.writing_bytes / 2 + self.dealt_bytes();
+        let input = Input { holdings: &self.holdings, link: self.load.link(), incoming_bytes };
+        self.work.tick(&mut self.up, &self.demand, &input);
         for sender in self.intake.tick(self.up.now) {
             self.up.send(sender, Message::Pong { version: self.up.view().version() });
         }

@@ -15,7 +15,7 @@ use crate::machine::ms;
 use crate::report::{Meters, Service, Station};
 
 /// A node can slow down at a stroke, so its speed is taken over only this much busy time.
-const SPEED_MEMORY: Duration = ms(80);
+const SPEED_MEMORY: Duration = ms(40);
 /// No sample counts for longer than this. A pause is then one bad sample, and not a lasting slowdown.
 const MAX_SAMPLE: Duration = ms(60);
 /// Below this speed an idle node keeps measuring itself, or nobody would see it recover.
@@ -82,7 +82,7 @@ impl Throughput {
         self.bandwidth.get()
     }
 
-    fn time_for(&self, bytes: usize) -> Option<Duration> {
+    pub fn time_for(&self, bytes: usize) -> Option<Duration> {
         Duration::try_from_secs_f64(self.seconds_per_byte.get()? * bytes as f64).ok()
     }
 

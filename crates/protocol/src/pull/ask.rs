@@ -28,7 +28,7 @@ pub(super) struct Ask<T> {
     /// How many of them are no longer relied on. Their requests still stand: the first answer wins.
     given_up: usize,
     pub width: usize,
-    /// Who has the request, and how many had been given up when it was sent.
+    /// Who has the request, and how many nodes it named as being ahead.
     sent: SmallVec<[(NodeId, usize); 3]>,
     /// Since when it has been the first of its stream with all its input there. Until then it only stands ahead.
     pub awaited: Option<Time>,
@@ -132,16 +132,23 @@ impl<T> Ask<T> {
         while self.given_up + 1 < self.nodes.len() && is_out(self.nodes[self.given_up]) {
             self.given_up += 1;
         }
+        let answering: Nodes =
+            self.nodes.iter().skip(self.given_up).copied().filter(|&node| !is_out(node)).collect();
         for (rank, &node) in self.nodes.iter().enumerate().take(self.given_up + self.width) {
-            let told = (node, self.given_up.min(rank));
+            // Nobody may leave the answer to a silent node.
+            let ahead: Nodes = answering
+                .iter()
+                .copied()
+                .filter(|it| self.nodes[..rank].contains(it))
+                .take(MAX_NODES_AHEAD)
+                .collect();
+            let told = (node, ahead.len());
             if self.sent.contains(&told) || up.peers.is_lost(node) {
                 continue;
             }
             self.sent.retain(|(other, _)| *other != node);
             self.sent.push(told);
-            let (name, ahead) =
-                (self.route.name.clone(), self.nodes[told.1..rank.min(told.1 + MAX_NODES_AHEAD)].into());
-            let is_live = up.me.map(|_| self.origin.is_live());
+            let (name, is_live) = (self.route.name.clone(), up.me.map(|_| self.origin.is_live()));
             let want = Want { id: self.id, run, routing: up.view().routing(), name, via, ahead, is_live };
             up.send(Link::Node(node), Message::Want(want));
         }

@@ -21,6 +21,7 @@ use crate::machine::ms;
 use crate::report::Waiting;
 use crate::route::{Origin, Route, Router};
 use crate::uplink::{News, Uplink};
+use crate::view::CANDIDATES;
 use crate::{Parcel, Time, Via};
 
 /// With no neighbours to compare it with, an answer is late after this long.
@@ -276,6 +277,10 @@ impl<T: Copy + Ord> Puller<T> {
                     ask.search(up, frame);
                 }
                 match ask.relied_on() {
+                    // If we lack the block, then it is really the other candidates that we wait for.
+                    Some(_) if is_own => {
+                        ask.nodes().iter().take(ask.width.min(CANDIDATES)).for_each(|&node| up.watch(node))
+                    }
                     Some(node) if !up.peers.is_silent(node) => up.watch(node),
                     _ => {
                         ask.nodes().iter().for_each(|&node| up.watch(node));

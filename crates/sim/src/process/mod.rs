@@ -164,6 +164,7 @@ impl World {
             Seat::Controller(index) => (Host::Controller(index), Right::Member),
             Seat::Operator => (Host::Client(pid), Right::Control),
             Seat::Source { .. } | Seat::Filler { .. } => (Host::Client(pid), Right::Feed),
+            Seat::Consumer { .. } if self.scenario.trusts_consumers => (Host::Client(pid), Right::Member),
             Seat::Consumer { .. } => (Host::Client(pid), Right::Read),
             Seat::Rogue(abuse) => (Host::Client(pid), abuse.right()),
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_compiler::Compiled;
+use retune_compiler::{Compiled, TaskId};
 use retune_exec::{Scratch, Stopped, Tables, Workshop};
 use retune_graph::{Part, Position, Slice, TableId};
 use retune_protocol::block::Hash;
@@ -13,7 +13,7 @@ use retune_protocol::limits::max_standing_requests;
 use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome, TableIndex};
 use retune_protocol::report::Meters;
 use retune_protocol::view::{Profile, RunId};
-use retune_protocol::{Link, Message, Parcel, StateMachine, Time, Want};
+use retune_protocol::{Link, Message, Net, Parcel, StateMachine, Time, Via, Want};
 
 use super::memory::Memory;
 use super::rogue::NEVER;
@@ -33,6 +33,8 @@ pub struct NodeShell {
     memory: Memory,
     /// For each link, the size of the requests on it that can never be answered.
     parked_bytes: BTreeMap<Link, BTreeMap<u64, usize>>,
+    /// The tasks for which somebody has relied on this node first of all.
+    relied_on: BTreeSet<TaskId>,
     meters: Meters,
     workshop: (Option<RunId>, Arc<Workshop>),
     scratch: Scratch,
@@ -102,6 +104,7 @@ impl NodeShell {
             slowness: world.chance.within(60..140),
             memory: Memory::default(),
             parked_bytes: BTreeMap::new(),
+            relied_on: BTreeSet::new(),
             meters: Meters::default(),
             workshop: Default::default(),
             scratch: Scratch::default(),
@@ -135,6 +138,9 @@ impl NodeShell {
         let me = self.node.outlook().view.roster.find(&format!("n{}", self.index));
         let is_ours = plan.nodes(task.id).is_none_or(|nodes| nodes.first().copied() == me);
         world.tally.stood_in += u64::from(plan.is_sequential(task.id.piece) && !is_ours);
+        let is_spare = self.node.outlook().candidates(plan.home_frame(task.id)).get(2).copied() == me;
+        let is_unasked = plan.nodes(task.id).is_none() && !self.relied_on.contains(&task.id);
+        world.tally.taken_by_spares += u64::from(is_spare && is_unasked);
         let is_behind = task.positions.end <= self.node.outlook().view.marks.delivered;
         world.tally.replayed_tasks += u64::from(plan.is_sequential(task.id.piece) && is_behind);
         if plan.is_sequential(task.id.piece) {
@@ -271,6 +277,9 @@ impl Shell for NodeShell {
             Input::Compute(ticket) => self.compute(turn.now, ticket, (disk, now)),
             Input::Message(link, message, body) => {
                 self.count_parked(link, &message);
+                if let Message::Want(Want { via: Via::Job(job), ahead, .. }) = &message {
+                    self.relied_on.extend(ahead.is_empty().then_some(job.task));
+                }
                 return self.node.receive(turn.now, link, message, self.memory.lend(&body));
             }
             other => return turn.hear(&mut self.node, other),
@@ -286,7 +295,12 @@ impl Shell for NodeShell {
         while let Some(effect) = self.node.poll(turn.now) {
             let world = &mut *turn.world;
             match effect {
-                Effect::Net(effect) => turn.perform(effect, &self.node),
+                Effect::Net(effect) => {
+                    if let Net::Send { message: Message::Load(load), .. } = &effect {
+                        world.tally.longest_queue = world.tally.longest_queue.max(load.processor.queued);
+                    }
+                    turn.perform(effect, &self.node)
+                }
                 Effect::Write(label, bytes) => world.change_disk(self.index, Change::Write(label, bytes)),
                 Effect::Free(label) => world.change_disk(self.index, Change::Free(label)),
                 Effect::Remember(memo) => world.change_disk(self.index, Change::Remember(memo)),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use retune_compiler::Layout;
 use retune_protocol::view::Dealing;
 use retune_sim::scenario::When;
 use retune_sim::{Fault, Return, Scenario, Tally, Target};
@@ -68,4 +69,30 @@ fn output_flows_while_all_the_candidates_of_some_frames_are_full() {
 #[test]
 fn a_backlog_is_found_where_it_was_dealt_after_a_power_cut() {
     under(&[(500, Fault::StopReading(0, ms(6000))), (4000, Fault::PowerCut(ms(500)))]);
+}
+
+/// Six equal nodes, and a program without state whose frames are dealt to them and take `cost` each.
+fn dealt(seed: u64, period: Duration, cost: Duration) -> Scenario {
+    let mut scenario = Scenario::without_faults(2 * seed, Some(6), true);
+    scenario.programs.truncate(1);
+    let workload = &mut scenario.programs[0];
+    workload.lengthen(120, period);
+    (workload.cost, workload.hedging, workload.tune) = (cost, true, false);
+    (workload.switches, workload.layouts) = (vec![ms(0)], vec![Layout::Dealt]);
+    Scenario { is_calm: false, is_even: true, ..scenario }
+}
+
+#[test]
+fn the_dealer_hears_of_queues_when_consumers_have_the_right_of_members() {
+    let tally = holds(0..8, |seed| Scenario { trusts_consumers: true, ..dealt(seed, ms(10), ms(200)) });
+    assert!(tally.longest_queue > ms(1000), "the longest was {:?}", tally.longest_queue);
+}
+
+#[test]
+fn the_spare_computes_a_frame_whose_holders_have_both_slowed_down() {
+    let tally = holds(0..8, |seed| {
+        let slow = |node| (When::After(ms(4000)), Fault::SlowNode(node, 10, ms(4000)));
+        Scenario { faults: (0..3).map(slow).collect(), ..dealt(seed, ms(100), ms(200)) }
+    });
+    assert!(tally.taken_by_spares > 0, "no spare ever took a task over");
 }

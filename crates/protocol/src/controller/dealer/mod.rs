@@ -26,7 +26,7 @@ use crate::view::{CANDIDATES, Roster, RunId};
 use crate::{Nodes, Time, timeline};
 
 /// Frames are dealt this long before they are due, plus the time that it takes to hear and be heard.
-const LEAD: Duration = ms(100);
+const LEAD: Duration = ms(50);
 /// The frame rate is taken over this long.
 const RATE_WINDOW: Duration = ms(500);
 /// A stream that has not moved for this long may start again at any rate, so every node gets a frame in advance.
@@ -34,7 +34,8 @@ const IDLE_TIMEOUT: Duration = ms(3000);
 /// Short frames are dealt in runs, so that a node gets no more than this many deals in a second.
 const MAX_DEAL_RATE: f64 = 25.0;
 /// For each second without a deal, a node is taken to be this many seconds quicker than it says. So equal nodes take
-/// turns, and a slow link or disk is tried again now and then, and shows when it has recovered.
+/// turns, and a slow link or disk is tried again now and then, and shows when it has recovered. A slow processor
+/// gets no such trials: its node measures it without a frame, which would only be late.
 const AGING: f64 = 0.05;
 /// In a large cluster a frame goes to one of so many neighbours, which bounds the peers of each node.
 const NEIGHBOURHOOD: usize = 24;
@@ -227,7 +228,7 @@ impl Dealer {
         let lead = LEAD + 2 * deal_interval(table.roster.0.len()) + self.lag();
         let frames_in = |time: Duration| (rate * time.as_secs_f64()).ceil() as u64;
         let is_idle = self.moved.is_none_or(|moved| now > moved + IDLE_TIMEOUT);
-        let ahead = frames_in(lead).max(if is_idle { nodes } else { 0 }) + table.span + 1;
+        let ahead = frames_in(lead).max(if is_idle { nodes } else { 1 }) + table.span;
         let until = (frontier + ahead).min(table.limit + table.span + 1);
         if frontier > before.end {
             // The ring keeps what it has been given, and all that sources will give it before they hear of us.
@@ -352,12 +353,14 @@ impl Dealer {
             let absent = (self.silence(now, node, table) * SILENCE_FACTOR).as_secs_f64();
             // Without the jitter, equal nodes would always come in one order, and each would have only two partners.
             let jitter = 0.75 + (mix(from << 20 | u64::from(node.0)) % 512) as f64 / 1024.0;
-            let credit = AGING * forecast.idle(now).as_secs_f64() * jitter;
+            let is_probing = forecast.load().is_some_and(|load| load.is_probing);
+            let credit = if is_probing { 0.0 } else { AGING * forecast.idle(now).as_secs_f64() * jitter };
             Bidder {
                 node,
                 is_excluded: share.is_err(),
                 is_full: self.held.of(node) as f64 > quota,
-                stored: stored + absent - credit,
+                // A time before the frame is due would make all the others look late.
+                stored: (stored + absent - credit).max(due.as_secs_f64()),
                 finished: finished + absent - credit,
             }
         };
@@ -382,10 +385,15 @@ impl Dealer {
             // Nodes of one host fail together, which outweighs all else among those that may have input.
             let is_apart =
                 |it: &&Bidder| !it.is_excluded && holders.iter().all(|&node| host(node) != host(it.node));
-            let Some(next) = rest.clone().find(is_apart).or_else(|| rest.next()).map(|it| it.node) else {
-                break;
+            let Some(best) = rest.clone().find(is_apart).or_else(|| rest.clone().next()) else { break };
+            // The best of the rest will be busy with the very next frame, just when a spare could be of use.
+            // So the spare is the last in line that is nearly as good.
+            let is_as_good = |it: &&Bidder| {
+                let is_timely = it.stored <= timely && it.finished <= best.finished + SLACK.as_secs_f64();
+                is_fit(it) && is_apart(it) && is_timely
             };
-            holders.push(next);
+            let spare = rest.rfind(is_as_good).filter(|_| holders.len() == 2);
+            holders.push(spare.unwrap_or(best).node);
         }
         if second.is_some() && holders.len() >= 2 {
             holders.swap(0, 1);

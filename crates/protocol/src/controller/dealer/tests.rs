@@ -13,6 +13,7 @@ struct Cluster {
     /// For each node: its time for a frame, and until when it is busy.
     nodes: Vec<(Duration, Time)>,
     silent: Option<NodeId>,
+    probing: Option<NodeId>,
     next_frame: u64,
     limit: u64,
     /// The worst time from a frame's arrival to its result.
@@ -31,6 +32,7 @@ impl Cluster {
             now: Time::ZERO,
             nodes: milliseconds.iter().map(|&time| (ms(time), Time::ZERO)).collect(),
             silent: None,
+            probing: None,
             next_frame: 0,
             limit: 1 << 20,
             delay: Duration::ZERO,
@@ -58,10 +60,11 @@ impl Cluster {
         {
             let processor = Station { queued: free.saturating_sub(now), per_frame: Some(each) };
             let (dealt, (link, disk)) = (self.dealer.log.cursor(), Default::default());
+            let is_probing = self.probing == Some(node);
             self.dealer.hear(
                 now,
                 node,
-                Load { run: RUN, dealt, awaited: None, next_frame, link, disk, processor },
+                Load { run: RUN, dealt, awaited: None, next_frame, link, disk, processor, is_probing },
             );
         }
         let table = Table {
@@ -82,6 +85,8 @@ impl Cluster {
 #[test]
 fn near_capacity_each_node_gets_frames_by_its_speed_and_no_queue_grows() {
     let mut cluster = Cluster::new(&[105, 105, 105, 105, 105, 300]);
+    // The slow node is rightly left out until the others have queues.
+    cluster.run(200);
     let counts = cluster.run(2000);
     assert!((90..140).contains(&counts[5]), "{counts:?}");
     assert!(cluster.delay < ms(600), "{:?}", cluster.delay);
@@ -94,6 +99,26 @@ fn with_room_to_spare_equal_nodes_take_turns_and_a_slow_one_is_only_tried() {
         counts[..5].iter().all(|count| (360..440).contains(count)) && (1..20).contains(&counts[5]),
         "{counts:?}"
     );
+}
+
+#[test]
+fn a_slow_node_is_tried_only_when_it_has_waited_for_its_turn() {
+    // Three seconds slower than the others, so its turn comes after a minute.
+    assert_eq!(Cluster::new(&[40, 40, 40, 40, 40, 3040]).run(2000)[5], 0);
+}
+
+#[test]
+fn a_node_that_measures_its_slow_processor_by_itself_is_not_tried() {
+    let mut cluster = Cluster { probing: Some(NodeId(5)), ..Cluster::new(&[40, 40, 40, 40, 40, 600]) };
+    assert_eq!(cluster.run(2000)[5], 0);
+}
+
+#[test]
+fn the_spare_is_seldom_the_node_that_gets_the_next_frame() {
+    let mut cluster = Cluster::new(&[60; 8]);
+    cluster.run(200);
+    let holders = |frame| cluster.dealer.log.holders(frame).unwrap();
+    assert!((0..199).filter(|&frame| holders(frame)[2] == holders(frame + 1)[0]).count() < 20);
 }
 
 #[test]

@@ -19,8 +19,8 @@ pub use self::priority::Priority;
 use self::priority::{Class, Deficit};
 pub(super) use self::running::{Made, Tally};
 use self::takeover::Contest;
+pub(super) use self::takeover::Input;
 use super::Effect;
-use super::holdings::Holdings;
 use super::serve::{Asker, Demand};
 use super::service::{Kind, Processor};
 use crate::block::Key;
@@ -274,9 +274,9 @@ impl Work {
         jobs.filter_map(|job| Some(self.entries.get(job)?.contest.as_ref()?.frame))
     }
 
-    pub fn tick(&mut self, up: &mut Uplink, holdings: &Holdings, demand: &Demand, incoming_bytes: usize) {
+    pub fn tick(&mut self, up: &mut Uplink, demand: &Demand, input: &Input) {
         self.puller.tick(up);
-        self.contest(up, holdings, demand, incoming_bytes);
+        self.contest(up, demand, input);
     }
 
     /// Returns false if there is no such task within our bounds. `is_first` if the asker relies on us first of all,

@@ -1,8 +1,9 @@
-//! How the holders of a frame agree on which of them computes it, without ever waiting for each other.
+//! How the candidates of a frame agree on which of them computes it, without ever waiting for each other.
 //!
-//! A request stands at both. The first holder runs the task, and meanwhile *bids*: it tells the other when it expects
-//! to be done. The other takes the task over if it would be done sooner, and if the task would otherwise be later than
-//! its own. It then bids in turn, and whoever hears a better bid than its own stands by.
+//! A request stands at all three. The first holder runs the task, and meanwhile *bids*: it tells the others when it
+//! expects to be done. Another takes the task over if it would be done sooner, and if the task would otherwise be later
+//! than its own. For the spare that includes the time to fetch the frame. The new owner bids in turn, and whoever hears
+//! a better bid than its own stands by.
 
 use std::time::Duration;
 
@@ -14,11 +15,14 @@ use crate::frames::frame_tokens;
 use crate::machine::ms;
 use crate::node::holdings::Holdings;
 use crate::node::serve::Demand;
+use crate::node::service::Throughput;
 use crate::uplink::Uplink;
 use crate::{Bid, Job, Link, Message, Time, timeline};
 
-/// A bid is repeated after a quarter of the time that it names, but within these bounds.
+/// A bid is repeated after an eighth of the time that it names, but within these bounds.
 const BID_INTERVALS: (Duration, Duration) = (ms(40), ms(500));
+/// A task is taken over only if that saves so much time.
+const MIN_GAIN: Duration = ms(75);
 /// A holder that has the result gets this long to answer, and whoever asked to cancel their requests here.
 const ANSWER_TIMEOUT: Duration = ms(800);
 /// However deep the backlog, only so many of the most urgent tasks are bid for or taken over.
@@ -27,10 +31,14 @@ const MAX_CONTESTED: usize = 64;
 /// This node's part in a task that goes to the holders of a frame.
 pub(super) struct Contest {
     pub frame: u64,
-    /// Since when the frame has been here, which is the same moment on both holders, give or take.
+    /// Since when the frame has been stored, which is about the same moment for all its candidates.
     runnable: Option<Time>,
     /// When we expect to be done, if the task is ours and can run.
     finish: Option<Time>,
+    /// When we expect to have its input, if we took it over.
+    fetched: Time,
+    /// Since when it has been worth taking over, without a break.
+    late_since: Option<Time>,
     next_bid: Time,
     has_bid: bool,
     rival: Option<Rival>,
@@ -45,17 +53,16 @@ struct Rival {
 }
 
 fn bid_interval(left: Duration) -> Duration {
-    (left / 4).clamp(BID_INTERVALS.0, BID_INTERVALS.1)
+    (left / 8).clamp(BID_INTERVALS.0, BID_INTERVALS.1)
 }
 
 impl Rival {
-    /// How much longer its answer will take. Silence makes that longer, until it is as good as never.
+    /// How much longer its answer will take. Once it has missed a bid, it is taken to have stopped just after the last.
     fn left(&self, now: Time) -> Duration {
         let age = now - self.heard;
         match self.left {
-            Some(left) => {
-                left.saturating_sub(age) + age.saturating_sub(2 * bid_interval(left)) * SILENCE_FACTOR
-            }
+            Some(left) if age > 2 * bid_interval(left) => left + age * SILENCE_FACTOR,
+            Some(left) => left.saturating_sub(age),
             None if age < ANSWER_TIMEOUT => Duration::ZERO,
             None => Duration::MAX,
         }
@@ -64,7 +71,8 @@ impl Rival {
 
 /// What it would mean to take a task over.
 struct Prospect {
-    /// Until we would be done with it.
+    /// Until we would have its input, and until we would be done with it.
+    fetch: Duration,
     ours: Duration,
     /// The greatest age that any of our own tasks which it went ahead of would then reach.
     displaced: Duration,
@@ -72,7 +80,16 @@ struct Prospect {
 
 impl Contest {
     pub fn new(frame: u64) -> Contest {
-        Contest { frame, runnable: None, finish: None, next_bid: Time::ZERO, has_bid: false, rival: None }
+        Contest {
+            frame,
+            runnable: None,
+            finish: None,
+            fetched: Time::ZERO,
+            late_since: None,
+            next_bid: Time::ZERO,
+            has_bid: false,
+            rival: None,
+        }
     }
 
     pub fn is_runnable(&self) -> bool {
@@ -87,12 +104,14 @@ impl Contest {
 
     /// Returns whether to leave the task to the bidder.
     fn hear(&mut self, now: Time, node: NodeId, left: Option<Duration>) -> bool {
+        // Nobody bids before the frame is stored, so it can be fetched from now on.
+        self.runnable.get_or_insert(now);
         let new = Rival { node, heard: now, left };
         if self.rival.is_none_or(|old| old.node == node || new.left(now) < old.left(now)) {
             self.rival = Some(new);
         }
         // By a margin, or two bids that crossed could each make the other's sender stand by.
-        let is_better = |left: Duration| self.finish.is_none_or(|finish| now + left + SLACK / 2 < finish);
+        let is_better = |left: Duration| self.finish.is_none_or(|finish| now + left + MIN_GAIN / 2 < finish);
         left.is_none_or(is_better)
     }
 
@@ -100,7 +119,15 @@ impl Contest {
     /// would get older than the tasks that would make way for it. Under overload all are old, and none is moved.
     fn is_worth_taking(&self, now: Time, theirs: Duration, prospect: &Prospect) -> bool {
         let age = self.runnable.map_or(Duration::ZERO, |since| now - since);
-        theirs > prospect.ours + SLACK && age.saturating_add(theirs) > prospect.displaced + SLACK
+        theirs > prospect.ours + MIN_GAIN && age.saturating_add(theirs) > prospect.displaced + MIN_GAIN
+    }
+
+    /// Whether to take the task over now. One that would have to fetch the frame waits for about the time between two
+    /// bids, so that a holder can speak first. Otherwise both would start at once, and the traffic be wasted.
+    fn should_take(&mut self, now: Time, theirs: Duration, prospect: &Prospect) -> bool {
+        let is_late = self.is_runnable() && self.is_worth_taking(now, theirs, prospect);
+        self.late_since = self.late_since.or(Some(now)).filter(|_| is_late);
+        self.late_since.is_some_and(|since| prospect.fetch.is_zero() || now >= since + BID_INTERVALS.0)
     }
 }
 
@@ -119,7 +146,9 @@ impl Work {
         let candidates = up.outlook.candidates(contest.frame);
         let rank = |node| candidates.iter().position(|&candidate| Some(candidate) == node);
         let is_asked = rank(Some(by)).is_some_and(|theirs| !is_first || Some(theirs) > rank(up.me));
-        if is_asked && contest.hear(up.now, by, left) {
+        // Bids can be wrong, so a core that has nothing else to do goes on until somebody has the result.
+        let goes_on = left.is_some() && matches!(entry.phase, Phase::Running { .. }) && self.ready.is_empty();
+        if is_asked && contest.hear(up.now, by, left) && !goes_on {
             contest.finish = None;
             self.enter(up, job, Phase::StandingBy);
         }
@@ -143,42 +172,40 @@ impl Work {
     }
 
     /// Bids for the tasks that are ours, and takes over one that is late. Call with every tick.
-    pub(super) fn contest(
-        &mut self,
-        up: &mut Uplink,
-        holdings: &Holdings,
-        demand: &Demand,
-        incoming_bytes: usize,
-    ) {
+    pub(super) fn contest(&mut self, up: &mut Uplink, demand: &Demand, input: &Input) {
         let (now, hedging) = (up.now, up.outlook.run.as_ref().is_some_and(|run| run.hedging));
         let mut queue: Vec<(Priority, Job)> = self.contested.iter().copied().take(MAX_CONTESTED).collect();
         queue.retain(|(_, job)| self.entries[job].phase != Phase::Failed);
-        let finishes = self.finishes(queue.iter().map(|&(_, job)| job), incoming_bytes);
+        let finishes = self.finishes(queue.iter().map(|&(_, job)| job), input.incoming_bytes);
 
         for (&(_, job), &left) in queue.iter().zip(&finishes) {
             let entry = self.entries.get_mut(&job).expect("contested tasks exist");
             let contest = entry.contest.as_mut().expect("they have a contest");
             let is_ready = matches!(entry.phase, Phase::Ready | Phase::Running { .. });
-            if is_ready || (contest.runnable.is_none() && has_frame(up, holdings, contest.frame)) {
+            if is_ready || (contest.runnable.is_none() && input.missing_bytes(up, contest.frame) == 0) {
                 contest.runnable.get_or_insert(now);
             }
             // One that waits for input makes no bid, since the other holder would wait as long. One that waits for
             // memory has a queue before it, and that is what the other wants to know.
             let is_queued = is_ready || (entry.phase == Phase::Waiting && contest.is_runnable());
-            let is_taken = entry.phase == Phase::Gathering && contest.has_bid && now < entry.since + SLACK;
+            let is_taken = entry.phase == Phase::Gathering
+                && contest.has_bid
+                && now < entry.since.max(contest.fetched) + SLACK;
+            let left = if is_ready { left } else { left + contest.fetched.saturating_sub(now) };
             contest.finish = (is_queued || is_taken).then_some(now + left);
             if hedging && contest.finish.is_some() && now >= contest.next_bid {
                 contest.bid(up, job, left);
             }
         }
 
+        let has_backlog = self.queue() > 0;
         for (index, &(priority, job)) in queue.iter().enumerate() {
             let entry = &self.entries[&job];
             let contest = entry.contest.as_ref().expect("they have a contest");
             let theirs = match contest.rival {
                 _ if entry.phase != Phase::StandingBy => continue,
                 Some(rival) => rival.left(now),
-                None if hedging && contest.is_runnable() && was_passed_over(up, holdings, contest.frame) => {
+                None if hedging && contest.is_runnable() && input.was_passed_over(up, contest.frame) => {
                     Duration::MAX
                 }
                 None => continue,
@@ -194,13 +221,18 @@ impl Work {
                     .finish
                     .map(|_| theirs.runnable.map_or(Duration::ZERO, |since| now - since) + left + cost)
             });
-            let prospect =
-                Prospect { ours: finishes[index] + cost, displaced: displaced.max().unwrap_or_default() };
+            let (fetch, displaced) =
+                (input.fetch_time(up, contest.frame), displaced.max().unwrap_or_default());
+            let prospect = Prospect { fetch, ours: finishes[index].max(fetch) + cost, displaced };
             // A first holder that stood by must in the end run the task whatever it has, as nobody else may be asked.
-            let is_abandoned = theirs > prospect.ours + ANSWER_TIMEOUT && self.is_first(demand, job);
-            let is_late = contest.is_runnable() && contest.is_worth_taking(now, theirs, &prospect);
-            if is_late || (is_abandoned && contest.rival.is_some_and(|it| now > it.heard + ANSWER_TIMEOUT)) {
-                return self.take_over(up, job, prospect.ours);
+            let is_abandoned = theirs > prospect.ours + ANSWER_TIMEOUT
+                && self.is_first(demand, job)
+                && contest.rival.is_some_and(|rival| now > rival.heard + ANSWER_TIMEOUT);
+            // With queues everywhere, fetching frames would only move them about, and load the links.
+            let theirs = if has_backlog && !fetch.is_zero() { Duration::ZERO } else { theirs };
+            let contest = self.entries.get_mut(&job).and_then(|entry| entry.contest.as_mut());
+            if is_abandoned || contest.is_some_and(|contest| contest.should_take(now, theirs, &prospect)) {
+                return self.take_over(up, job, &prospect);
             }
         }
     }
@@ -216,11 +248,11 @@ impl Work {
         }
     }
 
-    fn take_over(&mut self, up: &mut Uplink, job: Job, left: Duration) {
+    fn take_over(&mut self, up: &mut Uplink, job: Job, prospect: &Prospect) {
         let entry = self.entries.get_mut(&job).expect("contested tasks exist");
-        let contest = entry.contest.as_mut().expect("they have a contest");
+        let (contest, left) = (entry.contest.as_mut().expect("they have a contest"), prospect.ours);
         tracing::debug!(frame = contest.frame, ?left, theirs = ?contest.rival.map(|it| it.left(up.now)), "took over");
-        contest.rival = None;
+        (contest.rival, contest.late_since, contest.fetched) = (None, None, up.now + prospect.fetch);
         contest.bid(up, job, left);
         self.enter(up, job, Phase::Waiting);
     }
@@ -242,22 +274,40 @@ fn tell_others(up: &mut Uplink, frame: u64, job: Job, left: Option<Duration>) {
     }
 }
 
-/// Whether all input of the frame is here, and known to be on two nodes.
-fn has_frame(up: &Uplink, holdings: &Holdings, frame: u64) -> bool {
-    let Some(run) = &up.outlook.run else { return false };
-    let bytes = run.graph.inputs.iter().enumerate().map(|(input, endpoint)| {
-        let tokens = frame_tokens(&run.graph, input, frame);
-        tokens.end.min(run.bounds.ends[input]).saturating_sub(tokens.start) as usize
-            * run.graph[endpoint.stream].shape.bytes()
-    });
-    holdings.frame(frame).map(|held| held.item.settled).sum::<usize>() >= bytes.sum()
+/// The input that this node has, and how quickly it could get more.
+pub(in crate::node) struct Input<'a> {
+    pub holdings: &'a Holdings,
+    pub link: &'a Throughput,
+    /// What sources are sending already.
+    pub incoming_bytes: usize,
 }
 
-/// Whether a source has sent some of the frame to a spare in place of the first holder, which is then not worth
-/// waiting for: it was late, and would be later still for having to fetch that part.
-fn was_passed_over(up: &Uplink, holdings: &Holdings, frame: u64) -> bool {
-    let first = up.outlook.candidates(frame).first().copied();
-    holdings.frame(frame).any(|held| held.partner.is_some_and(|partner| Some(partner.node) != first))
+impl Input<'_> {
+    /// How much of the frame is not here, or not known to be on two nodes.
+    fn missing_bytes(&self, up: &Uplink, frame: u64) -> usize {
+        let Some(run) = &up.outlook.run else { return usize::MAX };
+        let bytes = run.graph.inputs.iter().enumerate().map(|(input, endpoint)| {
+            let tokens = frame_tokens(&run.graph, input, frame);
+            tokens.end.min(run.bounds.ends[input]).saturating_sub(tokens.start) as usize
+                * run.graph[endpoint.stream].shape.bytes()
+        });
+        bytes.sum::<usize>().saturating_sub(self.holdings.frame(frame).map(|held| held.item.settled).sum())
+    }
+
+    /// The time to fetch what is missing of the frame. A link that has never been timed is taken to be slow.
+    fn fetch_time(&self, up: &Uplink, frame: u64) -> Duration {
+        match self.missing_bytes(up, frame) {
+            0 => Duration::ZERO,
+            bytes => self.link.time_for(bytes.saturating_add(self.incoming_bytes)).unwrap_or(SLACK),
+        }
+    }
+
+    /// Whether a source has sent some of the frame to a spare in place of the first holder, which is then not worth
+    /// waiting for: it was late, and would be later still for having to fetch that part.
+    fn was_passed_over(&self, up: &Uplink, frame: u64) -> bool {
+        let first = up.outlook.candidates(frame).first().copied();
+        self.holdings.frame(frame).any(|held| held.partner.is_some_and(|partner| Some(partner.node) != first))
+    }
 }
 
 #[cfg(test)]
@@ -271,19 +321,36 @@ mod tests {
         let mut contest = Contest { runnable: Some(ms(0)), ..Contest::new(0) };
         contest.hear(ms(bid.0), FIRST, Some(ms(bid.1)));
         let theirs = contest.rival.unwrap().left(ms(now));
-        contest.is_worth_taking(ms(now), theirs, &Prospect { ours: ms(200), displaced: ms(displaced) })
+        contest.should_take(
+            ms(now),
+            theirs,
+            &Prospect { fetch: ms(0), ours: ms(200), displaced: ms(displaced) },
+        )
     }
 
     #[test]
     fn a_slow_holder_is_relieved_and_one_that_is_nearly_as_quick_is_not() {
         assert!(takes((0, 700), 10, 0));
-        assert!(!takes((0, 300), 10, 0));
+        assert!(!takes((0, 250), 10, 0));
     }
 
     #[test]
-    fn a_silent_holder_is_relieved_after_a_fifth_of_a_second() {
-        assert!(!takes((0, 100), 150, 0));
-        assert!(takes((0, 100), 210, 0));
+    fn a_silent_holder_is_relieved_once_it_has_missed_a_bid() {
+        assert!(!takes((0, 100), 75, 0));
+        assert!(takes((0, 100), 85, 0));
+    }
+
+    #[test]
+    fn a_spare_fetches_the_frame_only_if_the_second_holder_has_made_no_better_bid() {
+        let prospect = Prospect { fetch: ms(50), ours: ms(250), displaced: ms(0) };
+        let takes = |seconds_bid: u64| {
+            let mut contest = Contest::new(0);
+            contest.hear(ms(0), FIRST, Some(ms(900)));
+            assert!(!contest.should_take(ms(10), contest.rival.unwrap().left(ms(10)), &prospect));
+            contest.hear(ms(20), NodeId(2), Some(ms(seconds_bid)));
+            contest.should_take(ms(50), contest.rival.unwrap().left(ms(50)), &prospect)
+        };
+        assert!(takes(600) && !takes(300));
     }
 
     #[test]
