@@ -53,6 +53,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Adding stages to a running program](amending-a-program.md): not built; a graph that only grows, and the five things that it needs first.
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
+- [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.
 - [Dealing late](dealing.md): each frame goes to the node that would finish it first, and receivers grant its blocks. It replaces the remedies of the next entries.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
 - [The tuner](tuner.md): it chooses structure only, by the nodes' own rates, and switches once staying has lost what a switch costs.

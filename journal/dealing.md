@@ -4,6 +4,8 @@
 Receivers grant blocks oldest first, and a frame's second holder takes a task over when the first one's bid shows it to be late.
 This replaced dealing by shares, and with it stealing, claims, overtaking, turns, trials and forwarding (last seen at b53ab27).
 
+[A later entry](late-outputs.md) found that the dealer could not see the processors' queues in the measurements below, and changed some of the settings.
+
 ## The problem
 
 A frame was bound to its holders seconds ahead, by shares that the tuner revised about once a second. Output is in order, so the
