@@ -46,7 +46,7 @@ pub struct Tally {
     pub replayed_tasks: u64,
     /// Tasks with state that a node ran although it had run them before, since it last started.
     pub rerun_tasks: u64,
-    /// Plans that were retired while an older one stayed.
+    /// The most plans that were retired while one older plan stayed, summed over seeds.
     pub retired_out_of_turn: u64,
     /// Deliveries from an old plan, of tokens that the consumer knew to be a newer plan's.
     pub served_beyond_the_cut: u64,

@@ -158,8 +158,9 @@ impl World {
                 (Step::Committed, last > was_last),
                 (Step::Retired, plans.log.len() < old.log.len()),
             ];
-            let has_same_first = plans.log[0].epoch == old.log[0].epoch;
-            self.tally.retired_out_of_turn += u64::from(plans.log.len() < old.log.len() && has_same_first);
+            let epochs = plans.log[plans.log.len() - 1].epoch + 1 - plans.log[0].epoch;
+            let outlived = epochs - plans.log.len() as u64;
+            self.tally.retired_out_of_turn = self.tally.retired_out_of_turn.max(outlived);
             if last > was_last {
                 self.tally.held_switches += u64::from(plans.log.last().is_some_and(|entry| entry.held));
                 self.tally.most_left_out = self.tally.most_left_out.max(left_out);

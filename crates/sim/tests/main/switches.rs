@@ -50,7 +50,12 @@ fn a_reader_that_trails_holds_up_neither_the_punctual_one_nor_the_switches() {
         });
         assert_smooth(&tally);
         assert!(tally.switches >= seeds * (seconds / 2 - 1), "switches were refused");
-        assert!(tally.retired_out_of_turn > tally.switches / 2, "the trailing reader kept no plan");
+        // From when it begins to read, the trailing reader keeps one plan through every later switch but the last.
+        let later_switches = (seconds - behind) / 2 - 1;
+        assert!(
+            tally.retired_out_of_turn >= seeds * (later_switches - 1),
+            "the trailing reader kept no plan"
+        );
     }
 }
 
