@@ -28,6 +28,7 @@ pub mod request;
 mod retriever;
 mod rounds;
 mod route;
+mod settings;
 mod source;
 pub mod status;
 mod timeline;

@@ -11,16 +11,15 @@ use crate::client::Client;
 use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::request::{Reply, Request};
+use crate::settings::{FETCHES_IN_FLIGHT, TRANSFER_TIMEOUT};
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
 use crate::{Link, Message, Time};
 
-const CHUNKS_IN_FLIGHT: usize = 8;
-/// A node that has stored nothing for this long is passed over.
-const STORE_TIMEOUT: Duration = ms(3000);
-const RETRY: Duration = ms(100);
+const CHUNKS_IN_FLIGHT: usize = 2 * FETCHES_IN_FLIGHT;
+const REFUSAL_TIMEOUT: Duration = ms(100);
 /// A version that the controller is still waiting for after this long is sent again.
-const AGAIN: Duration = ms(15_000);
+const RESEND_TIMEOUT: Duration = ms(15_000);
 
 /// How long a table takes to reach a cluster that is at work. Sent all at once, it would take the whole of
 /// every node's core for a moment, and stall output.
@@ -105,7 +104,7 @@ impl Operator {
         // Until the controller has seen it on the nodes and relies on it, both copies may yet be dropped or lost.
         self.uploads.retain(|label, upload| {
             let is_done = upload.stored.len() >= 2;
-            if is_done && now >= *upload.done.get_or_insert(now) + AGAIN {
+            if is_done && now >= *upload.done.get_or_insert(now) + RESEND_TIMEOUT {
                 (upload.stored, upload.done) = Default::default();
             }
             view.run_id() == Some(label.run) && is_listed(label.key, is_done && !view.plans.log.is_empty())
@@ -123,8 +122,8 @@ impl Operator {
             .filter(|(_, upload)| upload.done.is_none() && now >= upload.due)
             .take(CHUNKS_IN_FLIGHT)
         {
-            for (node, _) in upload.sent.extract_if(.., |_, sent| now >= *sent + STORE_TIMEOUT) {
-                self.shunned.insert(node, now + STORE_TIMEOUT);
+            for (node, _) in upload.sent.extract_if(.., |_, sent| now >= *sent + TRANSFER_TIMEOUT) {
+                self.shunned.insert(node, now + TRANSFER_TIMEOUT);
             }
             for &node in nodes.iter().filter(|node| !self.shunned.contains_key(node)) {
                 // An update has a deadline, so a copy that was sent to a silent node is not waited for.
@@ -167,7 +166,7 @@ impl Client for Operator {
         upload.sent.remove(&node);
         match message {
             Message::Stored { .. } => drop(upload.stored.insert(node)),
-            _ => drop(self.shunned.insert(node, self.up.now + RETRY)),
+            _ => drop(self.shunned.insert(node, self.up.now + REFUSAL_TIMEOUT)),
         }
     }
 

@@ -19,12 +19,12 @@ use crate::machine::ms;
 use crate::outlook::{Build, Outlook};
 use crate::pull::Puller;
 use crate::route::Origin;
+use crate::settings::FETCHES_IN_FLIGHT;
 use crate::uplink::Uplink;
 use crate::view::RunId;
 use crate::{Link, Message, Time};
 
-const CHUNKS_IN_FLIGHT: usize = 4;
-const FETCH_AGAIN: Duration = ms(1000);
+const FETCH_TIMEOUT: Duration = ms(1000);
 
 pub struct Retriever {
     up: Uplink,
@@ -109,10 +109,10 @@ impl Retriever {
             Chunk::Wanted { ask_at } => Some((key, ask_at)),
             Chunk::Here(_) => None,
         });
-        for (key, ask_at) in wanted.take(CHUNKS_IN_FLIGHT) {
+        for (key, ask_at) in wanted.take(FETCHES_IN_FLIGHT) {
             let nodes = up.outlook.view.roster.serving().filter(|&node| !up.peers.is_lost(node));
             if let Some(node) = (up.now >= *ask_at).then(|| up.dice.pick(nodes)).flatten() {
-                *ask_at = up.now + FETCH_AGAIN;
+                *ask_at = up.now + FETCH_TIMEOUT;
                 up.send(Link::Node(node), Message::Fetch { run, key });
             }
         }

@@ -3,18 +3,19 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Circuit, NodeId, seat};
+use retune_compiler::{Circuit, NodeId, USUAL_TEAM, seat};
 
 use crate::Time;
 use crate::machine::ms;
 use crate::uplink::Uplink;
+use crate::view::DISTRICT;
 
 /// Tunnels and firewalls forget a link that has been idle for half a minute.
 pub(crate) const ROUND_EVERY: Duration = ms(10_000);
 /// A thousand handshakes at once would hold up the blocks.
 const NODES_PER_TICK: usize = 4;
 /// How far along the circuit a node's teammates and their holders sit, either way: a team and a district.
-const REACH: usize = 48;
+const REACH: usize = USUAL_TEAM + DISTRICT;
 
 #[derive(Default)]
 pub(crate) struct Rounds {

@@ -12,13 +12,12 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::machine::ms;
+use crate::settings::THROUGHPUT_WINDOW;
 
 /// How much later than usual an output may be, before the old plan is asked for it.
 const TAKEOVER_TIMEOUT: Duration = ms(100);
 /// The first batch is one unit. Each is twice the one before, up to this much of the stream.
 const MAX_BATCH: Duration = ms(400);
-/// The usual pace of output is measured over this long, and over at least so many deliveries.
-const HISTORY: Duration = ms(2000);
 const MIN_DELIVERIES: usize = 8;
 
 /// Decides when to ask the old plan, and for how much. All counts are in tokens.
@@ -41,7 +40,7 @@ impl Fallback {
         (self.waiting_since, self.extra_spacing, self.asked, self.batch) = Default::default();
         self.history.pop_back_if(|&mut (then, _)| then == now);
         self.history.push_back((now, delivered));
-        while self.history.len() > MIN_DELIVERIES && self.history[0].0 + HISTORY < now {
+        while self.history.len() > MIN_DELIVERIES && self.history[0].0 + THROUGHPUT_WINDOW < now {
             self.history.pop_front();
         }
     }

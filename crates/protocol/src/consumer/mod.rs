@@ -26,15 +26,13 @@ use crate::pull::Puller;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Reply, Request};
 use crate::route::Origin;
-use crate::uplink::{News, Uplink};
+use crate::uplink::{DEALER_TIMEOUT, News, Uplink};
 use crate::view::{RunId, SourceEntry, View};
 use crate::{Message, Time};
 
 const MAX_ASKS: usize = 32768;
 /// After a stage has failed, outputs from before the failure get this long to stop coming.
 const LAST_OUTPUTS: Duration = ms(2000);
-/// After so long without a word from the controller, a consumer that depends on it sends out [`Scouts`].
-const SCOUTING_TIMEOUT: Duration = ms(400);
 
 /// How many requests a consumer keeps standing, so that all consumers together stay well within what a node allows.
 fn max_asks(view: &View) -> usize {
@@ -295,7 +293,7 @@ impl Consumer {
     /// While the controller is silent, finds out from the nodes which tokens before `until` exist.
     fn scout(&mut self, graph: &Graph, plan: &Plan, until: u64) {
         let Some(reading) = &mut self.reading else { return };
-        let is_needed = self.subscription.is_some() && self.up.controller_silence() >= SCOUTING_TIMEOUT;
+        let is_needed = self.subscription.is_some() && self.up.controller_silence() >= DEALER_TIMEOUT;
         // What has been asked for may be confirmed and released, so no scout may reach back into it.
         if !is_needed || reading.scouts.oldest().is_some_and(|first| first < reading.asked) {
             for first in reading.scouts.recall() {

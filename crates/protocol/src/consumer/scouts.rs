@@ -7,8 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// Enough to hide a round trip, and few enough to leave most requests to the slice itself.
-const MAX_SCOUTS: usize = 32;
+use crate::settings::REQUESTS_IN_FLIGHT;
 
 /// Requests for consecutive tokens across all sources.
 #[derive(Default)]
@@ -32,7 +31,7 @@ impl Scouts {
     /// Where another request would begin, if there is room for one. All before `known` need none.
     pub fn next(&self, known: u64) -> Option<u64> {
         let first = self.pending.back().map_or(known.max(self.reached), |(tokens, _)| tokens.end);
-        (self.pending.len() < MAX_SCOUTS).then_some(first)
+        (self.pending.len() < REQUESTS_IN_FLIGHT).then_some(first)
     }
 
     pub fn asked(&mut self, tokens: Range<u64>, bytes: usize) {

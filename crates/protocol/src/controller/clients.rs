@@ -10,29 +10,28 @@ use super::{Client, Controller};
 use crate::Link;
 use crate::block::SourceId;
 use crate::frames::{frame_tokens, input_width};
-use crate::machine::ms;
 use crate::outlook::Running;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Adoption, Probe, Reply, SourceProgress};
+use crate::settings::{CONTACT_TIMEOUT, MAX_UNSEEN_FRAMES};
 use crate::view::{RunId, SourceEntry, Subscription};
 
-const CLIENT_SILENT: std::time::Duration = ms(2000);
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
-const UNREPORTED_FRAMES: u64 = 512;
+const UNREPORTED_FRAMES: u64 = 2 * MAX_UNSEEN_FRAMES;
 
 impl Controller {
     /// The last reports of the clients that are still there.
     pub(super) fn clients(&self) -> impl Iterator<Item = &ClientReport> + Clone {
         self.clients
             .values()
-            .filter(|client| self.now < client.heard + CLIENT_SILENT)
+            .filter(|client| self.now < client.heard + CONTACT_TIMEOUT)
             .map(|client| &client.report)
     }
 
     /// Whether every client that is still there has reported after `time`. One that had nothing to say may since
     /// have become a source.
     pub(super) fn clients_have_reported_since(&self, time: crate::Time) -> bool {
-        self.clients.values().all(|client| client.heard > time || self.now >= client.heard + CLIENT_SILENT)
+        self.clients.values().all(|client| client.heard > time || self.now >= client.heard + CONTACT_TIMEOUT)
     }
 
     pub(super) fn probe(&self, range: &Range<usize>) -> Result<Probe, String> {
@@ -70,7 +69,7 @@ impl Controller {
 
     /// How far the consumers have got that we have seen being answered.
     fn foremost_answer(&self) -> Option<Position> {
-        let is_live = |client: &&Client| client.has_advanced && self.now < client.heard + CLIENT_SILENT;
+        let is_live = |client: &&Client| client.has_advanced && self.now < client.heard + CONTACT_TIMEOUT;
         self.clients.values().filter(is_live).filter_map(|client| client.report.answered()).max()
     }
 

@@ -16,11 +16,10 @@ use retune_compiler::NodeId;
 use crate::machine::ms;
 use crate::node::beat_interval;
 use crate::rounds::ROUND_EVERY;
+use crate::settings::MIN_SILENCE_TIMEOUT;
 use crate::uplink::redial_spread;
 use crate::{Link, Time};
 
-/// Longer than nearly any pause, which hedging rides out more cheaply.
-const MIN_SILENCE_TIMEOUT: Duration = ms(3000);
 /// A process that has only lost its connection is back within this time.
 const RECONNECT_TIMEOUT: Duration = ms(500);
 /// A new leader gives the nodes this long to notice that the old one is gone.

@@ -10,9 +10,8 @@ use super::frontier::Frontier;
 use super::trail::Trail;
 use crate::Time;
 use crate::block::SourceId;
-use crate::machine::ms;
+use crate::settings::THROUGHPUT_WINDOW;
 
-const RATE_OVER: Duration = ms(2000);
 const MOST_ARRIVALS: usize = 4096;
 
 #[derive(Default)]
@@ -75,7 +74,7 @@ impl Gauge {
     pub fn record(&mut self, now: Time, position: Position) {
         let position = position.max(self.position());
         self.samples.push_back((now, position));
-        while self.samples.front().is_some_and(|&(then, _)| then + RATE_OVER < now) {
+        while self.samples.front().is_some_and(|&(then, _)| then + THROUGHPUT_WINDOW < now) {
             self.samples.pop_front();
         }
     }
@@ -91,7 +90,7 @@ impl Gauge {
         else {
             return 0.0;
         };
-        (last.0 - first.0) as f64 / (last_time - first_time).max(RATE_OVER / 2).as_secs_f64()
+        (last.0 - first.0) as f64 / (last_time - first_time).max(THROUGHPUT_WINDOW / 2).as_secs_f64()
     }
 
     /// The positions that pass in `time` at this rate.
@@ -103,6 +102,7 @@ impl Gauge {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::machine::ms;
 
     #[test]
     fn a_day_of_backlog_takes_bounded_memory_and_never_looks_younger_than_it_is() {

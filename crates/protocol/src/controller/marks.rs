@@ -14,6 +14,7 @@ use crate::frames::{first_frame_needed, input_position, input_width, snapshot_in
 use crate::limits::MAX_TEXT_BYTES;
 use crate::machine::ms;
 use crate::outlook::Running;
+use crate::settings::DISK_TIMEOUT;
 use crate::view::{Marks, Standing, Subscription};
 
 /// Consumers ask this far ahead, which is also how long a straggler can trail without idling the rest.
@@ -22,8 +23,6 @@ const WINDOW: Duration = ms(2500);
 const BEST_EFFORT_WINDOWS: u64 = 2;
 /// So many units may be asked for whether or not their input is near.
 const IDLE_UNITS: u64 = 256;
-/// Nodes with failing disks take turns of this length at saving a snapshot, when no others are left.
-const TROUBLED_SAVER_TIMEOUT: Duration = ms(2000);
 
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
 fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
@@ -237,7 +236,7 @@ impl Controller {
                 .serving()
                 .filter(|&node| !self.is_quiet(node) && self.report(node).is_some())
                 .collect();
-            let turn = self.now.div_duration_f64(TROUBLED_SAVER_TIMEOUT) as usize % troubled.len().max(1);
+            let turn = self.now.div_duration_f64(DISK_TIMEOUT) as usize % troubled.len().max(1);
             troubled.rotate_left(turn);
             let mut nodes: Vec<NodeId> = Vec::new();
             for node in kept.chain(others).chain(troubled) {

@@ -5,13 +5,9 @@
 //! as that reader advances. Plans need not go in order: those between a trailing reader's and the newest go first.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::Time;
-use crate::machine::ms;
-
-/// How long a superseded plan waits for the readers that still use it, or with state, for them to advance.
-const RETIRE_TIMEOUT: Duration = ms(2000);
+use crate::settings::RETIRE_TIMEOUT;
 
 /// How an old plan is being used.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,6 +70,7 @@ impl Countdown {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::machine::ms;
 
     const LEFT: Usage = Usage {
         is_superseded: true,

@@ -8,14 +8,15 @@ use retune_graph::{Position, Slice, StageId};
 
 use super::Controller;
 use crate::awaited::{Awaited, makers};
-use crate::machine::ms;
+use crate::estimate::SLACK;
 use crate::request::Target;
+use crate::settings::MAX_STALL;
 use crate::view::Subscription;
 
 /// What a new plan may add to the wait for an output. The rest of the promise's 500 ms is for the work itself.
-const BEARABLE: Duration = ms(350);
+const BEARABLE: Duration = MAX_STALL.saturating_sub(SLACK);
 /// Frames are dealt one by one, so a node may get two longer units in a row, and output then waits for both.
-const MAX_TASK_TIME: Duration = ms(250);
+const MAX_TASK_TIME: Duration = MAX_STALL.checked_div(2).unwrap();
 /// A plan is taken to carry a load if its forecast reaches this share of it, since forecasts err.
 const MIN_SHARE_OF_LOAD: f64 = 0.9;
 /// If even the present plan can hardly carry the load, a new one need reach only this share of its rate.

@@ -16,6 +16,7 @@ use crate::bounds::check_plan;
 use crate::machine::ms;
 use crate::report::ConsumerReport;
 use crate::request::Target;
+use crate::settings::RETRY_INTERVAL;
 use crate::view::{Placement, PlanEntry};
 
 /// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
@@ -31,8 +32,7 @@ const LEAD_PER_NODE: Duration = ms(2);
 /// have left, or lied.
 const OVERLAP_TIMEOUT: Duration = ms(7000);
 /// If a plan does not fit on the nodes that are ready, the rest get this long before the switch is dropped.
-const STRAGGLER_TIMEOUT: Duration = ms(20_000);
-const PLACING_INTERVAL: Duration = ms(500);
+const STRAGGLER_TIMEOUT: Duration = FIRST_PATIENCE;
 pub(super) const MOST_PLANS: usize = 3;
 
 /// A consumer's last report, and the stream that it reads.
@@ -159,7 +159,7 @@ impl Controller {
     /// much, the proposal stands as it is, since the stragglers may yet get ready.
     fn leave_out_stragglers(&mut self, epoch: u64, nodes: Vec<NodeId>) {
         let switching = self.switching.as_mut().expect("a switch is under way");
-        switching.next_placing = self.now + PLACING_INTERVAL;
+        switching.next_placing = self.now + RETRY_INTERVAL;
         let may_wait = self.now < switching.proposed_at + STRAGGLER_TIMEOUT
             && switching.nodes.iter().all(|&node| self.log.draft.view.roster.serves(node));
         let (reason, overlap) = (switching.reason.clone(), self.needed_overlap());

@@ -7,13 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
-use crate::machine::ms;
+use crate::settings::{IDLE_TIMEOUT, THROUGHPUT_WINDOW};
 use crate::view::Marks;
-
-/// A stream that has not moved for this long is at rest.
-const AT_REST: Duration = ms(3000);
-/// The pace is taken over two leads, so that a stall and the burst after it cancel, and over this at least.
-const LEAST_PACE_OVER: Duration = ms(2000);
 
 #[derive(Default)]
 pub(super) struct Trail {
@@ -29,7 +24,7 @@ impl Trail {
         match self.steps.back() {
             None => self.inherited = marks.horizon.0.saturating_sub(marks.ingested.0),
             Some(&(_, last)) if marks.ingested.0 <= last => return,
-            Some(&(then, _)) if now >= then + AT_REST => {
+            Some(&(then, _)) if now >= then + IDLE_TIMEOUT => {
                 // Halving keeps one fast spell from putting updates off for ever, if only short ones follow it.
                 self.inherited /= 2;
                 (self.inherited, self.spell_began) = (self.ahead(lead), Some(now));
@@ -68,7 +63,8 @@ impl Trail {
 }
 
 fn pace_over(lead: Duration) -> Duration {
-    lead.saturating_mul(2).max(LEAST_PACE_OVER)
+    // Over two leads, a stall and the burst after it cancel.
+    lead.saturating_mul(2).max(THROUGHPUT_WINDOW)
 }
 
 #[cfg(test)]
@@ -76,6 +72,7 @@ mod tests {
     use retune_graph::Position;
 
     use super::*;
+    use crate::machine::ms;
 
     const LEAD: Duration = ms(5000);
     const KEEP: Duration = ms(3000);

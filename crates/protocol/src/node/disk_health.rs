@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::machine::ms;
+use crate::settings::DISK_TIMEOUT;
 
 /// A disk in trouble is given no snapshots, so it might otherwise never show that it has recovered.
-const FAILURE_LASTS: Duration = ms(5000);
-/// A slow disk has a long queue, but still ends one write after another.
-const HUNG_AFTER: Duration = ms(2000);
+const FAILURE_MEMORY: Duration = ms(5000);
 
 #[derive(Default)]
 pub(super) struct DiskHealth {
@@ -28,8 +27,8 @@ impl DiskHealth {
     }
 
     pub fn trouble(&self, now: Time) -> Option<String> {
-        let failed = self.failure.clone().filter(|&(_, when)| now < when + FAILURE_LASTS);
-        let hung = self.waiting_since.map(|since| now - since).filter(|&waited| waited > HUNG_AFTER);
+        let failed = self.failure.clone().filter(|&(_, when)| now < when + FAILURE_MEMORY);
+        let hung = self.waiting_since.map(|since| now - since).filter(|&waited| waited > DISK_TIMEOUT);
         failed
             .map(|(why, _)| why)
             .or(hung.map(|waited| format!("no write has ended for {} s", waited.as_secs())))

@@ -11,7 +11,7 @@ use crate::view::Profile;
 /// Input far above the floor leaves this fraction of the disk free.
 const FAR_INPUT_DIVISOR: u64 = 20;
 /// Further copies of input near the floor leave this fraction, which covers the store's own needs.
-const NEAR_COPY_DIVISOR: u64 = 40;
+const NEAR_COPY_DIVISOR: u64 = 2 * FAR_INPUT_DIVISOR;
 
 #[derive(Default)]
 pub(super) struct Headroom {

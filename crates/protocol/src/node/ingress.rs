@@ -7,11 +7,11 @@ use super::Node;
 use crate::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::frames::{frame_tokens, source_token_bytes};
 use crate::inventory::{Condition, Page};
+use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::view::{RunId, Standing, TableEntry};
 use crate::{Link, Message, timeline};
 
-/// How far a source may be ahead of all that a node has heard of, in frames and in restarts.
-const UNSEEN_FRAMES: u64 = 256;
+/// How many restarts a source may be ahead of all that a node has heard of.
 const UNSEEN_INCARNATIONS: u32 = 16;
 
 /// Blocks that wait for a slow disk are better left at their sources, from where they can go elsewhere.
@@ -51,7 +51,7 @@ impl Node {
             Key::Input { frame, source } => {
                 // The sender's view may be newer than ours: by a whole window of input, and a few restarts.
                 let limit = view.marks.limit.0.div_ceil(run.graph.frame);
-                let last_frame = limit + limit.saturating_sub(view.marks.first_frame).max(UNSEEN_FRAMES);
+                let last_frame = limit + limit.saturating_sub(view.marks.first_frame).max(MAX_UNSEEN_FRAMES);
                 let incarnation = view.sources.get(source).map_or(0, |entry| entry.incarnation);
                 frame <= last_frame && label.incarnation <= incarnation.saturating_add(UNSEEN_INCARNATIONS)
             }

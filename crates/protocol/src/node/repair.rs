@@ -13,24 +13,23 @@ use retune_compiler::NodeId;
 use super::holdings::{Held, Holdings, keys};
 use crate::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::machine::ms;
+use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
 use crate::uplink::Uplink;
 use crate::{Link, Message, Nodes, Time};
 
 /// How long a new block's source has to say that it is settled.
-const SOURCE_PATIENCE: Duration = ms(1500);
+const SETTLE_TIMEOUT: Duration = ms(1500);
 /// And how long while its frame is not yet acknowledged. The second copy is then probably in a queue already.
-const BUSY_SOURCE_PATIENCE: Duration = ms(8000);
+const BUSY_SETTLE_TIMEOUT: Duration = ms(8000);
 /// Most blocks that lose a partner are consumed within this time, and copying them would only add load.
-const SECOND_COPY_PATIENCE: Duration = ms(700);
-const COMPARE_WAIT: Duration = ms(60);
-const COMPARE_AGAIN: Duration = ms(500);
-const COPY_PATIENCE: Duration = ms(4000);
+const REPAIR_DELAY: Duration = ms(700);
+const COMPARE_DELAY: Duration = ms(60);
+const COPY_TIMEOUT: Duration = ms(4000);
 /// A node that has refused a copy is probably full, so others are tried for this long.
-const AFTER_REFUSAL: Duration = ms(3000);
+const REFUSAL_TIMEOUT: Duration = ms(3000);
 const COPY_BYTES: usize = 24 << 20;
 /// For blocks that can be computed from as they are.
 const BYTES_PER_SECOND: f64 = 150e6;
-const MOST_PER_TICK: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -80,7 +79,7 @@ impl Repair {
 
     /// A new block is its source's to settle, for a while.
     pub fn expect(&mut self, now: Time, key: Key) {
-        self.await_source(key, now + SOURCE_PATIENCE, now + BUSY_SOURCE_PATIENCE);
+        self.await_source(key, now + SETTLE_TIMEOUT, now + BUSY_SETTLE_TIMEOUT);
     }
 
     /// The source has been replaced, so it will never say which of its blocks are settled. Its successor may need to
@@ -115,8 +114,7 @@ impl Repair {
             if is_safe(up, held, &candidates.1) {
                 self.forget(key);
             } else if !self.worries.contains_key(&key) {
-                let wait =
-                    if is_urgent(up, held, &candidates.1) { Duration::ZERO } else { SECOND_COPY_PATIENCE };
+                let wait = if is_urgent(up, held, &candidates.1) { Duration::ZERO } else { REPAIR_DELAY };
                 self.worry(key, up.now + wait);
             }
         }
@@ -141,8 +139,8 @@ impl Repair {
         }
         if holdings.held.get(&label.key).is_some_and(|held| is_safe(up, held, &candidates)) {
             self.forget(label.key);
-        } else if self.worries.get(&label.key).is_some_and(|worry| worry.due > up.now + COMPARE_AGAIN) {
-            self.worry(label.key, up.now + COMPARE_WAIT);
+        } else if self.worries.get(&label.key).is_some_and(|worry| worry.due > up.now + RETRY_INTERVAL) {
+            self.worry(label.key, up.now + COMPARE_DELAY);
         }
     }
 
@@ -180,7 +178,7 @@ impl Repair {
             if let Some(worry) = self.worries.get_mut(&key).filter(|worry| !worry.lacking.contains(&node)) {
                 worry.lacking.push(node);
                 self.due.remove(&(worry.due, key));
-                worry.due = worry.due.min(now + COMPARE_WAIT);
+                worry.due = worry.due.min(now + COMPARE_DELAY);
                 self.due.insert((worry.due, key));
             }
         }
@@ -193,7 +191,7 @@ impl Repair {
 
     pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
         self.copied(key);
-        self.shunned_until.insert(node, now + AFTER_REFUSAL);
+        self.shunned_until.insert(node, now + REFUSAL_TIMEOUT);
     }
 
     /// Where to copy a block, given the candidates that lack it. `None` if it can wait for one that has refused.
@@ -221,7 +219,7 @@ impl Repair {
             .due
             .iter()
             .take_while(|(due, _)| *due <= up.now)
-            .take(MOST_PER_TICK)
+            .take(MAX_ITEMS_PER_TICK)
             .map(|&(_, key)| key)
             .collect();
         for key in due {
@@ -230,7 +228,7 @@ impl Repair {
             // Without the deal log, as after a restart, every block would seem to be in the wrong place.
             let is_unplaced = !up.outlook.is_routable(frame) || up.outlook.deals.cursor().term == 0;
             if is_unplaced || (up.now < until && up.is_arriving(frame)) {
-                self.await_source(key, up.now + COMPARE_AGAIN, until);
+                self.await_source(key, up.now + RETRY_INTERVAL, until);
                 continue;
             }
             let candidates = up.outlook.candidates(frame);
@@ -244,14 +242,14 @@ impl Repair {
                     if let Some(to) = self.destination(up, held, frame, &lacking) {
                         self.to_copy.insert((!is_urgent(up, held, &candidates), key), to);
                     }
-                    self.worry(key, up.now + COMPARE_AGAIN);
+                    self.worry(key, up.now + RETRY_INTERVAL);
                 }
                 Some(held) => {
                     let is_queued = [false, true].iter().any(|&calm| self.to_copy.contains_key(&(calm, key)));
                     if !is_queued && !self.copying.contains_key(&held.item.label) {
                         others.iter().for_each(|&node| compare.entry(node).or_default().push(held.item));
                     }
-                    self.worry(key, up.now + COMPARE_AGAIN);
+                    self.worry(key, up.now + RETRY_INTERVAL);
                 }
                 None => self.forget(key),
             }
@@ -260,7 +258,7 @@ impl Repair {
             up.send(Link::Node(node), Message::Compare { items, receipt });
             up.watch(node);
         }
-        self.copying.retain(|_, &mut (_, since)| up.now < since + COPY_PATIENCE);
+        self.copying.retain(|_, &mut (_, since)| up.now < since + COPY_TIMEOUT);
         self.copy(up, holdings, receipt.holder);
     }
 

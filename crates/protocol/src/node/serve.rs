@@ -13,14 +13,12 @@ use super::work::Made;
 use crate::block::{Key, checksum};
 use crate::frames::block_name;
 use crate::limits::MAX_MEMBER_REQUESTS;
+use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::uplink::MYSELF;
 use crate::{Job, Link, Message, Via, Want};
 
 /// A want's link and id.
 pub(super) type Asker = (Link, u64);
-
-/// How much further than consumers ask a request may lie, as our marks are a little behind theirs.
-const FAR_FRAMES: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct Demand {
@@ -149,12 +147,13 @@ impl Node {
         let (Some(run), marks) = (&self.up.outlook.run, &self.up.view().marks) else { return false };
         // With no controller the input runs on unseen. Doubling soon outgrows any rate, but not in a brief gap.
         let doublings = self.up.controller_silence().as_secs().min(32);
-        let unseen = (marks.window + FAR_FRAMES * run.graph.frame).saturating_mul((1 << doublings) - 1);
+        let unseen =
+            (marks.window + MAX_UNSEEN_FRAMES * run.graph.frame).saturating_mul((1 << doublings) - 1);
         let known = marks.ingested.0.saturating_add(unseen).min(marks.limit.0);
         let positions =
             run.plans.get(&job.epoch).and_then(|plan| plan.positions(job.task.piece, job.task.unit));
         positions.is_some_and(|positions| {
-            positions.start.0.saturating_sub(known) > 2 * marks.window + FAR_FRAMES * run.graph.frame
+            positions.start.0.saturating_sub(known) > 2 * marks.window + MAX_UNSEEN_FRAMES * run.graph.frame
         })
     }
 

@@ -15,11 +15,11 @@ use super::holdings::Holdings;
 use crate::block::{Hash, Key, Label};
 use crate::machine::ms;
 use crate::rounds::neighbours;
+use crate::settings::FETCHES_IN_FLIGHT;
 use crate::uplink::Uplink;
 use crate::{Link, Message, Time};
 
 const ROOTS: usize = 2;
-const IN_FLIGHT: usize = 4;
 const FETCH_TIMEOUT: Duration = ms(2000);
 /// With no progress for this long, every other request goes to a node chosen at random.
 const PARENT_TIMEOUT: Duration = ms(400);
@@ -122,7 +122,7 @@ impl Tables {
             place.is_some_and(|place| place < ROOTS) && !is_placed && up.now < self.uploaded + PARENT_TIMEOUT;
         let is_wanted =
             |&&key: &&Key| holdings.latest(key).is_none() && (!is_fed || self.skipped.contains(&key));
-        for &key in self.missing.iter().filter(is_wanted).take(IN_FLIGHT) {
+        for &key in self.missing.iter().filter(is_wanted).take(FETCHES_IN_FLIGHT) {
             let asked = self.asked.get(&key);
             if asked.is_some_and(|&(node, again)| up.now < again && !up.peers.is_silent(node)) {
                 continue;

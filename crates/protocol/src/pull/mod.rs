@@ -20,6 +20,7 @@ use crate::estimate::{Lateness, SLACK};
 use crate::machine::ms;
 use crate::report::Waiting;
 use crate::route::{Origin, Route, Router};
+use crate::settings::MAX_ITEMS_PER_TICK;
 use crate::uplink::{News, Uplink};
 use crate::view::CANDIDATES;
 use crate::{Parcel, Time, Via};
@@ -32,8 +33,6 @@ const STATEFUL_PATIENCE: Duration = ms(60_000);
 /// Hedges earned by each answer, and the most that can be saved up. Overload must not breed more work.
 const HEDGE_RATE: f64 = 0.08;
 const HEDGE_BURST: f64 = 32.0;
-/// One ask can become dozens under a new plan. Making them all at once would keep the oldest from its answer.
-const REROUTES_PER_TICK: usize = 1024;
 
 /// `T` tags the asks that belong together.
 pub(crate) struct Puller<T> {
@@ -211,8 +210,9 @@ impl<T: Copy + Ord> Puller<T> {
 
     /// For whoever pulls, this is the whole of a switch.
     fn reroute(&mut self, up: &mut Uplink) {
+        // One ask can become dozens under a new plan. Making them all at once would keep the oldest from its answer.
         let mut made = 0;
-        while made < REROUTES_PER_TICK
+        while made < MAX_ITEMS_PER_TICK
             && let Some(id) = self.stale.pop()
         {
             let Some(ask) = self.asks.get_mut(&id) else { continue };

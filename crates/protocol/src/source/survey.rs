@@ -7,18 +7,15 @@
 //! A damaged block that no other node knows of was never acknowledged. Its bytes are gone, so it is passed over.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use retune_compiler::NodeId;
 
 use crate::block::{Item, Key, Label, Receipt, SourceId};
 use crate::inventory::{Condition, Page};
-use crate::machine::ms;
+use crate::settings::RETRY_INTERVAL;
 use crate::uplink::Uplink;
 use crate::view::{RunId, Standing, State};
 use crate::{Link, Message, Time};
-
-const ASK_AGAIN: Duration = ms(500);
 
 #[derive(Default)]
 pub(super) struct Survey {
@@ -100,7 +97,7 @@ impl Survey {
         for (node, member) in
             roster.iter().filter(|(_, member)| member.state != State::Down || member.is_awaited())
         {
-            let is_due = self.asked.get(&node).is_none_or(|&asked| up.now >= asked + ASK_AGAIN);
+            let is_due = self.asked.get(&node).is_none_or(|&asked| up.now >= asked + RETRY_INTERVAL);
             match self.next_frame(node) {
                 None if self.answers[&node].receipt.roster <= roster.changed => continue,
                 None => up.need_view(Link::Node(node), self.answers[&node].receipt.roster),

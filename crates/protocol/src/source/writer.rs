@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use retune_buffer::{Buffer, PAGE};
@@ -15,17 +14,13 @@ use super::survey::Finding;
 use crate::block::{Key, Label, SourceId};
 use crate::failure::Failure;
 use crate::frames::{frame_of, frame_tokens};
-use crate::machine::ms;
+use crate::settings::{FETCHES_IN_FLIGHT, RETRY_INTERVAL, TRANSFER_TIMEOUT};
 use crate::uplink::Uplink;
 use crate::view::{RunId, View};
 use crate::{Link, Message, Packing, Time};
 
-const FETCH_AGAIN: Duration = ms(500);
-const FETCHES: usize = 4;
 /// Even a small buffer takes this many tiny blocks, so that they can share syncs.
 const MIN_BUFFERED_BLOCKS: usize = 256;
-/// A found block that was on only one node may have gone since.
-const ADOPTION_PATIENCE: Duration = ms(3000);
 
 /// Who is writing what.
 #[derive(Clone)]
@@ -121,8 +116,9 @@ impl Writer {
         Ok((writer, from))
     }
 
+    /// A found block that was on only one node may have gone since.
     pub fn cannot_adopt(&self, now: Time) -> bool {
-        !self.adopting.is_empty() && self.adopted_last.is_some_and(|since| now > since + ADOPTION_PATIENCE)
+        !self.adopting.is_empty() && self.adopted_last.is_some_and(|since| now > since + TRANSFER_TIMEOUT)
     }
 
     pub fn strays(&self) -> Vec<Range<u64>> {
@@ -265,7 +261,7 @@ impl Writer {
             self.sealed.pop_front();
             self.checked = tokens.end;
         }
-        for frame in self.adopting.iter().copied().take(FETCHES).collect::<Vec<_>>() {
+        for frame in self.adopting.iter().copied().take(FETCHES_IN_FLIGHT).collect::<Vec<_>>() {
             if let Some(bytes) = self.contents(up, frame) {
                 self.put(frame, self.id.draft(bytes));
                 self.adopting.remove(&frame);
@@ -335,7 +331,7 @@ impl Writer {
         }
         let next_try = self.fetching.entry(frame).or_default();
         if up.now >= *next_try {
-            let is_first = std::mem::replace(next_try, up.now + FETCH_AGAIN).is_zero();
+            let is_first = std::mem::replace(next_try, up.now + RETRY_INTERVAL).is_zero();
             let candidates = if is_first { Default::default() } else { up.outlook.candidates(frame) };
             let nodes = self.found[&frame].nodes.iter().chain(&candidates).copied();
             let nodes: Vec<_> = nodes.filter(|&node| !up.peers.is_lost(node)).collect();

@@ -9,6 +9,7 @@ use super::Uplink;
 use crate::machine::ms;
 use crate::report::ClientReport;
 use crate::request::{Reply, Request};
+use crate::settings::CONTACT_TIMEOUT;
 use crate::view::RunId;
 use crate::{Link, Message, Time};
 
@@ -16,7 +17,7 @@ const CLIENT_BEAT: Duration = ms(100);
 /// No more beats than this wait for an answer, which bounds the leader's queue.
 const MAX_UNANSWERED_BEATS: u32 = 2;
 /// A leader that says nothing for this long is hung up on. It may be frozen, and another may lead by now.
-const MIN_TIMEOUT: Duration = ms(2000);
+const MIN_TIMEOUT: Duration = CONTACT_TIMEOUT;
 /// In a large cluster the timeout may back off to so much for each node, since all would dial again together.
 const TIMEOUT_PER_NODE: Duration = ms(16);
 const MAX_TIMEOUT: Duration = ms(30_000);

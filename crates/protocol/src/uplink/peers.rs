@@ -9,6 +9,7 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use crate::machine::{Time, ms};
+use crate::settings::MIN_SILENCE_TIMEOUT;
 
 /// How long a node that we wait on may say nothing before it is pinged.
 const QUIET: Duration = ms(60);
@@ -22,8 +23,6 @@ const ABSENT: Duration = ms(1000);
 /// After a partition TCP can take minutes to try again; a fresh connection does not.
 const HOPELESS: Duration = ms(4000);
 const REDIAL: Duration = ms(200);
-/// Worth telling the controller of.
-const ACCUSED: Duration = ms(3000);
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -72,7 +71,7 @@ impl Peers {
         self.uneasy
             .iter()
             .copied()
-            .filter(|&node| self.silent_for(now, node) > ACCUSED.max(self.patience() * 3))
+            .filter(|&node| self.silent_for(now, node) > MIN_SILENCE_TIMEOUT.max(self.patience() * 3))
             .collect()
     }
 

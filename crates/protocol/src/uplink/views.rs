@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use super::{MYSELF, News, Uplink};
+use crate::estimate::SLACK;
 use crate::machine::ms;
 use crate::view::{Roster, Update, View};
 use crate::{Link, Message, Time};
 
 /// How long the controller gets to tell us of a version before we ask a peer: if we need it, and if not.
-const NEEDED_VIEW: Duration = ms(150);
+const NEEDED_VIEW: Duration = SLACK;
 pub(super) const OTHER_VIEW: Duration = ms(1000);
 
 /// Someone has a newer view than ours.

@@ -21,7 +21,7 @@ pub const CANDIDATES: usize = 3;
 const TURNS: usize = 24;
 
 /// Along a circuit, so many neighbours share out the frames that fall among them.
-const DISTRICT: usize = 16;
+pub(crate) const DISTRICT: usize = 16;
 /// A lap has a frame for every two to four nodes, so this gives each [`TURNS`] or more.
 const LAPS: u64 = 4 * TURNS as u64;
 

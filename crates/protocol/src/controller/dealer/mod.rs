@@ -21,6 +21,7 @@ use crate::estimate::{Average, SILENCE_FACTOR, SLACK};
 use crate::machine::ms;
 use crate::node::beat_interval;
 use crate::report::{Load, deal_interval, hears_every_round};
+use crate::settings::IDLE_TIMEOUT;
 use crate::uplink::DEALER_TIMEOUT;
 use crate::view::{CANDIDATES, Roster, RunId};
 use crate::{Nodes, Time, timeline};
@@ -29,8 +30,6 @@ use crate::{Nodes, Time, timeline};
 const LEAD: Duration = ms(50);
 /// The frame rate is taken over this long.
 const RATE_WINDOW: Duration = ms(500);
-/// A stream that has not moved for this long may start again at any rate, so every node gets a frame in advance.
-const IDLE_TIMEOUT: Duration = ms(3000);
 /// Short frames are dealt in runs, so that a node gets no more than this many deals in a second.
 const MAX_DEAL_RATE: f64 = 25.0;
 /// For each second without a deal, a node is taken to be this many seconds quicker than it says. So equal nodes take
@@ -227,6 +226,7 @@ impl Dealer {
         let (before, nodes) = (self.log.cursor(), table.shares.len().max(1) as u64);
         let lead = LEAD + 2 * deal_interval(table.roster.0.len()) + self.lag();
         let frames_in = |time: Duration| (rate * time.as_secs_f64()).ceil() as u64;
+        // A stream at rest may start again at any rate, so every node then gets a frame in advance.
         let is_idle = self.moved.is_none_or(|moved| now > moved + IDLE_TIMEOUT);
         let ahead = frames_in(lead).max(if is_idle { nodes } else { 1 }) + table.span;
         let until = (frontier + ahead).min(table.limit + table.span + 1);

@@ -3,27 +3,19 @@
 //! Each lane may always admit its oldest task, and evicts its youngest to pay for it. The oldest work in the
 //! cluster therefore always has memory, which is why pulling cannot deadlock.
 
-use std::time::Duration;
-
 use retune_compiler::Compiled;
 
 use super::{Class, Lane, Phase, Track, Work};
 use crate::Job;
-use crate::machine::ms;
+use crate::settings::{REQUESTS_IN_FLIGHT, RETIRE_TIMEOUT};
 use crate::uplink::Uplink;
 
 /// A holder's input is on its own disk, so reading further ahead than this gains nothing.
 const HOLDER_READ_AHEAD: usize = 2;
 
-/// However small the tasks, each costs requests, which must all be made again whenever routes change.
-const MOST_AHEAD: usize = 32;
-
 /// Needs that are fetched at once share the link, so with a backlog the oldest would come no sooner than the rest.
 const GATHERING_BYTES_PER_CORE: usize = 32 << 20;
 const LEAST_GATHERING: usize = 2;
-
-/// Short of memory, a new plan leaves the old one to finish. But that one may be held up elsewhere.
-const OLD_PLAN_PATIENCE: Duration = ms(2000);
 
 impl Work {
     pub fn admit(&mut self, up: &mut Uplink, most_bytes: usize) {
@@ -39,16 +31,17 @@ impl Work {
                 let entry = &self.entries[&Job { epoch, task }];
                 let ahead = match entry.contest {
                     Some(_) => HOLDER_READ_AHEAD,
-                    None => MOST_AHEAD.max(units_in_window(up, &entry.plan, task.piece)),
+                    None => REQUESTS_IN_FLIGHT.max(units_in_window(up, &entry.plan, task.piece)),
                 };
                 let is_deep = lane.admitted.len() >= self.cores + ahead;
                 let fits = lane.bytes + lane.carry_bytes + entry.bytes <= share && !is_deep;
                 // State that lags must catch up, and only what it has asked for is being computed meanwhile.
                 let is_sequential = entry.plan.is_sequential(task.piece);
                 let is_crowded = entry.contest.is_none() && !is_sequential && self.is_crowded(epoch, lane);
+                // Short of memory, a new plan leaves the old one to finish. But that one may be held up elsewhere.
                 let must_wait = self.has_older_plan(epoch)
                     && self.bytes() + entry.bytes > most_bytes
-                    && up.now < entry.since + OLD_PLAN_PATIENCE;
+                    && up.now < entry.since + RETIRE_TIMEOUT;
                 let is_running =
                     |&&task: &&_| matches!(self.entries[&Job { epoch, task }].phase, Phase::Running { .. });
                 let youngest = lane

@@ -1,0 +1,37 @@
+//! The tuned values that several parts of the protocol share. A value that only one part uses is defined there.
+
+use std::time::Duration;
+
+use crate::machine::ms;
+
+/// The longest that a switch may stall output. It is promised, and several limits are parts of it.
+pub(crate) const MAX_STALL: Duration = ms(500);
+
+/// A cheap question or attempt that has come to nothing is repeated after this long.
+pub(crate) const RETRY_INTERVAL: Duration = ms(500);
+/// A transfer of blocks is given up once none has got through for this long.
+pub(crate) const TRANSFER_TIMEOUT: Duration = ms(3000);
+/// The controller and a process that reports to it each take the other to be gone after so long a silence.
+pub(crate) const CONTACT_TIMEOUT: Duration = ms(2000);
+/// A node that is silent for this long counts as failed. That is longer than nearly any pause, which hedging rides
+/// out more cheaply.
+pub(crate) const MIN_SILENCE_TIMEOUT: Duration = ms(3000);
+/// A disk that ends no write for this long is hung. A slow one has a long queue, but still ends one after another.
+pub(crate) const DISK_TIMEOUT: Duration = ms(2000);
+/// A superseded plan gets this long to advance, before memory or its place in the view is taken from it.
+pub(crate) const RETIRE_TIMEOUT: Duration = ms(2000);
+
+/// A stream that has not moved for this long is at rest, and may start again at any rate.
+pub(crate) const IDLE_TIMEOUT: Duration = ms(3000);
+/// The rates of input and output are measured over this long.
+pub(crate) const THROUGHPUT_WINDOW: Duration = ms(2000);
+/// Every process knows the stream's position with some lag. So many frames beyond that are still plausible.
+pub(crate) const MAX_UNSEEN_FRAMES: u64 = 256;
+
+/// How many whole blocks a process fetches at once.
+pub(crate) const FETCHES_IN_FLIGHT: usize = 4;
+/// How many small requests are made ahead. It is enough to hide a round trip, and few enough to make them all again
+/// when routes change.
+pub(crate) const REQUESTS_IN_FLIGHT: usize = 32;
+/// How many items of a long list one tick deals with, so that urgent messages are not kept waiting.
+pub(crate) const MAX_ITEMS_PER_TICK: usize = 1024;
