@@ -5,6 +5,8 @@
 
 use multiversion::multiversion;
 
+use crate::bits::{Plane, places};
+
 pub const GROUP: usize = 1024;
 pub const LANES: usize = GROUP / 8;
 pub type Group = [u8; GROUP];
@@ -57,6 +59,44 @@ pub fn unpack(packed: &[u8], width: u8, plain: &mut [Group]) {
             }
         }
     })
+}
+
+/// The bytes of a group that do not fit some width.
+pub struct Misfits {
+    /// A byte for each lane, with a bit for each row.
+    lanes: Plane,
+    /// A bit for each word of `lanes` that is not zero. Misfits are few, and a branch for each word would often be
+    /// mispredicted.
+    words: u64,
+}
+
+#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
+pub fn misfits(plain: &Group, width: u8) -> Misfits {
+    let (lowest, highest_distance) = (lowest(width), u8::MAX >> (8 - width));
+    let mut flags: Row = [0; LANES];
+    for (lane, flags) in flags.iter_mut().enumerate() {
+        for row in 0..8 {
+            *flags |= u8::from(plain[row * LANES + lane].wrapping_sub(lowest) > highest_distance) << row;
+        }
+    }
+    let lanes: Plane = std::array::from_fn(|word| u64::from_le_bytes(flags.as_chunks().0[word]));
+    let words = lanes.iter().enumerate().fold(0, |words, (word, &bits)| words | u64::from(bits != 0) << word);
+    Misfits { lanes, words }
+}
+
+impl Misfits {
+    pub fn count(&self) -> usize {
+        self.lanes.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// Calls `visit` with the place of each in the group, lane by lane.
+    pub fn for_each(&self, mut visit: impl FnMut(usize)) {
+        for word in places(self.words).map(|word| word as usize) {
+            for bit in places(self.lanes[word]).map(|bit| 64 * word + bit as usize) {
+                visit(bit % 8 * LANES + bit / 8);
+            }
+        }
+    }
 }
 
 /// Keeps the low `WIDTH` bits of a lane's eight values.

@@ -4,9 +4,7 @@
 //! byte that did not fit. In a Rice code, the groups are followed by half the length of each one's tail, in a byte,
 //! and by those tails. Other numbers have two bytes, the low one first. A short last group is filled up with zeros.
 
-use wide::u8x16;
-
-use crate::groups::{self, GROUP, Group, lowest, packed_bytes};
+use crate::groups::{self, GROUP, Group, misfits, packed_bytes};
 use crate::{bits, rice};
 
 pub const PAGE: usize = 1 << 16;
@@ -116,7 +114,7 @@ pub fn judge(plain: &[u8], len: usize) -> (Code, usize) {
     let (mut spare, mut too_large) = ([0; GROUP], [GROUP; 9]);
     let sample = padded(&plain[..plain.len().min(GROUP)], &mut spare);
     for width in (1..=8).rev() {
-        let count = misfits(sample, width).map(u64::count_ones).sum::<u32>() as usize;
+        let count = misfits(sample, width).count();
         too_large[usize::from(width)] = count;
         // Narrower ones could only be worse.
         if count > GROUP / 4 {
@@ -160,12 +158,10 @@ fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
                 rest.split_off_mut(..tail.bytes().len())?.copy_from_slice(tail.bytes());
             }
         }
-        for (word, mask) in misfits(group, code.width()).enumerate() {
-            for place in bits::places(mask).map(|place| word * 64 + place as usize) {
-                let [low, high] = ((index * GROUP + place) as u16).to_le_bytes();
-                patches.push([low, high, group[place]]);
-            }
-        }
+        misfits(group, code.width()).for_each(|place| {
+            let [low, high] = ((index * GROUP + place) as u16).to_le_bytes();
+            patches.push([low, high, group[place]]);
+        });
         rest.get(..patches.len() * PATCH)?;
     }
     rest.split_off_mut(..patches.len() * PATCH)?.copy_from_slice(patches.as_flattened());
@@ -178,19 +174,5 @@ fn padded<'a>(bytes: &'a [u8], zeros: &'a mut Group) -> &'a Group {
     bytes.first_chunk().unwrap_or_else(|| {
         zeros[..bytes.len()].copy_from_slice(bytes);
         zeros
-    })
-}
-
-/// A bit for each byte, set if it does not fit.
-fn misfits(group: &Group, width: u8) -> impl Iterator<Item = u64> {
-    // Saturation sets the sign of just those distances that are too great.
-    let (lowest, headroom) =
-        (u8x16::splat(lowest(width)), u8x16::splat(128u8.wrapping_sub(1 << width.min(7))));
-    let mask = if width == 8 { 0 } else { u64::MAX };
-    group.as_chunks::<64>().0.iter().map(move |word| {
-        let signs = |&bytes: &[u8; 16]| {
-            u64::from((u8x16::from_array(bytes) - lowest).saturating_add(headroom).to_bitmask())
-        };
-        mask & word.as_chunks().0.iter().rev().fold(0, |bits, bytes| bits << 16 | signs(bytes))
     })
 }
