@@ -163,7 +163,12 @@ def leader_dies(bench):
 def catch_up(bench):
     """each second of a partition from 12 to 22 s and after it, as a share of `base`; it needs root"""
     rate = bench.rate("base")
-    show_seconds(bench.at("catch-up", "faults/catch-up.toml", 0.5 * rate), 11, 46, rate)
+    report = bench.at("catch-up", "faults/catch-up.toml", 0.5 * rate)
+    show_seconds(report, 11, 46, rate)
+    healed = report["timeline"][22:]
+    seconds = next((count for count, it in enumerate(healed, 1) if (it["delay"] or 0) < 1), len(healed))
+    share = sum(it["delivered_bytes"] for it in healed[:seconds]) / seconds / rate
+    print(f"  {share:.0%} of `base` in the {seconds} s from the heal until delay was under 1 s", flush=True)
 
 
 def long(bench):

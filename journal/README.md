@@ -73,6 +73,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 ## How we know
 
 - [The simulator](simulator.md): production state machines under seeded faults, and the bugs that it found.
+- [The protocol's constants](constants.md): how many there are, and what detects a slow node.
 - [Frequent weights](frequent-weights.md): a new table every 10 s, on nodes with little to spare.
 - [The harness](harness.md): a load that is never the bottleneck, and faults from outside.
 - [Failures on real processes](failures.md): what the simulator could not see.

@@ -17,4 +17,6 @@ We expected drift to cost a fifth of the rate, and it cost all of it. A node at 
 processor, and nobody relieved it in time. [drift.md](drift.md) tells how that was mended. We did not find why the undisturbed
 trials failed so far below their limit.
 
+At 642 MB/s, in memory and under drift, with seed 9206, it failed again with a p99 delay of 3.16 s. Just before, b53ab27 had held 1,026 MB/s with that seed.
+
 The first figure on real machines, 1.8 GB/s on 16, is from a few commits later: see [real-machines.md](real-machines.md).

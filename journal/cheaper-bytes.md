@@ -58,5 +58,8 @@ is cheap once it uses wide vectors, and the pages' prefetches are not free.
 
 ## Left
 
+A later profile of `main-sky.toml` with the AVX2 kernels put about 84% of a node's time in the chain's kernels, 4% in unpacking, 4% in copies into and out of Linux, and under 1% in checksums.
+So 15% would take nearly all that is not arithmetic. On the EPYC a GB of it takes 7.13 core-seconds undisturbed, against 6.40 for `main.toml`.
+
 With full-range weights the fourth product costs about 17 ms a frame. By a count of instructions, Winograd's pairing in 16 bits would save
 a third of that on AMD Zen, whose additions have ports of their own, and would lose on Intel. With AVX2 three quarters of a task is products.

@@ -105,6 +105,23 @@ blocks that are stored counts as room as well. `tests/python/test_backlog.py` fi
 Two larger windows lost. At 95%, which is where nodes stop taking copies, five blocks stayed single. With only one disk left out the window was 42.6%, but
 [the outside check](promise-check.md) saw repair stall in 4 of 33 full stores, because the room that was left lay on the node whose blocks were single.
 
+## Catching up
+
+After a partition of half the nodes, input is processed at 81 to 92% of the undisturbed rate, where the aim was 90%. [performance.md](../docs/performance.md#catching-up) has the runs.
+Each node's busy time, second by second, shows two causes. Neither is cured.
+
+**For 2 to 4 s the nodes move blocks.** The sources that were cut off went by the ring on their own side, while the dealer gave the same frames to the other side.
+So a third of the backlog, about 4 GB with both copies, must be moved before any of it can be computed. The receivers' processors are full meanwhile.
+
+**Then half the nodes are idle.** The whole backlog lies on the six nodes that stayed with the dealer. The other six get the live input, but consumers ask only 2.5 s ahead,
+so nobody wants those frames yet. They are computed in a burst at the end.
+
+| option, none of them built | by arithmetic | against |
+|---|---|---|
+| Ask as far ahead as the backlog reaches | about 5 points | A switch's cut lies beyond the newest answer, which would then be at the far end of the backlog. |
+| Let idle nodes fetch the oldest frames and compute them | the same, and output would be smooth | It needs a third party in the holders' bids. This is the better cure. |
+| Move one copy at once, and the other at repair's usual pace | about 1 s | |
+
 ## In little memory
 
 The simulator's scenario 25215 has two stages with state, and nodes with hardly more memory than a few tasks need. With seeds 25330 to 25629,

@@ -4,7 +4,27 @@ How much of retune's speed is its own, and how much would any good stream runtim
 `bench/flink/run.sh` runs the standard chain on Flink 2.3.0 and on retune, in turn, on the same cores. It needs a JDK
 and about 75 GB of memory, and fetches the jars. It is no part of the tests.
 
-## Results
+## Results after dealing late
+
+The same command and kind of machine as below, at fbb7b77. All of retune's outputs and all 1,840 of Flink's were right. The events came at 573 MB/s.
+
+| | Flink | retune | ratio | aim |
+|---|---|---|--:|---|
+| MB/s a core, over 13 | 55, 102, 88 | 109, 137, 128 | **1.45** | over 1: met |
+| core-s a GB | 16.2, 8.9, 10.1 | 7.8, 6.5, 6.8 | 0.68 | |
+| core-s a GB of sources and consumer | 1.6, 1.1, 1.2 | 2.4, 2.2, 2.5 | 2.08 | |
+| median delay | 0.62, 0.87, 1.72 | 0.49, 0.49, 0.50 | 0.57 | |
+| stall while nothing happens | 0.14, 0.29, 1.16 | 0.07, 0.04, 0.11 | 0.24 | |
+| stall, a node leaves | 0.86, 1.01, 2.68 | 0.48, 0.05, 0.40 | **0.40** | 0.1: missed |
+| stall, it returns | 1.13, 0.98, 1.29 | 0.04, 0.07, 0.09 | **0.06** | 0.1: met |
+| stall, a kill | 1.13, 1.09, 1.14 | 0.10, 0.22, 0.23 | **0.20** | 0.1: missed |
+| worst delay after the kill | 1.80, 2.06, 2.46 | 0.63, 0.75, 0.74 | 0.36 | |
+| at commit: a node leaves | 1.47, 1.30, 2.76 | | 0.27 | |
+| at commit: a kill | 2.39, 2.64, 1.54 | | 0.09 | |
+
+Both systems' rates varied from round to round, and the best against the best is 1.34. Our stall when a node leaves is longer than it was, and we have not traced why.
+
+## The first results
 
 `bench/flink/run.sh --warm-up 8 --hold 15` at d3f0f21, on a quiet 32-core AMD EPYC without AVX-512: three runs each,
 alternately. All of retune's outputs and all 1,451 of Flink's were right. The events came at 427 MB/s. Times are seconds,

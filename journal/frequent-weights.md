@@ -47,6 +47,18 @@ is a second of delay. Only a cheaper version helps. A slower upload spends the m
 
 Builds now read a table in runs of one chunk, which need no copy. The model does not count that.
 
+## On a quiet machine
+
+Twelve drifting nodes on the EPYC with AVX2 only, at fbb7b77 and 960 MB/s, one run each with seed 9203. All six updates were accepted.
+
+| | median delay | p99 | core-seconds a GB on nodes |
+|---|--:|--:|--:|
+| `steady.toml` | 0.80 s | 1.52 s | 7.23 |
+| `weights.toml` | 1.22 s | 1.79 s | 8.25 |
+
+So p99 rose by 0.27 s. The difference in processor time is 0.8 core-seconds for each node and version, over twice what a profile on Zen 5 shows. We have not profiled that machine.
+The dealer could not see the processors' queues at that commit, so it could not deal around a node that was building.
+
 ## What is left
 
 Slow nodes have time to spare, and could do all the forwarding. A kernel could be built from chunks as they arrive, which would save reading them back.

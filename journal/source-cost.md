@@ -51,6 +51,30 @@ That bound is worked out, not measured.
 
 Gathering a strip from cold memory was a tenth of a source's time. The checksum now runs over each band of rows just before, which brings it into the cache, and the gathering fell to 3%.
 
+## A second profile
+
+2027-01-05. The 16 sources of `main-sky.toml` at 1.2 GB/s, unencrypted, on 18 cores of the Zen 5 machine while its others were busy. They took 1.03 core-seconds a GB, and 0.21 to make up the samples.
+Half of the sum was in the kernel, 16% in packing and 5% in checksums. On the EPYC with AVX2 only they take 1.2 to 1.4, so the aim of 1.0 is missed there.
+
+**Bytes that do not fit** were sought with 128-bit vectors, and with a branch for each 64 bytes. One pass with the widest vectors now marks them, and only the words that have any are visited.
+These are core-seconds a GB to pack a block of 4 MiB, as the best of 200, with old and new in turn on a crowded machine:
+
+| | before | now |
+|---|---|---|
+| the load test's noise, of which a byte in 128 does not fit | 0.160, 0.161, 0.203 | 0.075, 0.075, 0.081 |
+| Gaussian noise of rms 18 | 0.119, 0.116, 0.113 | 0.110, 0.112, 0.106 |
+
+**Our links are still paced, where BBR is the kernel's default.** They ask for cubic once they are connected, but Linux does not turn off the pacing that BBR turned on. It shows in a profile as `tcp_pace_kick`.
+Asking before `connect` and `listen` ends it. On loopback, at 1.5 GB/s and in turn:
+
+| | sources' core-seconds a GB | p99 delay |
+|---|---|---|
+| paced (**kept**) | 0.97, 0.95, 0.97 | 0.25, 0.25, 0.25 s |
+| not paced | 0.79, 0.87, 0.88 | 0.23, 0.36, 0.24 s |
+
+Every figure from real machines is with pacing, and without it bursts may lose more packets there. So that saving of an eighth waits for a trial on real links.
+To end pacing on loopback alone would only make benchmarks on one machine less like the real thing.
+
 ## Gaussian load
 
 `main-sky.toml` needs true tails, since packing depends on them. A sum of four even bytes stops at 3.5 standard deviations, and would pack too well.
