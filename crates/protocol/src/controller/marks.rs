@@ -236,6 +236,7 @@ impl Controller {
                 .serving()
                 .filter(|&node| !self.is_quiet(node) && self.report(node).is_some())
                 .collect();
+            // Nodes with failing disks take turns, when no others are left.
             let turn = self.now.div_duration_f64(DISK_TIMEOUT) as usize % troubled.len().max(1);
             troubled.rotate_left(turn);
             let mut nodes: Vec<NodeId> = Vec::new();
