@@ -155,11 +155,7 @@ impl Search {
         let mut best: Option<(Style, Arc<Proposal>)> = None;
         let mut styles = vec![Style::from(layout)];
         let unchanged: Variation = |style| vec![style];
-        let usual = [unchanged].into_iter().chain(VARIATIONS).map(|vary| (vary, false));
-        for (vary, is_last_resort) in usual.chain([(LEANEST, true)]) {
-            if is_last_resort && best.is_some() {
-                break;
-            }
+        for vary in [unchanged].into_iter().chain(VARIATIONS) {
             // Until some plan will do, every combination so far stays in the running.
             let from = best.as_ref().map_or(styles.clone(), |(style, _)| vec![*style]);
             for style in from.into_iter().flat_map(vary) {
@@ -217,9 +213,6 @@ impl Search {
 
 /// The styles that differ from a given one in one setting.
 type Variation = fn(Style) -> Vec<Style>;
-
-/// Units so short that they are slow, for when nothing else fits in memory.
-const LEANEST: Variation = |style| vec![Style { doublings: -4, ..style }];
 
 const VARIATIONS: [Variation; 3] = [
     |style| match style.layout {

@@ -28,6 +28,10 @@ const SEQUENTIAL_LOAD: f64 = 0.25;
 /// The part of a node's memory that one shard's held tokens should fill. They are also in its tasks and snapshots.
 const HELD_MEMORY: f64 = 1.0 / 32.0;
 
+/// The part of a team's memory that the input of one firing may fill, if it is to come from another piece. No span
+/// makes it smaller, and it lies on the shard's first node and on its second, perhaps beside another plan.
+const FIRING_MEMORY: f64 = 1.0 / 16.0;
+
 /// A loop is cut at a span of less than this part of the usual one only if its units are still mostly arithmetic.
 const SHORT_LOOP_SPAN: u64 = 16;
 
@@ -42,7 +46,8 @@ pub enum Layout {
     CornerTurn,
     /// Fused, and dealt by time to nodes that fetch the input. It pays when few nodes can store any.
     Fetched,
-    /// Every stage alone, split along an axis if it has one.
+    /// Every stage alone, split along an axis if it has one. Only a stage whose firings read too much to keep in
+    /// memory stays with the one that feeds it.
     Unfused,
 }
 
@@ -109,7 +114,8 @@ impl From<Layout> for Style {
 impl Style {
     pub fn choices(&self, graph: &Arc<Graph>, machines: &Machines) -> Choices {
         let span = self.span(graph);
-        let mut pieces: Vec<_> = self.fuse(graph).into_iter().map(|stages| (stages, span)).collect();
+        let mut pieces: Vec<_> =
+            self.fuse(graph, machines).into_iter().map(|stages| (stages, span)).collect();
         if self.sequential == Sequential::Apart {
             (0..pieces.len()).rev().for_each(|index| spread_loop(graph, &mut pieces, index, machines));
         }
@@ -132,15 +138,19 @@ impl Style {
         }
     }
 
-    fn fuse(&self, graph: &Graph) -> Vec<Vec<StageId>> {
+    fn fuse(&self, graph: &Graph, machines: &Machines) -> Vec<Vec<StageId>> {
         let (mut groups, repeats) = (Groups::new(graph), repeating_edges(graph));
         let repeats_frames =
             |merge: &Merge| repeats.iter().any(|&(a, b)| merge.contains(a) && merge.contains(b));
+        let bulky = LazyCell::new(|| bulky_edges(graph, machines));
+        let saves_memory = |merge: &Merge| {
+            bulky.iter().any(|(a, b)| merge.first.stages.contains(a) && merge.second.stages.contains(b))
+        };
         groups.merge(|merge| match self.layout {
             _ if merge.is_sequential() || repeats_frames(merge) => false,
             Layout::Dealt | Layout::Fetched => true,
             Layout::HeldTurn | Layout::CornerTurn => merge.still_splits(),
-            Layout::Unfused => false,
+            Layout::Unfused => saves_memory(merge) && merge.still_splits(),
         });
         groups.merge(|merge| match self.sequential {
             _ if repeats_frames(merge) || ties_to_held(graph, merge) => false,
@@ -189,6 +199,16 @@ fn repeating_edges(graph: &Graph) -> Vec<(StageId, StageId)> {
     });
     let edges = long.filter_map(|(reader, read)| Some((writer(graph, read.stream)?, StageId(reader))));
     edges.filter(|&(writer, _)| !graph[writer].is_sequential()).collect()
+}
+
+/// The writers and readers between which one firing takes so many tokens that memory would be short of room for them.
+fn bulky_edges(graph: &Graph, machines: &Machines) -> Vec<(StageId, StageId)> {
+    let room = FIRING_MEMORY
+        * machines.nodes.iter().take(USUAL_TEAM).map(|node| node.memory_bytes as f64).sum::<f64>();
+    let reads =
+        graph.stages.iter().enumerate().flat_map(|(at, it)| it.reads.iter().map(move |read| (at, read)));
+    let bulky = reads.filter(|(_, read)| read.peek as f64 * graph[read.stream].shape.bytes() as f64 > room);
+    bulky.filter_map(|(reader, read)| Some((writer(graph, read.stream)?, StageId(reader)))).collect()
 }
 
 /// Whether these stages hold tokens for a long firing, and include others that would then have to wait for it.

@@ -1,7 +1,7 @@
 //! What the compiler decides. Review a changed snapshot as carefully as code.
 
 use insta::assert_snapshot;
-use retune_compiler::{Choices, Layout, Machine, Machines, Proposal, best};
+use retune_compiler::{Choices, Layout, Machine, Machines, Proposal, Style, best};
 
 use crate::toy::{echo, propose, sonar};
 
@@ -17,6 +17,17 @@ fn layouts_follow_from_the_axes() {
     for layout in Layout::ALL {
         assert_snapshot!(layout.name(), propose(&sonar(Some(2e-4)), layout, &machines));
     }
+}
+
+#[test]
+fn unfused_stages_stay_together_where_one_firing_would_fill_too_much_memory() {
+    // One firing of `power` reads 128 MiB.
+    let sizes = |memory_bytes: u64| {
+        let machines = machines(4, |_, node| node.memory_bytes = memory_bytes);
+        let choices = Style::from(Layout::Unfused).choices(&sonar(None), &machines);
+        Vec::from_iter(choices.pieces.iter().map(|piece| piece.stages.len()))
+    };
+    assert_eq!([sizes(600 << 20), sizes(500 << 20)], [vec![1, 1, 1, 1], vec![1, 1, 2]]);
 }
 
 #[test]
