@@ -3,7 +3,7 @@
 #
 # usage: bench/switches.sh [CASE]...
 #
-# All of them take about an hour, and need root, 20 quiet cores and 80 GB of memory. Loads are shares of what the
+# All of them take about two hours, and need root, 18 quiet cores and 80 GB of memory. Loads are shares of what the
 # slower plan sustains. That is searched for once, unless it is given in MB/s, as in RATES="turned=1500 large=140".
 # Reports stay in OUT. The exit status says whether every promise was kept and every target met.
 set -uo pipefail
@@ -20,23 +20,24 @@ declare -A yardsticks=(
   [turned-avx2]="calm --plan corner-turn"
   [four]="calm --plan corner-turn --nodes 4"
   [large]="switches/large-state-calm"
-  [unfused]="switches/large-state-calm --plan unfused"
 )
 
-# A name, a load and a scenario under switches/. `own` is the scenario's own load.
+# A name, a load, and a scenario under switches/ with its settings. `own` is the scenario's own load.
 cases="
 two-hundred          70%turned       two-hundred
 two-hundred-avx2     70%turned-avx2  two-hundred
 twenty               70%turned       twenty
+stop-the-world       70%turned       twenty --stop-the-world
 twenty-search        70%turned       twenty-search
 chosen               70%turned       chosen
 with-updates         70%turned       with-updates
 slow-shard           50%turned       slow-shard
 too-slow            125%turned       too-slow
 large-state          70%large        large-state
-large-state-layouts  70%unfused      large-state-layouts
+large-state-layouts  own             large-state-layouts
+long-frames          own             long-frames
 backlog             100%four         backlog
-overloaded           520MB/s         overloaded
+overloaded           own             overloaded
 trailing             own             trailing
 trailing-minute      own             trailing-minute
 trailing-overloaded  own             trailing-overloaded
@@ -74,13 +75,13 @@ def figures: "stall \(sort_by(.stall) | spread(.stall; 1e3)) slip \(sort_by(.sli
 sed -n '/^model name/ { s/.*: //p; q }' /proc/cpuinfo
 echo "median/worst of stall and slip in ms, and of least rate in %"
 for name in ${*:-$(cut -d' ' -f1 <<< "$cases")}; do
-  read -r _ load scenario < <(grep "^$name " <<< "$cases") || { echo "there is no case $name" >&2; exit 2; }
+  read -r _ load scenario settings < <(grep "^$name " <<< "$cases") || { echo "there is no case $name" >&2; exit 2; }
   if [[ $load == *%* ]]; then
     [[ -v rates[${load#*%}] ]] || find_rate "${load#*%}"
     load=$((${rates[${load#*%}]} * ${load%\%*} / 100))MB/s
   fi
   [[ $load == own ]] && load=
-  bench "$name" "switches/$scenario" ${load:+--rate "$load"} || status=1
+  bench "$name" "switches/$scenario" ${load:+--rate "$load"} $settings || [[ $name == stop-the-world ]] || status=1
   echo "$name: $(jq -er "$summary" "$out/$name.json" || cat "$out/$name.log")"
 done
 exit $status

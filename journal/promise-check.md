@@ -280,7 +280,7 @@ A second test shows that it still stops at the shortest source's end, and fails 
 
 **Just after a pause of input, the horizon gives almost no cover.** In seed 550912, on 366176d and again on da2f241, every reader stopped within 1.5 s of the controllers' death, where the lead is 5 s.
 All disks had come back from a hang of 5 s only 0.6 s before. By our reading of `controller/trail.rs`, 3 s without input count as a rest, after which the lead builds up from nothing again.
-Output does go on up to the horizon, so this costs only time. It is left as it is.
+Output does go on up to the horizon, so this costs only time. The lead now outlasts a pause.
 
 ### On full disks, repair can strand a lost node's copies (promises 1 and 15)
 
@@ -310,7 +310,7 @@ From b53ab27 to da2f241.
 |---|---|
 | The maintenance test (f86ad9d) | Stricter. It undoes an earlier easing, and now asserts that the feed outlasted the maintenance |
 | The planted bug in `forget` must break `TwoCopies`, not `OneContent` | Yes, by reading. One named promise must still break, and the next planted bug still needs `OneContent` |
-| The simulator spaces rare outputs by `max(period, cost)` | **Looser, for long firings behind a backlog only.** It allows one core's time for every frame, however many nodes share the work. The first 2,000 seeds and the 300 long ones of the tests pass under the old rule too. Of 1,200 further long seeds, 10000000644 and 10000001389 then stall, for 796 and 569 ms |
+| The simulator spaces rare outputs by `max(period, cost)` | **Looser, for long firings behind a backlog only.** It allows one core's time for every frame, however many nodes share the work. The first 2,000 seeds and the 300 long ones of the tests pass under the old rule too. Of 1,200 further long seeds, 10000000644 and 10000001389 then stall, for 796 and 569 ms. Since [replaced by a stricter rule](switch-stalls.md#in-the-simulator) |
 | The tuner's test asserts deals, not changes of shares | **That half now says nothing of the tuner,** since every run deals. Shares are gone, and it still needs a switch that no operator asked for |
 | How many tasks a simulated node may run | It was looser: the same total, but the extra task no longer had to overtake another. Restored in eecec33, and 2,000 seeds pass |
 | Rogue clients draw from stream 16, not 14 | Yes. Stream 14 also chose failing reads, so the two always came together. It hid nothing: 2,000 seeds pass with either |

@@ -144,7 +144,7 @@ benchmarks shared, peaked at 1,889 to 2,479 MB of the 2,000 allowed, and stalled
 ## Figures
 
 Machine A is a quiet 32-core AMD EPYC with AVX2 only. B is a 32-core Xeon with AVX-512; in the first seven rows, other benchmarks and builds had the cores that these did not.
-Data folders are in memory, and every output was checked. `bench/promises.sh` has each scenario. On B the corner turn sustains 1,584 MB/s, and 1,108 is 70% of that.
+Data folders are in memory, and every output was checked. `bench/switches.sh` has each scenario. On B the corner turn sustains 1,584 MB/s, and 1,108 is 70% of that.
 
 | switches | commit | MB/s | stall, median and worst | rise in delay, median and worst |
 |---|---|--:|--:|--:|
