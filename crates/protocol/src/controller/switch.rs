@@ -22,6 +22,9 @@ use crate::view::{Placement, PlanEntry};
 /// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
 const PREPARE_PATIENCE: Duration = ms(3000);
 const FIRST_PATIENCE: Duration = ms(20_000);
+/// With large tables they get this many times what the first half took, since a busy node builds kernels at a sixth
+/// of an idle one's speed. Leaving it out for that would overload the rest.
+const BUSY_BUILD_FACTOR: u32 = 5;
 /// Covers the age of the reports, the commit, and the news of it. Work begun beyond the cut is wasted.
 const CUT_LEAD: Duration = ms(500);
 /// A source that hears of a placement too late only leaves a few blocks for repair to move.
@@ -144,7 +147,8 @@ impl Controller {
         }
         let expected = unready.iter().filter(|&&node| self.is_expected(node)).count();
         let half_ready = switching.half_ready.or((ready.len() >= expected).then_some(self.now));
-        let patience = if is_first { FIRST_PATIENCE } else { PREPARE_PATIENCE };
+        let scaled = half_ready.map_or(Duration::ZERO, |at| (at - switching.proposed_at) * BUSY_BUILD_FACTOR);
+        let patience = if is_first { FIRST_PATIENCE } else { scaled.clamp(PREPARE_PATIENCE, FIRST_PATIENCE) };
         let is_over = expected == 0 || half_ready.is_some_and(|since| self.now > since + patience);
         // With nobody ready and nobody else to ask, the same plan would be proposed again with every tick.
         let is_over = is_over && !(ready.is_empty() && self.eligible() == switching.nodes);
