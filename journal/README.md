@@ -46,6 +46,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 
 - [State by name](state-by-name.md): one definition, the carry, serves switches, crashes and the floor.
 - [The switch](switch.md): nothing is held back, and the old plan serves until the new one answers.
+- [The stalls that were left](switch-stalls.md): what the switches showed at full size, and the cause of each stall.
 - [The first switch](switch-cushion.md): what a ramp and a cushion cured, and what they only hid.
 - [Switches with hundreds of nodes](hundreds-of-nodes.md): standing requests were the load, and not handshakes.
 - [Zeros for an absent source](absent-sources.md): a filler is one more incarnation, so the survey keeps it off acknowledged samples.

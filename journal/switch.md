@@ -112,9 +112,6 @@ another trailed by 8 s. It had been 1.3 to 6.5 s.
 
 - **Under overload the promise is not kept where one core takes 600 ms or more over a frame.** A dealt plan then has
   such gaps with no switch near. Only shorter units cure that, such as both holders sharing one task's channels.
-- `large-state-layouts` is still refused its switch to `unfused`, which needs 1.72 GiB of 1.84 beside the old kernels.
 - A step of 650 ms in delay costs more than half the rate for one second, however it is bridged.
-- No run at 70% of the slower plan has been made at full size since the cushion went: not the 200 switches, the
-  backlog, or 64 MB of state. `bench/switches.sh` has them all.
-- With real processes starved of processor time, a punctual reader once stood still for 6 s as a trailing one began
-  its replay. It did not happen on the quiet machine or in the simulator, and its cause is not known.
+
+The figures above come from before the runs at full size. [Those found more causes](switch-stalls.md), among them the true one of the stall at the end of a stream.
