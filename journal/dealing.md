@@ -141,8 +141,8 @@ In one trace such tasks held 16.7 KB of a node's 19.8 KB, so results got no room
 | and waiting tasks give up their carry | 0 or 1, by the exact shares |
 | and tips come on top (**built**) | 0, and 0 of the next 120, in 30% less simulated time |
 
-Two variants close to the last each failed once in 300 further seeds. There the oldest tasks of three plans held more than all the room, which no
-order of eviction can cure. Such a node still crawls.
+At d5d4c53 all 420 seeds from 25210 pass. Two variants close to the last had each failed once in 300. In the one that we traced, the oldest tasks
+of two plans held more than all the room, which no order of eviction can cure. Such a node would still crawl.
 
 **Wrong guesses.** We blamed separate lanes for live and replayed work, since each always admits its oldest task, but with one lane for both more runs failed.
 A node also waited 180 ms for each block that it had missed while it was away. It now asks the others at once, but that was not the cause either.
