@@ -67,7 +67,8 @@ impl Client {
     /// What the running program's parameters say of its samples.
     pub fn stated(&self) -> Result<Stated> {
         let view = self.view();
-        Ok(Stated::of(&view.run.as_ref().ok_or(Failure::NoRun)?.program).map_err(Box::new)?)
+        let program = view.run.as_ref().and_then(|run| run.program.unpack()).ok_or(Failure::NoRun)?;
+        Ok(Stated::of(&program).map_err(Box::new)?)
     }
 
     /// The newest plan in force, as of a moment ago.

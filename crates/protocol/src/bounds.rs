@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::block::{Item, Key};
 use crate::report::{ClientReport, ConsumerReport, NodeReport, SourceReport, Waiting};
 use crate::request::{Request, Submission, Switch, Target};
-use crate::view::{Profile, TableEntry};
+use crate::view::{Profile, Run, TableEntry};
 use crate::{Footprint, Message, Via, Want};
 
 /// Something is larger than its limit.
@@ -212,6 +212,14 @@ fn check_submission(submission: &Submission) -> Checked {
     tables.iter().try_for_each(check_table)?;
     subscriptions.iter().try_for_each(|(name, _)| check_subscription_name(name))?;
     check_switch(first_plan)
+}
+
+pub(crate) fn check_packed_run(run: &Run) -> Checked {
+    at_most(
+        "the size of the program in bytes, when compressed,",
+        encoded_bytes(run),
+        MAX_PACKED_PROGRAM_BYTES,
+    )
 }
 
 fn check_switch(switch: &Switch) -> Checked {

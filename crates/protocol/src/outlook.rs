@@ -11,7 +11,7 @@ use crate::deals::DealLog;
 use crate::frames::{first_frame_needed, snapshot_interval, snapshot_names};
 use crate::limits::MAX_TOKEN;
 use crate::status::Filled;
-use crate::view::{OPEN_END, RunId, View};
+use crate::view::{OPEN_END, Run, RunId, View};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
 pub type Build = fn(&Program) -> Result<Arc<Graph>, String>;
@@ -61,36 +61,17 @@ impl Outlook {
     pub(crate) fn refresh(&mut self) {
         let (view, old) = (&self.view, self.run.take());
         let Some(run) = &*view.run else { return };
-        let (graph, mut compiled) = match old.filter(|old| old.id == run.id) {
+        let (graph, compiled) = match old.filter(|old| old.id == run.id) {
             Some(old) => (old.graph, old.plans),
-            None => match (self.build)(&run.program) {
+            None => match run.program.unpack().ok_or("it is damaged".into()).and_then(|it| (self.build)(&it))
+            {
                 Ok(graph) => (graph, BTreeMap::new()),
                 Err(error) => {
                     return tracing::error!(error, "this build of retune cannot run the cluster's program");
                 }
             },
         };
-        let plans = view.plans.log.iter().chain(&view.plans.proposed).filter_map(|entry| {
-            let compile = || Compiled::new(graph.clone(), (*entry.plan).clone()).ok().map(Arc::new);
-            Some((entry.epoch, compiled.remove(&entry.epoch).or_else(compile)?))
-        });
-        let plans = plans.collect();
-        let ends: Vec<u64> = (0..graph.inputs.len()).map(|input| view.input_end(input)).collect();
-        let floor = view.marks.floor;
-        self.run = Some(Running {
-            id: run.id,
-            hedging: run.hedging,
-            plans,
-            floor: graph.front(floor, &ends),
-            ingested: graph.front(view.marks.ingested, &ends),
-            snapshot: if floor.0 > 0 { snapshot_names(&graph, floor, &ends) } else { Vec::new() },
-            end: ends.iter().any(|&end| end != u64::MAX).then(|| {
-                // An open input is not a limit, but a finite stand-in keeps the arithmetic round loops honest.
-                graph.front(Position(MAX_TOKEN), &ends)
-            }),
-            bounds: Bounds { floor, ends },
-            graph,
-        });
+        self.run = Some(Running::new(view, run, graph, compiled));
     }
 
     /// Where the work of an epoch begins. To a plan that took over at a cut, the carry there is like a snapshot.
@@ -130,6 +111,36 @@ impl Outlook {
 }
 
 impl Running {
+    /// `compiled` has plans that need not be checked again, by epoch.
+    pub(crate) fn new(
+        view: &View,
+        run: &Run,
+        graph: Arc<Graph>,
+        mut compiled: BTreeMap<u64, Arc<Compiled>>,
+    ) -> Running {
+        let plans = view.plans.log.iter().chain(&view.plans.proposed).filter_map(|entry| {
+            let compile = || Compiled::new(graph.clone(), (*entry.plan).clone()).ok().map(Arc::new);
+            Some((entry.epoch, compiled.remove(&entry.epoch).or_else(compile)?))
+        });
+        let plans = plans.collect();
+        let ends: Vec<u64> = (0..graph.inputs.len()).map(|input| view.input_end(input)).collect();
+        let floor = view.marks.floor;
+        Running {
+            id: run.id,
+            hedging: run.hedging,
+            plans,
+            floor: graph.front(floor, &ends),
+            ingested: graph.front(view.marks.ingested, &ends),
+            snapshot: if floor.0 > 0 { snapshot_names(&graph, floor, &ends) } else { Vec::new() },
+            end: ends.iter().any(|&end| end != u64::MAX).then(|| {
+                // An open input is not a limit, but a finite stand-in keeps the arithmetic round loops honest.
+                graph.front(Position(MAX_TOKEN), &ends)
+            }),
+            bounds: Bounds { floor, ends },
+            graph,
+        }
+    }
+
     /// How many tokens a stream can have at most, going by the ends that are known.
     pub fn length(&self, stream: StreamId) -> u64 {
         self.end.as_ref().map_or(u64::MAX, |end| self.graph.written(end, stream))

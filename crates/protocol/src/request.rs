@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use retune_compiler::Plan;
-use retune_graph::{Position, Slice};
+use retune_graph::{Position, Program, Slice};
 use serde::{Deserialize, Serialize};
 
 use crate::Right;
@@ -163,7 +163,7 @@ pub struct SourceProgress {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
-    pub run: Run,
+    pub run: Run<Program>,
     /// The first version of each table, in the graph's order.
     pub tables: Vec<TableEntry>,
     /// Names and outputs. Output is held for these from the start.

@@ -33,8 +33,8 @@ impl Quota {
             Right::Read => (1024, 64 * KIB, 0, 256, 4096),
             // A source's report may have a line for every node. A node allows less if its memory is small.
             Right::Feed => (4096, 256 * KIB, 1024 * MIB, 256, 8192),
-            // A submission has to fit the view, and tables travel in chunks.
-            Right::Control => (256, MIB, TABLE_CHUNK_BYTES, 32, 1024),
+            // A submission has a program, a plan and two lists. Tables travel in chunks.
+            Right::Control => (256, 2 * MIB, TABLE_CHUNK_BYTES, 32, 1024),
             // Members are trusted, so these only catch mistakes.
             Right::Member => (16_384, 16 * MIB, 1024 * MIB, 1024, 256),
         };
@@ -50,6 +50,8 @@ pub const MAX_UNREAD_REPLY_BYTES: usize = 64 * KIB;
 pub const MAX_OBSTRUCTION: Duration = Duration::from_secs(1);
 /// Requests of one link that the controller has not answered yet. A client has one or two.
 pub const MAX_REQUESTS_PER_LINK: usize = 128;
+/// Submissions that wait for their turn to be checked. Each holds a program.
+pub const MAX_PENDING_SUBMISSIONS: usize = 8;
 /// While a node is reading this many whole blocks for others, it tells clients to ask again.
 pub const MAX_FETCHES: usize = 64;
 
@@ -79,6 +81,8 @@ pub fn max_unsent_bytes(node_memory_bytes: u64) -> usize {
 pub const MAX_NAME_BYTES: usize = 255;
 /// Of a source's note, a table's origin, a path, or a sentence for people.
 pub const MAX_TEXT_BYTES: usize = 4 * KIB;
+/// A program as it is submitted: the longest file, and half as much again of written stages.
+pub const MAX_PROGRAM_BYTES: usize = 1536 * KIB;
 /// Of a token. Every standing request names a range on each.
 pub const MAX_AXES: usize = 16;
 /// Of a cluster, and so of any list of nodes.
@@ -110,8 +114,8 @@ pub const MAX_COMMIT_BYTES: usize = 1536 * KIB - 16 * KIB;
 pub const MAX_DEALS_BYTES: usize = 10 * KIB;
 /// About 1,500 nodes with names and paths of the usual length. A name keeps its place for ever.
 pub const MAX_ROSTER_BYTES: usize = 256 * KIB;
-/// The program with its written stages: some 2,500 lines.
-pub const MAX_PROGRAM_BYTES: usize = 96 * KIB;
+/// The program with its written stages, compressed. Generated text shrinks to between a quarter and a tenth.
+pub const MAX_PACKED_PROGRAM_BYTES: usize = 384 * KIB;
 /// One plan. The largest layout of the standard chain on 1,000 nodes fits.
 pub const MAX_PLAN_BYTES: usize = 100 * KIB;
 /// Three plans in the log, one that is proposed, the operator's own, and two lists of nodes.
@@ -133,7 +137,8 @@ pub const MAX_OTHER_BYTES: usize = 24 * KIB;
 
 const _: () = assert!(
     MAX_ROSTER_BYTES
-        + MAX_PROGRAM_BYTES
+        // A program is written once, and then the log has no plans yet, so it borrows their room.
+        + (MAX_PACKED_PROGRAM_BYTES - 3 * MAX_PLAN_BYTES)
         + MAX_PLANS_BYTES
         + MAX_PLACEMENTS_BYTES
         + MAX_SOURCES_BYTES

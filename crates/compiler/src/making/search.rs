@@ -99,7 +99,7 @@ pub fn best_where(
 }
 
 /// The search for a plan on some machines. It remembers every plan that it has made, so asking again costs next to
-/// nothing, and one thread can do the work for another.
+/// nothing.
 pub struct Search {
     graph: Arc<Graph>,
     machines: Machines,
@@ -115,11 +115,6 @@ type Refusals = Vec<(Option<u64>, PlanError)>;
 impl Search {
     pub fn new(graph: Arc<Graph>, machines: Machines) -> Search {
         Search { graph, machines, choices: RefCell::default(), proposals: RefCell::default() }
-    }
-
-    /// Makes every plan that [`Search::best_where`] could ask about, whatever it is told to accept.
-    pub fn exhaust(&self, layouts: &[Layout]) {
-        let _ = self.best_where(layouts, |_| false);
     }
 
     /// The fastest plan in one of `layouts` that `acceptable` agrees to. Each layout is searched by itself, because one

@@ -66,7 +66,10 @@ impl Controller {
             self.pending.iter().map(|pending| pending.link).chain(self.owed.iter().map(|owed| owed.1));
         let right = request.right();
         let alike = self.pending.iter().filter(|pending| pending.request.right() == right);
+        let is_submission = |request: &Request| matches!(request, Request::Submit(_));
+        let submissions = self.pending.iter().filter(|pending| is_submission(&pending.request));
         links.filter(|&it| it == link).count() < MAX_REQUESTS_PER_LINK
+            && (!is_submission(request) || submissions.count() < MAX_PENDING_SUBMISSIONS)
             && alike.count() < Quota::of(right).pending_requests
     }
 }

@@ -65,7 +65,7 @@ impl Arrivals {
 }
 
 /// A position that rises, and its recent rate.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Gauge {
     samples: VecDeque<(Time, Position)>,
 }

@@ -16,7 +16,7 @@ use crate::report::ConsumerReport;
 const REPORT_LAG: Duration = ms(1000);
 const SLACK_FRAMES: u64 = 16;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Frontier {
     position: Position,
     /// For each output, the tokens before `position`, and the position of the token after those.

@@ -11,6 +11,7 @@ mod dealer;
 mod dealing;
 mod decisions;
 mod detector;
+mod errands;
 mod flow;
 mod frontier;
 mod log;
@@ -23,6 +24,7 @@ mod retirement;
 mod stalls;
 mod status;
 mod storage;
+mod submission;
 mod switch;
 mod tables;
 mod trail;
@@ -40,9 +42,9 @@ use self::broadcast::Broadcasts;
 use self::dealer::Dealer;
 use self::decisions::Decisions;
 use self::detector::FailureDetector;
+use self::errands::{Errands, Finished, Prepared, Purpose};
 use self::flow::Flow;
 use self::log::{Log, edit};
-use self::planner::{Finished, Planner};
 use self::requests::Outcome;
 use self::retirement::Retirement;
 use self::switch::{Order, Switching};
@@ -56,7 +58,7 @@ use crate::status::StoreMember;
 use crate::view::{Head, Progress, Update, View};
 use crate::{Link, Message, Net, StateMachine, Time};
 
-pub use self::planner::{Errand, ErrandOutcome};
+pub use self::errands::{Errand, ErrandOutcome};
 
 const TICK: Duration = ms(50);
 /// A stream at rest moves no mark. A commit is made this often all the same, or a hung store would not show.
@@ -105,7 +107,7 @@ pub struct Controller {
     dealer: Option<Dealer>,
     tuner: Option<Tuner>,
     deliberation: Option<Deliberation>,
-    planner: Planner,
+    errands: Errands,
     decisions: Decisions,
     next_tick: Time,
     is_commit_due: bool,
@@ -141,6 +143,10 @@ struct Pending {
     has_begun: bool,
     epoch: Option<u64>,
     since: Option<Time>,
+    /// What its errand has just brought back.
+    prepared: Option<Prepared>,
+    /// When it may next start an errand.
+    next_errand: Time,
 }
 
 impl Controller {
@@ -178,7 +184,7 @@ impl Controller {
             next_replan: now,
             tuner: None,
             deliberation: None,
-            planner: Planner::default(),
+            errands: Errands::default(),
             decisions: Decisions::default(),
             next_tick: now,
             is_commit_due: true,
@@ -243,13 +249,18 @@ impl Controller {
 
     pub fn finish_errand(&mut self, now: Time, outcome: ErrandOutcome) {
         self.now = self.now.max(now);
-        match outcome.0 {
-            Finished::Decision(tuner, decision) => self.heed_tuner(*tuner, decision),
-            Finished::Search(question, search) => {
-                self.planner.finish(self.now, question, search);
-                self.retry_pending();
-                self.replan();
+        match self.errands.finish(&self.log.draft.view, outcome) {
+            None => _ = self.deliberation.take_if(|_| !self.errands.is_running(Purpose::Tuning)),
+            Some(Finished::Request(request, prepared)) => {
+                if let Some(at) = self.pending.iter().position(|it| (it.link, it.id) == request) {
+                    let pending = Pending { prepared: Some(prepared), ..self.pending.remove(at) };
+                    self.attempt(pending);
+                }
             }
+            Some(Finished::FirstPlan(approved)) => self.finish_first_plan(approved),
+            Some(Finished::Replanned(replanned)) => self.finish_replan(replanned),
+            Some(Finished::WithoutStragglers(approved)) => self.finish_leaving_out(approved),
+            Some(Finished::Decision(tuner, verdict)) => self.heed_tuner(*tuner, verdict),
         }
         self.is_commit_due = true;
     }
@@ -286,7 +297,7 @@ impl Controller {
 
     fn attempt(&mut self, mut pending: Pending) {
         let Some(reply) = self.carry_out_once(&mut pending).transpose() else {
-            return self.pending.push(pending);
+            return self.pending.push(Pending { prepared: None, ..pending });
         };
         let is_query = pending.request.is_query();
         let version = if is_query { self.term_began } else { self.view().version() };
@@ -377,6 +388,8 @@ impl StateMachine for Controller {
                     has_begun: false,
                     epoch: None,
                     since: None,
+                    prepared: None,
+                    next_errand: self.now,
                 });
             }
             _ => self.hang_up(link),
@@ -402,7 +415,6 @@ impl StateMachine for Controller {
         self.move_marks();
         self.deal();
         self.advance_switch();
-        self.planner.forget_old(self.now);
         self.broadcast();
         self.retry_pending();
         self.replan();
@@ -421,7 +433,7 @@ impl StateMachine for Controller {
         if let Some(net) = self.out.pop_front() {
             return Some(Effect::Net(net));
         }
-        if let Some(errand) = self.planner.poll() {
+        if let Some(errand) = self.errands.poll() {
             return Some(Effect::Errand(errand));
         }
         self.is_commit_due &= self.log.is_dirty();

@@ -1,109 +1,285 @@
-//! Work that takes too long for the controller's own thread: the search for a plan, and the tuner's decisions.
+//! Makes plans, and judges whether the stream can go on through a switch to them.
 //!
-//! The controller hands its shell an [`Errand`] as an effect, and goes on answering and dealing. An errand owns copies of
-//! all that it needs. Its [`ErrandOutcome`] comes back as an event, and is dropped if the cluster has moved on meanwhile.
+//! Either can take seconds on a large graph or cluster. So a [`Planner`] owns a copy of what the controller knew at one
+//! moment, and works in an errand.
 
-use std::collections::VecDeque;
-use std::fmt;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use retune_compiler::{Layout, Machines, NodeId, Search};
-use retune_graph::Graph;
-use retune_tuner::{Decision, Tuner};
+use retune_compiler::{
+    Choices, Compiled, Layout, Machines, NodeId, Piece, Plan, PlanError, Proposal, Search, best_where,
+    budget, bytes_text,
+};
 
-use crate::Time;
-use crate::machine::ms;
-use crate::view::RunId;
+use super::stalls::Traffic;
+use super::switch::Overlap;
+use crate::bounds::check_plan;
+use crate::node::kernels_on;
+use crate::outlook::Running;
+use crate::request::{Switch, Target};
+use crate::view::View;
 
-/// A search serves for this long. After that, what it assumed of the nodes' speeds is out of date.
-const SEARCH_LIFETIME: Duration = ms(2000);
+/// A smaller gain than this is not worth a switch.
+const NEEDLESS: f64 = 1.02;
+/// A switch to no plan in particular moves at least this share of the work.
+const MIN_MOVED_SHARE: f64 = 0.25;
 
-pub struct Errand(Box<dyn FnOnce() -> ErrandOutcome + Send>);
-
-pub struct ErrandOutcome(pub(super) Finished);
-
-pub(super) enum Finished {
-    Search(Question, Box<Search>),
-    /// The tuner as it is after deciding.
-    Decision(Box<Tuner>, Option<Decision>),
-}
-
-/// What a search is for.
-#[derive(Clone, PartialEq)]
-pub(super) struct Question {
-    pub run: RunId,
-    pub nodes: Vec<NodeId>,
-    pub layouts: Vec<Layout>,
-}
-
-/// Keeps at most one search under way, and the recent ones.
-#[derive(Default)]
 pub(super) struct Planner {
-    errands: VecDeque<Errand>,
-    is_searching: bool,
-    /// Each with when it ended.
-    searches: Vec<(Time, Question, Box<Search>)>,
+    pub view: View,
+    pub run: Running,
+    pub traffic: Traffic,
+    /// The nodes to plan for, in order.
+    pub nodes: Vec<NodeId>,
+    /// Those nodes as measured, unless the tuner is paused: then no choice of plan depends on timing.
+    pub machines: Machines,
+    /// Unlike a choice of plan, a refusal goes by what has been measured even while the tuner is paused.
+    pub measured: Machines,
+    /// The same for the nodes of the present plan, once its work has been timed.
+    pub measured_basis: Option<Machines>,
 }
 
-impl Errand {
-    /// This may take seconds. Give the result to [`super::Controller::finish_errand`].
-    pub fn run(self) -> ErrandOutcome {
-        self.0()
+/// A plan that has passed every check. [`Planner::approve`] makes it, and nothing else can be proposed.
+pub(super) struct Approved {
+    pub plan: Arc<Compiled>,
+    pub nodes: Vec<NodeId>,
+    /// Whether it must wait for the old plan to finish.
+    pub held: bool,
+    pub reason: String,
+}
+
+/// Why the switch that an operator asked for cannot be made.
+pub(super) struct Refusal {
+    pub why: String,
+    /// Whether it may become possible by itself.
+    pub is_temporary: bool,
+}
+
+/// The answer to nodes that have gone or come.
+pub(super) struct Replanned {
+    pub nodes: Vec<NodeId>,
+    pub reason: String,
+    pub outcome: Replan,
+}
+
+pub(super) enum Replan {
+    /// The present plan suits the nodes as they are now.
+    Keep,
+    /// Another plan is needed only if the missing nodes stay away.
+    Wait,
+    Switch(Approved),
+    Obstructed(String),
+    NothingFits(String),
+}
+
+impl From<String> for Refusal {
+    fn from(why: String) -> Refusal {
+        Refusal { why, is_temporary: false }
     }
 }
 
-impl fmt::Debug for Errand {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Errand")
-    }
+/// The share of the work that is split in another way under `new`, or done by other nodes. New shares for the same
+/// teams, or other spans and tiles, move nothing.
+fn moved_share(old: &Plan, new: &Proposal) -> f64 {
+    let owners = |piece: &Piece| -> Vec<_> {
+        let shards = piece.crew.teams().iter().flat_map(|team| &team.shards);
+        shards.map(|shard| (shard.slice.clone(), shard.nodes.first().copied())).collect()
+    };
+    let has_moved = |piece: &Piece| {
+        let after = owners(piece);
+        let mut before =
+            old.pieces.iter().filter(|it| it.stages.iter().any(|stage| piece.stages.contains(stage)));
+        before.any(|before| {
+            let before = owners(before);
+            before.is_empty() != after.is_empty() || after.iter().any(|owner| !before.contains(owner))
+        })
+    };
+    let seconds = || new.plan().pieces.iter().zip(&new.prediction.piece_seconds);
+    let moved: f64 = seconds().filter(|(piece, _)| has_moved(piece)).map(|(_, seconds)| seconds).sum();
+    moved / seconds().map(|(_, seconds)| seconds).sum::<f64>()
+}
+
+/// Refuses a plan that is too large for the view.
+fn storable(proposal: Result<Proposal, PlanError>) -> Result<Proposal, String> {
+    let proposal = proposal.map_err(|error| error.to_string())?;
+    check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+    Ok(proposal)
 }
 
 impl Planner {
-    pub fn send(&mut self, work: impl FnOnce() -> Finished + Send + 'static) {
-        self.errands.push_back(Errand(Box::new(|| ErrandOutcome(work()))));
-    }
-
-    pub fn poll(&mut self) -> Option<Errand> {
-        self.errands.pop_front()
-    }
-
-    pub fn is_searching(&self) -> bool {
-        self.is_searching
-    }
-
-    pub fn search_for(&self, question: &Question) -> Option<&Search> {
-        self.searches.iter().find(|(_, asked, _)| asked == question).map(|(.., search)| &**search)
-    }
-
-    /// Starts a search, unless one is under way. A first plan is simply the best. A later one must suit the plans that
-    /// it overlaps, which only the controller can judge, so then every candidate is made.
-    pub fn begin(&mut self, question: Question, graph: Arc<Graph>, machines: Machines, is_first: bool) {
-        if std::mem::replace(&mut self.is_searching, true) {
-            return;
+    /// Fails with why the plan cannot be switched to now. A `Proposal` is already known to fit in memory by itself.
+    pub fn approve(
+        &self,
+        proposal: Proposal,
+        overlap: Overlap,
+        mut reason: String,
+    ) -> Result<Approved, String> {
+        check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+        let held = match overlap {
+            Overlap::Required => self.obstacle(&proposal).map_or(Ok(false), Err)?,
+            Overlap::IfItFits => self.crowded_node(&proposal).is_some(),
+            Overlap::Never => true,
+        };
+        if held && overlap == Overlap::IfItFits {
+            reason +=
+                "; both plans do not fit in memory, so the new one starts when the old one has finished";
         }
-        self.send(move || {
-            let search = Box::new(Search::new(graph, machines));
-            if is_first {
-                drop(search.best_where(&question.layouts, |_| true))
-            } else {
-                search.exhaust(&question.layouts)
+        Ok(Approved { plan: Arc::new(proposal.compiled), nodes: self.nodes.clone(), held, reason })
+    }
+
+    pub fn first_plan(&self, target: &Target) -> Result<Approved, String> {
+        self.approve(self.plan_for(target)?, Overlap::Required, "the first plan".into())
+    }
+
+    pub fn ordered_plan(&self, switch: &Switch) -> Result<Approved, Refusal> {
+        let (mut proposal, mut reason) = (self.plan_for(&switch.to)?, "the operator asked for it".to_owned());
+        if !switch.stop_the_world
+            && let Some(choices) = self.with_shorter_units(&proposal.compiled)
+            && let Ok(shorter) = Proposal::new(&self.run.graph, &choices, &self.machines)
+        {
+            proposal = shorter;
+            reason += "; its spans were cut to a frame, as longer ones would stall output";
+        }
+        check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+        if let Some(why) = self.shortfall(&proposal.compiled).filter(|_| !switch.force) {
+            return Err(why.into());
+        }
+        // State catches up and old plans retire, but the present plan stays as large as it is.
+        let is_temporary = self.view.plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
+        let overlap = if switch.stop_the_world { Overlap::Never } else { Overlap::Required };
+        self.approve(proposal, overlap, reason).map_err(|why| Refusal { why, is_temporary })
+    }
+
+    /// The present plan's successor on the nodes as they are now. `may_return` says that the missing ones may only be paused.
+    pub fn replan(self, overlap: Overlap, may_return: bool, reason: String) -> Replanned {
+        let plans = &self.view.plans;
+        let present = plans.log.last().expect("a plan is in force");
+        let mut proposal = match &plans.target {
+            pinned @ Target::Plan(_) if !plans.tune => self.plan_for(pinned),
+            _ => self.place_again(present.epoch),
+        };
+        if plans.tune && plans.basis.iter().all(|node| self.nodes.binary_search(node).is_ok()) {
+            proposal = proposal.map(|new| self.unless_needless(new));
+        }
+        let outcome = match proposal {
+            Ok(proposal) if *proposal.plan() == *present.plan => Replan::Keep,
+            Ok(_) if may_return => Replan::Wait,
+            Ok(proposal) => self
+                .approve(self.unless_crowded(proposal), overlap, reason.clone())
+                .map_or_else(Replan::Obstructed, Replan::Switch),
+            Err(why) => Replan::NothingFits(why),
+        };
+        Replanned { nodes: self.nodes, reason, outcome }
+    }
+
+    /// A plan for what the operator asked. `Best` moves real work, if any plan that does can run.
+    fn plan_for(&self, target: &Target) -> Result<Proposal, String> {
+        let (graph, machines, nodes) = (&self.run.graph, &self.machines, &self.nodes);
+        let search = Search::new(graph.clone(), machines.clone());
+        let present = self.view.plans.log.last().filter(|_| self.view.plans.basis == *nodes);
+        let proposal = match target {
+            Target::Best => {
+                let best_that = |suits: &dyn Fn(&Plan, &Proposal) -> bool| {
+                    search.best_where(&Layout::ALL, |new| {
+                        present.is_none_or(|old| suits(&old.plan, new)) && self.obstacle(new).is_none()
+                    })
+                };
+                best_that(&|old, new| moved_share(old, new) >= MIN_MOVED_SHARE)
+                    .or_else(|_| best_that(&|old, new| old != new.plan()))
+                    .or_else(|_| search.best_where(&Layout::ALL, |_| true))
+                    .map(|(_, proposal)| proposal)
             }
-            Finished::Search(question, search)
-        });
+            Target::Layout(name) => {
+                let layout: Layout = name.parse().map_err(|error| format!("{error}"))?;
+                // The quickest of a layout's styles may not fit beside the present plan, where a leaner one does.
+                search
+                    .best_where(&[layout], |new| self.obstacle(new).is_none())
+                    .or_else(|_| search.best_where(&[layout], |_| true))
+                    .map(|(_, proposal)| proposal)
+            }
+            Target::Plan(plan) => Compiled::new(graph.clone(), plan.clone()).and_then(|plan| {
+                let shards = plan
+                    .plan
+                    .pieces
+                    .iter()
+                    .flat_map(|piece| piece.crew.teams())
+                    .flat_map(|team| &team.shards);
+                match shards.flat_map(|shard| &shard.nodes).all(|node| nodes.contains(node)) {
+                    true => Proposal::of(plan, machines),
+                    false => Proposal::new(graph, &Choices::of(&plan), machines),
+                }
+            }),
+        };
+        storable(proposal)
     }
 
-    pub fn finish(&mut self, now: Time, question: Question, search: Box<Search>) {
-        self.is_searching = false;
-        self.searches.push((now, question, search));
+    /// Why the stream cannot go on through a switch to this plan now, if it cannot.
+    fn obstacle(&self, new: &Proposal) -> Option<String> {
+        let too_large = check_plan(new.plan()).err().map(|error| error.to_string());
+        too_large
+            .or_else(|| self.lagging_state(&new.compiled))
+            .or_else(|| self.long_units(&new.compiled))
+            .or_else(|| self.crowded_node(new))
     }
 
-    pub fn forget_old(&mut self, now: Time) {
-        self.searches.retain(|(ended, ..)| now < *ended + SEARCH_LIFETIME);
+    /// While plans overlap, a node keeps the kernels of all. Only that may use half of its reserve.
+    fn crowded_node(&self, new: &Proposal) -> Option<String> {
+        let view = &self.view;
+        let old = || view.plans.log.iter().filter_map(|entry| self.run.plans.get(&entry.epoch));
+        // Sizing a kernel takes a while, and thousands of shards have a handful of sizes.
+        let mut sizes = BTreeMap::new();
+        new.prediction.nodes.iter().find_map(|load| {
+            let mut kept: Vec<_> = kernels_on(&new.compiled, load.id).map(|(_, kernel)| kernel).collect();
+            let mut bytes = load.memory_bytes;
+            for plan in old() {
+                for (piece, kernel) in kernels_on(plan, load.id) {
+                    if !kept.contains(&kernel) {
+                        let lengths: Vec<_> =
+                            kernel.1.0.iter().map(|(axis, range)| (axis.clone(), range.len())).collect();
+                        bytes += *sizes
+                            .entry((kernel.0, lengths))
+                            .or_insert_with(|| plan.resident_bytes(piece, &kernel.1) as u64);
+                        kept.push(kernel);
+                    }
+                }
+            }
+            let (name, has) = (view.roster.name(load.id), view.roster.get(load.id)?.profile.memory_bytes);
+            (bytes > budget(has).midpoint(has)).then(|| {
+                format!(
+                    "{name} would need {} while both plans run, which leaves too little of its {}: \
+                     allow it more memory, or switch with --stop-the-world",
+                    bytes_text(bytes),
+                    bytes_text(has)
+                )
+            })
+        })
     }
 
-    /// For when a plan has been proposed, after which other things are wanted of the next.
-    pub fn forget_all(&mut self) {
-        self.searches.clear();
+    /// The structure of a plan that is in force, on other nodes; or else whatever fits them.
+    pub fn place_again(&self, epoch: u64) -> Result<Proposal, String> {
+        let (run, machines) = (&self.run, &self.machines);
+        let same = run
+            .plans
+            .get(&epoch)
+            .and_then(|plan| Proposal::new(&run.graph, &Choices::of(plan), machines).ok());
+        let fits = |proposal: &Proposal| check_plan(proposal.plan()).is_ok();
+        let other = || best_where(&run.graph, machines, &Layout::ALL, fits).map(|(_, proposal)| proposal);
+        storable(same.filter(fits).map_or_else(other, Ok))
+    }
+
+    /// The present plan, if that makes as good use of new nodes as a switch would.
+    fn unless_needless(&self, new: Proposal) -> Proposal {
+        let kept = self.present_plan().and_then(|plan| Proposal::of(plan.clone(), &self.machines).ok());
+        // A plan that was made for one or two nodes leaves little to fall back on.
+        let is_enough =
+            |kept: &Proposal| self.nodes.len() > 3 && kept.prediction.rate * NEEDLESS >= new.prediction.rate;
+        kept.filter(is_enough).unwrap_or(new)
+    }
+
+    /// A leaner plan if `new` does not fit beside the present one, and the structure is ours to choose.
+    fn unless_crowded(&self, new: Proposal) -> Proposal {
+        if !self.view.plans.tune || self.crowded_node(&new).is_none() {
+            return new;
+        }
+        self.plan_for(&Target::Best).ok().filter(|lean| self.crowded_node(lean).is_none()).unwrap_or(new)
     }
 }

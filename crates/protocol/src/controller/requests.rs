@@ -2,25 +2,28 @@
 
 use std::time::Duration;
 
-use retune_compiler::{NodeId, Proposal};
-use retune_graph::{Position, Slice};
+use retune_compiler::NodeId;
+use retune_graph::Position;
 
 use super::admission::check_room;
+use super::errands::{Finished, Prepared, Purpose};
 use super::log::edit;
-use super::switch::{MOST_PLANS, Order, Overlap};
+use super::planner::Refusal;
+use super::switch::{MOST_PLANS, Order};
 use super::{Controller, Pending};
 use crate::Time;
-use crate::bounds::{check_axes, check_plan};
 use crate::machine::ms;
 use crate::outlook::Running;
-use crate::request::{Reply, Request, Submission, Switch};
-use crate::view::{RunId, State, Subscription, TableEntry};
+use crate::request::{Reply, Request, Switch, Target};
+use crate::view::{RunId, State, Subscription};
 
 /// A switch has taken over when output passes its cut, or after this long if none does.
 const TAKEOVER_PATIENCE: Duration = ms(1000);
 const FLOWING_TAKEOVER_PATIENCE: Duration = ms(10_000);
 /// A switch that would stall output waits this long for a better moment, and is then refused.
 const STALL_PATIENCE: Duration = ms(15_000);
+/// Meanwhile it is planned again this often.
+const REPLAN_INTERVAL: Duration = ms(200);
 /// `stop` gives a reader of an ended stream this long to get some output, before it takes a stage to be hung.
 const HUNG_OUTPUT_TIMEOUT: Duration = ms(3000);
 /// A switch to long units waits this long for the first input, whose rate shows whether they are too long.
@@ -36,7 +39,7 @@ impl Controller {
         self.check_run(pending)?;
         check_room(self.view(), &pending.request).map_err(|error| error.to_string())?;
         let outcome = match pending.request.clone() {
-            Request::Submit(submission) => self.submit(submission),
+            Request::Submit(submission) => self.submit(submission, pending),
             Request::Stop { discard_unread } => {
                 if !discard_unread && self.view().run.is_some() {
                     // A source may have been acknowledged, or a consumer may have confirmed, since its last report.
@@ -188,70 +191,7 @@ impl Controller {
             .ok_or_else(|| format!("there is no node `{name}`; `retune status` lists them"))
     }
 
-    fn submit(&mut self, submission: Submission) -> Outcome {
-        let Submission { run, tables, subscriptions, first_plan, tune } = submission;
-        match &*self.view().run {
-            Some(old) if old.id == run.id => return DONE,
-            Some(old) => {
-                let file = &old.program.file;
-                return Err(match self.state() {
-                    "ended" => format!("{file} has ended, but its run stays until `retune stop` discards it"),
-                    "halted" => {
-                        format!("{file} has halted, but its run stays until `retune stop` discards it")
-                    }
-                    state => format!("{file} is {state}; `retune stop` ends it"),
-                });
-            }
-            None => {}
-        }
-        if self.planner.is_searching() {
-            return Ok(None);
-        }
-        let graph = (self.log.draft.build)(&run.program)?;
-        let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
-        check_axes(axes.unwrap_or(0)).map_err(|error| error.to_string())?;
-        let sizes = graph.tables.iter().enumerate().map(|(index, table)| (index, table.shape.bytes()));
-        if !sizes.eq(tables.iter().map(|entry| (entry.table, entry.bytes)))
-            || subscriptions.iter().any(|&(_, output)| output >= graph.outputs.len())
-        {
-            return Err("the tables or subscriptions do not match the program".into());
-        }
-        if self.view().roster.serving().count() < 2 {
-            return Err("input is kept on two nodes, and fewer than two are up".into());
-        }
-        if !self.has_searched_ahead(run.id, &graph, &first_plan.to, &self.nodes_for(&first_plan)?.1) {
-            return Ok(None);
-        }
-        tracing::info!(run = run.id.to_string(), program = run.program.file, "submitted");
-        *edit!(self, run) = Some(run);
-        *edit!(self, tables) = tables
-            .into_iter()
-            .map(|entry| TableEntry { from: Some(Position(0)), expired: false, ..entry })
-            .collect();
-        *edit!(self, subscriptions) = subscriptions
-            .into_iter()
-            .map(|(name, output)| Subscription {
-                name,
-                output,
-                slice: Slice::default(),
-                since: 0,
-                confirmed: 0,
-                is_best_effort: false,
-            })
-            .collect();
-        edit!(self, plans).tune = tune;
-        self.log.draft.refresh();
-        self.start_tuner();
-        let begun =
-            self.begin_switch(Switch { stop_the_world: false, ..first_plan }, "the first plan".into(), false);
-        let begun = begun.and_then(|_| self.check_disks());
-        if begun.is_err() {
-            self.stop()?;
-        }
-        begun.and(DONE)
-    }
-
-    fn stop(&mut self) -> Outcome {
+    pub(super) fn stop(&mut self) -> Outcome {
         tracing::info!("stopped the run");
         *edit!(self, run) = None;
         *edit!(self, plans) = Default::default();
@@ -268,7 +208,7 @@ impl Controller {
     }
 
     /// The nodes that a switch leaves out, and those that it uses.
-    fn nodes_for(&self, switch: &Switch) -> Result<(Vec<NodeId>, Vec<NodeId>), String> {
+    pub(super) fn nodes_for(&self, switch: &Switch) -> Result<(Vec<NodeId>, Vec<NodeId>), String> {
         let without =
             switch.without.iter().map(|name| self.node_named(name)).collect::<Result<Vec<_>, _>>()?;
         let nodes: Vec<NodeId> =
@@ -276,47 +216,40 @@ impl Controller {
         if nodes.is_empty() { Err("that leaves no node to do the work".into()) } else { Ok((without, nodes)) }
     }
 
-    /// `None` until its search is done, or if it would stall output just now and `can_wait`.
+    /// Returns the epoch that it has proposed. `None` until its errand is done, or if it would stall output just now
+    /// and `can_wait`.
     fn begin_switch(
         &mut self,
         switch: Switch,
-        mut reason: String,
+        pending: &mut Pending,
         can_wait: bool,
     ) -> Result<Option<u64>, String> {
         let (without, nodes) = self.nodes_for(&switch)?;
-        if !self.has_searched(&switch.to, &nodes) {
-            return Ok(None);
+        match pending.prepared.take() {
+            Some(Prepared::Switch(Ok(approved))) => {
+                self.order = Some(Order { without, target: switch.to });
+                return Ok(Some(self.propose(approved)));
+            }
+            Some(Prepared::Switch(Err(Refusal { is_temporary: true, .. }))) if can_wait => {
+                pending.next_errand = self.now + REPLAN_INTERVAL;
+            }
+            Some(Prepared::Switch(Err(Refusal { why, .. }))) => return Err(why),
+            _ if self.now < pending.next_errand || self.errands.is_running(Purpose::Request) => {}
+            _ => {
+                let (request, planner) = ((pending.link, pending.id), self.planner(nodes));
+                self.errands.start(Purpose::Request, &self.log.draft.view, move || {
+                    Finished::Request(request, Prepared::Switch(planner.ordered_plan(&switch)))
+                });
+            }
         }
-        let mut proposal = self.plan_for(&switch.to, &nodes)?;
-        if !switch.stop_the_world
-            && let Some(choices) = self.with_shorter_units(&proposal.compiled, &nodes)
-            && let Ok(shorter) = Proposal::new(&proposal.compiled.graph, &choices, &self.machines(&nodes))
-        {
-            proposal = shorter;
-            reason += "; its spans were cut to a frame, as longer ones would stall output";
-        }
-        check_plan(proposal.plan()).map_err(|error| error.to_string())?;
-        if let Some(why) = self.shortfall(&proposal.compiled, &nodes).filter(|_| !switch.force) {
-            return Err(why);
-        }
-        // State catches up and old plans retire, but the present plan stays as large as it is.
-        let may_pass = self.view().plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
-        let overlap = if switch.stop_the_world { Overlap::Never } else { Overlap::Required };
-        let order = Order { without, target: switch.to };
-        self.order = Some(order.clone());
-        let epoch =
-            match self.propose(proposal, nodes.clone(), overlap, reason).inspect_err(|_| self.order = None) {
-                Err(_) if can_wait && may_pass => return Ok(None),
-                outcome => outcome?,
-            };
-        self.planner.forget_all();
-        if self.view().placements.0.is_empty() {
-            // A submission has succeeded by now, so a new leader must make its first plan in the same way.
-            let plans = edit!(self, plans);
-            (plans.without, plans.target) = (order.without, order.target);
-            self.place(&nodes);
-        }
-        Ok(Some(epoch))
+        Ok(None)
+    }
+
+    /// Whether `target` has units of more than a frame, while no input has shown yet how long those take to fill.
+    fn is_too_early_to_judge(&self, target: &Target) -> bool {
+        let (Target::Plan(plan), Some(run)) = (target, &self.log.draft.run) else { return false };
+        self.view().marks.ingested == Position(0)
+            && plan.pieces.iter().any(|piece| piece.span > run.graph.frame)
     }
 
     fn switch(&mut self, switch: Switch, pending: &mut Pending) -> Outcome {
@@ -331,7 +264,7 @@ impl Controller {
                     return Ok(None);
                 }
                 let can_wait = self.now < since + STALL_PATIENCE;
-                pending.epoch = self.begin_switch(switch, "the operator asked for it".into(), can_wait)?;
+                pending.epoch = self.begin_switch(switch, pending, can_wait)?;
                 self.hold_tuner();
             }
             return Ok(None);

@@ -3,13 +3,15 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Choices, Compiled, Machines, NodeId, bytes_text, predict};
+use retune_compiler::{Choices, Compiled, Machines, bytes_text, predict};
 use retune_graph::{Position, Slice, StageId};
 
-use super::Controller;
+use super::flow::Gauge;
+use super::frontier::Frontier;
+use super::planner::Planner;
 use crate::awaited::{Awaited, makers};
 use crate::estimate::SLACK;
-use crate::request::Target;
+use crate::report::ConsumerReport;
 use crate::settings::MAX_STALL;
 use crate::view::Subscription;
 
@@ -22,42 +24,60 @@ const MIN_SHARE_OF_LOAD: f64 = 0.9;
 /// If even the present plan can hardly carry the load, a new one need reach only this share of its rate.
 const MIN_SHARE_OF_PRESENT: f64 = 0.5;
 
-impl Controller {
+/// How the stream was moving at one moment.
+#[derive(Default)]
+pub(super) struct Traffic {
+    pub ingress: Gauge,
+    pub delivery: Gauge,
+    pub frontier: Frontier,
+    pub consumers: Vec<ConsumerReport>,
+    /// Whether a consumer that the stream has reached has had any output.
+    pub has_delivered: bool,
+}
+
+impl Traffic {
+    fn consumer_of(&self, subscription: &Subscription) -> Option<&ConsumerReport> {
+        self.consumers
+            .iter()
+            .find(|it| it.subscription == subscription.name && it.output == subscription.output)
+    }
+}
+
+impl Planner {
     pub(super) fn present_plan(&self) -> Option<&Compiled> {
-        self.log.draft.run.as_ref()?.plans.get(&self.view().plans.log.last()?.epoch).map(|plan| &**plan)
+        self.run.plans.get(&self.view.plans.log.last()?.epoch).map(|plan| &**plan)
     }
 
     /// State advances only as far as somebody asks. If `new` ties an output to state that has been left behind,
     /// that output must wait until the state has caught up.
     pub(super) fn lagging_state(&self, new: &Compiled) -> Option<String> {
         let (present, graph) = (self.present_plan()?, &new.graph);
-        let bearable = self.flow.delivery.over(BEARABLE);
+        let bearable = self.traffic.delivery.over(BEARABLE);
         // At the very start, a consumer may tell of output before its source has told of the input.
-        let is_starting = self.view().marks.ingested == Position(0);
-        let is_fed = self.flow.ingress.rate() > 0.0
-            || (is_starting && self.consumers().any(|(consumer, _)| consumer.delivered > 0));
+        let is_starting = self.view.marks.ingested == Position(0);
+        let is_fed = self.traffic.ingress.rate() > 0.0 || (is_starting && self.traffic.has_delivered);
         if (bearable == 0 && !is_fed) || !graph.is_sequential() {
             return None;
         }
         // A reader that starts in the future neither waits for state nor draws on it.
-        let frontier = &self.flow.frontier;
+        let frontier = &self.traffic.frontier;
         let has_begun = |subscription: &&Subscription| {
             frontier.covers(subscription.output, subscription.confirmed)
-                && self.consumer_of(subscription).is_none_or(|consumer| frontier.admits(consumer))
+                && self.traffic.consumer_of(subscription).is_none_or(|consumer| frontier.admits(consumer))
         };
-        let readers = self.view().subscriptions.iter().filter(has_begun).map(|subscription| {
+        let readers = self.view.subscriptions.iter().filter(has_begun).map(|subscription| {
             let stream = graph.outputs[subscription.output].stream;
             // What has come in order shows how far the slowest of its shards has got.
-            let delivered = self.consumer_of(subscription).map_or(0, |consumer| consumer.delivered);
+            let delivered = self.traffic.consumer_of(subscription).map_or(0, |consumer| consumer.delivered);
             // A best-effort subscription that the floor has passed goes on from there at the earliest.
-            let passed = if subscription.is_best_effort { self.view().marks.floor } else { Position(0) };
+            let passed = if subscription.is_best_effort { self.view.marks.floor } else { Position(0) };
             let at = graph.position_of(stream, subscription.confirmed.max(delivered)).max(passed);
             (subscription, Awaited::new(present, stream, &subscription.slice), at)
         });
         let readers: Vec<_> = readers.collect();
-        let (marks, unit) = (&self.view().marks, present.plan.pieces.iter().map(|piece| piece.span).max()?);
+        let (marks, unit) = (&self.view.marks, present.plan.pieces.iter().map(|piece| piece.span).max()?);
         readers.iter().find_map(|&(subscription, ref tied, at)| {
-            let stream = graph.outputs[self.consumer_of(subscription)?.output].stream;
+            let stream = graph.outputs[self.traffic.consumer_of(subscription)?.output].stream;
             // At the start of a backlog, a reader that waits for no state runs ahead faster than we hear of it.
             let may_be_at = if is_fed && at.0 < marks.window { at.max(marks.ingested) } else { at };
             let is_near = |at: Position| at.0 + unit + bearable >= may_be_at.0;
@@ -85,19 +105,12 @@ impl Controller {
         })
     }
 
-    /// Unlike a choice of plan, a refusal goes by what has been measured even while the tuner is paused.
-    fn measured_machines(&self, nodes: &[NodeId]) -> Machines {
-        let known = self.known_machines(nodes);
-        self.tuner.as_ref().map_or(known.clone(), |tuner| tuner.machines(&known))
-    }
-
     /// Why `new` cannot carry the load on these nodes, if it cannot. Nothing is refused before work has been timed.
-    pub(super) fn shortfall(&self, new: &Compiled, nodes: &[NodeId]) -> Option<String> {
-        let (view, present) = (self.view(), self.estimate().and(self.present_plan())?);
-        let present = predict(present, &self.measured_machines(&view.plans.basis));
-        let new = predict(new, &self.measured_machines(nodes));
+    pub(super) fn shortfall(&self, new: &Compiled) -> Option<String> {
+        let (view, present) = (&self.view, predict(self.present_plan()?, self.measured_basis.as_ref()?));
+        let new = predict(new, &self.measured);
         // Either rate alone shows bursts, as sources or readers catch up.
-        let load = self.flow.ingress.rate().min(self.flow.delivery.rate());
+        let load = self.traffic.ingress.rate().min(self.traffic.delivery.rate());
         let (present_rate, new_rate) = (present.positions_per_second, new.positions_per_second);
         let is_behind = view.marks.ingested.0 > view.marks.delivered.0 + view.marks.window;
         let is_at_limit = is_behind || MIN_SHARE_OF_LOAD * present_rate < load;
@@ -116,9 +129,9 @@ impl Controller {
 
     /// The same choices with units of a frame at most, if the plan's own would stall output. A unit starts only when
     /// all its input has come, and nothing of it comes out until it is done.
-    pub(super) fn with_shorter_units(&self, new: &Compiled, nodes: &[NodeId]) -> Option<Choices> {
-        let (ingress, frame) = (&self.flow.ingress, new.graph.frame);
-        if new.plan.pieces.iter().all(|piece| piece.span <= frame) || self.view().plans.log.is_empty() {
+    pub(super) fn with_shorter_units(&self, new: &Compiled) -> Option<Choices> {
+        let (ingress, frame) = (&self.traffic.ingress, new.graph.frame);
+        if new.plan.pieces.iter().all(|piece| piece.span <= frame) || self.view.plans.log.is_empty() {
             return None;
         }
         let is_slow_to_fill = ingress.rate() > 0.0 && filling(new) > frame + ingress.over(BEARABLE);
@@ -126,22 +139,14 @@ impl Controller {
         for piece in &mut choices.pieces {
             (piece.span, piece.tile) = (piece.span.min(frame), piece.tile.min(frame));
         }
-        (is_slow_to_fill || longest_task(new, &self.measured_machines(nodes)) > MAX_TASK_TIME)
-            .then_some(choices)
-    }
-
-    /// Whether `target` has units of more than a frame, while no input has shown yet how long those take to fill.
-    pub(super) fn is_too_early_to_judge(&self, target: &Target) -> bool {
-        let (Target::Plan(plan), Some(present)) = (target, self.present_plan()) else { return false };
-        self.view().marks.ingested == Position(0)
-            && plan.pieces.iter().any(|piece| piece.span > present.graph.frame)
+        (is_slow_to_fill || longest_task(new, &self.measured) > MAX_TASK_TIME).then_some(choices)
     }
 
     /// Why `new` must not be chosen, if its units are too long and the present plan's are shorter.
-    pub(super) fn long_units(&self, new: &Compiled, nodes: &[NodeId]) -> Option<String> {
+    pub(super) fn long_units(&self, new: &Compiled) -> Option<String> {
         let longest = |plan: &Compiled| plan.plan.pieces.iter().map(|piece| piece.span).max();
         let is_longer = longest(new) > longest(self.present_plan()?);
-        (is_longer && self.with_shorter_units(new, nodes).is_some())
+        (is_longer && self.with_shorter_units(new).is_some())
             .then(|| "its units are so long that output would stall between them".into())
     }
 }

@@ -5,14 +5,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_compiler::{Circuit, NodeId, Proposal};
+use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Position, StreamId, Writer};
 
 use super::Controller;
+use super::errands::{Finished, Purpose};
 use super::log::edit;
+use super::planner::Approved;
 use super::retirement::Usage;
 use crate::Time;
-use crate::bounds::check_plan;
 use crate::machine::ms;
 use crate::report::ConsumerReport;
 use crate::request::Target;
@@ -70,30 +71,15 @@ pub(super) struct Switching {
 }
 
 impl Controller {
-    /// The only way by which a plan is proposed, so that none escapes the checks. Returns the plan's epoch, or why
-    /// it cannot be switched to now. A `Proposal` is already known to fit in memory by itself.
-    pub(super) fn propose(
-        &mut self,
-        proposal: Proposal,
-        nodes: Vec<NodeId>,
-        overlap: Overlap,
-        mut reason: String,
-    ) -> Result<u64, String> {
-        check_plan(proposal.plan()).map_err(|error| error.to_string())?;
-        let held = match overlap {
-            Overlap::Required => self.obstacle(&proposal).map_or(Ok(false), Err)?,
-            Overlap::IfItFits => self.crowded_node(&proposal).is_some(),
-            Overlap::Never => true,
-        };
-        if held && overlap == Overlap::IfItFits {
-            reason +=
-                "; both plans do not fit in memory, so the new one starts when the old one has finished";
-        }
+    /// Returns the plan's epoch.
+    pub(super) fn propose(&mut self, approved: Approved) -> u64 {
+        let Approved { plan, nodes, held, reason } = approved;
         let (since, plans) = (self.log.next(), edit!(self, plans));
         plans.last_epoch += 1;
         let epoch = plans.last_epoch;
         plans.proposed =
-            Some(PlanEntry { epoch, since, cut: Position(0), plan: Arc::new(proposal.compiled.plan), held });
+            Some(PlanEntry { epoch, since, cut: Position(0), plan: Arc::new(plan.plan.clone()), held });
+        self.log.draft.run.as_mut().expect("plans belong to a run").plans.insert(epoch, plan);
         self.switching = Some(Switching {
             nodes,
             reason,
@@ -105,7 +91,7 @@ impl Controller {
         if held {
             self.commit_plan();
         }
-        Ok(epoch)
+        epoch
     }
 
     /// For a switch that nobody asked for. Only a lost node is worth a stall.
@@ -131,7 +117,7 @@ impl Controller {
         let plan = self.log.draft.run.as_ref().and_then(|run| run.plans.get(&proposed.epoch));
         if let Some(why) = plan
             .filter(|_| unready.is_empty() && self.has_lost_none())
-            .and_then(|plan| self.lagging_state(plan))
+            .and_then(|plan| self.planner(ready.clone()).lagging_state(plan))
         {
             return self.drop_switch(&why);
         }
@@ -154,27 +140,35 @@ impl Controller {
         let is_over = is_over && !(ready.is_empty() && self.eligible() == switching.nodes);
         let (epoch, is_due) = (proposed.epoch, self.now >= switching.next_placing);
         self.switching.as_mut().expect("it was just seen").half_ready = half_ready;
-        if is_over && is_due {
+        if is_over && is_due && !self.errands.is_running(Purpose::Membership) {
             self.leave_out_stragglers(epoch, if ready.is_empty() { self.eligible() } else { ready });
         }
     }
 
-    /// Proposes the plan of `epoch` again, on `nodes` alone. Each of them then needs more memory. If that is too
-    /// much, the proposal stands as it is, since the stragglers may yet get ready.
+    /// Starts to place the plan of `epoch` again, on `nodes` alone.
     fn leave_out_stragglers(&mut self, epoch: u64, nodes: Vec<NodeId>) {
-        let switching = self.switching.as_mut().expect("a switch is under way");
-        switching.next_placing = self.now + RETRY_INTERVAL;
-        let may_wait = self.now < switching.proposed_at + STRAGGLER_TIMEOUT
-            && switching.nodes.iter().all(|&node| self.log.draft.view.roster.serves(node));
-        let (reason, overlap) = (switching.reason.clone(), self.needed_overlap());
         if nodes.is_empty() {
             return self.drop_switch("none of the nodes that it may use is in service");
         }
-        match self
-            .place_again(epoch, &nodes)
-            .and_then(|proposal| self.propose(proposal, nodes, overlap, reason))
-        {
-            Ok(_) => {}
+        let switching = self.switching.as_mut().expect("a switch is under way");
+        switching.next_placing = self.now + RETRY_INTERVAL;
+        let (reason, overlap, planner) =
+            (switching.reason.clone(), self.needed_overlap(), self.planner(nodes));
+        self.errands.start(Purpose::Membership, &self.log.draft.view, move || {
+            Finished::WithoutStragglers(
+                planner.place_again(epoch).and_then(|it| planner.approve(it, overlap, reason)),
+            )
+        });
+    }
+
+    /// Fewer nodes each need more memory. If that is too much, the proposal stands as it is, since the stragglers may
+    /// yet get ready.
+    pub(super) fn finish_leaving_out(&mut self, approved: Result<Approved, String>) {
+        let switching = self.switching.as_ref().expect("a switch is under way");
+        let may_wait = self.now < switching.proposed_at + STRAGGLER_TIMEOUT
+            && switching.nodes.iter().all(|&node| self.view().roster.serves(node));
+        match approved {
+            Ok(approved) => _ = self.propose(approved),
             Err(why) if may_wait => {
                 self.decide(None, format!("a switch waits for slow nodes; without them, {why}"))
             }

@@ -6,8 +6,9 @@ use retune_compiler::NodeId;
 use retune_tuner::{Action, Decision, Estimate, Situation, Slowness, Tuner, Usage};
 
 use super::decisions::MAX_DECISIONS;
+use super::errands::{Finished, Purpose};
 use super::log::edit;
-use super::planner::Finished;
+use super::planner::Approved;
 use super::switch::Overlap;
 use super::{Controller, Dealer};
 use crate::Time;
@@ -22,6 +23,13 @@ pub(super) struct Deliberation {
     premise: Option<(u64, Vec<NodeId>)>,
     /// The reports that the copy has missed.
     missed: Vec<(Time, NodeId, Usage)>,
+}
+
+/// The tuner's decision, once the plan that it wants has been checked.
+pub(super) enum Verdict {
+    Stay(String),
+    SwitchSeen(String),
+    Switch(Approved),
 }
 
 impl Controller {
@@ -92,7 +100,8 @@ impl Controller {
 
     /// Sends a copy of the tuner off to decide, when that is due.
     pub(super) fn tune(&mut self) {
-        let Some(tuner) = self.tuner.as_ref().filter(|it| it.is_due(self.now) && self.deliberation.is_none())
+        let Some(tuner) =
+            self.tuner.as_ref().filter(|it| it.is_due(self.now) && !self.errands.is_running(Purpose::Tuning))
         else {
             return;
         };
@@ -106,7 +115,8 @@ impl Controller {
         let (now, machines, paused) = (self.now, self.known_machines(&nodes), !view.plans.tune);
         let (ingested, delivered) = (view.marks.ingested.0, self.flow.delivery.position().0);
         let wanted = self.consumers().any(|(consumer, _)| consumer.waiting.is_some());
-        self.planner.send(move || {
+        let planner = self.planner(nodes.clone());
+        self.errands.start(Purpose::Tuning, &self.log.draft.view, move || {
             let name = &|node| names.get(&node).cloned().unwrap_or_default();
             let decision = tuner.decide(&Situation {
                 now,
@@ -119,30 +129,33 @@ impl Controller {
                 wanted,
                 paused,
             });
-            Finished::Decision(tuner, decision)
+            let verdict = decision.map(|Decision { action, reason }| match action {
+                Action::Stay => Verdict::Stay(reason),
+                Action::SwitchSeen => Verdict::SwitchSeen(reason),
+                Action::Switch(proposal) => planner
+                    .approve(*proposal, Overlap::Required, reason.clone())
+                    .map_or_else(|why| Verdict::Stay(format!("{reason}; but {why}")), Verdict::Switch),
+            });
+            Finished::Decision(tuner, verdict)
         });
         self.deliberation = Some(Deliberation { premise: Some((epoch, nodes)), missed: Vec::new() });
     }
 
     /// Takes the copy for the tuner and carries out its decision, unless things have changed. Then it is asked again.
-    pub(super) fn heed_tuner(&mut self, mut tuner: Tuner, decision: Option<Decision>) {
+    pub(super) fn heed_tuner(&mut self, mut tuner: Tuner, verdict: Option<Verdict>) {
         let Some(Deliberation { premise: Some(premise), missed }) = self.deliberation.take() else { return };
         if self.premise().as_ref() != Some(&premise) {
             return;
         }
         missed.iter().for_each(|(at, node, usage)| tuner.observe(*at, *node, usage));
         self.tuner = Some(tuner);
-        let (_, basis) = premise;
-        if let Some(Decision { action, reason }) = decision {
-            match action {
-                Action::Stay => self.note(DecisionKind::Stay, None, reason),
-                Action::SwitchSeen => self.decide(None, reason),
-                Action::Switch(proposal) => {
-                    match self.propose(*proposal, basis.clone(), Overlap::Required, reason.clone()) {
-                        Ok(_) => edit!(self, plans).target = Target::Best,
-                        Err(why) => self.note(DecisionKind::Stay, None, format!("{reason}; but {why}")),
-                    }
-                }
+        match verdict {
+            None => {}
+            Some(Verdict::Stay(reason)) => self.note(DecisionKind::Stay, None, reason),
+            Some(Verdict::SwitchSeen(reason)) => self.decide(None, reason),
+            Some(Verdict::Switch(approved)) => {
+                self.propose(approved);
+                edit!(self, plans).target = Target::Best;
             }
         }
     }

@@ -5,7 +5,7 @@
 use retune_rights::limits::*;
 
 use super::{Fills, Placements, Profile, SourceEntry, Subscription, TableEntry, View};
-use crate::bounds::{Checked, at_most, encoded_bytes};
+use crate::bounds::{Checked, at_most, check_packed_run, encoded_bytes};
 
 /// The most that one encoded number takes.
 const NUMBER: usize = 10;
@@ -66,7 +66,7 @@ impl View {
             read_ledger,
         } = self;
         at_most("the size of the roster", encoded_bytes(&**roster), MAX_ROSTER_BYTES)?;
-        at_most("the size of the program", run.as_ref().map_or(0, encoded_bytes), MAX_PROGRAM_BYTES)?;
+        run.iter().try_for_each(check_packed_run)?;
         at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
         placements.check_budget()?;
         at_most("the size of the sources", encoded_bytes(&**sources), MAX_SOURCES_BYTES)?;

@@ -8,6 +8,7 @@ mod fills;
 mod ledger;
 mod lineage;
 mod placement;
+mod program;
 mod roster;
 mod run;
 
@@ -23,6 +24,7 @@ pub use fills::*;
 pub use ledger::*;
 pub use lineage::*;
 pub use placement::*;
+pub use program::*;
 pub use roster::*;
 pub use run::*;
 

@@ -8,7 +8,7 @@ use retune_compiler::{NodeId, Plan};
 use retune_graph::{Fault, Position, Program, Slice};
 use serde::{Deserialize, Serialize};
 
-use super::Fills;
+use super::{Fills, PackedProgram};
 use crate::block::{Hash, TABLE_CHUNK};
 use crate::request::Target;
 
@@ -34,10 +34,11 @@ impl std::str::FromStr for RunId {
     }
 }
 
+/// A submission has the plain [`Program`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Run {
+pub struct Run<P = PackedProgram> {
     pub id: RunId,
-    pub program: Program,
+    pub program: P,
     /// How far the horizon runs ahead of the input. `None` if the tables never change.
     pub lead: Option<Duration>,
     /// Whether a second node may repeat or take over late work. Off only to measure what that is worth.
@@ -67,6 +68,13 @@ impl std::str::FromStr for Dealing {
 
     fn from_str(word: &str) -> Result<Dealing, Self::Err> {
         Dealing::deserialize(serde::de::value::StrDeserializer::new(word))
+    }
+}
+
+impl Run<Program> {
+    pub(crate) fn packed(self) -> Run {
+        let Run { id, program, lead, hedging, keep, dealing, fill_after } = self;
+        Run { id, program: PackedProgram::new(program), lead, hedging, keep, dealing, fill_after }
     }
 }
 

@@ -1,0 +1,116 @@
+//! Starts a run. An errand checks its program and makes its first plan, and only then does the view change.
+
+use retune_compiler::NodeId;
+use retune_graph::{Position, Slice};
+
+use super::errands::{Finished, Prepared, Purpose};
+use super::log::edit;
+use super::planner::Approved;
+use super::planning::first_planner;
+use super::requests::{DONE, Outcome};
+use super::{Controller, Pending};
+use crate::bounds::{check_axes, check_packed_run};
+use crate::outlook::{Build, Running};
+use crate::request::Submission;
+use crate::view::{Run, Subscription, TableEntry, View};
+
+/// A submission that can run.
+pub(super) struct Accepted {
+    run: Run,
+    tables: Vec<TableEntry>,
+    subscriptions: Vec<Subscription>,
+    running: Running,
+    first_plan: Approved,
+}
+
+impl Accepted {
+    /// `view` has no run. `nodes` are those that the first plan may use.
+    fn new(
+        submission: Submission,
+        mut view: View,
+        build: Build,
+        nodes: Result<Vec<NodeId>, String>,
+    ) -> Result<Accepted, String> {
+        let Submission { run, tables, subscriptions, first_plan, .. } = submission;
+        let graph = build(&run.program)?;
+        let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
+        check_axes(axes.unwrap_or(0)).map_err(|error| error.to_string())?;
+        let sizes = graph.tables.iter().enumerate().map(|(index, table)| (index, table.shape.bytes()));
+        if !sizes.eq(tables.iter().map(|entry| (entry.table, entry.bytes)))
+            || subscriptions.iter().any(|&(_, output)| output >= graph.outputs.len())
+        {
+            return Err("the tables or subscriptions do not match the program".into());
+        }
+        let run = run.packed();
+        check_packed_run(&run).map_err(|error| error.to_string())?;
+        let tables =
+            tables.into_iter().map(|entry| TableEntry { from: Some(Position(0)), expired: false, ..entry });
+        let subscriptions = subscriptions.into_iter().map(|(name, output)| Subscription {
+            name,
+            output,
+            slice: Slice::default(),
+            since: 0,
+            confirmed: 0,
+            is_best_effort: false,
+        });
+        let subscriptions: Vec<_> = subscriptions.collect();
+        // The cost model counts the readers of each output.
+        view.subscriptions.edit(0).clone_from(&subscriptions);
+        let running = Running::new(&view, &run, graph, Default::default());
+        let planner = first_planner(view, running, nodes?);
+        let first_plan = planner.first_plan(&first_plan.to)?;
+        Ok(Accepted { run, tables: tables.collect(), subscriptions, running: planner.run, first_plan })
+    }
+}
+
+impl Controller {
+    pub(super) fn submit(&mut self, submission: Submission, pending: &mut Pending) -> Outcome {
+        match &*self.view().run {
+            Some(old) if old.id == submission.run.id => return DONE,
+            Some(old) => {
+                let file = &old.program.file;
+                return Err(match self.state() {
+                    "ended" => format!("{file} has ended, but its run stays until `retune stop` discards it"),
+                    "halted" => {
+                        format!("{file} has halted, but its run stays until `retune stop` discards it")
+                    }
+                    state => format!("{file} is {state}; `retune stop` ends it"),
+                });
+            }
+            None => {}
+        }
+        let Some(Prepared::Submission(accepted)) = pending.prepared.take() else {
+            if !self.errands.is_running(Purpose::Request) {
+                let nodes = match self.view().roster.serving().count() {
+                    0 | 1 => Err("input is kept on two nodes, and fewer than two are up".into()),
+                    _ => self.nodes_for(&submission.first_plan).map(|(_, nodes)| nodes),
+                };
+                let (request, view, build) =
+                    ((pending.link, pending.id), self.view().clone(), self.log.draft.build);
+                self.errands.start(Purpose::Request, &self.log.draft.view, move || {
+                    let accepted = Accepted::new(submission, view, build, nodes).map(Box::new);
+                    Finished::Request(request, Prepared::Submission(accepted))
+                });
+            }
+            return Ok(None);
+        };
+        let Accepted { run, tables, subscriptions, running, first_plan } = *accepted?;
+        let (without, _) = self.nodes_for(&submission.first_plan)?;
+        tracing::info!(run = run.id.to_string(), program = run.program.file, "submitted");
+        *edit!(self, run) = Some(run);
+        *edit!(self, tables) = tables;
+        *edit!(self, subscriptions) = subscriptions;
+        // These enter the view at once, so that a new leader would make the first plan in the same way.
+        let plans = edit!(self, plans);
+        (plans.tune, plans.without, plans.target) = (submission.tune, without, submission.first_plan.to);
+        self.log.draft.run = Some(running);
+        self.start_tuner();
+        let nodes = first_plan.nodes.clone();
+        self.propose(first_plan);
+        self.place(&nodes);
+        if let Err(why) = self.check_disks() {
+            return self.stop().and(Err(why));
+        }
+        DONE
+    }
+}
