@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p retune-exec --example graphs -- [NAME]...`
 //!
+//! `RETUNE_KERNELS=avx2` holds both sides to AVX2.
+//!
 //! Ours is a whole run on one worker as `retune run` plans it, from input in memory, with the scheduler's own time.
 //! Both sides are timed in processor seconds, take turns, get new noise in each round, and must give the same bits.
 
@@ -189,6 +191,12 @@ fn main() -> Result<()> {
     let mut gcc = Command::new("gcc");
     // The last two let it use vectors for roots and comparisons, and change no result.
     gcc.args(["-O3", "-march=native", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math"]);
+    // gcc keeps to 256 bits on most processors unless it is told otherwise.
+    gcc.arg(match std::env::var(retune_lang::KERNELS_VARIABLE).as_deref() {
+        Ok("avx2" | "avx-vnni") => "-mno-avx512f",
+        Ok("portable") => "-mno-avx",
+        _ => "-mprefer-vector-width=512",
+    });
     if !gcc.arg(in_bench("twins.c")).args(["-lm", "-o"]).arg(folder.path().join("twins")).status()?.success()
     {
         return Err("gcc failed".into());

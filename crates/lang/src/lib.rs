@@ -18,4 +18,5 @@ mod subgraph;
 mod written;
 
 pub use check::define;
+pub use jit::KERNELS_VARIABLE;
 pub use subgraph::{Import, Interruption, Member, Product, Subgraph, subgraphs};

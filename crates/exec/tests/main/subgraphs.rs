@@ -287,3 +287,18 @@ fn a_fault_within_a_subgraph_is_the_one_that_the_reference_reports() {
     let found = run(&Local::new(graph.clone(), 1), &Stretch::whole(&graph, vec![1000]), &input, &vec![]);
     assert!(matches!(found, Err(LocalError::Stopped(Stopped::Fault(fault))) if fault == expected));
 }
+
+/// A process chooses its instruction set once, so each of the others needs a process of its own.
+#[test]
+fn every_instruction_set_gives_the_same_bits() {
+    for kernels in ["avx2", "portable"] {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = command
+            .env(retune_lang::KERNELS_VARIABLE, kernels)
+            .arg("compiled_subgraphs_match")
+            .output()
+            .unwrap();
+        let printed = String::from_utf8_lossy(&output.stdout);
+        assert!(printed.contains("ok. 1 passed"), "{kernels}: {printed}");
+    }
+}

@@ -30,13 +30,14 @@ use crate::addressing::{Shapes, local_bytes};
 use crate::ir::{Body, Home};
 use nest::Nest;
 use poll::{Poller, emit_trampoline, trampoline_signature};
-use wide::Wide;
+pub use wide::KERNELS_VARIABLE;
+use wide::{Wide, target_in_use};
 
 /// Cranelift's vectors have 128 bits. Wider values take two.
 const WIDTH: usize = 4;
 
 /// The most lanes that any code has in a vector, and so the copies of each local array that it needs.
-pub const MAX_WIDTH: usize = wide::LANES;
+pub const MAX_WIDTH: usize = wide::MAX_LANES;
 
 /// Tokens for each firing of a body, by port.
 #[derive(Clone, Debug)]
@@ -134,13 +135,16 @@ impl Code {
         calls: Calls,
     ) -> Code {
         let nest = |width| Nest::new(&body, shapes, independent, rates, calls.max_firings, width);
-        let widest = nest(MAX_WIDTH);
-        let wide = Wide::compile(&widest);
-        let spans_firings = widest.levels.last().is_some_and(|level| level.len.is_none());
-        let (rest, grain) = match wide {
-            None => (Some(nest(WIDTH)), 1),
-            Some(_) if spans_firings && calls.are_whole => (None, MAX_WIDTH as u64),
-            Some(_) => (widest.remainder(MAX_WIDTH), 1),
+        let compiled = target_in_use().and_then(|target| {
+            let widest = nest(target.lanes());
+            Some((Wide::compile(&widest, target)?, widest, target.lanes()))
+        });
+        let (wide, rest, grain) = match compiled {
+            None => (None, Some(nest(WIDTH)), 1),
+            Some((wide, widest, width)) if widest.spans_firings() && calls.are_whole => {
+                (Some(wide), None, width as u64)
+            }
+            Some((wide, widest, width)) => (Some(wide), widest.remainder(width), 1),
         };
         let narrow = rest.map(|nest| Narrow::compile(&nest));
         Code { wide, narrow, grain, body, shapes: shapes.clone(), rates: rates.clone() }

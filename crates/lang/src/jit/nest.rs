@@ -81,6 +81,11 @@ impl<'a> Nest<'a> {
         Nest { body, rates, addressings, levels, has_vectors: along.is_some(), max_firings }
     }
 
+    /// Whether the innermost level is that of the firings.
+    pub fn spans_firings(&self) -> bool {
+        self.levels.last().is_some_and(|level| level.len.is_none())
+    }
+
     /// The nest for the lanes that whole vectors of `width` leave over, or `None` if there can be none.
     /// Local arrays keep their layout, of which fewer lanes are then used.
     pub fn remainder(mut self, width: usize) -> Option<Nest<'a>> {

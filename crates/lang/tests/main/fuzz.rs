@@ -115,3 +115,18 @@ fn damaged_source_never_panics() {
         }
     }
 }
+
+/// A process chooses its instruction set once, so each of the others needs a process of its own.
+#[test]
+fn every_instruction_set_gives_the_same_bits() {
+    for kernels in ["avx2", "portable"] {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = command
+            .env(retune_lang::KERNELS_VARIABLE, kernels)
+            .arg("_with_the_interpreter")
+            .output()
+            .unwrap();
+        let printed = String::from_utf8_lossy(&output.stdout);
+        assert!(printed.contains("ok. 2 passed"), "{kernels}: {printed}");
+    }
+}

@@ -1,4 +1,5 @@
 mod abandoning;
+mod conversions;
 mod errors;
 mod fuzz;
 mod generator;

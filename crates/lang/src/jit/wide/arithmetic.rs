@@ -1,31 +1,43 @@
-//! Operators and conversions on sixteen lanes.
+//! Operators and conversions on a vector's worth of lanes.
 //!
 //! A number of up to 32 bits is one vector, with narrow integers extended by their sign. One of 64 bits is two
-//! vectors of eight lanes. A truth is an opmask.
+//! vectors, of half the lanes each. A truth is a mask, whose form is the instruction set's own.
 
 use iced_x86::Code::{self, *};
 use regalloc2::VReg;
 
 use super::Unsupported;
-use super::assembler::{Address, Argument, Assembler, MASK, VECTOR, op};
+use super::assembler::{Address, Argument, Assembler, VECTOR, op};
 use crate::ir::Operator::{self, *};
 use crate::ir::Scalar;
 
 /// The registers that hold one value of each lane.
 pub type Lanes = Vec<VReg>;
 
-/// Predicates of the compare instructions.
-const EQUAL: i32 = 0;
-const LESS: i32 = 1;
-const LESS_OR_EQUAL: i32 = 2;
-const UNEQUAL: i32 = 4;
+/// Numbered as the compare instructions number them.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Comparison {
+    Equal = 0,
+    Less = 1,
+    LessOrEqual = 2,
+    Unequal = 4,
+}
+
+/// Numbered as the round instructions number them.
+#[derive(Clone, Copy)]
+pub enum Rounding {
+    ToEven,
+    Down,
+    Up,
+    TowardZero,
+}
 
 pub fn is_double(scalar: Scalar) -> bool {
     scalar.bytes() == 8
 }
 
 /// The first of two codes for 32-bit lanes, and the second for 64-bit lanes.
-fn sized(scalar: Scalar, codes: [Code; 2]) -> Code {
+pub fn sized(scalar: Scalar, codes: [Code; 2]) -> Code {
     codes[usize::from(is_double(scalar))]
 }
 
@@ -54,49 +66,63 @@ impl Assembler {
     /// A constant in every lane.
     pub fn splat(&mut self, scalar: Scalar, bits: u64) -> Lanes {
         if scalar == Scalar::Bool {
-            return vec![self.mask(if bits == 0 { 0 } else { u16::MAX })];
+            return vec![self.mask(bits != 0)];
         }
-        let address = self.constant(&bits.to_le_bytes()[..scalar.bytes().max(4)]);
-        self.load_shared(scalar, address, true)
+        let number = &bits.to_le_bytes()[..scalar.bytes().max(4)];
+        if self.target.has_broadcast_arguments() {
+            let address = self.constant(number);
+            return self.load_shared(scalar, address, true);
+        }
+        vec![self.vector(&number.repeat(self.vector_bytes() / number.len())); number.len() / 4]
     }
 
     /// A number of 32 or 64 bits, from memory into every lane.
     pub fn load_shared(&mut self, scalar: Scalar, address: Address, is_constant: bool) -> Lanes {
         let code = sized(scalar, [EVEX_Vpbroadcastd_zmm_k1z_xmmm32, EVEX_Vpbroadcastq_zmm_k1z_xmmm64]);
         let vector = self.fresh(VECTOR, op!(code, address));
-        if is_constant {
-            self.note_broadcast(vector, address);
+        if is_constant && self.target.has_broadcast_arguments() {
+            self.note_in_memory(vector, Argument::Broadcast(address));
         }
         vec![vector; 1 + usize::from(is_double(scalar))]
     }
 
-    pub fn mask(&mut self, bits: u16) -> VReg {
-        let address = self.constant(&bits.to_le_bytes());
-        self.fresh(MASK, op!(VEX_Kmovw_kr_km16, address))
+    pub fn mask(&mut self, truth: bool) -> VReg {
+        self.target.mask(self, truth)
     }
 
     pub fn vector(&mut self, bytes: &[u8]) -> VReg {
         let address = self.constant(bytes);
-        self.fresh(VECTOR, op!(EVEX_Vmovdqu32_zmm_k1z_zmmm512, address))
+        let vector = self.fresh(VECTOR, op!(EVEX_Vmovdqu32_zmm_k1z_zmmm512, address));
+        self.note_in_memory(vector, Argument::Memory(address));
+        vector
+    }
+
+    fn on_masks(&mut self, code: Code, a: VReg, b: VReg) -> VReg {
+        self.pure(self.target.mask_class(), op!(code, a, b))
     }
 
     pub fn both(&mut self, a: VReg, b: VReg) -> VReg {
-        self.pure(MASK, op!(VEX_Kandw_kr_kr_kr, a, b))
+        self.on_masks(VEX_Kandw_kr_kr_kr, a, b)
     }
 
     pub fn either(&mut self, a: VReg, b: VReg) -> VReg {
-        self.pure(MASK, op!(VEX_Korw_kr_kr_kr, a, b))
+        self.on_masks(VEX_Korw_kr_kr_kr, a, b)
     }
 
     pub fn not(&mut self, mask: VReg) -> VReg {
-        self.pure(MASK, op!(VEX_Knotw_kr_kr, mask))
+        self.target.not(self, mask)
     }
 
-    fn each(&mut self, code: Code, a: &[VReg]) -> Lanes {
+    /// Sets the zero flag if the mask has no lane.
+    pub fn test(&mut self, mask: VReg) {
+        self.effect(op!(VEX_Kortestw_kr_kr, mask, mask));
+    }
+
+    pub fn each(&mut self, code: Code, a: &[VReg]) -> Lanes {
         a.iter().map(|&x| self.pure(VECTOR, op!(code, x))).collect()
     }
 
-    fn pairwise(&mut self, code: Code, a: &[VReg], b: &[VReg]) -> Lanes {
+    pub fn pairwise(&mut self, code: Code, a: &[VReg], b: &[VReg]) -> Lanes {
         a.iter().zip(b).map(|(&x, &y)| self.pure(VECTOR, op!(code, x, self.last_argument(y)))).collect()
     }
 
@@ -109,102 +135,77 @@ impl Assembler {
         b: &[VReg],
     ) -> Result<Lanes, Unsupported> {
         if scalar == Scalar::Bool {
-            let code = match operator {
-                And => VEX_Kandw_kr_kr_kr,
-                Or => VEX_Korw_kr_kr_kr,
-                Xor | Unequal => VEX_Kxorw_kr_kr_kr,
-                Equal => VEX_Kxnorw_kr_kr_kr,
+            return Ok(vec![match operator {
+                And => self.both(a[0], b[0]),
+                Or => self.either(a[0], b[0]),
+                Xor | Unequal => self.on_masks(VEX_Kxorw_kr_kr_kr, a[0], b[0]),
+                Equal => {
+                    let differ = self.on_masks(VEX_Kxorw_kr_kr_kr, a[0], b[0]);
+                    self.not(differ)
+                }
                 _ => return Err(Unsupported),
-            };
-            return Ok(vec![self.pure(MASK, op!(code, a[0], b[0]))]);
+            }]);
         }
         let sign = 1 << (scalar.bits() - 1);
         Ok(match operator {
-            Less => vec![self.compare(LESS, scalar, a, b)],
-            LessOrEqual => vec![self.compare(LESS_OR_EQUAL, scalar, a, b)],
-            Equal => vec![self.compare(EQUAL, scalar, a, b)],
-            Unequal => vec![self.compare(UNEQUAL, scalar, a, b)],
+            Less => vec![self.compare(Comparison::Less, scalar, a, b)],
+            LessOrEqual => vec![self.compare(Comparison::LessOrEqual, scalar, a, b)],
+            Equal => vec![self.compare(Comparison::Equal, scalar, a, b)],
+            Unequal => vec![self.compare(Comparison::Unequal, scalar, a, b)],
             Negate => self.with(Xor, scalar, a, sign),
             Abs => self.with(And, scalar, a, sign - 1),
             Sqrt => self.each(
                 sized(scalar, [EVEX_Vsqrtps_zmm_k1z_zmmm512b32_er, EVEX_Vsqrtpd_zmm_k1z_zmmm512b64_er]),
                 a,
             ),
-            Round => self.round(scalar, a, 0),
-            Floor => self.round(scalar, a, 1),
-            Ceil => self.round(scalar, a, 2),
-            Trunc => self.round(scalar, a, 3),
+            Round => self.round(scalar, a, Rounding::ToEven),
+            Floor => self.round(scalar, a, Rounding::Down),
+            Ceil => self.round(scalar, a, Rounding::Up),
+            Trunc => self.round(scalar, a, Rounding::TowardZero),
             Reinterpret => a.to_vec(),
-            _ => {
-                let commutes = matches!(operator, Add | Multiply | And | Or | Xor);
-                let is_first_shared = matches!(self.last_argument(a[0]), Argument::Broadcast(_));
-                let (a, b) = if commutes && is_first_shared { (b, a) } else { (a, b) };
-                let result =
-                    self.pairwise(sized(scalar, binary_codes(operator, scalar).ok_or(Unsupported)?), a, b);
-                if matches!(operator, Add | Subtract | Multiply | ShiftLeft) {
-                    self.wrap(scalar, result)
-                } else {
-                    result
-                }
+            _ if binary_codes(operator, scalar).is_none() => return Err(Unsupported),
+            Add | Subtract | Multiply | ShiftLeft => {
+                let result = self.binary(operator, scalar, a, b);
+                self.wrap(scalar, result)
             }
+            _ => self.binary(operator, scalar, a, b),
         })
     }
 
-    /// Applies an operator that is one instruction to a value and a constant.
-    pub fn with(&mut self, operator: Operator, scalar: Scalar, a: &[VReg], bits: u64) -> Lanes {
-        let constant = self.splat(scalar, bits);
-        self.pairwise(sized(scalar, binary_codes(operator, scalar).expect("one instruction")), a, &constant)
+    /// An operator of [`binary_codes`]. A narrow integer is not cut down to its size.
+    pub fn binary(&mut self, operator: Operator, scalar: Scalar, a: &[VReg], b: &[VReg]) -> Lanes {
+        let commutes = matches!(operator, Add | Multiply | And | Or | Xor);
+        let is_first_in_memory = !matches!(self.last_argument(a[0]), Argument::Register(_));
+        let (a, b) = if commutes && is_first_in_memory { (b, a) } else { (a, b) };
+        let code = sized(scalar, binary_codes(operator, scalar).expect("it has two arguments"));
+        self.target.emulate(self, operator, scalar, a, b).unwrap_or_else(|| self.pairwise(code, a, b))
     }
 
-    fn round(&mut self, scalar: Scalar, a: &[VReg], mode: i32) -> Lanes {
+    /// The same, for a value and a constant.
+    pub fn with(&mut self, operator: Operator, scalar: Scalar, a: &[VReg], bits: u64) -> Lanes {
+        let constant = self.splat(scalar, bits);
+        self.binary(operator, scalar, a, &constant)
+    }
+
+    pub fn round(&mut self, scalar: Scalar, a: &[VReg], mode: Rounding) -> Lanes {
         const NO_EXCEPTION: i32 = 8;
         let code = sized(
             scalar,
             [EVEX_Vrndscaleps_zmm_k1z_zmmm512b32_imm8_sae, EVEX_Vrndscalepd_zmm_k1z_zmmm512b64_imm8_sae],
         );
-        a.iter().map(|&x| self.pure(VECTOR, op!(code, x, mode | NO_EXCEPTION))).collect()
+        a.iter().map(|&x| self.pure(VECTOR, op!(code, x, mode as i32 | NO_EXCEPTION))).collect()
     }
 
-    fn compare(&mut self, predicate: i32, scalar: Scalar, a: &[VReg], b: &[VReg]) -> VReg {
-        let codes = match scalar {
-            _ if scalar.is_float() => {
-                [EVEX_Vcmpps_kr_k1_zmm_zmmm512b32_imm8_sae, EVEX_Vcmppd_kr_k1_zmm_zmmm512b64_imm8_sae]
-            }
-            _ if scalar.is_signed() => {
-                [EVEX_Vpcmpd_kr_k1_zmm_zmmm512b32_imm8, EVEX_Vpcmpq_kr_k1_zmm_zmmm512b64_imm8]
-            }
-            _ => [EVEX_Vpcmpud_kr_k1_zmm_zmmm512b32_imm8, EVEX_Vpcmpuq_kr_k1_zmm_zmmm512b64_imm8],
-        };
-        let masks = a
-            .iter()
-            .zip(b)
-            .map(|(&x, &y)| self.pure(MASK, op!(sized(scalar, codes), x, self.last_argument(y), predicate)));
-        match masks.collect::<Vec<_>>()[..] {
-            [low, high] => self.pure(MASK, op!(VEX_Kunpckbw_kr_kr_kr, high, low)),
-            ref only => only[0],
-        }
-    }
-
-    /// The mask of each of a value's vectors.
-    pub fn masks(&mut self, mask: VReg, scalar: Scalar) -> Vec<VReg> {
-        let high = is_double(scalar).then(|| self.pure(MASK, op!(VEX_Kshiftrw_kr_kr_imm8, mask, 8)));
-        [mask].into_iter().chain(high).collect()
+    fn compare(&mut self, how: Comparison, scalar: Scalar, a: &[VReg], b: &[VReg]) -> VReg {
+        self.target.compare(self, how, scalar, a, b)
     }
 
     pub fn select(&mut self, scalar: Scalar, test: VReg, then: &[VReg], otherwise: &[VReg]) -> Lanes {
-        if scalar == Scalar::Bool {
-            let (kept, rest) =
-                (self.both(test, then[0]), self.pure(MASK, op!(VEX_Kandnw_kr_kr_kr, test, otherwise[0])));
-            return vec![self.either(kept, rest)];
+        if scalar != Scalar::Bool {
+            return self.target.select(self, scalar, test, [then, otherwise]);
         }
-        let code =
-            sized(scalar, [EVEX_Vpblendmd_zmm_k1z_zmm_zmmm512b32, EVEX_Vpblendmq_zmm_k1z_zmm_zmmm512b64]);
-        let halves = self.masks(test, scalar).into_iter().zip(then.iter().zip(otherwise));
-        halves
-            .map(|(mask, (&then, &otherwise))| {
-                self.pure(VECTOR, op!(code, otherwise, self.last_argument(then)).masked(Some(mask)))
-            })
-            .collect()
+        let (kept, rest) = (self.both(test, then[0]), self.on_masks(VEX_Kandnw_kr_kr_kr, test, otherwise[0]));
+        vec![self.either(kept, rest)]
     }
 
     /// `a` where it is greater than `b`, and otherwise `b`. For floats.
@@ -226,7 +227,8 @@ impl Assembler {
 
     /// Replaces every NaN by the one that is stored.
     pub fn canonical(&mut self, scalar: Scalar, value: &[VReg]) -> Lanes {
-        let (is_nan, nan) = (self.compare(UNEQUAL, scalar, value, value), self.splat(scalar, scalar.nan()));
+        let (is_nan, nan) =
+            (self.compare(Comparison::Unequal, scalar, value, value), self.splat(scalar, scalar.nan()));
         self.select(scalar, is_nan, &nan, value)
     }
 
@@ -264,12 +266,12 @@ impl Assembler {
         [vector, self.pure(VECTOR, op!(EVEX_Vextracti64x4_ymmm256_k1z_zmm_imm8, vector, 1))]
     }
 
-    fn widen(&mut self, code: Code, a: &[VReg]) -> Lanes {
+    pub fn widen(&mut self, code: Code, a: &[VReg]) -> Lanes {
         let halves = self.halves(a[0]);
         self.each(code, &halves)
     }
 
-    fn narrow(&mut self, code: Code, a: &[VReg]) -> Lanes {
+    pub fn narrow(&mut self, code: Code, a: &[VReg]) -> Lanes {
         let halves = self.each(code, a);
         vec![self.pure(VECTOR, op!(EVEX_Vinserti64x4_zmm_k1z_zmm_ymmm256_imm8, halves[0], halves[1], 1))]
     }
@@ -286,28 +288,17 @@ impl Assembler {
                 self.truncate(F64, to, &double)
             }
             (F32 | F64, _) => self.truncate(from, to, a),
-            (_, F32) if is_double(from) => self.narrow(
-                by_sign(EVEX_Vcvtqq2ps_ymm_k1z_zmmm512b64_er, EVEX_Vcvtuqq2ps_ymm_k1z_zmmm512b64_er),
-                a,
-            ),
-            (_, F64) if is_double(from) => self.each(
-                by_sign(EVEX_Vcvtqq2pd_zmm_k1z_zmmm512b64_er, EVEX_Vcvtuqq2pd_zmm_k1z_zmmm512b64_er),
-                a,
-            ),
-            (_, F32) => self.each(
-                by_sign(EVEX_Vcvtdq2ps_zmm_k1z_zmmm512b32_er, EVEX_Vcvtudq2ps_zmm_k1z_zmmm512b32_er),
-                a,
-            ),
-            (_, F64) => self.widen(
-                by_sign(EVEX_Vcvtdq2pd_zmm_k1z_ymmm256b32_er, EVEX_Vcvtudq2pd_zmm_k1z_ymmm256b32_er),
-                a,
-            ),
+            (Scalar::U32 | Scalar::I64 | Scalar::U64, F32 | F64) => {
+                self.target.large_to_float(self, from, to, a)
+            }
+            (_, F32) => self.each(EVEX_Vcvtdq2ps_zmm_k1z_zmmm512b32_er, a),
+            (_, F64) => self.widen(EVEX_Vcvtdq2pd_zmm_k1z_ymmm256b32_er, a),
             _ => match (is_double(from), is_double(to)) {
                 (false, true) => {
                     self.widen(by_sign(EVEX_Vpmovsxdq_zmm_k1z_ymmm256, EVEX_Vpmovzxdq_zmm_k1z_ymmm256), a)
                 }
                 (true, false) => {
-                    let low_words = self.narrow(EVEX_Vpmovqd_ymmm256_k1z_zmm, a);
+                    let low_words = self.target.low_words(self, a);
                     self.wrap(to, low_words)
                 }
                 _ if to.range().0 <= from.range().0 && from.range().1 <= to.range().1 => a.to_vec(),
@@ -318,24 +309,32 @@ impl Assembler {
 
     /// A float as an integer that is no wider. It saturates, and NaN gives zero.
     fn truncate(&mut self, from: Scalar, to: Scalar, a: &[VReg]) -> Lanes {
-        // Both limits are zero or powers of two, and so exact as floats.
         let (least, most) = to.range();
-        let [low, beyond] = [least, most + 1].map(|limit| self.splat(from, from.float_bits(limit as f64)));
-        let raised = self.maximum(from, a, &low);
-        let codes = match to.is_signed() {
-            true => [EVEX_Vcvttps2dq_zmm_k1z_zmmm512b32_sae, EVEX_Vcvttpd2qq_zmm_k1z_zmmm512b64_sae],
-            false => [EVEX_Vcvttps2udq_zmm_k1z_zmmm512b32_sae, EVEX_Vcvttpd2uqq_zmm_k1z_zmmm512b64_sae],
-        };
-        let is_number = self.compare(EQUAL, from, a, a);
-        let halves = self.masks(is_number, from).into_iter().zip(raised);
-        let mut whole: Lanes = halves
-            .map(|(mask, x)| self.pure(VECTOR, op!(sized(from, codes), x).masked(Some(mask))))
-            .collect();
-        if is_double(from) && !is_double(to) {
-            whole = self.narrow(EVEX_Vpmovqd_ymmm256_k1z_zmm, &whole);
+        let limit = |assembler: &mut Self, limit: i128| assembler.splat(from, from.float_bits(limit as f64));
+        // The least is zero or a power of two, and so exact as a float. NaN is raised to it.
+        let low = limit(self, least);
+        let mut clamped = self.maximum(from, a, &low);
+        let is_most_exact = from.float(from.float_bits(most as f64)) as i128 == most;
+        if is_most_exact {
+            let high = limit(self, most);
+            clamped = self.minimum(from, &clamped, &high);
         }
-        let (is_too_large, most) =
-            (self.compare(LESS_OR_EQUAL, from, &beyond, a), self.splat(to, most as u64));
-        self.select(to, is_too_large, &most, &whole)
+        let mut whole = match (from, to) {
+            (_, Scalar::U32 | Scalar::I64 | Scalar::U64) => {
+                self.target.truncate_to_large(self, from, to, &clamped)
+            }
+            (Scalar::F32, _) => self.each(EVEX_Vcvttps2dq_zmm_k1z_zmmm512b32_sae, &clamped),
+            _ => self.narrow(EVEX_Vcvttpd2dq_ymm_k1z_zmmm512b64_sae, &clamped),
+        };
+        if !is_most_exact {
+            let (beyond, most) = (limit(self, most + 1), self.splat(to, most as u64));
+            let is_too_large = self.compare(Comparison::LessOrEqual, from, &beyond, a);
+            whole = self.select(to, is_too_large, &most, &whole);
+        }
+        if least < 0 {
+            let (is_nan, zero) = (self.compare(Comparison::Unequal, from, a, a), self.splat(to, 0));
+            whole = self.select(to, is_nan, &zero, &whole);
+        }
+        whole
     }
 }

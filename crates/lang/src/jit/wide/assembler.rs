@@ -5,12 +5,12 @@ use std::collections::HashMap;
 use iced_x86::Code;
 use regalloc2::{RegClass, VReg};
 
+use super::target::Target;
+
 pub const GENERAL: RegClass = RegClass::Int;
 pub const VECTOR: RegClass = RegClass::Vector;
 /// The allocator's third class stands for the opmask registers.
 pub const MASK: RegClass = RegClass::Float;
-
-pub const VECTOR_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Base {
@@ -44,7 +44,7 @@ pub struct Operation {
     pub arguments: Vec<Argument>,
     /// What the result's register holds beforehand, for an instruction that reads it too.
     pub seed: Option<VReg>,
-    /// Other lanes are not stored, or become zero.
+    /// An opmask. Other lanes are not stored, or for a blend come from the first argument.
     pub mask: Option<VReg>,
 }
 
@@ -73,12 +73,13 @@ pub struct Block {
 pub struct Available(HashMap<Operation, VReg>);
 
 pub struct Assembler {
+    pub target: &'static dyn Target,
     blocks: Vec<Block>,
     registers: usize,
     labels: usize,
     available: Available,
-    /// The vectors that have one number in every lane, from memory that never changes.
-    broadcasts: HashMap<VReg, Address>,
+    /// The vectors that an instruction can also take from memory that never changes.
+    in_memory: HashMap<VReg, Argument>,
     constants: Vec<u8>,
     constant_offsets: HashMap<Vec<u8>, usize>,
 }
@@ -155,13 +156,14 @@ impl Operation {
 }
 
 impl Assembler {
-    pub fn new() -> Assembler {
+    pub fn new(target: &'static dyn Target) -> Assembler {
         Assembler {
+            target,
             blocks: vec![Block { label: Label(0), parameters: vec![], instructions: vec![] }],
             registers: 0,
             labels: 1,
             available: Available::default(),
-            broadcasts: HashMap::new(),
+            in_memory: HashMap::new(),
             constants: vec![],
             constant_offsets: HashMap::new(),
         }
@@ -209,13 +211,27 @@ impl Assembler {
         result
     }
 
-    pub fn note_broadcast(&mut self, vector: VReg, from: Address) {
-        self.broadcasts.insert(vector, from);
+    /// Loads a vector. One from memory that never changes may be at hand.
+    pub fn read(&mut self, load: Operation, is_constant: bool) -> VReg {
+        if is_constant { self.pure(VECTOR, load) } else { self.fresh(VECTOR, load) }
     }
 
-    /// A vector as an instruction's last argument, where a broadcast needs neither a register nor a load of its own.
+    /// Notes that `operation` would give a value that is at hand.
+    pub fn assume(&mut self, operation: Operation, result: VReg) {
+        self.available.0.insert(operation, result);
+    }
+
+    pub fn note_in_memory(&mut self, vector: VReg, argument: Argument) {
+        self.in_memory.insert(vector, argument);
+    }
+
+    /// A vector as an instruction's last argument, where a constant needs neither a register nor a load of its own.
     pub fn last_argument(&self, vector: VReg) -> Argument {
-        self.broadcasts.get(&vector).map_or(Argument::Register(vector), |&from| Argument::Broadcast(from))
+        self.in_memory.get(&vector).copied().unwrap_or(Argument::Register(vector))
+    }
+
+    pub fn vector_bytes(&self) -> usize {
+        4 * self.target.lanes()
     }
 
     /// To be given to [`Assembler::restore`] after code that may not run.

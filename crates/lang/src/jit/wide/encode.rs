@@ -10,9 +10,8 @@ use regalloc2::{
 };
 
 use super::Call;
-use super::assembler::{
-    Argument, Base, GENERAL, Instruction, Label, Listing, MASK, Operation, VECTOR, VECTOR_BYTES,
-};
+use super::assembler::{Argument, Base, GENERAL, Instruction, Label, Listing, MASK, Operation, VECTOR};
+use super::target::Target;
 
 type Machine = iced_x86::Instruction;
 
@@ -21,6 +20,8 @@ const CALL: Register = Register::RDI;
 const CONSTANTS: Register = Register::R9;
 const SPILLS: Register = Register::R8;
 const GATHER_MASK: Register = Register::K7;
+/// Without opmasks, a gather takes its mask in this register, and destroys it.
+const GATHER_VECTOR: Register = Register::YMM15;
 
 const CALLEE_SAVED: [Register; 6] =
     [Register::RBX, Register::RBP, Register::R12, Register::R13, Register::R14, Register::R15];
@@ -34,6 +35,7 @@ pub struct Encoded {
 /// A listing as the allocator sees it.
 struct Flow<'a> {
     listing: &'a Listing,
+    has_opmasks: bool,
     instructions: Vec<&'a Instruction>,
     operands: Vec<Vec<Operand>>,
     ranges: Vec<InstRange>,
@@ -41,10 +43,10 @@ struct Flow<'a> {
     predecessors: Vec<Vec<Block>>,
 }
 
-pub fn encode(listing: &Listing) -> Encoded {
-    let flow = Flow::new(listing);
+pub fn encode(listing: &Listing, target: &dyn Target) -> Encoded {
+    let flow = Flow::new(listing, target.mask_class() == MASK);
     let options = RegallocOptions { validate_ssa: cfg!(debug_assertions), ..RegallocOptions::default() };
-    let allocated = regalloc2::run(&flow, &allocatable(), &options).expect("a listing is in SSA form");
+    let allocated = regalloc2::run(&flow, &allocatable(target), &options).expect("a listing is in SSA form");
     let (fault, exit) = (Label(listing.labels), Label(listing.labels + 1));
 
     let mut code: Vec<Machine> = CALLEE_SAVED.map(|it| valid(Machine::with1(Push_r64, it))).into();
@@ -63,21 +65,18 @@ pub fn encode(listing: &Listing) -> Encoded {
             let inst = match item {
                 InstOrEdit::Inst(inst) => inst,
                 InstOrEdit::Edit(&Edit::Move { from, to }) => {
-                    code.push(transfer(from, to));
+                    code.push(transfer(target, from, to));
                     continue;
                 }
             };
             match flow.instructions[inst.index()] {
                 Instruction::Plain(operation, result) => {
+                    let mut machine =
+                        assign(target, operation, result.is_some(), allocated.inst_allocs(inst));
                     if is_gather(operation) {
-                        code.push(valid(Machine::with3(
-                            VEX_Kxnorw_kr_kr_kr,
-                            GATHER_MASK,
-                            Register::K0,
-                            Register::K0,
-                        )));
+                        code.push(unmask(&mut machine, flow.has_opmasks));
                     }
-                    code.push(assign(operation, result.is_some(), allocated.inst_allocs(inst)));
+                    code.push(machine);
                 }
                 Instruction::FaultUnlessZero => code.push(jump(Jne_rel32_64, fault)),
                 Instruction::Jump(label, _) => code.extend(go_to(*label)),
@@ -117,14 +116,14 @@ fn jump(code: Code, label: Label) -> Machine {
     valid(Machine::with_branch(code, label.0 as u64 + 1))
 }
 
-fn allocatable() -> MachineEnv {
+fn allocatable(target: &dyn Target) -> MachineEnv {
     let reserved = [Register::RSP, CALL, CONSTANTS, SPILLS].map(|it| it as usize - Register::RAX as usize);
     let set = |class: RegClass, numbers: Vec<usize>| {
         numbers.into_iter().fold(PRegSet::empty(), |set, it| set.with(PReg::new(it, class)))
     };
     let mut by_class = [PRegSet::empty(); 3];
     by_class[GENERAL as usize] = set(GENERAL, (0..16).filter(|it| !reserved.contains(it)).collect());
-    by_class[VECTOR as usize] = set(VECTOR, (0..32).collect());
+    by_class[VECTOR as usize] = set(VECTOR, (0..target.vector_registers()).collect());
     // As a mask, k0 means none.
     by_class[MASK as usize] = set(MASK, (1..GATHER_MASK as usize - Register::K0 as usize).collect());
     MachineEnv {
@@ -140,8 +139,16 @@ fn view(register: PReg, kind: Kind) -> Register {
     let first = match (register.class(), kind) {
         (GENERAL, Kind::r32_reg | Kind::r32_rm | Kind::r32_or_mem) => Register::EAX,
         (GENERAL, _) => Register::RAX,
-        (VECTOR, Kind::xmm_reg | Kind::xmm_or_mem) => Register::XMM0,
-        (VECTOR, Kind::ymm_reg | Kind::ymm_or_mem | Kind::mem_vsib32y) => Register::YMM0,
+        (VECTOR, Kind::xmm_reg | Kind::xmm_vvvv | Kind::xmm_or_mem | Kind::mem_vsib32x) => Register::XMM0,
+        (
+            VECTOR,
+            Kind::ymm_reg
+            | Kind::ymm_rm
+            | Kind::ymm_vvvv
+            | Kind::ymm_is4
+            | Kind::ymm_or_mem
+            | Kind::mem_vsib32y,
+        ) => Register::YMM0,
         (VECTOR, _) => Register::ZMM0,
         (MASK, _) => Register::K0,
     };
@@ -154,11 +161,28 @@ fn is_gather(operation: &Operation) -> bool {
     operation.arguments.iter().any(by_vector)
 }
 
+/// Gives a gather its mask, and returns the instruction that sets every lane of that.
+fn unmask(gather: &mut Machine, has_opmasks: bool) -> Machine {
+    valid(if has_opmasks {
+        gather.set_op_mask(GATHER_MASK);
+        Machine::with3(VEX_Kxnorw_kr_kr_kr, GATHER_MASK, Register::K0, Register::K0)
+    } else {
+        gather.set_op_register(2, GATHER_VECTOR);
+        Machine::with3(VEX_Vpcmpeqd_ymm_ymm_ymmm256, GATHER_VECTOR, GATHER_VECTOR, GATHER_VECTOR)
+    })
+}
+
 /// `allocations` are those of [`Operation::uses`], and then that of the result.
-fn assign(operation: &Operation, has_result: bool, allocations: &[Allocation]) -> Machine {
+fn assign(
+    target: &dyn Target,
+    operation: &Operation,
+    has_result: bool,
+    allocations: &[Allocation],
+) -> Machine {
     let mut registers = allocations.iter().map(|it| it.as_reg().expect("every operand asks for a register"));
-    let (mut machine, kinds) = (Machine::new(), operation.code.op_code().op_kinds());
-    machine.set_code(operation.code);
+    let (mut machine, code) = (Machine::new(), target.translate(operation.code));
+    let kinds = code.op_code().op_kinds();
+    machine.set_code(code);
     if has_result {
         machine.set_op_register(0, view(registers.next_back().expect("a result"), kinds[0]));
     }
@@ -168,11 +192,6 @@ fn assign(operation: &Operation, has_result: bool, allocations: &[Allocation]) -
     }
     if operation.mask.is_some() {
         machine.set_op_mask(next(Kind::None));
-        machine.set_zeroing_masking(
-            has_result && operation.code.op_code().can_use_zeroing_masking() && !is_blend(operation),
-        );
-    } else if is_gather(operation) {
-        machine.set_op_mask(GATHER_MASK);
     }
     for (argument, place) in operation.arguments.iter().zip(u32::from(has_result)..) {
         let kind = kinds[place as usize];
@@ -203,29 +222,27 @@ fn assign(operation: &Operation, has_result: bool, allocations: &[Allocation]) -
     machine
 }
 
-/// A blend's mask chooses between its arguments.
-fn is_blend(operation: &Operation) -> bool {
-    matches!(operation.code, EVEX_Vpblendmd_zmm_k1z_zmm_zmmm512b32 | EVEX_Vpblendmq_zmm_k1z_zmm_zmmm512b64)
-}
-
 /// A move, a spill or a reload.
-fn transfer(from: Allocation, to: Allocation) -> Machine {
+fn transfer(target: &dyn Target, from: Allocation, to: Allocation) -> Machine {
     let register = from.as_reg().or(to.as_reg()).expect("the allocator never moves from memory to memory");
     let (load, store) = match register.class() {
         GENERAL => (Mov_r64_rm64, Mov_rm64_r64),
         VECTOR => (EVEX_Vmovdqu32_zmm_k1z_zmmm512, EVEX_Vmovdqu32_zmmm512_k1z_zmm),
         MASK => (VEX_Kmovw_kr_km16, VEX_Kmovw_m16_kr),
     };
-    let slot = |it: Allocation| MemoryOperand::with_base_displ(SPILLS, (it.index() * VECTOR_BYTES) as i64);
-    valid(match [from, to].map(|it| it.as_reg().map(|it| view(it, Kind::None))) {
+    let [load, store] = [load, store].map(|code| target.translate(code));
+    let kind = load.op_code().op0_kind();
+    let slot =
+        |it: Allocation| MemoryOperand::with_base_displ(SPILLS, (it.index() * 4 * target.lanes()) as i64);
+    valid(match [from, to].map(|it| it.as_reg().map(|it| view(it, kind))) {
         [Some(from), Some(to)] => Machine::with2(load, to, from),
         [Some(from), None] => Machine::with2(store, slot(to), from),
-        [None, _] => Machine::with2(load, view(register, Kind::None), slot(from)),
+        [None, _] => Machine::with2(load, view(register, kind), slot(from)),
     })
 }
 
 impl<'a> Flow<'a> {
-    fn new(listing: &'a Listing) -> Flow<'a> {
+    fn new(listing: &'a Listing, has_opmasks: bool) -> Flow<'a> {
         let mut numbers = vec![Block::invalid(); listing.labels];
         listing.blocks.iter().enumerate().for_each(|(index, it)| numbers[it.label.0] = Block::new(index));
         let (mut instructions, mut ranges, mut successors) = (vec![], vec![], vec![]);
@@ -250,9 +267,19 @@ impl<'a> Flow<'a> {
                 None if is_gather(operation) => Operand::reg_def_at_start(result),
                 None => Operand::reg_def(result),
             });
-            operation.uses().map(Operand::reg_use).chain(result).collect()
+            // Nor may they be in its mask, which the allocator takes to be clobbered only at the end.
+            let used = if is_gather(operation) { Operand::reg_use_at_end } else { Operand::reg_use };
+            operation.uses().map(used).chain(result).collect()
         });
-        Flow { listing, operands: operands.collect(), instructions, ranges, successors, predecessors }
+        Flow {
+            listing,
+            has_opmasks,
+            operands: operands.collect(),
+            instructions,
+            ranges,
+            successors,
+            predecessors,
+        }
     }
 }
 
@@ -301,8 +328,13 @@ impl Function for Flow<'_> {
         &self.operands[inst.index()]
     }
 
-    fn inst_clobbers(&self, _: Inst) -> PRegSet {
-        PRegSet::empty()
+    fn inst_clobbers(&self, inst: Inst) -> PRegSet {
+        match self.instructions[inst.index()] {
+            Instruction::Plain(operation, _) if is_gather(operation) && !self.has_opmasks => {
+                PRegSet::empty().with(PReg::new(GATHER_VECTOR as usize - Register::YMM0 as usize, VECTOR))
+            }
+            _ => PRegSet::empty(),
+        }
     }
 
     fn num_vregs(&self) -> usize {

@@ -1,14 +1,14 @@
-//! Translates the steps of a body for sixteen lanes at once. Branches become masks, and only loops remain as jumps.
+//! Translates the steps of a body for a vector's worth of lanes at once. Branches become masks, and only loops remain as jumps.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use iced_x86::Code::*;
 use regalloc2::VReg;
 
+use super::Unsupported;
 use super::arithmetic::Lanes;
-use super::assembler::{Address, Assembler, Base, GENERAL, Instruction, VECTOR, VECTOR_BYTES, op};
+use super::assembler::{Address, Assembler, Base, GENERAL, Instruction, op};
 use super::memory::{Location, PendingStores};
-use super::{LANES, Unsupported};
 use crate::addressing::Addressing;
 use crate::ir::Operator::{self, *};
 use crate::ir::{Access, ArrayId, Body, Home, Reg, Scalar, Step, for_each_step};
@@ -20,6 +20,7 @@ const WORTH_SKIPPING: f64 = 48.0;
 /// A long body leaves the processor too few loads in flight to hide the delay of memory by itself.
 const PREFETCH_DISTANCE: usize = 4096;
 const MAX_PREFETCHED_BYTES: usize = 1024;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Offsets within an array must stay well inside 32 bits.
 const MAX_OFFSET: usize = 1 << 30;
@@ -48,6 +49,8 @@ enum Slot {
 
 pub struct Lowering<'a> {
     assembler: &'a mut Assembler,
+    /// The lanes of a vector.
+    width: usize,
     body: &'a Body,
     variance: Variance,
     places: Vec<Place>,
@@ -76,6 +79,7 @@ impl<'a> Lowering<'a> {
             body.vars.iter().enumerate().map(|(var, &scalar)| (Slot::Var(var), assembler.splat(scalar, 0)));
         Lowering {
             slots: zeros.collect(),
+            width: assembler.target.lanes(),
             assembler,
             body,
             variance,
@@ -121,7 +125,7 @@ impl<'a> Lowering<'a> {
                     let ok = self.lanes(*ok)[0];
                     let failed = self.assembler.not(ok);
                     let failed = self.among_active(failed);
-                    self.assembler.effect(op!(VEX_Kortestw_kr_kr, failed, failed));
+                    self.assembler.test(failed);
                     self.assembler.push(Instruction::FaultUnlessZero);
                 }
                 Step::If { test, then, otherwise } => self.branch(*test, then, otherwise)?,
@@ -130,7 +134,7 @@ impl<'a> Lowering<'a> {
                 Step::Leave(label) => {
                     let (waiting, running) = (self.slots[&Slot::Waiting(label.0)][0], self.running());
                     self.slots.insert(Slot::Waiting(label.0), vec![self.assembler.either(waiting, running)]);
-                    self.slots.insert(Slot::Active, vec![self.assembler.mask(0)]);
+                    self.slots.insert(Slot::Active, vec![self.assembler.mask(false)]);
                 }
             }
         }
@@ -141,7 +145,7 @@ impl<'a> Lowering<'a> {
         match (self.body[reg].constant, self.scalars[reg.0]) {
             (Some(bits), _) => self.assembler.splat(self.body[reg].scalar, bits),
             (_, Some(scalar)) => {
-                vec![self.assembler.pure(VECTOR, op!(EVEX_Vpbroadcastq_zmm_k1z_r64, scalar)); 2]
+                vec![self.assembler.target.broadcast(self.assembler, 8, scalar); 2]
             }
             _ => self.vectors[reg.0].clone(),
         }
@@ -159,8 +163,9 @@ impl<'a> Lowering<'a> {
     fn number_firings(&mut self, to: Reg) -> Result<(), Unsupported> {
         self.scalars[to.0] = Some(self.firing);
         if self.variance.regs[to.0] {
-            let numbers: Vec<u8> = (0..LANES as u64).flat_map(u64::to_le_bytes).collect();
-            let later: Lanes = numbers.chunks(VECTOR_BYTES).map(|half| self.assembler.vector(half)).collect();
+            let numbers: Vec<u8> = (0..self.width as u64).flat_map(u64::to_le_bytes).collect();
+            let later: Lanes =
+                numbers.chunks(numbers.len() / 2).map(|half| self.assembler.vector(half)).collect();
             let first = self.lanes(to);
             (self.vectors[to.0], self.scalars[to.0]) =
                 (self.assembler.apply(Add, Scalar::I64, &first, &later)?, None);
@@ -193,8 +198,8 @@ impl<'a> Lowering<'a> {
                     _ => self.assembler.select(result, x[0], &y, &otherwise),
                 }
             }
-            Convert => self.assembler.convert(from, result, &x),
-            Divide | Remainder if !from.is_float() => self.divide(operator, a, &x, &y)?,
+            Convert => self.convert(a, result),
+            Divide | Remainder if !from.is_float() => self.divide(operator, a, b)?,
             _ => self.assembler.apply(operator, from, &x, &y)?,
         };
         if operator == Less {
@@ -203,26 +208,30 @@ impl<'a> Lowering<'a> {
         Ok(())
     }
 
+    fn convert(&mut self, reg: Reg, to: Scalar) -> Lanes {
+        let (from, (least, most), value) = (self.body[reg].scalar, self.body[reg].range, self.lanes(reg));
+        // AVX2 has an instruction only for this case.
+        let fits = !from.is_float() && i32::try_from(least).is_ok() && i32::try_from(most).is_ok();
+        let through = if fits && to.is_float() { Scalar::I32 } else { from };
+        let value = self.assembler.convert(from, through, &value);
+        self.assembler.convert(through, to, &value)
+    }
+
     /// No instruction divides integers, but an `f64` quotient truncates to the right one if the dividend fits.
-    fn divide(
-        &mut self,
-        operator: Operator,
-        dividend: Reg,
-        x: &[VReg],
-        y: &[VReg],
-    ) -> Result<Lanes, Unsupported> {
+    fn divide(&mut self, operator: Operator, dividend: Reg, divisor: Reg) -> Result<Lanes, Unsupported> {
         let (scalar, (least, most)) = (self.body[dividend].scalar, self.body[dividend].range);
         if most.max(-least) >= 1 << 52 {
             return Err(Unsupported);
         }
-        let [a, b] = [x, y].map(|it| self.assembler.convert(scalar, Scalar::F64, it));
+        let [a, b] = [dividend, divisor].map(|it| self.convert(it, Scalar::F64));
         let quotient = self.assembler.apply(Divide, Scalar::F64, &a, &b)?;
         let quotient = self.assembler.convert(Scalar::F64, scalar, &quotient);
         if operator == Divide {
             return Ok(quotient);
         }
-        let multiple = self.assembler.apply(Multiply, scalar, &quotient, y)?;
-        self.assembler.apply(Subtract, scalar, x, &multiple)
+        let [x, y] = [dividend, divisor].map(|it| self.lanes(it));
+        let multiple = self.assembler.apply(Multiply, scalar, &quotient, &y)?;
+        self.assembler.apply(Subtract, scalar, &x, &multiple)
     }
 
     /// Where an access leads, apart from the indices that differ between lanes.
@@ -241,7 +250,7 @@ impl<'a> Lowering<'a> {
                 }
             }
         }
-        if offset + LANES * lane > MAX_OFFSET {
+        if offset + self.width * lane > MAX_OFFSET {
             return Err(Unsupported);
         }
         let window = if has_phase {
@@ -253,7 +262,7 @@ impl<'a> Lowering<'a> {
         let among = extent.filter(|_| is_fixed && has_phase && window.is_multiple_of(lane));
         if matches!(array.home, Home::Read(_) | Home::Write(_)) && lane > 0 {
             let first = if extent.is_some() { 0 } else { window };
-            self.prefetch(Address::new(Base::Register(pointer), first), LANES * lane);
+            self.prefetch(Address::new(Base::Register(pointer), first), self.width * lane);
         }
         Ok(Location {
             among: among.map(|extent| (window / lane, extent / lane)),
@@ -268,7 +277,7 @@ impl<'a> Lowering<'a> {
     /// Asks for the memory that a later vector will want in place of these bytes.
     fn prefetch(&mut self, start: Address, bytes: usize) {
         if bytes <= MAX_PREFETCHED_BYTES && self.prefetched.insert(start) {
-            let lines = (0..bytes).step_by(VECTOR_BYTES).map(|line| start.plus(PREFETCH_DISTANCE + line));
+            let lines = (0..bytes).step_by(CACHE_LINE_BYTES).map(|line| start.plus(PREFETCH_DISTANCE + line));
             lines.for_each(|line| self.assembler.effect(op!(Prefetcht0_m8, line)));
         }
     }
@@ -279,7 +288,8 @@ impl<'a> Lowering<'a> {
         if !access.index.iter().any(|reg| self.variance.regs[reg.0]) {
             return self.assembler.load(from);
         }
-        let own: Vec<u8> = (0..LANES).flat_map(|lane| ((lane * from.lane) as u32).to_le_bytes()).collect();
+        let own: Vec<u8> =
+            (0..self.width).flat_map(|lane| ((lane * from.lane) as u32).to_le_bytes()).collect();
         let mut offsets = vec![self.assembler.vector(&own)];
         let dims = self.places[access.array.0]
             .addressing
@@ -346,12 +356,12 @@ impl<'a> Lowering<'a> {
         let (array, place) = (&self.body[id], &self.places[id.0]);
         let (start, bytes) = (place.pointer, array.elements() * array.ty.parts() * place.addressing.part);
         let (zeros, end) = (self.assembler.splat(Scalar::I32, 0), self.assembler.integer(bytes as u64));
-        let Ok(()) =
-            self.assembler.count_to::<std::convert::Infallible>(end, VECTOR_BYTES, |assembler, offset| {
-                let to = Address { index: Some(offset), ..Address::new(Base::Register(start), 0) };
-                assembler.store_planar(Scalar::I32, to, &zeros, None);
-                Ok(())
-            });
+        let step = self.assembler.vector_bytes();
+        let Ok(()) = self.assembler.count_to::<std::convert::Infallible>(end, step, |assembler, offset| {
+            let to = Address { index: Some(offset), ..Address::new(Base::Register(start), 0) };
+            assembler.store_planar(Scalar::I32, to, &zeros, None);
+            Ok(())
+        });
     }
 
     fn active(&self) -> Option<VReg> {
@@ -366,7 +376,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn running(&mut self) -> VReg {
-        self.active().unwrap_or_else(|| self.assembler.mask(u16::MAX))
+        self.active().unwrap_or_else(|| self.assembler.mask(true))
     }
 
     fn among_active(&mut self, mask: VReg) -> VReg {
@@ -425,7 +435,7 @@ impl<'a> Lowering<'a> {
         let [run, skip, after] = [(); 3].map(|()| self.assembler.label());
         let (changed, available) = (self.changed_by(steps), self.assembler.available());
         let before = self.values(&changed);
-        self.assembler.effect(op!(VEX_Kortestw_kr_kr, mask, mask));
+        self.assembler.test(mask);
         self.assembler.push(Instruction::Branch(Je_rel32_64, [skip, run]));
         self.assembler.start(run, &[]);
         self.steps(steps)?;
@@ -444,7 +454,7 @@ impl<'a> Lowering<'a> {
 
     fn scope(&mut self, label: usize, steps: &[Step]) -> Result<(), Unsupported> {
         let (before, waiting) = (self.active(), Slot::Waiting(label));
-        self.slots.insert(waiting, vec![self.assembler.mask(0)]);
+        self.slots.insert(waiting, vec![self.assembler.mask(false)]);
         self.steps(steps)?;
         let leaves_outer =
             self.changed_by(steps).iter().any(|&it| matches!(it, Slot::Waiting(_)) && it != waiting);
@@ -455,7 +465,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn repeat(&mut self, counter: Reg, count: Reg, steps: &[Step]) -> Result<(), Unsupported> {
-        // Where lanes go round different numbers of times, most of sixteen would be idle.
+        // Where lanes go round different numbers of times, most of them would be idle.
         if self.variance.regs[count.0] {
             return Err(Unsupported);
         }
@@ -474,7 +484,7 @@ impl<'a> Lowering<'a> {
         self.assign(&changed, &carried[1..]);
         self.scalars[counter.0] = Some(carried[0]);
         if let Some(active) = self.active().filter(|_| may_leave) {
-            self.assembler.effect(op!(VEX_Kortestw_kr_kr, active, active));
+            self.assembler.test(active);
             end = self.assembler.fresh(GENERAL, op!(Cmove_r64_rm64, zero).seeded(end));
         }
         self.assembler.effect(op!(Cmp_r64_rm64, carried[0], end));

@@ -1,14 +1,14 @@
-//! Loads and stores of a body's arrays, on sixteen lanes.
+//! Loads and stores of a body's arrays, on a vector's worth of lanes.
 
 use std::collections::BTreeMap;
 
 use iced_x86::Code::*;
 use regalloc2::VReg;
 
+use super::Unsupported;
 use super::arithmetic::Lanes;
-use super::assembler::{Address, Assembler, Base, GENERAL, VECTOR, VECTOR_BYTES, op};
+use super::assembler::{Address, Assembler, Base, GENERAL, VECTOR, op};
 use super::shuffle::Strided;
-use super::{LANES, Unsupported};
 use crate::ir::Operator::{And, Or};
 use crate::ir::Scalar;
 
@@ -41,32 +41,28 @@ impl Location {
     fn address(self) -> Address {
         self.window.plus(self.phase.unwrap_or(0))
     }
-
-    /// For each vector of a value, its lanes from `start` on, as words of at least 32 bits.
-    fn strided(self, start: Address) -> Result<Vec<Strided>, Unsupported> {
-        let size = self.scalar.bytes().max(4);
-        let half = |half: usize| Strided {
-            start: start.plus(half * LANES / 2 * self.lane),
-            size,
-            stride: self.lane / size,
-            is_constant: self.is_constant,
-        };
-        self.lane.is_multiple_of(size).then(|| (0..size / 4).map(half).collect()).ok_or(Unsupported)
-    }
 }
 
 impl Assembler {
+    /// For each vector of a value, its lanes from `start` on, as words of at least 32 bits.
+    fn strided(&self, at: Location, start: Address) -> Result<Vec<Strided>, Unsupported> {
+        let (size, target) = (at.scalar.bytes().max(4), self.target);
+        let half = |half: usize| {
+            let start = start.plus(half * target.lanes() / 2 * at.lane);
+            Strided::new(start, size, at.lane / size, target.group_bytes(), at.is_constant)
+        };
+        at.lane.is_multiple_of(size).then(|| (0..size / 4).map(half).collect()).ok_or(Unsupported)
+    }
+
     pub fn load(&mut self, from: Location) -> Result<Lanes, Unsupported> {
         let Location { scalar, lane, phase, .. } = from;
         Ok(match (scalar.bytes(), phase) {
             _ if scalar == Scalar::Bool => return Err(Unsupported),
             _ if lane == 0 => self.broadcast(scalar, from.address(), from.is_constant),
-            (1 | 2, _) if from.is_planar() => {
-                vec![self.load_narrow(scalar, from.address(), from.is_constant)]
-            }
+            _ if from.is_planar() => self.load_planar(scalar, from.address(), from.is_constant),
             (1, Some(phase)) if lane == 2 => {
                 let pair = if scalar.is_signed() { Scalar::I16 } else { Scalar::U16 };
-                let pairs = self.load_narrow(pair, from.window, from.is_constant);
+                let pairs = self.load_planar(pair, from.window, from.is_constant)[0];
                 // The high byte is extended by its sign already.
                 vec![if phase == 0 {
                     self.field(scalar, pairs, 0)
@@ -75,16 +71,18 @@ impl Assembler {
                 }]
             }
             (1 | 2, Some(phase)) => {
-                let words = self.load_phase(from.strided(from.window)?[0], phase / 4);
+                let words = self.load_phase(self.strided(from, from.window)?[0], phase / 4);
                 vec![self.field(scalar, words, phase % 4)]
             }
             (1 | 2, None) => return Err(Unsupported),
-            (size, Some(phase)) => from
-                .strided(from.window)?
+            (size, Some(phase)) => self
+                .strided(from, from.window)?
                 .into_iter()
                 .map(|it| self.load_peeked(it, phase / size, from.among))
                 .collect(),
-            (_, None) => from.strided(from.window)?.into_iter().map(|it| self.load_exactly(it)).collect(),
+            (_, None) => {
+                self.strided(from, from.window)?.into_iter().map(|it| self.load_exactly(it)).collect()
+            }
         })
     }
 
@@ -97,21 +95,22 @@ impl Assembler {
             _ => return self.load_shared(scalar, address, is_constant),
         };
         let word = self.fresh(GENERAL, op!(extend, address));
-        vec![self.pure(VECTOR, op!(EVEX_Vpbroadcastd_zmm_k1z_r32, word))]
+        vec![self.target.broadcast(self, 4, word)]
     }
 
-    fn load_narrow(&mut self, scalar: Scalar, address: Address, is_constant: bool) -> VReg {
+    /// Loads lanes that are neighbours in memory.
+    pub fn load_planar(&mut self, scalar: Scalar, address: Address, is_constant: bool) -> Lanes {
         let code = match scalar {
             Scalar::I8 => EVEX_Vpmovsxbd_zmm_k1z_xmmm128,
             Scalar::U8 => EVEX_Vpmovzxbd_zmm_k1z_xmmm128,
             Scalar::I16 => EVEX_Vpmovsxwd_zmm_k1z_ymmm256,
-            _ => EVEX_Vpmovzxwd_zmm_k1z_ymmm256,
+            Scalar::U16 => EVEX_Vpmovzxwd_zmm_k1z_ymmm256,
+            _ => EVEX_Vmovdqu32_zmm_k1z_zmmm512,
         };
-        if is_constant {
-            self.pure(VECTOR, op!(code, address))
-        } else {
-            self.fresh(VECTOR, op!(code, address))
-        }
+        let halves = 0..scalar.bytes().div_ceil(4);
+        halves
+            .map(|half| self.read(op!(code, address.plus(half * self.vector_bytes())), is_constant))
+            .collect()
     }
 
     /// Each lane's number lies its own 32-bit offset after `start`.
@@ -129,18 +128,7 @@ impl Assembler {
 
     /// Stores lanes that are neighbours in memory: those of `mask`, if there is one.
     pub fn store_planar(&mut self, scalar: Scalar, to: Address, value: &[VReg], mask: Option<VReg>) {
-        let code = match scalar.bytes() {
-            1 => EVEX_Vpmovdb_xmmm128_k1z_zmm,
-            2 => EVEX_Vpmovdw_ymmm256_k1z_zmm,
-            4 => EVEX_Vmovdqu32_zmmm512_k1z_zmm,
-            _ => EVEX_Vmovdqu64_zmmm512_k1z_zmm,
-        };
-        let masks = mask.map(|mask| self.masks(mask, scalar));
-        for (half, &vector) in value.iter().enumerate() {
-            self.effect(
-                op!(code, to.plus(half * VECTOR_BYTES), vector).masked(masks.as_ref().map(|it| it[half])),
-            );
-        }
+        self.target.store_planar(self, scalar, to, value, mask);
     }
 
     /// Narrow integers side by side in the words of one vector.
@@ -149,9 +137,7 @@ impl Assembler {
         for (place, field) in fields.iter().enumerate() {
             let low_bits = self.with(And, Scalar::U32, field, (1 << scalar.bits()) - 1);
             let placed = self.shift_up(low_bits[0], place as i32 * scalar.bits() as i32);
-            words = Some(words.map_or(placed, |words| {
-                self.apply(Or, Scalar::U32, &[words], &[placed]).expect("it is supported")[0]
-            }));
+            words = Some(words.map_or(placed, |words| self.binary(Or, Scalar::U32, &[words], &[placed])[0]));
         }
         words.expect("a word has fields")
     }
@@ -194,12 +180,15 @@ impl PendingStores {
         let (to, scalar) = (self.window, self.window.scalar);
         if !self.is_full() {
             for (phase, value) in self.by_phase {
-                let halves = to
-                    .strided(to.window.plus(phase))
+                let halves = assembler
+                    .strided(to, to.window.plus(phase))
                     .ok()
                     .filter(|_| scalar.bytes() >= 4)
                     .ok_or(Unsupported)?;
-                halves.into_iter().zip(value).for_each(|(to, vector)| assembler.store_exactly(to, vector));
+                halves
+                    .into_iter()
+                    .zip(value)
+                    .for_each(|(to, vector)| assembler.target.store_exactly(assembler, to, vector));
             }
             return Ok(());
         }
@@ -214,7 +203,7 @@ impl PendingStores {
             assembler.store_planar(Scalar::U16, to.window, &phases[0], None);
             return Ok(());
         }
-        for (half, to) in to.strided(to.window)?.into_iter().enumerate() {
+        for (half, to) in assembler.strided(to, to.window)?.into_iter().enumerate() {
             assembler.store_phases(to, &phases.iter().map(|value| value[half]).collect::<Vec<_>>());
         }
         Ok(())

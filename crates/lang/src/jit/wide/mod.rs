@@ -1,14 +1,17 @@
-//! A second back end, for processors with AVX-512, because Cranelift's vectors stop at 128 bits.
+//! A second back end, for processors with AVX2 or AVX-512, because Cranelift's vectors stop at 128 bits.
 //!
-//! It compiles the two innermost loops of a nest, sixteen lanes at a time. It declines what wide vectors would not speed
+//! It compiles the two innermost loops of a nest, eight or sixteen lanes at a time. It declines what wide vectors would not speed
 //! up, such as calls to `libm` and loops of unknown length, and Cranelift does that and any lanes that are left over.
 
 mod arithmetic;
 mod assembler;
+mod avx2;
+mod avx512;
 mod encode;
 mod lower;
 mod memory;
 mod shuffle;
+mod target;
 
 use std::mem::offset_of;
 use std::ops::Range;
@@ -21,14 +24,16 @@ use super::poll::{POLL_INTERVAL, worst_work};
 use super::variance::Variance;
 use super::{Executable, Interruption, host_module};
 use crate::ir::Home;
-use assembler::{Address, Assembler, Base, GENERAL, VECTOR_BYTES, op};
+use assembler::{Address, Assembler, Base, GENERAL, op};
 use lower::{Lowering, Place};
+pub use target::{KERNELS_VARIABLE, Target, in_use as target_in_use};
 
-pub const LANES: usize = 16;
+pub const MAX_LANES: usize = 16;
+const VECTOR_BYTES: usize = 4 * MAX_LANES;
 
 /// The body has a step that this back end leaves to Cranelift.
 #[derive(Debug)]
-struct Unsupported;
+pub struct Unsupported;
 
 /// The arguments of one call.
 #[repr(C)]
@@ -39,7 +44,7 @@ struct Call {
     firings: u64,
     /// The turns of the outer loop.
     rows: u64,
-    /// The lanes of the inner loop, a multiple of [`LANES`].
+    /// The lanes of the inner loop, in whole vectors.
     lanes: u64,
     constants: *const Vector,
     spills: *mut Vector,
@@ -52,6 +57,8 @@ struct Vector([u8; VECTOR_BYTES]);
 pub struct Wide {
     /// False means that a check failed.
     entry: unsafe extern "C" fn(&Call) -> bool,
+    /// The lanes of a vector.
+    width: usize,
     constants: Vec<Vector>,
     spill_slots: usize,
     /// The levels that the caller loops over, outermost first, and then the two that the code does.
@@ -64,25 +71,19 @@ pub struct Wide {
     _code: Executable,
 }
 
-fn is_available() -> bool {
-    #[cfg(all(target_arch = "x86_64", unix))]
-    return is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512dq");
-    #[cfg(not(all(target_arch = "x86_64", unix)))]
-    false
-}
-
 impl Wide {
-    /// `None` if the processor, the nest or its body does not suit wide vectors.
-    pub fn compile(nest: &Nest<'_>) -> Option<Wide> {
-        let mut outer = Some(nest.levels.clone()).filter(|_| is_available() && nest.has_vectors)?;
+    /// `None` if the nest or its body does not suit wide vectors.
+    pub fn compile(nest: &Nest<'_>, target: &'static dyn Target) -> Option<Wide> {
+        let width = target.lanes();
+        let mut outer = Some(nest.levels.clone()).filter(|_| nest.has_vectors)?;
         let lanes = outer.pop()?;
         let rows = outer.pop().unwrap_or(Level { len: Some(1), strides: vec![0; lanes.strides.len()] });
-        let vectors = lanes.len.unwrap_or(nest.max_firings as usize).div_ceil(LANES);
+        let vectors = lanes.len.unwrap_or(nest.max_firings as usize).div_ceil(width);
         let vectors_in_a_call = (POLL_INTERVAL / (1.0 + worst_work(nest.body, &nest.body.steps))) as usize;
-        let lanes_in_a_call = Some(vectors_in_a_call * LANES).filter(|&lanes| lanes > 0)?;
+        let lanes_in_a_call = Some(vectors_in_a_call * width).filter(|&lanes| lanes > 0)?;
 
-        let listing = emit(nest, &rows, &lanes).ok()?.finish();
-        let encoded = encode::encode(&listing);
+        let listing = emit(target, nest, &rows, &lanes).ok()?.finish();
+        let encoded = encode::encode(&listing, target);
         let mut module = host_module();
         let id =
             module.declare_anonymous_function(&module.make_signature()).expect("a function without a name");
@@ -98,6 +99,7 @@ impl Wide {
             constants: constants
                 .map(|it| Vector(std::array::from_fn(|at| it.get(at).copied().unwrap_or(0))))
                 .collect(),
+            width,
             spill_slots: encoded.spill_slots,
             outer,
             rows,
@@ -119,7 +121,7 @@ impl Wide {
         abandoned: &dyn Fn() -> bool,
     ) -> Result<(), Interruption> {
         let len = |level: &Level| level.len.unwrap_or((firings.end - firings.start) as usize);
-        let lanes = len(&self.lanes) / LANES * LANES;
+        let lanes = len(&self.lanes) / self.width * self.width;
         let (mut spills, mut pointers) = (Vec::<Vector>::with_capacity(self.spill_slots), starts.to_vec());
         for point in 0..self.outer.iter().map(len).product() {
             let rows = (0..len(&self.rows)).step_by(self.rows_in_a_call);
@@ -157,15 +159,20 @@ impl Wide {
     }
 }
 
-fn emit(nest: &Nest<'_>, rows: &Level, lanes: &Level) -> Result<Assembler, Unsupported> {
-    let (body, mut assembler) = (nest.body, Assembler::new());
+fn emit(
+    target: &'static dyn Target,
+    nest: &Nest<'_>,
+    rows: &Level,
+    lanes: &Level,
+) -> Result<Assembler, Unsupported> {
+    let (body, mut assembler) = (nest.body, Assembler::new(target));
     let field = |assembler: &mut Assembler, offset| {
         assembler.fresh(GENERAL, op!(Mov_r64_rm64, Address::new(Base::Call, offset)))
     };
     let row_count = field(&mut assembler, offset_of!(Call, rows));
     assembler.count_to(row_count, 1, |assembler, row| {
         let lane_count = field(assembler, offset_of!(Call, lanes));
-        assembler.count_to(lane_count, LANES, |assembler, lane| {
+        assembler.count_to(lane_count, target.lanes(), |assembler, lane| {
             let [starts, mut firing, firings] =
                 [offset_of!(Call, starts), offset_of!(Call, firing), offset_of!(Call, firings)]
                     .map(|it| field(assembler, it));

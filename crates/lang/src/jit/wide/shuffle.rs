@@ -1,43 +1,63 @@
 //! Loads and stores of lanes that are not neighbours in memory, by whole vectors and permutations.
 //!
-//! `size` is the bytes of an element, 4 or 8. Lane i has the element `i·stride + phase`, counted from `start`.
+//! All of it is worked out for the first of a vector's groups, and any other group does the same with its own lanes.
 
-use iced_x86::Code::*;
 use regalloc2::VReg;
 
-use super::assembler::{Address, Assembler, VECTOR, VECTOR_BYTES, op};
+use super::assembler::{Address, Assembler};
 
 /// Beyond this, a transposition passes over more vectors than it saves.
 const MAX_TRANSPOSED_STRIDE: usize = 128;
 
+/// Lane i has the element `i·stride + phase`, counted from `start`.
 #[derive(Clone, Copy)]
 pub struct Strided {
-    pub start: Address,
+    start: Address,
+    /// The bytes of an element, 4 or 8.
     pub size: usize,
     pub stride: usize,
+    /// Of a group. So many elements are loaded or stored together, and make a *row*.
+    lanes: usize,
+    /// Elements from one row to the next. It is more than `lanes` in a [`Strided::column`].
+    pitch: usize,
+    /// Bytes from one group's elements to the next group's.
+    gap: usize,
     /// Whether this memory never changes, so that vectors that were loaded before can be used again.
-    pub is_constant: bool,
+    is_constant: bool,
 }
 
 impl Strided {
-    fn lanes(self) -> usize {
-        VECTOR_BYTES / self.size
+    pub fn new(start: Address, size: usize, stride: usize, group_bytes: usize, is_constant: bool) -> Strided {
+        let lanes = group_bytes / size;
+        Strided { start, size, stride, lanes, pitch: lanes, gap: group_bytes * stride, is_constant }
     }
 
-    fn at(self, element: usize) -> Address {
-        self.start.plus(element * self.size)
+    pub fn at(self, element: usize) -> Address {
+        self.start.plus((element / self.lanes * self.pitch + element % self.lanes) * self.size)
+    }
+
+    /// If each lane has several whole rows: the square of every lane's row number `row`, which can be transposed alone.
+    fn column(self, row: usize) -> Option<Strided> {
+        (self.stride > self.lanes && self.stride.is_multiple_of(self.lanes)).then(|| Strided {
+            start: self.at(row * self.lanes),
+            stride: self.lanes,
+            pitch: self.stride,
+            ..self
+        })
     }
 }
 
 impl Assembler {
     fn load_vector(&mut self, from: Strided, element: usize) -> VReg {
-        let load = op!(EVEX_Vmovdqu32_zmm_k1z_zmmm512, from.at(element));
-        if from.is_constant { self.pure(VECTOR, load) } else { self.fresh(VECTOR, load) }
+        self.target.load_groups(self, from.at(element), from.gap, from.is_constant)
     }
 
     /// It may read all the `stride` elements of each lane. Loading every phase takes log₂(stride) permutations for each.
     pub fn load_phase(&mut self, from: Strided, phase: usize) -> VReg {
-        let (lanes, half) = (from.lanes(), from.stride / 2);
+        let (lanes, half) = (from.lanes, from.stride / 2);
+        if let Some(column) = from.column(phase / lanes) {
+            return self.load_phase(column, phase % lanes);
+        }
         if from.stride % 2 == 1 || from.stride > MAX_TRANSPOSED_STRIDE {
             return self.load_within(from, phase, lanes * from.stride);
         }
@@ -53,7 +73,7 @@ impl Assembler {
         let Some((at, count)) = among.filter(|_| from.stride > 1) else {
             return self.load_phase(from, phase);
         };
-        let lanes = from.lanes();
+        let lanes = from.lanes;
         let (low, high) = (at / lanes * lanes, (at / lanes * lanes + lanes).min(count - 1));
         if at == low || at == high {
             return self.load_phase(from, phase);
@@ -70,11 +90,11 @@ impl Assembler {
 
     /// Phase zero, without reading beyond its last element.
     pub fn load_exactly(&mut self, from: Strided) -> VReg {
-        self.load_within(from, 0, (from.lanes() - 1) * from.stride + 1)
+        self.load_within(from, 0, (from.lanes - 1) * from.stride + 1)
     }
 
     fn load_within(&mut self, from: Strided, phase: usize, end: usize) -> VReg {
-        let (lanes, mut loaded) = (from.lanes(), None);
+        let (lanes, mut loaded) = (from.lanes, None);
         let picks = (0..lanes).map(|lane| {
             let element = lane * from.stride + phase;
             let first = (element / lanes * lanes).min(end - lanes);
@@ -87,13 +107,17 @@ impl Assembler {
 
     /// Stores every phase.
     pub fn store_phases(&mut self, to: Strided, phases: &[VReg]) {
-        let (lanes, half) = (to.lanes(), phases.len() / 2);
+        let (lanes, half) = (to.lanes, phases.len() / 2);
+        if to.column(0).is_some() {
+            let columns = phases.chunks(lanes).zip((0..).map_while(|row| to.column(row)));
+            return columns.for_each(|(phases, column)| self.store_phases(column, phases));
+        }
         if phases.len() % 2 == 1 {
             for first in (0..lanes * phases.len()).step_by(lanes) {
                 let picks: Vec<_> =
                     (first..first + lanes).map(|at| (phases[at % phases.len()], at / phases.len())).collect();
                 let vector = self.pick(to.size, &picks);
-                self.effect(op!(EVEX_Vmovdqu32_zmmm512_k1z_zmm, to.at(first), vector));
+                self.target.store_groups(self, to.at(first), to.gap, vector);
             }
             return;
         }
@@ -103,19 +127,6 @@ impl Assembler {
                 .map(|at| self.permute(to.size, [phases[at], phases[half + at]], zip.clone()))
                 .collect();
             self.store_phases(Strided { start: to.at(side * lanes * half), stride: half, ..to }, &zipped);
-        }
-    }
-
-    /// Stores phase zero, and touches nothing between its elements.
-    pub fn store_exactly(&mut self, to: Strided, value: VReg) {
-        let lanes = to.lanes();
-        let code = if to.size == 4 { EVEX_Vmovdqu32_zmmm512_k1z_zmm } else { EVEX_Vmovdqu64_zmmm512_k1z_zmm };
-        let at_a_time = lanes.div_ceil(to.stride);
-        for first in (0..lanes).step_by(at_a_time) {
-            let places = (first..lanes.min(first + at_a_time)).map(|lane| (lane - first) * to.stride);
-            let mask = self.mask(places.fold(0, |mask, place| mask | 1 << place));
-            let spread = self.permute(to.size, [value; 2], (0..lanes).map(|place| first + place / to.stride));
-            self.effect(op!(code, to.at(first * to.stride), spread).masked(Some(mask)));
         }
     }
 
@@ -143,16 +154,7 @@ impl Assembler {
     }
 
     /// Picks lanes from two vectors, numbered through both.
-    fn permute(&mut self, size: usize, [a, b]: [VReg; 2], pattern: impl Iterator<Item = usize>) -> VReg {
-        let bytes: Vec<u8> =
-            pattern.flat_map(|lane| (lane as u64).to_le_bytes().into_iter().take(size)).collect();
-        let code = if size == 4 {
-            EVEX_Vpermt2d_zmm_k1z_zmm_zmmm512b32
-        } else {
-            EVEX_Vpermt2q_zmm_k1z_zmm_zmmm512b64
-        };
-        let pattern = self.constant(&bytes);
-        let indices = self.pure(VECTOR, op!(EVEX_Vmovdqu32_zmm_k1z_zmmm512, pattern));
-        self.pure(VECTOR, op!(code, indices, b).seeded(a))
+    fn permute(&mut self, size: usize, sources: [VReg; 2], pattern: impl Iterator<Item = usize>) -> VReg {
+        self.target.permute(self, size, sources, &Vec::from_iter(pattern))
     }
 }

@@ -4,15 +4,13 @@ use std::fmt;
 use std::sync::OnceLock;
 
 use retune_graph::{Chain, Recipe};
+use retune_lang::KERNELS_VARIABLE;
 
 use super::costs::KernelCosts;
 use super::recipe::recipe;
 use super::simd::Portable;
 #[cfg(target_arch = "x86_64")]
 use super::simd::{Avx2, Avx512, AvxVnni};
-
-/// The environment variable that overrides the choice.
-const OVERRIDE: &str = "RETUNE_KERNELS";
 
 /// The kernels for one instruction set, which this processor has. All variants give the same bits.
 #[derive(Clone, Copy)]
@@ -49,10 +47,10 @@ impl Variant {
         static CHOICE: OnceLock<Variant> = OnceLock::new();
         *CHOICE.get_or_init(|| {
             let supported = Variant::supported();
-            let Ok(wanted) = std::env::var(OVERRIDE) else { return supported[0] };
+            let Ok(wanted) = std::env::var(KERNELS_VARIABLE) else { return supported[0] };
             supported.iter().copied().find(|variant| variant.name() == wanted).unwrap_or_else(|| {
                 eprintln!(
-                    "warning: ignoring {OVERRIDE}={wanted}; on this processor it can be one of {supported:?}"
+                    "warning: ignoring {KERNELS_VARIABLE}={wanted}; on this processor it can be one of {supported:?}"
                 );
                 supported[0]
             })
