@@ -189,6 +189,33 @@ TWIN(flag_by_rows, cf32, cf32) {
     return n * LANES * sizeof *y;
 }
 
+/* The stage of programs/kurtosis.py, on rows of 256 KiB, with its loops interchanged by hand. */
+TWIN(kurtosis, cf32, cf32) {
+    enum { ROW = 32 * 1024, STRIP = 512 };
+    static uint8_t flags[ROW];
+    FOR(k, n / 64) FOR(strip, ROW / STRIP) {
+        const cf32 *in = x + k * 64 * ROW + strip * STRIP;
+        cf32 *out = y + k * 64 * ROW + strip * STRIP;
+        float total[STRIP] = {0}, squares[STRIP] = {0};
+        int32_t keep[STRIP];
+        FOR(t, 64) FOR(c, STRIP) {
+            float power = in[t * ROW + c].re * in[t * ROW + c].re + in[t * ROW + c].im * in[t * ROW + c].im;
+            total[c] += power;
+            squares[c] += power * power;
+        }
+        FOR(c, STRIP) {
+            keep[c] = fabsf((float)(65.0 / 63) * (64 * squares[c] / (total[c] * total[c]) - 1) - 1) <= 0.75f;
+            flags[strip * STRIP + c] = !keep[c];
+        }
+        FOR(t, 64) FOR(c, STRIP) {
+            cf32 v = in[t * ROW + c];
+            out[t * ROW + c] = (cf32){keep[c] ? v.re : 0, keep[c] ? v.im : 0};
+        }
+        __asm__ volatile("" : : "r"(flags) : "memory");
+    }
+    return n * ROW * sizeof *y;
+}
+
 TWIN(limit, cf32, cf32) {
     FOR(i, n * LANES) {
         float power = x[i].re * x[i].re + x[i].im * x[i].im;
@@ -249,7 +276,7 @@ int main(int count, char **arguments) {
 #define TRY(name) if (!strcmp(arguments[1], #name)) FOR(lap, LAPS) bytes = name(atol(arguments[2]), x, y);
         TRY(one_pole) TRY(two_pole) TRY(soft_loop) TRY(analysis_bank) TRY(polyphase_bank) TRY(subbands)
         TRY(sort) TRY(hadamard) TRY(pipeline) TRY(smoothers)
-        TRY(flag) TRY(flag_by_rows) TRY(limit) TRY(requantize) TRY(power) TRY(normalize)
+        TRY(flag) TRY(flag_by_rows) TRY(kurtosis) TRY(limit) TRY(requantize) TRY(power) TRY(normalize)
         quickest = fmin(quickest, (processor_seconds() - start) / LAPS);
     }
     printf("%.9f\n", quickest);

@@ -31,7 +31,7 @@ const LAPS: u64 = 8;
 /// Its name, its input, how many times slower than C it may be, and what adds its stages and names its output.
 type Benchmark = (&'static str, &'static str, f64, fn(&mut Stages) -> String);
 
-const BENCHMARKS: [Benchmark; 16] = [
+const BENCHMARKS: [Benchmark; 17] = [
     ("one_pole", "f32", 2.0, |stages| feedback(stages, &[(1, "'scale', by = 0.5")])),
     ("two_pole", "f32", 2.0, |stages| {
         feedback(stages, &[(2, "'scale', by = -0.81"), (1, "'scale', by = 1.6")])
@@ -46,6 +46,9 @@ const BENCHMARKS: [Benchmark; 16] = [
     ("smoothers", "f32", 1.5, smoothers),
     ("flag", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:flag'", &["x"])),
     ("flag_by_rows", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:flag'", &["x"])),
+    ("kurtosis", "cf32[antenna=32, channel=1024]", 1.5, |stages| {
+        stages.add("'../../programs/kurtosis.py:flag', spectra = 64", &["x"]) + ".clean"
+    }),
     ("limit", "cf32[antenna=16, channel=64]", 1.5, |stages| stages.add("'stages.py:limit'", &["x"])),
     ("requantize", "cf32[antenna=16, channel=64]", 1.5, |stages| {
         stages.add("'stages.py:requantize'", &["x"])
@@ -202,7 +205,7 @@ fn main() -> Result<()> {
         return Err("gcc failed".into());
     }
     println!(
-        "graph           stages  ns a token: C    ours   times slower (range of {ROUNDS})  target  in units of one frame"
+        "graph           stages ns a token: C     ours   times slower (range of {ROUNDS})  target  in units of one frame"
     );
     let chosen = BENCHMARKS.iter().filter(|it| wanted.is_empty() || wanted.iter().any(|name| name == it.0));
     chosen.into_iter().try_for_each(|benchmark| compare(benchmark, folder.path()))
@@ -257,7 +260,7 @@ fn compare(&(name, token, target, add_stages): &Benchmark, folder: &Path) -> Res
     let [theirs, ours] = [theirs, ours].map(|seconds| seconds * 1e9 / tokens as f64);
     let (count, least, most) = (graph.stages.len(), rounds[0].0, rounds[ROUNDS - 1].0);
     println!(
-        "{name:16}{count:6}{theirs:15.3}{ours:8.3}{ratio:10.2} ({least:.2} to {most:.2}){target:12.2}{in_frames:12.2}"
+        "{name:16}{count:6}{theirs:13.3}{ours:10.3}{ratio:10.2} ({least:.2} to {most:.2}){target:12.2}{in_frames:12.2}"
     );
     Ok(())
 }

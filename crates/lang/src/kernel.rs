@@ -11,6 +11,7 @@ use retune_graph::{
 use crate::addressing::{Shapes, local_bytes};
 use crate::copy::unrolled;
 use crate::fuse::{Fusion, Link, fuse};
+use crate::interchange::{MAX_LOCAL_BYTES, MIN_ROWS, interchange};
 use crate::ir::{Home, Step, any_step};
 use crate::jit::{Calls, Code, Interruption, MAX_WIDTH, Memory, Rates};
 use crate::written::{SECONDS_PER_WORK, Written};
@@ -126,11 +127,17 @@ impl Fused {
         Fused { members, shapes, rates, chunk, seconds }
     }
 
+    /// Whether a firing has so many tokens that its loops may be worth interchanging.
+    fn has_long_columns(&self) -> bool {
+        self.rates.peeks.iter().chain(&self.rates.pushes).any(|&tokens| tokens >= MIN_ROWS)
+    }
+
     /// The bytes of scratch for the local arrays, for the state, and then for each read.
     fn areas(&self, firings: u64) -> Vec<usize> {
         let arrays = self.members.iter().flat_map(|member| &member.written.body.arrays);
         let locals = arrays.map(|array| local_bytes(array, MAX_WIDTH)).sum::<usize>();
         let between = (self.members.len() - 1) * MOST_ELEMENTS_BETWEEN * MAX_WIDTH * 16;
+        let between = between + if self.has_long_columns() { MAX_LOCAL_BYTES } else { 0 };
         let state = self.shapes.state.as_ref().map_or(0, Shape::bytes);
         let reads = self.shapes.reads.iter().enumerate();
         let reads =
@@ -163,12 +170,19 @@ impl Recipe for Fused {
     fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel> {
         let links =
             self.members.iter().map(|m| Link { body: &m.written.body, times: m.times, pops: &m.pops });
-        let Fusion { body, partial_writes } = fuse(&links.collect::<Vec<_>>());
+        let Fusion { body, mut partial_writes } = fuse(&links.collect::<Vec<_>>());
         let body = unrolled(&body).unwrap_or(body);
         let can_fault = any_step(&body.steps, &|step| matches!(step, Step::Check { .. }));
         let independent = &self.members[0].written.independent;
         let calls = Calls { max_firings: self.chunk, are_whole: false };
-        let code = Code::compile(Arc::new(body), &self.shapes, independent, &self.rates, calls);
+        let by_rows = self.has_long_columns().then(|| interchange(&body, &self.shapes, independent));
+        let code = match by_rows.flatten() {
+            Some(new) => {
+                partial_writes.retain(|port| !new.whole_writes.contains(port));
+                Code::compile(Arc::new(new.body), &new.shapes, &new.independent, &self.rates, calls)
+            }
+            None => Code::compile(Arc::new(body), &self.shapes, independent, &self.rates, calls),
+        };
         Box::new(Compiled { fused: self.clone(), code, tables: tables.to_vec(), partial_writes, can_fault })
     }
 }

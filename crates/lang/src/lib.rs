@@ -10,6 +10,7 @@ mod addressing;
 mod check;
 mod copy;
 mod fuse;
+mod interchange;
 mod interpret;
 mod ir;
 mod jit;

@@ -61,7 +61,7 @@ impl Stretch {
 impl Local {
     /// Plans for `threads` as for that many nodes with endless memory and a free network.
     pub fn new(graph: Arc<Graph>, threads: usize) -> Local {
-        Local::with_style(graph, threads, Layout::Dealt.into())
+        Local::with_doublings(graph, threads, 0)
     }
 
     /// For a stretch that starts at zero. Nobody waits for single outputs, so small frames are taken several at a time.
@@ -72,14 +72,19 @@ impl Local {
         let units = if threads > 1 { MIN_UNITS_PER_THREAD * threads } else { 1 };
         let span = (MAX_UNIT_BYTES / bytes).min(stretch.positions.end.0 as f64 / units as f64);
         let doublings = (span / graph.frame as f64).log2().max(0.0) as i8;
-        Local::with_style(graph, threads, Style { doublings, ..Layout::Dealt.into() })
+        Local::with_doublings(graph, threads, doublings)
     }
 
-    fn with_style(graph: Arc<Graph>, threads: usize, style: Style) -> Local {
+    /// A unit is a frame, doubled so many times, as far as the graph allows.
+    fn with_doublings(graph: Arc<Graph>, threads: usize, doublings: i8) -> Local {
         let mut machines = Machines::alike(threads.max(1));
         machines.prices.ingest = 0.0;
         machines.nodes.iter_mut().for_each(|node| node.memory_bytes = u64::MAX);
-        let choices = style.choices(&graph, &machines);
+        let mut choices = Style { doublings, ..Layout::Dealt.into() }.choices(&graph, &machines);
+        if !graph.is_sequential() {
+            // A style stops at the interval between snapshots, which only state needs.
+            choices.pieces.iter_mut().for_each(|piece| piece.span = graph.frame << doublings);
+        }
         let proposal = Proposal::new(&graph, &choices, &machines).expect("any graph can be dealt");
         Local::with_plan(proposal.compiled, threads)
     }

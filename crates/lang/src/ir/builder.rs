@@ -123,11 +123,25 @@ impl Builder {
         self.compute(operator, arguments, to)
     }
 
+    /// The bits of one over a constant float, if that is a power of two. Multiplying by it then rounds as dividing does.
+    fn exact_reciprocal(&self, reg: Reg) -> Option<u64> {
+        const FRACTION: u64 = (1 << 52) - 1;
+        let Register { scalar, constant, .. } = self.body[reg];
+        let value = scalar.float(constant.filter(|_| scalar.is_float())?);
+        let reciprocal = scalar.float_bits(value.recip());
+        (value.is_normal() && value.to_bits() & FRACTION == 0 && scalar.float(reciprocal) * value == 1.0)
+            .then_some(reciprocal)
+    }
+
     pub fn compute(&mut self, operator: Operator, arguments: &[Reg], to: Scalar) -> Reg {
         let from = self.scalar(arguments[0]);
         let [a, b, c] = [0, 1, 2].map(|i| arguments[i.min(arguments.len() - 1)]);
         if let [Some(a), Some(b), Some(c)] = [a, b, c].map(|reg| self.body[reg].constant) {
             return self.bits(to, evaluate(operator, from, to, [a, b, c]));
+        }
+        if let Some(reciprocal) = self.exact_reciprocal(b).filter(|_| operator == Divide) {
+            let reciprocal = self.bits(to, reciprocal);
+            return self.compute(Multiply, &[a, reciprocal], to);
         }
         match (operator, self.known(a), self.known(b)) {
             (Select | Guard, Some(test), _) => return if test == 0 { c } else { b },

@@ -147,6 +147,32 @@ pub enum Operator {
     Reinterpret,
 }
 
+impl Step {
+    /// The registers that it reads itself, apart from the steps within it.
+    pub fn arguments_mut(&mut self) -> Vec<&mut Reg> {
+        match self {
+            Step::Compute(_, _, arguments) => arguments.iter_mut().collect(),
+            Step::Load(access) => access.index.iter_mut().collect(),
+            Step::Store(access) => access.index.iter_mut().chain(&mut access.parts).collect(),
+            Step::Check { ok, shown, .. } => [ok].into_iter().chain(shown).collect(),
+            Step::Set(_, reg) | Step::If { test: reg, .. } | Step::Repeat { count: reg, .. } => vec![reg],
+            Step::Firing(_) | Step::Firings(_) | Step::Get(..) => vec![],
+            Step::Clear(_) | Step::Scope(..) | Step::Leave(_) => vec![],
+        }
+    }
+
+    /// The registers that it computes for the steps after it.
+    pub fn results(&self) -> &[Reg] {
+        match self {
+            Step::Compute(to, ..) | Step::Firing(to) | Step::Firings(to) | Step::Get(to, _) => {
+                std::slice::from_ref(to)
+            }
+            Step::Load(access) => &access.parts,
+            _ => &[],
+        }
+    }
+}
+
 impl Array {
     pub fn elements(&self) -> usize {
         self.dims.iter().product()
@@ -192,6 +218,19 @@ pub fn for_each_step(steps: &[Step], visit: &mut impl FnMut(&Step)) {
                 [then, otherwise].into_iter().for_each(|it| for_each_step(it, visit))
             }
             Step::Repeat { body, .. } | Step::Scope(_, body) => for_each_step(body, visit),
+            _ => {}
+        }
+    }
+}
+
+pub fn for_each_step_mut(steps: &mut [Step], visit: &mut impl FnMut(&mut Step)) {
+    for step in steps {
+        visit(step);
+        match step {
+            Step::If { then, otherwise, .. } => {
+                [then, otherwise].into_iter().for_each(|it| for_each_step_mut(it, visit))
+            }
+            Step::Repeat { body, .. } | Step::Scope(_, body) => for_each_step_mut(body, visit),
             _ => {}
         }
     }

@@ -27,9 +27,10 @@ use cranelift_jit::{JITBuilder, JITModule};
 use cranelift_module::{FuncId, Module, default_libcall_names};
 
 use crate::addressing::{Shapes, local_bytes};
-use crate::ir::{Body, Home};
+use crate::ir::{Body, Home, Step, any_step};
 use nest::Nest;
-use poll::{Poller, emit_trampoline, trampoline_signature};
+use poll::{POLL_INTERVAL, Poller, emit_trampoline, trampoline_signature, worst_work};
+use variance::Variance;
 pub use wide::KERNELS_VARIABLE;
 use wide::{Wide, target_in_use};
 
@@ -38,6 +39,20 @@ const WIDTH: usize = 4;
 
 /// The most lanes that any code has in a vector, and so the copies of each local array that it needs.
 pub const MAX_WIDTH: usize = wide::MAX_LANES;
+
+/// The lanes of a vector on this processor.
+pub fn vector_width() -> usize {
+    target_in_use().map_or(WIDTH, |target| target.lanes())
+}
+
+/// Whether all lanes use the same indices, and one vector of them is done soon enough to need no polling.
+pub fn suits_vectors(body: &Body) -> bool {
+    let strides =
+        Vec::from_iter(body.arrays.iter().map(|array| usize::from(!matches!(array.home, Home::Constant(_)))));
+    let varies = Variance::of(body, &strides, false).regs;
+    let has_own_index = |step: &Step| matches!(step, Step::Load(it) | Step::Store(it) if it.index.iter().any(|reg| varies[reg.0]));
+    !any_step(&body.steps, &has_own_index) && 1.0 + worst_work(body, &body.steps) < POLL_INTERVAL
+}
 
 /// Tokens for each firing of a body, by port.
 #[derive(Clone, Debug)]

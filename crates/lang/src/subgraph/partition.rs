@@ -16,6 +16,8 @@ const MAX_PERIOD_WORK: f64 = 12_000.0;
 const LONG_DELAY: u64 = 256;
 /// A stage without state joins the serial stages on both sides of it unless it is heavier than this.
 const MAX_BRIDGE_WORK: f64 = 24.0;
+/// With this many lanes, going through tokens by rows gains more than keeping state in registers does.
+const MIN_ROW_LANES: usize = 128;
 
 pub struct Group {
     /// In the graph's order.
@@ -234,11 +236,12 @@ impl<'a> Partition<'a> {
                 places.into_iter().map(|place| Some((self.stages[place], self.inlinables[place].take()?)));
             let (size, stages) = (knot.size?, stages.collect::<Option<Vec<_>>>()?);
             let first = &stages.first()?.1;
-            // Its own kernel is the same loop.
+            // Its own kernel is the same loop, except that state goes through memory, and so tokens by rows.
+            let is_wide = first.lanes.iter().map(|axis| axis.len).product::<usize>() >= MIN_ROW_LANES;
             let gains_nothing = stages.len() == 1
                 && matches!(first.form, Form::Written(..))
                 && !first.lanes.is_empty()
-                && !knot.is_serial;
+                && (!knot.is_serial || (is_wide && self.graph[stages[0].0].on_loop.is_none()));
             let lanes = first.lanes.clone();
             (!gains_nothing).then_some(Group { lanes, stages, is_serial: knot.is_serial, size })
         });

@@ -42,6 +42,8 @@ pub struct Generator {
     daring: f64,
     /// Whether a store's index may depend on the data. Most stages have none, since it rules vectors out.
     scatters: bool,
+    /// Whether loops are long and lanes stay together, so that the compiler can interchange them.
+    pub has_long_loops: bool,
 }
 
 /// What a stage reads or writes.
@@ -76,6 +78,7 @@ impl Generator {
             arrays: vec![],
             loops: 0,
             daring,
+            has_long_loops: false,
             scatters: seed.is_multiple_of(5),
         }
     }
@@ -133,7 +136,12 @@ impl Generator {
         self.variables.clear();
         let (ty, dims) = (self.any_type(), vec![self.rng.random_range(1..4), 2]);
         self.line(1, &format!("local = zeros(({}, 2), {ty})", dims[0]));
-        self.arrays.push(Array { name: "local", ty, dims, is_writable: true });
+        self.arrays.extend((!self.has_long_loops).then_some(Array {
+            name: "local",
+            ty,
+            dims,
+            is_writable: true,
+        }));
         for number in 0..3 {
             let ty = self.any_type();
             let value = self.expression(ty, 2);
@@ -174,6 +182,8 @@ impl Generator {
                 let symbol = self.pick(&["=", "+="]);
                 self.line(indent, &format!("{target} {symbol} {value}"));
             }
+            5 if self.has_long_loops && self.loops == 0 => self.any_loop(indent, false),
+            5 if self.has_long_loops => self.line(indent, "pass"),
             5 => {
                 let ways: &[&str] = if self.loops > 0 {
                     &["break", "continue", "break", "return"]
@@ -198,7 +208,9 @@ impl Generator {
 
     fn any_loop(&mut self, indent: usize, is_while: bool) {
         let (counter, bound) = (format!("i{indent}"), self.expression("i32", 1));
-        if is_while {
+        if self.has_long_loops && self.loops == 0 {
+            self.line(indent, &format!("for {counter} in range(16):"));
+        } else if is_while {
             let (test, limit) = (self.truth(1), if self.dares() { 1 << 30 } else { 4 });
             self.line(indent, &format!("{counter} = 0"));
             self.line(indent, &format!("while {test} and {counter} < {limit}:"));
@@ -219,7 +231,7 @@ impl Generator {
     fn element(&mut self, array: usize, by_data: bool) -> String {
         let indices =
             self.arrays[array].dims.clone().into_iter().map(|len| match self.rng.random_range(0..6) {
-                0 if by_data => {
+                0 if by_data && !self.has_long_loops => {
                     let ty = self.pick(INTEGERS);
                     format!("{} % {}", self.leaf(ty, false), len + usize::from(self.dares()))
                 }
