@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use retune_graph::{Graph, Name, Position, RUN_BYTES, Slice, StreamId};
 
 use crate::circuit::scatter;
+use crate::segment::resident_bytes;
 use crate::{Circuit, Crew, NodeId, Plan, PlanError, Shard, TaskId, check, segments, waits};
 
 static WHOLE: Slice = Slice(std::collections::BTreeMap::new());
@@ -150,11 +151,7 @@ impl Compiled {
     /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.
     pub fn resident_bytes(&self, piece: usize, slice: &Slice) -> usize {
         let (graph, piece) = (&*self.graph, &self.plan.pieces[piece]);
-        let segments = segments(graph, &piece.stages, slice, &[]);
-        segments
-            .iter()
-            .map(|segment| segment.table_bytes(graph, slice) + segment.worker_bytes(graph, slice, piece))
-            .sum()
+        resident_bytes(graph, piece, slice, &segments(graph, &piece.stages, slice, &[]))
     }
 
     /// The most of its tables that lies in memory beside a shard's kernel while that is built.

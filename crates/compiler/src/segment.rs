@@ -30,6 +30,11 @@ pub(crate) fn least_tile(graph: &Graph, segments: &[Segment]) -> u64 {
     for_kernels.chain(one_firing).fold(1, u64::max)
 }
 
+/// See [`crate::Compiled::resident_bytes`].
+pub(crate) fn resident_bytes(graph: &Graph, piece: &Piece, slice: &Slice, segments: &[Segment]) -> usize {
+    segments.iter().map(|it| it.table_bytes(graph, slice) + it.worker_bytes(graph, slice, piece)).sum()
+}
+
 /// Covers a piece's stages with the longest kernels on offer, writers before readers. None goes on past
 /// a stage of `breaks`. Both lists are in order.
 pub fn segments(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[StageId]) -> Vec<Segment> {

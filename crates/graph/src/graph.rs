@@ -173,7 +173,8 @@ impl Graph {
 
     /// Whether a stage keeps the running total of a long [`crate::Fold`].
     pub fn is_total(&self, stage: StageId) -> bool {
-        let mut reads = self.stages.iter().flat_map(|reader| &reader.reads);
+        let readers = self[stage].writes.iter().flat_map(|write| &self[write.stream].readers);
+        let mut reads = readers.flat_map(|&reader| &self[reader].reads);
         self[stage].state.is_some()
             && reads.any(|read| read.stride == Stride::Last && self.writer(read.stream) == Some(stage))
     }

@@ -7,6 +7,7 @@ use retune_graph::{Slice, StreamId};
 use super::Load;
 use super::unit::{Need, Sampler, Unit, bytes_per_position, fraction};
 use crate::check::is_output;
+use crate::segment::{resident_bytes, segments};
 use crate::waits::ratio;
 use crate::{Compiled, Crew, Machines, NodeId, Shard};
 
@@ -203,9 +204,13 @@ impl<'a> Clerk<'a> {
             let held = piece.stages.iter().map(|&stage| {
                 graph.bytes_held(stage) as f64 * fraction(graph, graph[stage].writes[0].stream, slice)
             });
-            let memory = plan.resident_bytes(index, slice) as f64
+            let segments = segments(graph, &piece.stages, slice, &[]);
+            let memory = resident_bytes(graph, piece, slice, &segments) as f64
                 + needed.chain(made).chain(states).chain(held).sum::<f64>();
-            ShardCost { seconds: unit.seconds(plan, index, slice, self.machines), memory: memory as u64 }
+            ShardCost {
+                seconds: unit.seconds(plan, index, slice, &segments, self.machines),
+                memory: memory as u64,
+            }
         })
     }
 

@@ -116,7 +116,14 @@ impl Unit {
     }
 
     /// The seconds that the kernels of one shard take on a core of speed 1.
-    pub fn seconds(&self, plan: &Compiled, index: usize, slice: &Slice, machines: &Machines) -> f64 {
+    pub fn seconds(
+        &self,
+        plan: &Compiled,
+        index: usize,
+        slice: &Slice,
+        segments: &[Segment],
+        machines: &Machines,
+    ) -> f64 {
         let (graph, piece) = (&*plan.graph, &plan.plan.pieces[index]);
         let segment_seconds = |segment: &Segment| {
             let place = piece.stages.binary_search(&segment.last()).expect("a segment lies in its piece");
@@ -135,8 +142,7 @@ impl Unit {
                 });
             firings * (firing_seconds(graph, segment, slice, machines) * slowdown + written.sum::<f64>())
         };
-        let segments = segments(graph, &piece.stages, slice, &[]);
-        let spilt = self.spilt_bytes(graph, piece, slice, &segments);
+        let spilt = self.spilt_bytes(graph, piece, slice, segments);
         segments.iter().map(segment_seconds).sum::<f64>() + spilt * machines.prices.copy
     }
 

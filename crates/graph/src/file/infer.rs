@@ -97,6 +97,15 @@ fn order(outline: &Outline, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>
     let above =
         Ancestry::new(&writers.iter().map(|w| w.iter().flatten().copied().collect()).collect::<Vec<_>>());
     let (mut order, mut unplaced) = (vec![], BTreeSet::from_iter(0..writers.len()));
+    // Keeping these lists spares a search of all stages at every loop.
+    let mut readers = vec![vec![]; writers.len()];
+    for (stage, writers) in writers.iter().enumerate() {
+        writers.iter().flatten().for_each(|&writer| readers[writer].push(stage));
+    }
+    let mut unknown_reads: Vec<usize> = writers.iter().map(|it| it.iter().flatten().count()).collect();
+    let mut ready: BTreeSet<usize> = unplaced.iter().copied().filter(|&it| unknown_reads[it] == 0).collect();
+    let states_a_token = |&stage: &usize| outline.stages[stage].reads.iter().any(|read| read.token.is_some());
+    let mut stating: BTreeSet<usize> = unplaced.iter().copied().filter(states_a_token).collect();
     while order.len() < writers.len() {
         let open = || unplaced.iter().copied();
         let unknown = |stage: usize| {
@@ -107,16 +116,21 @@ fn order(outline: &Outline, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>
         let feedback = |stage: &usize| unknown(*stage).all(|(writer, _)| above.feeds(*stage, writer));
         let stated = |stage: &usize| unknown(*stage).all(|(_, read)| read.token.is_some());
         let entered = |stage: &usize| unknown(*stage).count() < writers[*stage].len();
-        let next = open()
-            .find(|&stage| unknown(stage).next().is_none())
-            .or_else(|| open().filter(stated).find(feedback))
+        let next = ready
+            .pop_first()
+            .or_else(|| stating.iter().copied().filter(stated).find(feedback))
             .or_else(|| open().filter(entered).find(feedback));
         let Some(next) = next else {
             let stage = &outline.stages[open().find(feedback).expect("a first loop has only feedback left")];
             return Err(unreached(&stage.name, &stage.span));
         };
         unplaced.remove(&next);
+        stating.remove(&next);
         order.push(next);
+        for &reader in &readers[next] {
+            unknown_reads[reader] -= 1;
+            ready.extend(Some(reader).filter(|it| unknown_reads[*it] == 0 && unplaced.contains(it)));
+        }
     }
     Ok(order)
 }
