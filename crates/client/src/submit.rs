@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_graph::{Graph, Position, TableId};
 use retune_protocol::Failure;
+use retune_protocol::limits::MAX_PROGRAM_BYTES;
 use retune_protocol::request::{Reply, Request, Submission, Switch};
 use retune_protocol::view::{Dealing, Run, RunId, TableEntry};
 use retune_stages::{Loaded, check_table};
@@ -14,8 +15,6 @@ use crate::client::unexpected;
 use crate::endpoint::find_output;
 use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 
-/// The program is one value in the control store, and etcd takes 1.5 MiB in a commit.
-const PROGRAM_BYTES: usize = 512 << 10;
 /// The origin of a table that no file holds.
 pub(crate) const FROM_THE_PROGRAM: &str = "the program";
 
@@ -68,8 +67,11 @@ impl Client {
             fill_after,
         } = options;
         let program = loaded.program.clone();
-        if program.includes.values().chain([&program.text]).map(String::len).sum::<usize>() > PROGRAM_BYTES {
-            let problem = format!("the program is over {PROGRAM_BYTES} bytes; move its tables to .npy files");
+        if program.includes.values().chain([&program.text]).map(String::len).sum::<usize>()
+            > MAX_PROGRAM_BYTES
+        {
+            let problem =
+                format!("the program is over {MAX_PROGRAM_BYTES} bytes; move its tables to .npy files");
             return Err(Error::Invalid(problem));
         }
         let contents = loaded.tables().map_err(Box::new)?;
