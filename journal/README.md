@@ -10,7 +10,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [The general stages](general-stages.md): one definition that takes a batch is both the reference and the kernel.
 - [Refusals](refusals.md): what a command may overwrite or repeat, and how a state gets its initial value.
 - [Written stages](written-stages.md): a function is written for one lane, so its independence cannot be false.
-- [Subgraphs and wide vectors](subgraphs.md): small stages become one loop over their static schedule, with a back end of our own for AVX-512.
+- [Subgraphs and wide vectors](subgraphs.md): small stages become one loop over their static schedule, with a back end of our own for AVX2 and AVX-512, and loops over time go by rows.
 - [What programs could not say](saying-more.md): a count is an ordinary input, and a table is computed by the interpreter.
 - [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.

@@ -1,7 +1,7 @@
 # Large graphs and spread loops
 
-2027-01-04. Checking and planning take time in proportion to the stages, near enough.
-The search for a plan, and the tuner's decisions, run on other threads as errands of the controller.
+2027-01-04, and 2027-01-05. Checking and planning take time in proportion to the stages, near enough.
+All planning and tuning runs on other threads, as errands of the controller, and the view holds the program compressed.
 A heavy feedback loop with slack is cut into a balanced pipeline, with a span to suit its delay.
 
 ## Planning
@@ -29,24 +29,36 @@ A pipeline of 1,000 stages took 21 s to plan, on the controller's only thread. N
 A wrong guess: that a search from both ends always stops at once. It did along a stream, but not against one, where no path can exist anyway.
 With it, 10,000 stages with state took 17 s and more.
 
-**A cluster takes a program of 96 KiB,** which is about 2,000 stages, because the whole view must fit in one commit of the control store. Larger ones
-run only with `retune run` and from Python. Storing the text like a table would lift that.
+## Large programs on a cluster
+
+A commit to etcd takes 1.5 MiB, and the program's share of that was 96 KiB, or about 2,000 stages.
+
+| option | why, or why not |
+|---|---|
+| Store the text on nodes, like a table | No limit. But a new leader, and every client, would need nodes before it could read its own view. |
+| Commit the text ahead, by itself | 1.5 MiB. But 1,000 nodes are each sent all of it, and a submission would have two steps to recover from. |
+| **Compress it, and lend it the room of three plans** | 384 KiB. The program is written once, when no plan is in force yet, so the largest commit is no larger. |
+
+The controller compresses it, in the errand that checks it. A caller therefore cannot send a small stream that unpacks to a large one. A submission has at
+most 1.5 MiB, and eight may wait.
 
 ## Off the controller's thread
 
 The controller is a state machine without threads, so slow work leaves it as an effect, an *errand*, and returns as an event. The simulator finishes
 errands after a random delay, now and then of over half a second.
 
-- **A search** depends on what the controller will accept, and that changes by the moment. We considered copying all of that state into the errand. Instead the
-  errand only fills the memory of a `Search`, and the controller walks through it afterwards with its own tests. A plan that is missing is made on the spot,
-  so the errand can affect only speed.
+- **Planning** works on a `Planner`, which is a copy of the view, the nodes' speeds and the readers' positions. It makes the plan and does every check, and
+  only its result can be proposed. That is dropped if another plan was proposed meanwhile, or if more nodes have been lost. Nodes that have joined meanwhile wait
+  for the next plan, or none would be made while a large cluster starts.
 - **The tuner** is copied, decides elsewhere, and replaces the original when it returns, after hearing the reports that it missed. If the plan or the nodes
   have changed meanwhile, or the operator has acted, the copy is dropped.
 
-Still on the controller's thread: checking a submitted program, placing one given structure again after a node is lost, and a search if that structure no
-longer fits. A placement takes about 30 ms for 1,000 unfused stages, and after a failure it should not wait for anything.
+One errand runs at a time for each of three purposes: requests, changes of membership, and tuning. So an operator's search does not delay the answer to a failure.
 
-On four local nodes, `submit` of 1,000 stages took 0.19 s. `status` took 10 to 25 ms meanwhile, and also while 300 unfused stages ran.
+At first an errand only filled the memory of a search, and the controller walked through it with its own checks. That avoided the copy, but left on its thread the
+checking of a program, the placing of a plan after a failure, and the cost model for each check. For 10,000 stages those take from 0.2 to several seconds.
+
+A new leader still builds the graph before it answers, and every node and client builds it once on the thread that talks to the controller.
 
 ## Loops
 

@@ -1,7 +1,7 @@
 # Subgraphs and wide vectors
 
-2027-01-04. Small stages of a piece, written or from the library, are compiled into one loop over their static schedule.
-On processors with AVX-512 a small back end of our own emits 16 lanes at a time. Cranelift does all that it declines.
+2027-01-04, and 2027-01-05. Small stages of a piece, written or from the library, are compiled into one loop over their static schedule.
+A small back end of our own emits 16 lanes at a time with AVX-512, and 8 with AVX2. Cranelift does all that it declines.
 The bits are unchanged, and a user installs nothing more.
 
 ## The problem
@@ -35,8 +35,20 @@ short feedback the loop is serial, and keeps both in registers.
 | **Our own back end** | nothing; the binary gains the crate `iced-x86` | below |
 
 Only the last was built, so the others are judgements and not measurements. It is small because `regalloc2`, which Cranelift brings already, assigns
-the registers, and `iced-x86` encodes. It declines calls to `libm`, loops of unknown length and scattered stores. **Processors with only AVX2, and ARM,
-still have 128 bits.** They get the fusion but not the width, and we have not timed that.
+the registers, and `iced-x86` encodes. It declines calls to `libm`, loops of unknown length and scattered stores. ARM still has 128 bits.
+
+**AVX2** shares the back end. About fifty instructions differ only in width, and a table translates them. Truths are vectors instead of opmasks. Its
+permutations are cheap only within each half of a vector, so strided memory is loaded by halves, and each half is transposed by itself. Products and signed
+shifts of 64 bits, and conversions of unsigned and 64-bit integers, are made up of other instructions. We did not build the simpler way, two AVX2 vectors for each
+of AVX-512's, because it leaves eight registers.
+
+## Rows, not columns
+
+A stage is written for one lane, so `for v in x` walks down a column of large tokens. That is as fast as the same loop in C, but took twice as long as C with its
+loops interchanged by hand. The compiler now makes that interchange, over strips of up to 512 lanes. If a loop sets all of a write, lanes that skip it store zeros there,
+which saves a pass to zero the write. For the kurtosis stage, the time against the interchanged C fell from 1.97 to 1.12 with AVX-512, and from 2.27 to 1.17 with AVX2.
+
+A lone stage with state had the same trouble, since its loop kept the state in registers and so went down columns. With 128 lanes or more it now goes by rows.
 
 ## Figures
 
