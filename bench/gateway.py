@@ -1,10 +1,15 @@
 """How fast one gateway takes SPEAD from spead2, and whether a dump disturbs the stream.
 
 RETUNE=target/release/retune python3 bench/gateway.py MB_PER_SECOND [ANTENNAS [ANTENNAS_IN_A_HEAP]]
+
+With --bare, a receiver that only reads its socket takes the gateway's place, to show what the system itself loses.
+The receiver has the last two of this process's cores to itself. Give it a dozen more for the senders and the nodes.
 """
 
+import contextlib
 import multiprocessing
 import os
+import socket
 import sys
 import tempfile
 import threading
@@ -19,8 +24,9 @@ from array_site import Site  # noqa: E402
 from digitisers import Gateway  # noqa: E402
 
 SECONDS, DUMP_AT, DUMP_BYTES, HEAP_BYTES = 14, 8, 500 * 10**6, 1 << 17
-SENDERS, CORES = 4, 2
+SENDERS, CORES = 8, 2
 """One process cannot send 1 GB/s. The gateway is held to so many cores."""
+NODES = 8
 
 
 def send(address, rate, antennas, width, began):
@@ -50,13 +56,60 @@ def note_arrivals(pipe, times):
         times.append(time.monotonic())
 
 
+@contextlib.contextmanager
+def on_receivers_cores():
+    """What is started within runs on the last cores, and all that is started afterwards on the others."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[-CORES:])
+    yield
+    os.sched_setaffinity(0, cores[:-CORES])
+
+
+def send_all(address, megabytes, antennas, width):
+    """Returns the rate that the senders reached, and the packets that the kernel dropped."""
+    share, began = antennas // SENDERS, time.monotonic() + 0.5
+    groups = [range(first, first + share) for first in range(0, antennas, share)]
+    with multiprocessing.Pool(SENDERS) as pool:
+        sent = sum(pool.starmap(send, [(address, megabytes * 1e6 / SENDERS, it, width, began) for it in groups]))
+    sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
+    return sent, sum(int(row[-1]) for row in sockets if row[1].endswith(f":{address[1]:04X}"))
+
+
+def cores_used(pid):
+    """By the process itself, and by the kernel for it."""
+    ticks = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
+    return [int(count) / os.sysconf("SC_CLK_TCK") / SECONDS for count in ticks]
+
+
+def discard(receiver):
+    packet = bytearray(1 << 16)
+    while True:
+        receiver.recv_into(packet)
+
+
+def bare(megabytes, antennas=32, width=1):
+    receiver = socket.socket(type=socket.SOCK_DGRAM)
+    receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 256 << 20)
+    receiver.bind(("127.0.0.1", 0))
+    with on_receivers_cores():
+        process = multiprocessing.Process(target=discard, args=[receiver], daemon=True)
+        process.start()
+    sent, dropped = send_all(receiver.getsockname(), megabytes, antennas, width)
+    print(f"sent {sent / 1e6:.0f} MB/s; the kernel dropped {dropped} packets")
+    print("the receiver took {:.2f} cores itself and {:.2f} in the kernel".format(*cores_used(process.pid)))
+
+
 def main(megabytes, antennas=32, width=1):
+    cores = os.sched_getaffinity(0)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         site, times, dump = Site(Path(folder)), [], []
         try:
             shape = dict(antennas=antennas, channels=1024, taps=8, beams=8, integrate=64)
-            site.submit("live", "--keep 3", disk="2GiB", **shape)
-            gateway = Gateway(site, f"--close --report 100 --heap-antennas {width}")
+            os.sched_setaffinity(0, sorted(cores)[:-CORES])
+            site.submit("live", "--keep 3", nodes=NODES, disk="2GiB", **shape)
+            os.sched_setaffinity(0, cores)
+            with on_receivers_cores():
+                gateway = Gateway(site, f"--close --report 100 --heap-antennas {width}")
             site.start("read real --to real.npy")
             reader = threading.Thread(
                 target=note_arrivals, args=(site.start("read beams --to -").stdout, times)
@@ -68,23 +121,14 @@ def main(megabytes, antennas=32, width=1):
                 dump.extend([time.monotonic(), site.retune(line), time.monotonic()])
 
             threading.Timer(DUMP_AT, take_dump).start()
-            for thread in os.listdir(f"/proc/{gateway.process.pid}/task"):
-                os.sched_setaffinity(int(thread), sorted(os.sched_getaffinity(0))[-CORES:])
-            share, began = antennas // SENDERS, time.monotonic() + 0.5
-            groups = [range(first, first + share) for first in range(0, antennas, share)]
-            with multiprocessing.Pool(SENDERS) as pool:
-                jobs = [(gateway.address, megabytes * 1e6 / SENDERS, it, width, began) for it in groups]
-                sent = sum(pool.starmap(send, jobs))
-            ticks = Path(f"/proc/{gateway.process.pid}/stat").read_text().split()[13:15]
-            sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
-            dropped = sum(int(row[-1]) for row in sockets if row[1].endswith(f":{gateway.port:04X}"))
+            sent, dropped = send_all(gateway.address, megabytes, antennas, width)
+            own, kernel = cores_used(gateway.process.pid)
             counts = gateway.counts()
             reader.join()
             dumped = (site.folder / "dump.dada").stat().st_size
         finally:
             site.close()
     lost = counts["missing_samples"] / (counts["missing_samples"] + counts["real_samples"])
-    own, kernel = (int(count) / os.sysconf("SC_CLK_TCK") / SECONDS for count in ticks)
     gaps, ends = np.diff(times), np.array(times[1:])
     during, steady = (ends > dump[0]) & (ends < dump[2] + 0.5), (ends > times[0] + 2) & (ends < times[-1] - 1)
     print(f"sent {sent / 1e6:.0f} MB/s; missing {lost:.3%}; the kernel dropped {dropped} packets")
@@ -95,4 +139,4 @@ def main(megabytes, antennas=32, width=1):
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    (bare if "--bare" in sys.argv else main)(*(int(word) for word in sys.argv[1:] if word != "--bare"))

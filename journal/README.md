@@ -51,7 +51,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Switches with hundreds of nodes](hundreds-of-nodes.md): standing requests were the load, and not handshakes.
 - [Zeros for an absent source](absent-sources.md): a filler is one more incarnation, so the survey keeps it off acknowledged samples.
 - [A standby gateway](standby-gateway.md): it watches the acknowledged position, and a wrong takeover costs only time.
-- [Adding stages to a running program](amending-a-program.md): not built; a graph that only grows, and the five things that it needs first.
+- [Adding stages to a running program](amending-a-program.md): a guest is a whole program that taps the host, in a graph that only grows.
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
 - [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.

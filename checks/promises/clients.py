@@ -1,4 +1,4 @@
-"""A source, a consumer or the operator, as a process: `clients.py FOLDER ROLE NUMBER LIFE`.
+"""A source, a consumer, a guest or the operator, as a process: `clients.py FOLDER ROLE NUMBER LIFE`.
 
 Each uses only the public Python package, and notes what it is about to do before it does it.
 """
@@ -132,6 +132,46 @@ def operator():
         update(cluster, turns)
 
 
+def guest():
+    """Adds one guest after another, and reads each to its end. Its first act is to discard those of earlier lives."""
+    cluster = patiently(connect)
+    program = retune.Program.load(jobs.HERE / "guest.toml")
+    for turn in itertools.count():
+        discard_guests(cluster)
+        if (folder / "burst").exists():
+            return
+        name = f"visit{life}_{turn}"
+        try:
+            added = cluster.add(program, name, force=True)
+        except retune.ClusterError as error:
+            log("not added", name=name, is_sure=not isinstance(error, retune.Unreachable), error=str(error))
+            time.sleep(1)
+            continue
+        log("added", name=name, start=added.start, first=added.first_tokens["beams"])
+        visit(cluster, name, added.start + int(dice.uniform(1, 5) * setup["rate"]))
+
+
+def visit(cluster, name, until):
+    try:
+        end = patiently(lambda: cluster.remove(name, at=until))
+    except retune.ClusterError:
+        end = patiently(lambda: cluster.remove(name))
+    log("removed", name=name, end=end)
+    opened = patiently(lambda: cluster.read(f"{name}.peaks"))
+    for block in opened:
+        log("got", name=name, first=opened.position - len(block), digests=[digest(t) for t in block])
+    log("end", name=name, position=opened.position)
+
+
+def discard_guests(cluster):
+    run = patiently(cluster.status)["run"]
+    unread = {each["output"]: each["confirmed"] for each in run["subscriptions"] if "." in each["output"]}
+    log("present", names=[each["name"].split(".")[0] for each in run["outputs"] if "." in each["name"]])
+    for each in run["outputs"]:
+        if each["name"] in unread and unread[each["name"]] != each["tokens"]:
+            patiently(lambda: cluster.remove(each["name"], discard_unread=True))  # noqa: B023
+
+
 def connect():
     return retune.Cluster(setup["cluster"])
 
@@ -143,7 +183,7 @@ if __name__ == "__main__":
     dice = random.Random(f"{setup['seed']} {setup['job']} {role} {number} {life}")
     log = Log(folder, f"{role}{number}.{life:04}")
     try:
-        {"source": source, "consumer": consumer, "operator": operator}[role]()
+        {"source": source, "consumer": consumer, "operator": operator, "guest": guest}[role]()
     except Exception as error:  # noqa: BLE001
         log("raised", error=f"{type(error).__name__}: {error}")
         sys.exit(1)

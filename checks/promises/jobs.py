@@ -187,6 +187,7 @@ JOBS = {
     "long": Chain,
     "large": Chain,
     "trailing": Loop,
+    "guests": Chain,
 }
 
 

@@ -12,6 +12,7 @@ import re
 import statistics
 
 import jobs
+import model
 from machine import DISK_MIB, MEMORY_MIB
 from record import digest, lives, load, only
 
@@ -26,6 +27,7 @@ class Record:
         self.trial, self.orders = logs["trial"], [e for life in lives(logs, "operator0") for e in life]
         self.sources = [lives(logs, f"source{n}") for n in range(len(self.job.slices))]
         self.consumers = [lives(logs, f"consumer{n}") for n in range(len(self.job.readers))]
+        self.guests = [e for life in lives(logs, "guest0") for e in life]
         self.harm = logs.get("harm", [])
         self.trial += self.harm
         self.listed = [
@@ -62,16 +64,19 @@ class Record:
         return {table: sorted(each.items()) for table, each in steps.items()}
 
     @functools.cached_property
-    def expected(self):
+    def answer(self):
         starts = []
         for source in self.sources:
             starts.append([(0, 0)])
             for opened, life in self.openings(source):
                 sent = max((e["end"] for e in only(life, "send")), default=0)
                 starts[-1] = jobs.overwritten(starts[-1], opened["position"], sent, opened["life"])
-        answer = self.job.answer(starts, self.versions(), self.end)
+        return self.job.answer(starts, self.versions(), self.end)
+
+    @functools.cached_property
+    def expected(self):
         return [
-            [digest(token[slice(*part[1:])] if part else token) for token in answer[output]]
+            [digest(token[slice(*part[1:])] if part else token) for token in self.answer[output]]
             for _, output, part in self.job.readers
         ]
 
@@ -452,6 +457,32 @@ def flat(key, slack, unit):
     return check
 
 
+def guests(r):
+    """Each guest against the model of the guest alone, on the host's beams from its start to its end."""
+    wrong, tokens = [], 0
+    for added in only(r.guests, "added"):
+        name, own = added["name"], [e for e in r.guests if e.get("name") == added["name"]]
+        end = min([r.end, *(e["end"] for e in only(own, "removed"))])
+        count = max((end // jobs.CHANNELS - jobs.TAPS + 1) // r.job.integrate - added["first"], 0)
+        beams = r.answer["beams"][added["first"] :]
+        got = [pair for e in only(own, "got") for pair in enumerate(e["digests"], e["first"])]
+        expected = model.peaks(beams[: len(got)], r.job.integrate) if got and len(beams) else []
+        tokens += len(got)
+        if added["first"] != -(-added["start"] // r.job.spacing):
+            wrong.append(f"{name} starts at {added['start']}, and reads from token {added['first']}")
+        if got != list(enumerate(map(digest, expected))):
+            wrong.append(f"{name} got wrong tokens, or not in order")
+        wrong += [f"{name} ended at {e['position']}, not {count}" for e in only(own, "end") if e["position"] != count]
+        later = [e["names"] for e in only(r.guests, "present") if e["t"] > added["t"]]
+        wrong += [f"{name} was added, and later not listed"] * any(name not in names for names in later)
+    listed = {name for e in only(r.guests, "present") for name in e["names"]}
+    refused = [e["name"] for e in only(r.guests, "not added") if e["is_sure"]]
+    wrong += [f"{name} was refused, and joined all the same" for name in refused if name in listed]
+    wrong += [f"a guest raised {e['error']}" for e in only(r.guests, "raised")]
+    seen = len(only(r.guests, "end"))
+    return seen, f"{tokens} tokens, {len(refused)} refusals", wrong + (bits(r)[2] + order(r)[2] if seen else [])
+
+
 CHECKS = {
     1: survival("empty_node"),
     2: survival("cut_power"),
@@ -485,6 +516,7 @@ CHECKS = {
     50: surplus,
     51: hung_store,
     52: hung_disk,
+    58: guests,
 }
 
 

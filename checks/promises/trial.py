@@ -128,7 +128,7 @@ class Trial:
 
     def confirmed(self):
         live = [each for each in self.status()["run"]["subscriptions"] if each["name"] != "trailing"]
-        return min(each["confirmed"] for each in live) * self.job.spacing
+        return min(each["confirmed"] for each in live if "." not in each["output"]) * self.job.spacing
 
     def due(self):
         return (time.time() - self.setup["clock"]) * self.setup["rate"]
@@ -325,6 +325,8 @@ class Trial:
             self.start(f"source{number}")
         self.start_readers()
         self.start("operator0")
+        if self.job.name == "guests":
+            self.start("guest0")
         self.await_flow()
         with self.phase("calm"):
             time.sleep(min(seconds / 6, 60) if self.faults.names else seconds - 2)

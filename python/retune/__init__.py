@@ -4,7 +4,7 @@ Build or load a `Program`. Run it on arrays with `Program.run`, or submit it to 
 own are functions marked with `stage`; `retune.language` has what they may use.
 """
 
-from retune.cluster import Cluster, LocalCluster
+from retune.cluster import Cluster, Guest, LocalCluster
 from retune.errors import Blocked, ClusterError, Error, OutcomeUnknown, ProgramError, StageFault, Unreachable
 from retune.labels import Labels
 from retune.language import stage
@@ -20,6 +20,7 @@ __all__ = [
     "ClusterError",
     "Consumer",
     "Error",
+    "Guest",
     "Labels",
     "LocalCluster",
     "OutcomeUnknown",

@@ -10,7 +10,8 @@ import subprocess
 import sys
 import tempfile
 import weakref
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
 from typing import Any, Self
@@ -26,6 +27,18 @@ from retune.tokens import as_bytes, conform, find, tokens_by_name
 
 COMMAND = [sys.executable, "-P", "-m", "retune"]
 """Runs the `retune` command, whatever the PATH and the working directory."""
+
+
+@dataclass(frozen=True)
+class Guest:
+    """A program that has joined the running one."""
+
+    start: int
+    """The position from which it reads."""
+    first_tokens: dict[str, int]
+    """For each of its inputs, the token of the running program's stream that is its token 0."""
+    outputs: list[str]
+    """The names to give to `Cluster.read`."""
 
 
 class Cluster:
@@ -71,6 +84,42 @@ class Cluster:
         absence = None if fill_after is None else timedelta(seconds=fill_after)
         names = _listed(subscriptions)
         self._client.submit(program._check(), fixed_tables, wait, tune, layout, names, absence)
+
+    def add(
+        self,
+        program: Program,
+        name: str,
+        *,
+        inputs: Mapping[str, str] | None = None,
+        at: int | None = None,
+        subscriptions: str | Sequence[str] = "default",
+        best_effort: bool = False,
+        force: bool = False,
+    ) -> Guest:
+        """Adds a guest program to the running one, whose own outputs go on without a gap.
+
+        The guest gives what it would give alone, on the streams that it reads from position `at` on.
+
+        Args:
+            name: Its outputs and tables are then called "NAME.theirs". A run has each name once.
+            inputs: The output, stage or input that each input reads; by default the one of the same name.
+            at: By default as soon as possible.
+            subscriptions: As for `submit`.
+            best_effort: Those subscriptions hold no input back.
+            force: Adds it even if the nodes are not expected to carry the load then.
+        """
+        names = _listed(subscriptions)
+        return Guest(*self._client.add(program._check(), name, dict(inputs or {}), at, names, best_effort, force))
+
+    def remove(self, name: str, *, at: int | None = None, discard_unread: bool = False) -> int:
+        """Ends an output or a guest at position `at`, or as soon as possible, and returns that position.
+
+        What lies before it can still be read. Stages that no other output needs go too.
+
+        Args:
+            discard_unread: Lets it end in the past, so that output which has not been read is lost.
+        """
+        return self._client.remove(name, at, discard_unread)
 
     def source(self, input: str, part: range | None = None) -> Source:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it."""

@@ -10,7 +10,10 @@ class ProgramError(Error):
 
 
 class StageFault(Error):
-    """A stage could not fire, and its program has halted. A cluster keeps the program's input."""
+    """A stage could not fire, and its program has halted. A cluster keeps the program's input.
+
+    If the stage is a guest's, only the outputs that depend on it have ended.
+    """
 
     def __init__(self, message: str, stage: str, position: int, firing: int) -> None:
         super().__init__(message, stage, position, firing)

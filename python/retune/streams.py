@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from retune import _native
-from retune.errors import Blocked, ClusterError
+from retune.errors import Blocked, ClusterError, StageFault
 from retune.tokens import Array, as_bytes, as_stream, conform, token_of
 
 STALL_SECONDS = 2.0
@@ -142,7 +142,13 @@ class Consumer:
 
     def __next__(self) -> Array:
         self._native.confirm(self.position)
-        data = self._native.next()
+        try:
+            data = self._native.next()
+        except StageFault:
+            # If only a guest's output has ended, the program goes on, and this must not hold its input back.
+            if self._native.is_at_end():
+                self._native.commit()
+            raise
         self._position = self._native.position()
         if missed := self._native.missed():
             self.missed.append(range(*missed))

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use retune_client::view::RunId;
-use retune_client::{ConsumerOptions, SourceOptions, SubmitOptions, Switch, Target};
+use retune_client::{AddOptions, Added, ConsumerOptions, SourceOptions, SubmitOptions, Switch, Target};
 use retune_graph::{Position, Slice};
 
 use crate::arrays::{Lent, Token};
@@ -53,6 +53,27 @@ impl Client {
         let options =
             SubmitOptions { fixed_tables, lead, tune, first_plan, subscriptions, fill_after, ..usual };
         wait(py, self.0.submit(&program.0, options)).map(drop)
+    }
+
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
+    fn add(
+        &self,
+        py: Python<'_>,
+        program: &Loaded,
+        name: String,
+        inputs: BTreeMap<String, String>,
+        at: Option<u64>,
+        subscriptions: Vec<String>,
+        best_effort: bool,
+        force: bool,
+    ) -> PyResult<(u64, BTreeMap<String, u64>, Vec<String>)> {
+        let options = AddOptions { name, inputs, at: at.map(Position), subscriptions, best_effort, force };
+        let Added { from, inputs, outputs } = wait(py, self.0.add(&program.0, options))?;
+        Ok((from.0, inputs.into_iter().map(|(input, (_, first))| (input, first)).collect(), outputs))
+    }
+
+    fn remove(&self, py: Python<'_>, name: &str, at: Option<u64>, discard_unread: bool) -> PyResult<u64> {
+        wait(py, self.0.remove(name, at.map(Position), discard_unread)).map(|at| at.0)
     }
 
     fn source(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<Source> {

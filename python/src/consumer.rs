@@ -22,6 +22,10 @@ impl Consumer {
         Ok(wait(py, self.0.next())?.map(|delivery| Owned(delivery.bytes)))
     }
 
+    fn is_at_end(&self) -> bool {
+        self.0.is_at_end()
+    }
+
     fn missed(&self) -> Option<(u64, u64)> {
         self.0.missed().map(|tokens| (tokens.start, tokens.end))
     }

@@ -22,7 +22,7 @@ pub fn fault(fault: Fault) -> PyErr {
 pub fn cluster(error: Error) -> PyErr {
     match error {
         _ if error.is_outcome_unknown() => OutcomeUnknown::new_err(error.to_string()),
-        Error::Failed(Failure::Halted(halted)) => fault(halted),
+        Error::Failed(Failure::Halted(halted) | Failure::GuestFailed(halted)) => fault(halted),
         Error::Program(diagnostic) => program(*diagnostic),
         Error::Invalid(problem) => PyValueError::new_err(problem),
         Error::Unreachable { .. } => Unreachable::new_err(error.to_string()),

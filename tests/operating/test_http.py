@@ -248,3 +248,17 @@ def test_a_crowd_of_watchers_leaves_room_for_an_operator(site):
         crowd = list(pool.map(lambda _: watch(), range(300)))
     assert {status for _, status in crowd} == {200, 429}
     site.api("POST", "tune/pause")
+
+
+def test_a_guest_can_be_added_and_removed_over_http(site):
+    site.up_with_credentials("--nodes", 3)
+    site.api("POST", "submit", json=KESTREL)
+    sizes = {name: SMALL[name] for name in ("antennas", "channels")}
+    guest = {"program": (ROOT / "programs/bursts.toml").read_text(), "defines": sizes, "at": 6400}
+    assert site.api("POST", "guests/night", json=guest) == {
+        "from": 6400,
+        "inputs": {"correct": {"stream": "correct", "first": 100}},
+        "outputs": ["night.peaks"],
+    }
+    assert site.api("POST", "outputs/night/remove", json={"at": 10**6}) == {"at": 10**6}
+    assert site.api("GET", "status")["run"]["outputs"][-1]["until"] == 10**6

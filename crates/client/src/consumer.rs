@@ -5,7 +5,7 @@ use std::ops::Range;
 use retune_graph::{Shape, Slice};
 use retune_protocol::status::Filled;
 use retune_protocol::view::RunId;
-use retune_protocol::{Consumer as StateMachine, Delivery};
+use retune_protocol::{Consumer as StateMachine, Delivery, Failure};
 use retune_shell::build;
 
 use crate::driver::Driver;
@@ -139,7 +139,10 @@ impl Consumer {
 pub(crate) fn take(consumer: &mut StateMachine) -> Result<Option<Option<Delivery>>> {
     match consumer.take() {
         Some(delivery) => Ok(Some(Some(delivery))),
-        None if consumer.ended() => Ok(Some(None)),
+        None if consumer.ended() => match consumer.guest_fault() {
+            Some(fault) => Err(Failure::GuestFailed(fault.clone()).into()),
+            None => Ok(Some(None)),
+        },
         None => sound(consumer).map(|_| None),
     }
 }

@@ -84,7 +84,7 @@ fn history(graph: &Graph, view: &View) -> History {
 fn versions<'a>(graph: &Graph, view: &'a View) -> Vec<(&'a TableEntry, Version)> {
     let versions = view.tables.iter().filter_map(|entry| {
         let (table, blake3) =
-            (graph.tables[entry.table].name.clone(), blake3::Hash::from(entry.hash).to_string());
+            (graph.tables.get(entry.table)?.name.clone(), blake3::Hash::from(entry.hash).to_string());
         Some((entry, Version { table, from: entry.from?, blake3, origin: entry.origin.clone() }))
     });
     let mut versions: Vec<_> = versions.collect();

@@ -21,6 +21,7 @@
 //! # }
 //! ```
 
+mod amend;
 mod client;
 mod consumer;
 mod driver;
@@ -37,6 +38,7 @@ mod source;
 mod submit;
 mod viewer;
 
+pub use amend::{AddOptions, Added};
 pub use client::Client;
 pub use consumer::{Consumer, ConsumerOptions};
 pub use endpoint::{check_slice, find_input, find_output};

@@ -74,12 +74,7 @@ impl Client {
                 format!("the program is over {MAX_PROGRAM_BYTES} bytes; move its tables to .npy files");
             return Err(Error::Invalid(problem));
         }
-        let contents = loaded.tables().map_err(Box::new)?;
-        let tables = contents.iter().enumerate().map(|(table, bytes)| {
-            let file = loaded.table_file(TableId(table)).and_then(|file| std::path::absolute(file).ok());
-            entry(table, bytes, file.map_or(FROM_THE_PROGRAM.into(), |file| file.display().to_string()))
-        });
-        let tables: Vec<_> = tables.collect();
+        let (tables, contents): (Vec<_>, Vec<_>) = first_versions(loaded)?.into_iter().unzip();
         let subscriptions = held_outputs(&loaded.graph, &subscriptions)?;
 
         let id = RunId(rand::random());
@@ -152,8 +147,18 @@ impl Client {
     }
 }
 
+/// The first version of each of a program's tables, with its contents.
+pub(crate) fn first_versions(loaded: &Loaded) -> Result<Vec<(TableEntry, Bytes)>> {
+    let versions = loaded.tables().map_err(Box::new)?.into_iter().enumerate().map(|(table, bytes)| {
+        let file = loaded.table_file(TableId(table)).and_then(|file| std::path::absolute(file).ok());
+        let origin = file.map_or(FROM_THE_PROGRAM.into(), |file| file.display().to_string());
+        (entry(table, &bytes, origin), bytes)
+    });
+    Ok(versions.collect())
+}
+
 /// Each subscription's name, paired with every output that is held for it.
-fn held_outputs(graph: &Graph, subscriptions: &[String]) -> Result<Vec<(String, usize)>> {
+pub(crate) fn held_outputs(graph: &Graph, subscriptions: &[String]) -> Result<Vec<(String, usize)>> {
     let mut pairs = Vec::new();
     for subscription in subscriptions {
         let (name, outputs) = match subscription.split_once('=') {

@@ -81,7 +81,7 @@ impl Compiled {
         let (from, to) =
             (graph.front(positions.start, &bounds.ends), graph.front(positions.end, &bounds.ends));
         let below_floor = positions.start < bounds.floor;
-        let kept = below_floor.then(|| graph.first_needed(&graph.front(bounds.floor, &bounds.ends)));
+        let kept = below_floor.then(|| first_wanted(graph, bounds));
         let Work { firings, needs, makes } = self.work(id.piece, &from, &to, kept.as_deref());
 
         let name = |(stream, tokens): (StreamId, _)| Name {
@@ -238,6 +238,14 @@ impl Compiled {
             wanted.filter(|(stream, tokens)| !tokens.is_empty() && self.piece_of(*stream) != Some(piece));
         Work { firings, needs: needs.collect(), makes }
     }
+}
+
+/// The first token of each stream that anything above the floor needs. A stage that ends at the floor has none, so
+/// that a firing which failed before it is not tried again.
+fn first_wanted(graph: &Graph, bounds: &Bounds) -> Vec<u64> {
+    let first = graph.first_needed(&graph.front(bounds.floor, &bounds.ends)).into_iter().enumerate();
+    let has_ended = |stream| graph.life(StreamId(stream)).removal.is_some_and(|it| it.at <= bounds.floor);
+    first.map(|(stream, first)| if has_ended(stream) { u64::MAX } else { first }).collect()
 }
 
 /// Makes `range` cover `more` too.

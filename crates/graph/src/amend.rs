@@ -96,6 +96,18 @@ impl Graph {
         graph
     }
 
+    /// This graph, with every stage and output ending where it does in a later revision.
+    pub fn with_ends_of(&self, later: &Graph) -> Graph {
+        let mut graph = self.clone();
+        let ours = graph.stages.iter_mut().map(|it| &mut it.life).zip(later.stages.iter().map(|it| it.life));
+        let outputs =
+            graph.outputs.iter_mut().map(|it| &mut it.life).zip(later.outputs.iter().map(|it| it.life));
+        for (life, later) in ours.chain(outputs) {
+            life.removal = later.removal.map(|removal| Removal { is_retired: life.is_retired(), ..removal });
+        }
+        graph
+    }
+
     /// Whether [`Graph::with_retirement`] would change anything.
     pub fn can_retire(&self, floor: Position) -> bool {
         self.outputs.iter().any(|output| output.life.is_over(floor) && !output.life.is_retired())

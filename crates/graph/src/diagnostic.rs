@@ -63,6 +63,11 @@ impl Diagnostic {
         Some(text[..span.start].matches('\n').count() + 1)
     }
 
+    /// The message and its help.
+    pub fn in_one_line(&self) -> String {
+        self.0.help.iter().fold(self.to_string(), |message, help| format!("{message}; {help}"))
+    }
+
     /// The whole report, without colour.
     pub fn render(&self) -> String {
         let handler = GraphicalReportHandler::new_themed(GraphicalTheme::unicode_nocolor()).with_width(110);

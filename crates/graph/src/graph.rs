@@ -110,6 +110,8 @@ pub struct Stage {
     pub on_loop: Option<StageId>,
     /// Whether its tokens are carried and saved like those of a stage with state, instead of being computed again.
     pub is_held: bool,
+    /// The most tokens of a held stage that are carried at once. No amendment changes it, since snapshots are cut by it.
+    pub tokens_held: u64,
     pub life: Life,
 }
 

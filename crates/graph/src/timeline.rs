@@ -159,7 +159,11 @@ impl Graph {
             self.front_given(lengths.collect()).firings
         });
         let inputs = inputs.map(|input| before(input).min(ends[input])).collect();
-        let max_firings = |life: &Life| if life.has_begun(position) { life.max_count() } else { 0 };
+        // A guest whose start lies beyond the end of every input never begins.
+        let is_reached =
+            |from: Position| (0..ends.len()).any(|input| self.input_before(input, from) <= ends[input]);
+        let has_begun = |life: &Life| life.from.0 == 0 || (life.has_begun(position) && is_reached(life.from));
+        let max_firings = |life: &Life| if has_begun(life) { life.max_count() } else { 0 };
         Front { limits, ..self.front_within(inputs, position, max_firings) }
     }
 
@@ -227,7 +231,7 @@ impl Graph {
     pub fn carry_chunks(&self, mut rest: Name) -> impl Iterator<Item = Name> + use<> {
         let chunk = self.writer(rest.stream).filter(|&stage| self[stage].is_held).map_or(u64::MAX, |stage| {
             let tokens = self[stage].rate.count_in(self.frame.saturating_mul(CHUNK_FRAMES));
-            tokens.max(self.tokens_held(stage) / MAX_CHUNKS)
+            tokens.max(self[stage].tokens_held / MAX_CHUNKS)
         });
         std::iter::from_fn(move || {
             let Range { start, end } = rest.tokens;
@@ -236,19 +240,11 @@ impl Graph {
         })
     }
 
-    /// The most tokens of a held stage that are carried at once.
-    fn tokens_held(&self, stage: StageId) -> u64 {
-        let readers = self[stage].writes.iter().flat_map(|write| &self[write.stream].readers);
-        let reads = readers.flat_map(|&reader| &self[reader].reads);
-        let ours = reads.filter(|read| self.writer(read.stream) == Some(stage));
-        ours.map(|read| read.peek.saturating_add(read.delay)).max().unwrap_or(0)
-    }
-
     /// The most bytes that a stage adds to the carry by being held.
     pub fn bytes_held(&self, id: StageId) -> u64 {
         let token =
             self[id].writes.iter().filter(|_| self[id].is_held).map(|it| self[it.stream].shape.bytes());
-        token.map(|bytes| self.tokens_held(id).saturating_mul(bytes as u64)).sum()
+        token.map(|bytes| self[id].tokens_held.saturating_mul(bytes as u64)).sum()
     }
 
     /// The latest position that has at most `tokens` tokens of `stream` before it, were nothing to end.

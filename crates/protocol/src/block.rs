@@ -22,9 +22,20 @@ pub type SourceId = usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Key {
-    Input { frame: u64, source: SourceId },
-    Snapshot { position: Position, chunk: usize },
-    Table { hash: Hash, chunk: usize },
+    Input {
+        frame: u64,
+        source: SourceId,
+    },
+    /// See [`crate::view::Amendments::revision_at`].
+    Snapshot {
+        position: Position,
+        revision: usize,
+        chunk: usize,
+    },
+    Table {
+        hash: Hash,
+        chunk: usize,
+    },
 }
 
 /// Says exactly what a block is. It is checksummed wherever it goes, which ties `crc` to the name.

@@ -12,8 +12,8 @@ use serde::Serialize;
 
 use crate::block::{Item, Key};
 use crate::report::{ClientReport, ConsumerReport, NodeReport, SourceReport, Waiting};
-use crate::request::{Request, Submission, Switch, Target};
-use crate::view::{Profile, Run, TableEntry};
+use crate::request::{Addition, Request, Submission, Switch, Target};
+use crate::view::{Amendment, Amendments, Profile, Run, TableEntry};
 use crate::{Footprint, Message, Via, Want};
 
 /// Something is larger than its limit.
@@ -92,6 +92,11 @@ impl Request {
             Rejoin { at, .. } => check_token(*at),
             Submit(submission) => check_submission(submission),
             Switch(switch) => check_switch(switch),
+            Add(addition) => check_addition(addition),
+            Remove { name, at, .. } => {
+                at_most("the length of an output's name", name.len(), MAX_TEXT_BYTES)?;
+                check_token(at.map_or(0, |at| at.0))
+            }
             StageTable { entry, .. } => check_table(entry),
             SetTable { at, .. } => check_token(at.map_or(0, |at| at.0)),
             Drain { node, .. } | Forget { node, .. } => check_node_name(node),
@@ -220,6 +225,24 @@ pub(crate) fn check_packed_run(run: &Run) -> Checked {
         encoded_bytes(run),
         MAX_PACKED_PROGRAM_BYTES,
     )
+}
+
+fn check_addition(addition: &Addition) -> Checked {
+    let Addition { name, program, taps, at, tables, subscriptions, .. } = addition;
+    at_most("the length of a guest's name", name.len(), MAX_NAME_BYTES)?;
+    at_most("the size of the guest in bytes", encoded_bytes(&(program, taps)), MAX_PROGRAM_BYTES / 4)?;
+    at_most("the number of a guest's tables", tables.len(), MAX_GUEST_TABLES)?;
+    check_token(at.map_or(0, |at| at.0))?;
+    subscriptions.iter().try_for_each(|(name, _)| check_subscription_name(name))
+}
+
+/// Whether there is room for one more amendment, and then to remove so many outputs. Guests leave a quarter of the
+/// room to removals and faults.
+pub(crate) fn check_amendments(amendments: &Amendments, next: &Amendment, outputs: usize) -> Checked {
+    const ENTRY_BYTES: usize = 32;
+    let reserve = if let Amendment::Add(_) = next { MAX_AMENDMENTS_BYTES / 4 } else { 0 };
+    let bytes = encoded_bytes(&(&amendments.log, next)) + (outputs + 1) * ENTRY_BYTES;
+    at_most("the size in bytes of the run's amendments", bytes, MAX_AMENDMENTS_BYTES - reserve)
 }
 
 fn check_switch(switch: &Switch) -> Checked {

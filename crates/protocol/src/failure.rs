@@ -14,6 +14,8 @@ pub enum Failure {
     Stopped,
     #[error("the program has halted: {0}")]
     Halted(Fault),
+    #[error("this output ends here, as {0}")]
+    GuestFailed(Fault),
     #[error("a later source has taken over this part of the input")]
     Fenced,
     #[error(

@@ -32,7 +32,7 @@ impl Footprint {
 
     /// The most disk that snapshots take on one node, once the stream is well under way.
     pub(crate) fn of_snapshots(self, graph: &Graph) -> u64 {
-        let position = Position(retune_compiler::SNAPSHOT_FRAMES * graph.frame);
+        let position = Position(graph.last_arrival().0 + retune_compiler::SNAPSHOT_FRAMES * graph.frame);
         let chunks = snapshot_names(graph, position, &graph.open_ends());
         SNAPSHOTS_HELD * chunks.iter().map(|name| self.on_disk(graph.bytes(name))).sum::<u64>()
     }

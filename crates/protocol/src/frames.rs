@@ -84,8 +84,11 @@ pub(crate) fn snapshot_names(graph: &Graph, position: Position, ends: &[u64]) ->
 /// The positions from one snapshot to the next. It depends on the graph alone, so every plan fits it.
 pub(crate) fn snapshot_interval(graph: &Graph) -> u64 {
     let (least, open) = (retune_compiler::SNAPSHOT_FRAMES * graph.frame, graph.open_ends());
-    let bytes: usize =
-        graph.carry(&graph.front(Position(least), &open)).iter().map(|name| graph.bytes(name)).sum();
+    let bytes: usize = graph
+        .carry(&graph.front(Position(graph.last_arrival().0 + least), &open))
+        .iter()
+        .map(|name| graph.bytes(name))
+        .sum();
     let held = (0..graph.stages.len()).map(|stage| graph.bytes_held(StageId(stage)) as f64).sum::<f64>();
     let spans = held.max(bytes as f64) / (least as f64 * position_bytes(graph) * SNAPSHOT_COST);
     least * (spans.ceil() as u64).clamp(1, 8).next_power_of_two()

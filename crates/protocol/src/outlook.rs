@@ -10,8 +10,9 @@ use crate::Nodes;
 use crate::deals::DealLog;
 use crate::frames::{first_frame_needed, snapshot_interval, snapshot_names};
 use crate::limits::MAX_TOKEN;
+use crate::revisions::{Revisions, amended};
 use crate::status::Filled;
-use crate::view::{OPEN_END, Run, RunId, View};
+use crate::view::{Amendments, OPEN_END, PlanEntry, Run, RunId, View};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
 pub type Build = fn(&Program) -> Result<Arc<Graph>, String>;
@@ -28,7 +29,11 @@ pub struct Outlook {
 #[derive(Clone)]
 pub struct Running {
     pub id: RunId,
+    /// With all the amendments that are committed. A plan's own graph may have fewer stages, or if it is only
+    /// proposed, more.
     pub graph: Arc<Graph>,
+    revision: usize,
+    revisions: Revisions,
     pub hedging: bool,
     /// By epoch: those in the log, and the one proposed.
     pub plans: BTreeMap<u64, Arc<Compiled>>,
@@ -42,7 +47,7 @@ pub struct Running {
 }
 
 impl Outlook {
-    pub(crate) fn new(view: View, build: Build) -> Outlook {
+    pub fn new(view: View, build: Build) -> Outlook {
         let mut outlook =
             Outlook { view, run: None, build, deals: DealLog::default(), is_dealer_silent: false };
         outlook.refresh();
@@ -61,17 +66,16 @@ impl Outlook {
     pub(crate) fn refresh(&mut self) {
         let (view, old) = (&self.view, self.run.take());
         let Some(run) = &*view.run else { return };
-        let (graph, compiled) = match old.filter(|old| old.id == run.id) {
-            Some(old) => (old.graph, old.plans),
-            None => match run.program.unpack().ok_or("it is damaged".into()).and_then(|it| (self.build)(&it))
-            {
-                Ok(graph) => (graph, BTreeMap::new()),
-                Err(error) => {
-                    return tracing::error!(error, "this build of retune cannot run the cluster's program");
-                }
-            },
+        let known = match old.filter(|old| old.id == run.id) {
+            Some(old) if old.revision == view.amendments.log.len() => Ok((old.revisions, old.plans)),
+            Some(old) => Ok((old.revisions, BTreeMap::new())),
+            None => (run.program.unpack().ok_or("it is damaged".into()))
+                .and_then(|program| Ok((Revisions::new((self.build)(&program)?), BTreeMap::new()))),
         };
-        self.run = Some(Running::new(view, run, graph, compiled));
+        match known.and_then(|(revisions, plans)| Running::new(view, run, revisions, plans, self.build)) {
+            Ok(running) => self.run = Some(running),
+            Err(error) => tracing::error!(error, "this build of retune cannot run the cluster's program"),
+        }
     }
 
     /// Where the work of an epoch begins. To a plan that took over at a cut, the carry there is like a snapshot.
@@ -115,18 +119,31 @@ impl Running {
     pub(crate) fn new(
         view: &View,
         run: &Run,
-        graph: Arc<Graph>,
+        mut revisions: Revisions,
         mut compiled: BTreeMap<u64, Arc<Compiled>>,
-    ) -> Running {
+        build: Build,
+    ) -> Result<Running, String> {
+        let Amendments { log, proposed } = &*view.amendments;
+        revisions.forget_before(view.plans.log.first().map_or(0, |oldest| oldest.revision));
+        let graph = revisions.after(log, build)?;
+        let mut graph_of = |entry: &PlanEntry| match log.get(..entry.revision) {
+            Some(before) if before.len() < log.len() => {
+                Some(Arc::new(revisions.after(before, build).ok()?.with_ends_of(&graph)))
+            }
+            Some(_) => Some(graph.clone()),
+            None => amended(&graph, proposed.as_ref()?, build).ok(),
+        };
         let plans = view.plans.log.iter().chain(&view.plans.proposed).filter_map(|entry| {
-            let compile = || Compiled::new(graph.clone(), (*entry.plan).clone()).ok().map(Arc::new);
+            let compile = || Compiled::new(graph_of(entry)?, (*entry.plan).clone()).ok().map(Arc::new);
             Some((entry.epoch, compiled.remove(&entry.epoch).or_else(compile)?))
         });
         let plans = plans.collect();
         let ends: Vec<u64> = (0..graph.inputs.len()).map(|input| view.input_end(input)).collect();
         let floor = view.marks.floor;
-        Running {
+        Ok(Running {
             id: run.id,
+            revision: log.len(),
+            revisions,
             hedging: run.hedging,
             plans,
             floor: graph.front(floor, &ends),
@@ -138,12 +155,14 @@ impl Running {
             }),
             bounds: Bounds { floor, ends },
             graph,
-        }
+        })
     }
 
-    /// How many tokens a stream can have at most, going by the ends that are known.
+    /// How many tokens an output's stream can give at most, going by the ends and removals that are known.
     pub fn length(&self, stream: StreamId) -> u64 {
-        self.end.as_ref().map_or(u64::MAX, |end| self.graph.written(end, stream))
+        let output = self.graph.outputs.iter().find(|output| output.stream == stream);
+        let most = output.map_or(u64::MAX, |output| output.life.max_count());
+        self.end.as_ref().map_or(most, |end| self.graph.written(end, stream).min(most))
     }
 
     /// However small the disks, input must be let in as far as this, or the floor could never rise again.
@@ -154,13 +173,15 @@ impl Running {
         let to_snapshot = if graph.is_sequential() { snapshot_interval(graph) } else { 0 };
         let (from, open) = (Position(floor.0 + to_snapshot), graph.open_ends());
         let front = graph.front(from, &open);
-        let next_outputs = graph.outputs.iter().map(|output| {
+        let going_on =
+            graph.outputs.iter().filter(|it| graph.written(&front, it.stream) < it.life.max_count());
+        let next_outputs = going_on.map(|output| {
             let next = graph.position_of(output.stream, graph.written(&front, output.stream));
             // Snapshots let the floor rise on the way to a distant output. Only the input that it still needs then must fit.
             let freed = first_frame_needed(graph, next) * graph.frame;
             Position(next.0 - freed.saturating_sub(from.0).min(next.0))
         });
-        next_outputs.max().unwrap_or_default().0 + 3 * longest_span.unwrap_or(0).max(graph.frame)
+        next_outputs.max().unwrap_or(from).0 + 3 * longest_span.unwrap_or(0).max(graph.frame)
     }
 
     /// Whether every input's end is known.

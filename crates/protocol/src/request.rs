@@ -130,6 +130,16 @@ pub enum Request {
     Unsubscribe {
         name: String,
     },
+
+    /// Replies once the guest is part of the program.
+    Add(Addition),
+    /// Ends an output, or all those of a guest, at `at` or else as soon as their readers can hear of it.
+    /// With `discard_unread` that may be as early as the floor.
+    Remove {
+        name: String,
+        at: Option<Position>,
+        discard_unread: bool,
+    },
 }
 
 /// What a new incarnation of a source concludes from its survey.
@@ -170,6 +180,25 @@ pub struct Submission {
     pub subscriptions: Vec<(String, usize)>,
     pub first_plan: Switch,
     pub tune: bool,
+}
+
+/// A program that is to join the running one. See [`retune_graph::Guest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Addition {
+    /// Drawn at random.
+    pub id: u64,
+    pub name: String,
+    pub program: Program,
+    pub taps: Vec<String>,
+    /// Where it starts. If not given, as soon as it can.
+    pub at: Option<Position>,
+    /// The updates under which its tables have been staged, in order. They are numbered on from the running program's.
+    pub tables: Vec<u64>,
+    /// Names, and outputs by the guest's own numbers.
+    pub subscriptions: Vec<(String, usize)>,
+    pub is_best_effort: bool,
+    /// Adds it even if the nodes are not expected to carry the load then.
+    pub force: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -216,6 +245,10 @@ pub enum Reply {
     Probed(Probe),
     /// The request is so old that the controller no longer knows whether it was carried out. It never will be again.
     OutcomeUnknown,
+    /// Where a guest starts, or outputs end.
+    Amended {
+        at: Position,
+    },
 }
 
 impl Request {

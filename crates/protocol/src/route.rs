@@ -108,10 +108,13 @@ impl Router<'_> {
     fn output(&self, name: &Name) -> Option<Vec<Route>> {
         let (graph, log) = (&self.run.graph, &self.outlook.view.plans.log);
         log.first()?;
+        let length = self.run.length(name.stream);
         let cut = |index: usize| match log.get(index) {
             Some(_) if index == 0 => 0,
-            Some(entry) => graph.written(&graph.front(entry.cut, &self.run.bounds.ends), name.stream),
-            None => self.run.length(name.stream),
+            Some(entry) => {
+                graph.written(&graph.front(entry.cut, &self.run.bounds.ends), name.stream).min(length)
+            }
+            None => length,
         };
         let mut routes = Vec::new();
         for (index, entry) in log.iter().enumerate() {
@@ -160,7 +163,7 @@ impl Router<'_> {
     fn snapshot(&self, name: &Name) -> Option<Vec<Route>> {
         let view = &self.outlook.view;
         let routes = self.run.snapshot.iter().enumerate().filter_map(|(chunk, stored)| {
-            let via = Some(Via::Block(Key::Snapshot { position: view.marks.floor, chunk }));
+            let via = Some(Via::Block(view.snapshot_key(view.marks.floor, chunk)));
             let nodes =
                 view.marks.snapshot.iter().copied().filter(|&node| view.roster.is_alive(node)).collect();
             Some(Route { name: stored.overlap(name)?, via, nodes, width: 1, undealt: None })

@@ -78,6 +78,20 @@ pub struct RunStatus {
     pub filled: Vec<Filled>,
     pub subscriptions: Vec<SubscriptionStatus>,
     pub fault: Option<String>,
+    /// All that the run has had, with those that were added and removed.
+    pub outputs: Vec<OutputStatus>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OutputStatus {
+    pub name: String,
+    /// The positions at which it was added, or zero, and at which it was removed.
+    pub from: u64,
+    pub until: Option<u64>,
+    /// How many tokens it has in all, if it was removed before its stream ended.
+    pub tokens: Option<u64>,
+    /// Why it was removed, if a stage of its guest failed.
+    pub fault: Option<String>,
 }
 
 impl RunStatus {

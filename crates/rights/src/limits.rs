@@ -116,6 +116,13 @@ pub const MAX_DEALS_BYTES: usize = 10 * KIB;
 pub const MAX_ROSTER_BYTES: usize = 256 * KIB;
 /// The program with its written stages, compressed. Generated text shrinks to between a quarter and a tenth.
 pub const MAX_PACKED_PROGRAM_BYTES: usize = 384 * KIB;
+/// The guests that a run has had, with their programs compressed, and its removals: about a hundred of each.
+/// It takes the place of the program in a commit, since that is written before any.
+pub const MAX_AMENDMENTS_BYTES: usize = 84 * KIB;
+/// The tables of one guest.
+pub const MAX_GUEST_TABLES: usize = 256;
+/// The name of a stage that has failed, and likewise what it says.
+pub const MAX_FAULT_BYTES: usize = 512;
 /// One plan. The largest layout of the standard chain on 1,000 nodes fits.
 pub const MAX_PLAN_BYTES: usize = 100 * KIB;
 /// Three plans in the log, one that is proposed, the operator's own, and two lists of nodes.
@@ -135,6 +142,7 @@ pub const MAX_LEDGER_BYTES: usize = 48 * KIB;
 /// The lineage and the marks, which no caller can make grow: a list of nodes, a fault, and some numbers.
 pub const MAX_OTHER_BYTES: usize = 24 * KIB;
 
+const _: () = assert!(MAX_AMENDMENTS_BYTES <= MAX_PACKED_PROGRAM_BYTES - 3 * MAX_PLAN_BYTES);
 const _: () = assert!(
     MAX_ROSTER_BYTES
         // A program is written once, and then the log has no plans yet, so it borrows their room.

@@ -105,6 +105,14 @@ pub struct Workload {
     pub left_out: Vec<usize>,
     pub forces_switches: bool,
     pub table_updates: Vec<Duration>,
+    pub changes: Vec<(Duration, Change)>,
+}
+
+/// An amendment that the operator asks for. Its details are drawn when its time comes.
+#[derive(Clone, Copy, Debug)]
+pub enum Change {
+    Add,
+    Remove { discard_unread: bool },
 }
 
 /// A source, through all its incarnations.
@@ -149,6 +157,37 @@ impl Scenario {
             }
         }
         scenario
+    }
+
+    /// Has up to three guests join each program, and up to three removals follow. A guest starts seconds after it is
+    /// asked for, so the input, the faults and the switches are spread over a longer time.
+    pub fn with_changes(mut self) -> Scenario {
+        const STRETCH: u32 = 3;
+        let chance = &mut Chance::new(self.seed, 19);
+        for (when, _) in &mut self.faults {
+            if let When::After(delay) = when {
+                *delay *= STRETCH;
+            }
+        }
+        for workload in &mut self.programs {
+            // Slower frames would make a plan's own units last longer than a stall may, switch or no switch.
+            match self.is_calm {
+                true => workload.lengthen(workload.frames * u64::from(STRETCH), workload.period),
+                false => workload.period *= STRETCH,
+            }
+            workload
+                .switches
+                .iter_mut()
+                .chain(&mut workload.table_updates)
+                .for_each(|delay| *delay *= STRETCH);
+            for _ in 0..chance.within(1..=3) {
+                let [first, last] =
+                    [0..50, 20..100].map(|share| workload.duration() * chance.within(share) / 100);
+                let removal = Change::Remove { discard_unread: chance.odds(0.3) };
+                workload.changes.extend([(first, Change::Add), (last, removal)]);
+            }
+        }
+        self
     }
 
     /// Gives the nodes disks that count pages and journal entries as a real store does, with room for about `frames`.
@@ -267,6 +306,7 @@ impl Workload {
             left_out: Vec::new(),
             forces_switches: true,
             table_updates,
+            changes: Vec::new(),
         }
     }
 

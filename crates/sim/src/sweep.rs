@@ -64,6 +64,14 @@ pub struct Tally {
     /// Tasks that a frame's spare took over by itself, while those who asked still relied on a holder.
     pub taken_by_spares: u64,
     pub table_updates: u64,
+    /// Amendments that were committed, and the removals among them that changed a snapshot which was being stored.
+    pub guests: u64,
+    pub removals: u64,
+    pub retirements: u64,
+    pub removals_under_a_snapshot: u64,
+    /// Tokens that consumers took of guests' outputs, and of any output beyond where it was removed.
+    pub guest_outputs: u64,
+    pub outputs_beyond_the_end: u64,
     /// Requests that reached a leader late or again, and those of them that found a later run there.
     pub replays: u64,
     pub replays_in_a_later_run: u64,
@@ -175,6 +183,12 @@ impl Tally {
         self.taken_by_spares += other.taken_by_spares;
         self.last_switch = self.last_switch.max(other.last_switch);
         self.table_updates += other.table_updates;
+        self.guests += other.guests;
+        self.removals += other.removals;
+        self.retirements += other.retirements;
+        self.removals_under_a_snapshot += other.removals_under_a_snapshot;
+        self.guest_outputs += other.guest_outputs;
+        self.outputs_beyond_the_end += other.outputs_beyond_the_end;
         self.replays += other.replays;
         self.replays_in_a_later_run += other.replays_in_a_later_run;
         self.stood_in += other.stood_in;
@@ -226,6 +240,9 @@ impl fmt::Display for Sweep {
             "deals announced  {deals}; {deals_to_the_ring} to the ring, {stale_deals} by a deposed dealer"
         )?;
         writeln!(f, "table updates    {}", tally.table_updates)?;
+        if let Tally { guests: guests @ 1.., removals, retirements, .. } = tally {
+            writeln!(f, "amendments       {guests} guests, {removals} removals, {retirements} retirements")?;
+        }
         writeln!(
             f,
             "late requests    {}, of which {} met a later run",

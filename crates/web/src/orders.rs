@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use base64::prelude::*;
 use bytes::Bytes;
 use retune_client::view::{Dealing, RunId};
-use retune_client::{Client, SubmitOptions, Switch, Target};
+use retune_client::{AddOptions, Client, SubmitOptions, Switch, Target};
 use retune_compiler::{Layout, Plan};
 use retune_formats::npy;
 use retune_graph::{Graph, Position, Program, TableId, suggest};
@@ -50,6 +50,44 @@ struct Submission {
     subscriptions: Option<Vec<String>>,
     #[serde(default)]
     first_plan: Choice,
+}
+
+/// Its first five fields are those of a submission.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Guest {
+    program: String,
+    file: Option<String>,
+    #[serde(default)]
+    defines: BTreeMap<String, Value>,
+    #[serde(default)]
+    includes: BTreeMap<String, String>,
+    #[serde(default)]
+    tables: BTreeMap<String, String>,
+    #[serde(default)]
+    inputs: BTreeMap<String, String>,
+    at: Option<Position>,
+    subscriptions: Option<Vec<String>>,
+    #[serde(default)]
+    best_effort: bool,
+    #[serde(default)]
+    force: bool,
+}
+
+/// What a submission and a guest have in common. `serde` cannot both flatten fields and refuse unknown ones.
+struct Files {
+    program: String,
+    file: Option<String>,
+    defines: BTreeMap<String, Value>,
+    includes: BTreeMap<String, String>,
+    tables: BTreeMap<String, String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Removal {
+    at: Option<Position>,
+    discard_unread: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -95,6 +133,32 @@ pub async fn submit(Order(client): Order, _: NoQuery, Upload(body, _place): Uplo
     drop(body);
     let run = client.submit(&loaded, options).await?;
     Ok(Json(json!({ "run": run.to_string() })))
+}
+
+pub async fn add(
+    Order(client): Order,
+    Path(name): Path<String>,
+    _: NoQuery,
+    Upload(body, _place): Upload,
+) -> Answer {
+    let Guest { program, file, defines, includes, tables, inputs, at, subscriptions, best_effort, force } =
+        block_in_place(|| parse(&body))?;
+    drop(body);
+    let loaded = block_in_place(|| Files { program, file, defines, includes, tables }.load())?;
+    let usual = AddOptions::named(&name);
+    let subscriptions = subscriptions.unwrap_or(usual.subscriptions);
+    let added =
+        client.add(&loaded, AddOptions { name, inputs, at, subscriptions, best_effort, force }).await?;
+    let inputs = added
+        .inputs
+        .into_iter()
+        .map(|(input, (stream, first))| (input, json!({ "stream": stream, "first": first })));
+    Ok(Json(json!({ "from": added.from, "inputs": inputs.collect::<Value>(), "outputs": added.outputs })))
+}
+
+pub async fn remove(Order(client): Order, Path(name): Path<String>, _: NoQuery, body: Bytes) -> Answer {
+    let Removal { at, discard_unread } = parse(&body)?;
+    Ok(Json(json!({ "at": client.remove(&name, at, discard_unread).await? })))
 }
 
 pub async fn stop(Order(client): Order, _: NoQuery, body: Bytes) -> Answer {
@@ -193,9 +257,9 @@ fn table(graph: &Graph, name: &str, file: &[u8]) -> Result<(TableId, Bytes), Str
     Ok((table, bytes.map_err(|error| format!("cannot use that as `{name}`: {}", error.problem))?))
 }
 
-impl Submission {
+impl Files {
     /// Opens no file that the program names, as that would be one of the controller's.
-    fn load(self) -> Answer<(Loaded, SubmitOptions)> {
+    fn load(self) -> Answer<Loaded> {
         let mut loaded = retune_stages::load_complete(Program {
             file: self.file.unwrap_or("program.toml".into()),
             text: self.program,
@@ -204,7 +268,7 @@ impl Submission {
         })?;
         let sizes = loaded.graph.tables.iter().map(|table| table.shape.bytes());
         if sizes.fold(0, usize::saturating_add) > MAX_UPLOAD_BYTES {
-            return Err(Problem::invalid("the tables take over 1 GiB, so use `retune submit`"));
+            return Err(Problem::invalid("the tables take over 1 GiB, so use the `retune` command"));
         }
         for (name, file) in self.tables {
             let file = BASE64_STANDARD.decode(file).map_err(Problem::invalid)?;
@@ -217,6 +281,14 @@ impl Submission {
             let name = &loaded.graph[table].name;
             return Err(Problem::invalid(format!("`{name}` comes from a file, so put that in `tables`")));
         }
+        Ok(loaded)
+    }
+}
+
+impl Submission {
+    fn load(self) -> Answer<(Loaded, SubmitOptions)> {
+        let Submission { program, file, defines, includes, tables, .. } = self;
+        let loaded = Files { program, file, defines, includes, tables }.load()?;
         if self.fixed_tables == Some(true) && self.lead.is_some() {
             return Err(Problem::invalid("fixed tables have no `lead`; give one or the other"));
         }

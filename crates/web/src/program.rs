@@ -37,7 +37,7 @@ pub async fn describe(site: Site) -> Answer {
         json!({ "stages": piece.stages, "splitting": plan.splitting(index) })
     });
     let inputs = graph.inputs.iter().map(|input| json!({ "name": input.name, "stream": input.stream }));
-    let outputs = graph.outputs.iter().map(|output| {
+    let outputs = graph.planned_outputs().map(|output| {
         let labels = sight.stated.and_then(|stated| {
             let labels =
                 Labels::new(graph, output.stream, stated.observation(stated.start.unwrap_or_default()).ok()?);

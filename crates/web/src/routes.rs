@@ -71,6 +71,8 @@ pub fn all(cluster: ClusterFile) -> Router {
         .route("/api/tables", get(tables))
         .route("/api/outputs/{name}/waterfall", get(waterfall::stream))
         .route("/api/submit", post(orders::submit))
+        .route("/api/guests/{name}", post(orders::add))
+        .route("/api/outputs/{name}/remove", post(orders::remove))
         .route("/api/stop", post(orders::stop))
         .route("/api/switch", post(orders::switch))
         .route("/api/tune/pause", post(orders::pause))

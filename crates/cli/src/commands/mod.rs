@@ -1,5 +1,6 @@
 //! One file for each command.
 
+mod add;
 mod bench;
 mod check;
 mod controller;
@@ -17,6 +18,7 @@ mod plan;
 mod read;
 mod reference;
 mod rejoin;
+mod remove;
 mod run;
 mod set;
 mod sim;
@@ -66,6 +68,10 @@ enum Command {
     Controller(controller::Controller),
     /// Start a program on the cluster
     Submit(submit::Submit),
+    /// Add a guest program to the running one, from some position on
+    Add(add::Add),
+    /// End an output or a guest at some position, and drop the stages that only it needs
+    Remove(remove::Remove),
     /// Send a file or the synthetic sky to an input
     Feed(feed::Feed),
     /// Receive SPEAD over UDP from digitisers, and feed it to an input, or stand by for another gateway
@@ -121,6 +127,8 @@ impl Cli {
             Command::Node(command) => command.run(&self.cluster),
             Command::Controller(command) => command.run(&self.cluster),
             Command::Submit(command) => command.run(&self.cluster),
+            Command::Add(command) => command.run(&self.cluster),
+            Command::Remove(command) => command.run(&self.cluster),
             Command::Feed(command) => command.run(&self.cluster),
             Command::Gateway(command) => command.run(&self.cluster),
             Command::Fill(command) => command.run(&self.cluster),

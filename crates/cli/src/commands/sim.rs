@@ -14,6 +14,9 @@ pub struct Sim {
     /// How many nodes there are at the start [default: each seed's own choice]
     #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
     nodes: Option<u16>,
+    /// Also add guests to each program, and remove outputs from it
+    #[arg(long)]
+    amend: bool,
     /// Print the first seed's scenario, and all that happens in it, to standard error
     #[arg(long)]
     trace: bool,
@@ -31,7 +34,10 @@ fn seeds(text: &str) -> Result<Range<u64>, String> {
 
 impl Sim {
     pub fn run(self) -> Result<()> {
-        let scenario = |seed| Scenario::draw(seed, self.nodes.map(usize::from));
+        let scenario = |seed| {
+            let drawn = Scenario::draw(seed, self.nodes.map(usize::from));
+            if self.amend { drawn.with_changes() } else { drawn }
+        };
         if self.trace {
             let first = scenario(self.seeds.start);
             eprintln!("{first:#?}");
@@ -43,8 +49,9 @@ impl Sim {
         println!("{sweep}");
         let Some((seed, _)) = sweep.failures.first() else { return Ok(()) };
         let nodes = self.nodes.map_or(String::new(), |nodes| format!(" --nodes {nodes}"));
+        let amend = if self.amend { " --amend" } else { "" };
         bail!(
-            help = format!("see why with `retune sim --seeds {seed}{nodes} --trace`"),
+            help = format!("see why with `retune sim --seeds {seed}{nodes}{amend} --trace`"),
             "a promise was broken"
         )
     }

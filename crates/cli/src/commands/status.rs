@@ -116,7 +116,18 @@ fn clients(run: &RunStatus) -> Vec<String> {
         let state = presence(it.connected) + if it.best_effort { ", best effort" } else { "" };
         [it.name.clone(), it.output.clone(), it.confirmed.to_string(), state]
     });
+    let outputs = run.outputs.iter().map(|it| {
+        let until = it.until.map_or(String::new(), |until| until.to_string());
+        let state = match (&it.fault, it.tokens) {
+            (Some(fault), _) => format!("ended, as {fault}"),
+            (None, Some(tokens)) => format!("removed, with {tokens} tokens in all"),
+            (None, None) => "going on".into(),
+        };
+        [it.name.clone(), it.from.to_string(), until, state]
+    });
+    let is_amended = run.outputs.iter().any(|it| it.until.is_some() || it.name.contains('.'));
     let tables = [
+        is_amended.then(|| columns(["OUTPUT", "FROM", "UNTIL", "STATE"], outputs)),
         (!run.sources.is_empty()).then(|| columns(["SOURCE", "ACKNOWLEDGED", "STATE"], sources)),
         (!run.subscriptions.is_empty())
             .then(|| columns(["SUBSCRIPTION", "OUTPUT", "CONFIRMED", "STATE"], subscriptions)),

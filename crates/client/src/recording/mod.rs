@@ -21,7 +21,7 @@ use self::sink::{Sink, Target};
 use self::spead::Sender;
 pub use self::spead::{SpeadOptions, Transport};
 use crate::endpoint::{check_slice, find_output};
-use crate::{Client, Consumer, ConsumerOptions, Error, Result};
+use crate::{Client, Consumer, ConsumerOptions, Error, Failure, Result};
 
 const SYNC_EVERY: Duration = Duration::from_millis(200);
 
@@ -162,7 +162,7 @@ impl Recording {
             }
         };
         if consumer.run().to_string() != run {
-            return Err(retune_protocol::Failure::Stopped.into());
+            return Err(Failure::Stopped.into());
         }
         let first = provenance.first;
         provenance.fingerprint.take_if(|_| consumer.position() == first);
@@ -232,12 +232,15 @@ impl Recording {
         };
         note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
         let sink = sink.apart(Sink::sync).await?;
-        outcome?;
+        // A guest's fault ends its output like any other end, so nothing is left to hold input back.
+        if !matches!(outcome, Ok(()) | Err(Error::Failed(Failure::GuestFailed(_)))) {
+            return outcome;
+        }
         sink.apart(Sink::end).await?;
         consumer.confirm(consumer.position());
         consumer.commit().await?;
         note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
-        Ok(())
+        outcome
     }
 }
 

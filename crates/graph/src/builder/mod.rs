@@ -209,6 +209,12 @@ impl Builder {
         for (index, stage) in graph.stages.iter().enumerate() {
             stage.reads.iter().for_each(|read| graph.streams[read.stream.0].readers.push(StageId(index)));
         }
+        for read in graph.stages.iter().flat_map(|stage| stage.reads.clone()).collect::<Vec<_>>() {
+            if let Some(writer) = graph.writer(read.stream).filter(|&writer| graph[writer].is_held) {
+                let held = &mut graph.stages[writer.0].tokens_held;
+                *held = read.peek.saturating_add(read.delay).max(*held);
+            }
+        }
         Ok(graph)
     }
 }
@@ -242,6 +248,7 @@ fn add_stage(graph: &mut Graph, declared: &Declared) -> Result<(), Diagnostic> {
         rate: ONE,
         on_loop: None,
         is_held: definition.is_held,
+        tokens_held: 0,
         life: Life::default(),
     });
     Ok(())

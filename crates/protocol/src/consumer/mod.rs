@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::{NodeId, Plan};
-use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId};
+use retune_graph::{Fault, Graph, Name, Part, Position, Region, Slice, StreamId};
 
 use self::assembly::Assembly;
 use self::fallback::Fallback;
@@ -178,8 +178,14 @@ impl Consumer {
     }
 
     pub fn take(&mut self) -> Option<Delivery> {
-        let reading = self.reading.as_mut()?;
-        let delivery = reading.ready.pop_front()?;
+        let (reading, run) = (self.reading.as_mut()?, self.up.outlook.run.as_ref());
+        let mut delivery = reading.ready.pop_front()?;
+        // An output may have been ended while these tokens waited, or were on their way.
+        let length =
+            run.filter(|run| Some(run.id) == self.run).map_or(u64::MAX, |run| run.length(reading.stream));
+        let count = delivery.count.min(length.checked_sub(delivery.first).filter(|&left| left > 0)?);
+        delivery.bytes.truncate(delivery.bytes.len() / delivery.count as usize * count as usize);
+        delivery.count = count;
         reading.taken += delivery.count;
         Some(delivery)
     }
@@ -191,6 +197,12 @@ impl Consumer {
             .as_ref()
             .zip(run)
             .is_some_and(|(reading, run)| reading.taken >= run.length(reading.stream))
+    }
+
+    /// Why the output ends where it does, if that is because a stage of a guest failed.
+    pub fn guest_fault(&self) -> Option<&Fault> {
+        let view = self.up.view();
+        view.amendments.fault_of(self.reading.as_ref()?.output).filter(|_| view.run_id() == self.run)
     }
 
     /// Lets the cluster forget what only tokens before `index` need. It hears of this with the next beat.
@@ -240,7 +252,7 @@ impl Consumer {
         }
         let (view, running) = (self.up.view(), self.up.outlook.run.as_ref().expect("the run was checked"));
         let (graph, stream) = (&running.graph, reading.stream);
-        if reading.delivered < graph.written(&running.floor, stream) {
+        if reading.delivered < graph.output_before(&running.floor, reading.output) {
             if let Some(name) = self.subscription.as_ref().filter(|_| !self.is_best_effort) {
                 let why =
                     "was removed, or is confirmed by another consumer, so the outputs it needs are gone";
@@ -248,7 +260,7 @@ impl Consumer {
             }
             // Well clear of the floor, which would otherwise overtake it again before the first answer.
             let clear = Position(view.marks.floor.0 + view.marks.window / 2).min(view.marks.ingested);
-            reading.skip_to(graph.written(&graph.front(clear, &running.bounds.ends), stream));
+            reading.skip_to(graph.output_before(&graph.front(clear, &running.bounds.ends), reading.output));
             self.puller.clear(&mut self.up);
             return Ok(());
         }
@@ -261,6 +273,12 @@ impl Consumer {
         let Some(plan) = view.plans.log.last().and_then(|entry| running.plans.get(&entry.epoch)) else {
             return Ok(());
         };
+        // Tokens that need only a guest's initial tokens could be made at once, but the guest may never begin.
+        let needs_no_input =
+            || reading.asked < graph.written(&graph.front_given(vec![0; graph.inputs.len()]), stream);
+        if view.marks.ingested < graph.life(stream).from && needs_no_input() {
+            return Ok(());
+        }
         let rate = graph[stream].rate;
         let window = (u128::from(view.marks.window) * u128::from(rate.count) / u128::from(rate.per)) as u64;
         // The work can be just short of the next output. If outputs are rare, a window's worth of tokens would then
@@ -419,7 +437,7 @@ impl Consumer {
     fn first_token(&mut self, run: RunId, output: usize) -> Result<Option<u64>, Failure> {
         let Some(name) = &self.subscription else {
             let Running { graph, ingested, .. } = self.up.outlook.run.as_ref().expect("the run was checked");
-            let newest = graph.written(ingested, graph.outputs[output].stream);
+            let newest = graph.output_before(ingested, output);
             return Ok(Some(self.from.map_or(newest, |from| from.min(newest))));
         };
         let request = || Request::Subscribe {

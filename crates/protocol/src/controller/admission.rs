@@ -41,6 +41,8 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
         }
         // Expired versions make way for a new one, and plans are checked as they are made.
         StageTable { .. } | Switch(_) => Ok(()),
+        // These are checked as they are committed.
+        Add(_) | Remove { .. } => Ok(()),
         Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } | Status | Why => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Probe { .. } => Ok(()),
     }
@@ -60,6 +62,11 @@ pub(super) fn check_room_for_node(view: &View, profile: &Profile) -> Checked {
 }
 
 impl Controller {
+    pub(super) fn check_room_to_subscribe(&self, added: &[Subscription]) -> Result<(), String> {
+        let all = self.view().subscriptions.iter().chain(added);
+        check_subscriptions(all.map(|it| (&it.name, &it.slice))).map_err(|error| error.to_string())
+    }
+
     /// Whether there is room for one more unanswered request: on its link, and among those that need its right.
     pub(super) fn has_room_to_wait(&self, link: Link, request: &Request) -> bool {
         let links =

@@ -271,8 +271,8 @@ impl Controller {
         is_best_effort: bool,
     ) -> Outcome {
         let run = self.current(Some(run))?;
-        let oldest =
-            run.graph.written(&run.floor, run.graph.outputs.get(output).ok_or("no such output")?.stream);
+        run.graph.outputs.get(output).ok_or("no such output")?;
+        let oldest = run.graph.output_before(&run.floor, output);
         let old = self.view().subscriptions.iter().position(|old| old.name == name && old.output == output);
         let confirmed = old.map_or(oldest, |old| self.view().subscriptions[old].confirmed);
         let from = from.unwrap_or(confirmed);

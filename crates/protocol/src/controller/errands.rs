@@ -8,6 +8,7 @@ use std::fmt;
 
 use retune_tuner::Tuner;
 
+use super::amending::Amending;
 use super::planner::{Approved, Refusal, Replanned};
 use super::submission::Accepted;
 use super::tuning::Verdict;
@@ -29,6 +30,7 @@ pub(super) enum Purpose {
     Request,
     Membership,
     Tuning,
+    Retirement,
 }
 
 pub(super) enum Finished {
@@ -37,6 +39,7 @@ pub(super) enum Finished {
     FirstPlan(Result<Approved, String>),
     Replanned(Replanned),
     WithoutStragglers(Result<Approved, String>),
+    Retirement(Result<Box<Amending>, Refusal>),
     /// The tuner as it is after deciding.
     Decision(Box<Tuner>, Option<Verdict>),
 }
@@ -45,11 +48,12 @@ pub(super) enum Finished {
 pub(super) enum Prepared {
     Submission(Result<Box<Accepted>, String>),
     Switch(Result<Approved, Refusal>),
+    Addition(Result<Box<Amending>, Refusal>),
 }
 
-/// What an errand takes for granted: the run, the last epoch that was proposed, and whether that is still a proposal.
+/// What an errand takes for granted: the run and its revision, the last epoch that was proposed, and whether that is still a proposal.
 #[derive(Clone, Copy, PartialEq)]
-struct Premise(Option<RunId>, u64, bool);
+struct Premise(Option<RunId>, usize, u64, bool);
 
 #[derive(Default)]
 pub(super) struct Errands {
@@ -72,7 +76,12 @@ impl fmt::Debug for Errand {
 
 impl Premise {
     fn of(view: &View) -> Premise {
-        Premise(view.run_id(), view.plans.last_epoch, view.plans.proposed.is_some())
+        Premise(
+            view.run_id(),
+            view.amendments.log.len(),
+            view.plans.last_epoch,
+            view.plans.proposed.is_some(),
+        )
     }
 }
 

@@ -19,8 +19,8 @@ const SLACK_FRAMES: u64 = 16;
 #[derive(Clone, Default)]
 pub(super) struct Frontier {
     position: Position,
-    /// For each output, the tokens before `position`, and the position of the token after those.
-    outputs: Vec<(u64, Position)>,
+    /// For each output that has begun by `position`, the tokens before that, and the position of the token after those.
+    outputs: Vec<Option<(u64, Position)>>,
 }
 
 impl Frontier {
@@ -29,8 +29,10 @@ impl Frontier {
         let position = Position(stored.0 + ingress.over(REPORT_LAG) + SLACK_FRAMES * graph.frame);
         let front = graph.front(position, &graph.open_ends());
         let outputs = graph.outputs.iter().map(|output| {
-            let tokens = graph.written(&front, output.stream);
-            (tokens, graph.position_of(output.stream, tokens))
+            // A reader that has had the last token of a removed output is no longer anywhere in the stream.
+            let tokens = graph.written(&front, output.stream).min(output.life.max_count().checked_sub(1)?);
+            let next = graph.position_of(output.stream, graph.written(&front, output.stream));
+            (output.life.has_begun(position) && !output.life.is_retired()).then_some((tokens, next))
         });
         Frontier { position, outputs: outputs.collect() }
     }
@@ -41,12 +43,12 @@ impl Frontier {
 
     /// Whether the first `tokens` tokens of an output can have been computed by now.
     pub fn covers(&self, output: usize, tokens: u64) -> bool {
-        self.outputs.get(output).is_some_and(|&(most, _)| tokens <= most)
+        self.outputs.get(output).copied().flatten().is_some_and(|(most, _)| tokens <= most)
     }
 
     /// Whether the consumer can be where it says it is.
     pub fn admits(&self, consumer: &ConsumerReport) -> bool {
         self.covers(consumer.output, consumer.delivered)
-            && consumer.answered <= self.outputs[consumer.output].1
+            && self.outputs[consumer.output].is_some_and(|(_, next)| consumer.answered <= next)
     }
 }

@@ -1,9 +1,10 @@
 //! Moves the marks: what is ingested, the floor and its snapshot, the limit of ingress, the tables' horizon.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{NodeId, SNAPSHOT_FRAMES};
-use retune_graph::{Fault, Graph, Position, StageId, StreamId};
+use retune_graph::{Graph, Position, StageId, StreamId};
 
 use super::Controller;
 use super::frontier::Frontier;
@@ -11,9 +12,9 @@ use super::log::edit;
 use super::storage::{StorageNeeds, Unopened};
 use crate::block::SourceId;
 use crate::frames::{first_frame_needed, input_position, input_width, snapshot_interval};
-use crate::limits::MAX_TEXT_BYTES;
 use crate::machine::ms;
 use crate::outlook::Running;
+use crate::report::NodeReport;
 use crate::settings::DISK_TIMEOUT;
 use crate::view::{Marks, Standing, Subscription};
 
@@ -27,13 +28,16 @@ const IDLE_UNITS: u64 = 256;
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
 fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
     let first = graph.first_needed(&graph.front(floor, &graph.open_ends()));
-    let uses = graph.stages.iter().enumerate().filter(|(_, stage)| !stage.tables.is_empty()).map(
-        |(index, stage)| {
+    let uses = graph
+        .stages
+        .iter()
+        .enumerate()
+        .filter(|(_, stage)| !stage.tables.is_empty() && !stage.life.is_over(floor))
+        .map(|(index, stage)| {
             let firing =
                 stage.writes.iter().map(|write| first[write.stream.0] / write.push).min().unwrap_or(0);
             graph.table_positions(StageId(index), &(firing..firing + 1)).start
-        },
-    );
+        });
     uses.min().unwrap_or(floor)
 }
 
@@ -45,18 +49,16 @@ fn progress(graph: &Graph, output: StreamId, tokens: u64, floor: Position) -> Po
     graph.position_of(output, tokens).min(near.max(floor))
 }
 
-/// A fault's words come from the program, and the view has room for only so many.
-fn shortened(mut fault: Fault) -> Fault {
-    for text in [&mut fault.stage, &mut fault.what] {
-        text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
-    }
-    fault
-}
-
 impl Controller {
     /// Turns down a run that would fill the disks before the floor could first rise, and then wait for ever.
     pub(super) fn check_disks(&self) -> Result<(), String> {
-        let (view, run) = (self.view(), self.current(None)?);
+        self.check_disks_for(&self.current(None)?.graph)
+    }
+
+    /// The same for the run with an amended graph.
+    pub(super) fn check_disks_for(&self, graph: &Arc<Graph>) -> Result<(), String> {
+        let (view, mut run) = (self.view(), self.current(None)?.clone());
+        run.graph = graph.clone();
         let nodes: Vec<_> = view.roster.serving().map(|node| &view.roster[node].profile).collect();
         StorageNeeds::new(&run.graph, view, self.source_widths(), Unopened::OneSource)
             .check(run.least_limit(Position(0)), nodes.into_iter())
@@ -114,9 +116,6 @@ impl Controller {
         self.move_horizon(run, &mut marks);
         marks.live_frame = self.live_frame(run);
         marks.window = self.window(run, &marks);
-        marks.fault = marks.fault.or_else(|| {
-            self.view().roster.alive().find_map(|node| self.report(node)?.fault.clone()).map(shortened)
-        });
 
         let stored = Position((self.newest_frame(run) + 1) * graph.frame).max(marks.ingested);
         self.flow.frontier = Frontier::new(&graph, stored, &self.flow.ingress);
@@ -192,7 +191,7 @@ impl Controller {
         let holders = |position| -> Vec<NodeId> {
             roster
                 .alive()
-                .filter(|&node| self.report(node).is_some_and(|report| report.snapshots.contains(&position)))
+                .filter(|&node| self.report(node).is_some_and(|report| self.has_snapshot(report, position)))
                 .collect()
         };
         let have = if marks.floor.0 > 0 { holders(marks.floor) } else { Vec::new() };
@@ -249,6 +248,11 @@ impl Controller {
         }
     }
 
+    /// A report from before an amendment speaks of another snapshot, if the amendment lies before its position.
+    pub(super) fn has_snapshot(&self, report: &NodeReport, position: Position) -> bool {
+        report.snapshots.contains(&position) && report.version >= self.view().amendments.version_at(position)
+    }
+
     fn can_save(&self, node: NodeId) -> bool {
         !self.is_quiet(node) && self.report(node).is_some_and(|report| report.disk_trouble.is_none())
     }
@@ -289,8 +293,9 @@ impl Controller {
         let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted;
         let wanted = wanted.max(busy.min(near.max(IDLE_UNITS * span)));
         // What is asked for is computed, and must wait in memory for its slowest reader.
-        let exports =
-            (0..plan.plan.pieces.len()).flat_map(|piece| plan.exports(piece)).map(|&stream| &graph[stream]);
+        let exports = (0..plan.plan.pieces.len())
+            .flat_map(|piece| plan.exports(piece))
+            .map(|&stream| &plan.graph[stream]);
         let bytes: f64 = exports
             .map(|stream| stream.shape.bytes() as f64 * stream.rate.count as f64 / stream.rate.per as f64)
             .sum();

@@ -142,7 +142,7 @@ impl Controller {
         let tables =
             in_force.filter(|entry| is_scarce(&|report| report.tables.contains(&entry.hash))).count();
         let snapshot = !view.marks.snapshot.is_empty()
-            && is_scarce(&|report| report.snapshots.contains(&view.marks.floor));
+            && is_scarce(&|report| self.has_snapshot(report, view.marks.floor));
         tables as u64 + u64::from(snapshot)
     }
 

@@ -5,6 +5,7 @@
 
 mod absence;
 mod admission;
+mod amending;
 mod broadcast;
 mod clients;
 mod dealer;
@@ -104,6 +105,7 @@ pub struct Controller {
     switched: Time,
     retirement: Retirement,
     next_replan: Time,
+    next_retirement: Time,
     dealer: Option<Dealer>,
     tuner: Option<Tuner>,
     deliberation: Option<Deliberation>,
@@ -147,6 +149,8 @@ struct Pending {
     prepared: Option<Prepared>,
     /// When it may next start an errand.
     next_errand: Time,
+    /// How often its plan has been proposed.
+    attempts: u32,
 }
 
 impl Controller {
@@ -182,6 +186,7 @@ impl Controller {
             switched: now,
             retirement: Retirement::default(),
             next_replan: now,
+            next_retirement: now,
             tuner: None,
             deliberation: None,
             errands: Errands::default(),
@@ -194,8 +199,7 @@ impl Controller {
         edit!(controller, lineage).begin_term(crate::dice::mix(seed), version);
         // A switch that was only proposed is simply dropped.
         if controller.view().plans.proposed.is_some() {
-            edit!(controller, plans).proposed = None;
-            controller.log.draft.refresh();
+            controller.withdraw_proposal();
         }
         controller.start_tuner();
         // The last leader may have been asked for this plan a moment ago.
@@ -260,6 +264,7 @@ impl Controller {
             Some(Finished::FirstPlan(approved)) => self.finish_first_plan(approved),
             Some(Finished::Replanned(replanned)) => self.finish_replan(replanned),
             Some(Finished::WithoutStragglers(approved)) => self.finish_leaving_out(approved),
+            Some(Finished::Retirement(amending)) => self.finish_retirement(amending),
             Some(Finished::Decision(tuner, verdict)) => self.heed_tuner(*tuner, verdict),
         }
         self.is_commit_due = true;
@@ -390,6 +395,7 @@ impl StateMachine for Controller {
                     since: None,
                     prepared: None,
                     next_errand: self.now,
+                    attempts: 0,
                 });
             }
             _ => self.hang_up(link),
@@ -412,12 +418,14 @@ impl StateMachine for Controller {
         self.flow.absences.discount(pause);
         self.next_tick = self.now + TICK;
         self.notice_absences();
+        self.notice_faults();
         self.move_marks();
         self.deal();
         self.advance_switch();
         self.broadcast();
         self.retry_pending();
         self.replan();
+        self.retire_removed();
         self.tune();
         if self.view().run.is_some() && self.now >= self.log.asked + COMMIT_EVERY {
             edit!(self, marks);

@@ -149,6 +149,21 @@ impl Planner {
         self.approve(proposal, overlap, reason).map_err(|why| Refusal { why, is_temporary })
     }
 
+    /// For a graph that has just been amended. It keeps to a layout that the operator chose, if that can be done.
+    pub fn amended_plan(&self, force: bool, reason: String) -> Result<Approved, Refusal> {
+        let search = Search::new(self.run.graph.clone(), self.machines.clone());
+        let chosen =
+            if let Target::Layout(name) = &self.view.plans.target { name.parse().ok() } else { None };
+        let smooth = |layouts: &[Layout]| search.best_where(layouts, |new| self.obstacle(new).is_none());
+        let found = chosen.and_then(|layout| smooth(&[layout]).ok()).map_or_else(|| smooth(&Layout::ALL), Ok);
+        let proposal = storable(found.or_else(|_| search.best_where(&Layout::ALL, |_| true)).map(|it| it.1))?;
+        if let Some(why) = self.shortfall(&proposal.compiled).filter(|_| !force) {
+            return Err(why.into());
+        }
+        let is_temporary = self.view.plans.log.len() > 1 || self.lagging_state(&proposal.compiled).is_some();
+        self.approve(proposal, Overlap::Required, reason).map_err(|why| Refusal { why, is_temporary })
+    }
+
     /// The present plan's successor on the nodes as they are now. `may_return` says that the missing ones may only be paused.
     pub fn replan(self, overlap: Overlap, may_return: bool, reason: String) -> Replanned {
         let plans = &self.view.plans;
@@ -256,13 +271,12 @@ impl Planner {
 
     /// The structure of a plan that is in force, on other nodes; or else whatever fits them.
     pub fn place_again(&self, epoch: u64) -> Result<Proposal, String> {
-        let (run, machines) = (&self.run, &self.machines);
-        let same = run
-            .plans
-            .get(&epoch)
-            .and_then(|plan| Proposal::new(&run.graph, &Choices::of(plan), machines).ok());
+        let (plan, machines) = (self.run.plans.get(&epoch), &self.machines);
+        // One that is proposed may bring an amendment with it.
+        let graph = plan.map_or(&self.run.graph, |plan| &plan.graph);
+        let same = plan.and_then(|plan| Proposal::new(graph, &Choices::of(plan), machines).ok());
         let fits = |proposal: &Proposal| check_plan(proposal.plan()).is_ok();
-        let other = || best_where(&run.graph, machines, &Layout::ALL, fits).map(|(_, proposal)| proposal);
+        let other = || best_where(graph, machines, &Layout::ALL, fits).map(|(_, proposal)| proposal);
         storable(same.filter(fits).map_or_else(other, Ok))
     }
 

@@ -49,7 +49,7 @@ pub(super) fn first_planner(view: View, run: Running, nodes: Vec<NodeId>) -> Pla
 }
 
 impl Controller {
-    fn running(&self) -> &Running {
+    pub(super) fn running(&self) -> &Running {
         self.log.draft.run.as_ref().expect("plans are made only for a run")
     }
 

@@ -21,9 +21,9 @@ use crate::view::{RunId, State, Subscription};
 const TAKEOVER_PATIENCE: Duration = ms(1000);
 const FLOWING_TAKEOVER_PATIENCE: Duration = ms(10_000);
 /// A switch that would stall output waits this long for a better moment, and is then refused.
-const STALL_PATIENCE: Duration = ms(15_000);
+pub(super) const STALL_PATIENCE: Duration = ms(15_000);
 /// Meanwhile it is planned again this often.
-const REPLAN_INTERVAL: Duration = ms(200);
+pub(super) const REPLAN_INTERVAL: Duration = ms(200);
 /// `stop` gives a reader of an ended stream this long to get some output, before it takes a stage to be hung.
 const HUNG_OUTPUT_TIMEOUT: Duration = ms(3000);
 /// A switch to long units waits this long for the first input, whose rate shows whether they are too long.
@@ -51,6 +51,8 @@ impl Controller {
                 self.stop()
             }
             Request::Switch(switch) => self.switch(switch, pending),
+            Request::Add(addition) => self.add(addition, pending),
+            Request::Remove { name, at, discard_unread } => self.remove(&name, at, discard_unread),
             Request::Tune { on } => {
                 self.current(None)?;
                 edit!(self, plans).tune = on;
@@ -151,20 +153,21 @@ impl Controller {
         let stored = view.marks.ingested.max(self.ingested(run));
         let halted = view.marks.fault.as_ref().map(|fault| fault.position);
         let front = run.graph.front(halted.map_or(stored, |halted| halted.min(stored)), &run.bounds.ends);
-        let finished = |output: usize| run.graph.written(&front, run.graph.outputs[output].stream);
+        let finished = |output: usize| run.graph.output_before(&front, output);
         let unread = view.holding_subscriptions().map(|subscription| {
             let Subscription { name, output, confirmed, .. } = subscription;
             let consumer = self.consumer_of(subscription).filter(|_| !counts_awaited);
-            let end = consumer.map_or(finished(*output), |consumer| consumer.delivered);
+            let end = consumer.map_or(finished(*output), |it| {
+                it.delivered.min(run.graph.outputs[*output].life.max_count())
+            });
             (*output, end.saturating_sub(*confirmed), format!("subscription `{name}`"))
         });
         // With no subscription, all output above the floor is held for the first.
-        let unclaimed = run.graph.outputs.iter().enumerate().filter(|_| view.subscriptions.is_empty()).map(
-            |(output, endpoint)| {
-                let released = run.graph.written(&run.floor, endpoint.stream);
+        let unclaimed =
+            (0..run.graph.outputs.len()).filter(|_| view.subscriptions.is_empty()).map(|output| {
+                let released = run.graph.output_before(&run.floor, output);
                 (output, finished(output).saturating_sub(released), "any subscription".into())
-            },
-        );
+            });
         match unread.chain(unclaimed).find(|&(_, tokens, _)| tokens > 0) {
             None => Ok(()),
             Some((output, tokens, reader)) => Err(format!(
@@ -194,6 +197,7 @@ impl Controller {
     pub(super) fn stop(&mut self) -> Outcome {
         tracing::info!("stopped the run");
         *edit!(self, run) = None;
+        *edit!(self, amendments) = Default::default();
         *edit!(self, plans) = Default::default();
         *edit!(self, placements) = Default::default();
         *edit!(self, marks) = Default::default();
@@ -227,7 +231,7 @@ impl Controller {
         let (without, nodes) = self.nodes_for(&switch)?;
         match pending.prepared.take() {
             Some(Prepared::Switch(Ok(approved))) => {
-                self.order = Some(Order { without, target: switch.to });
+                self.order = Some(Order { without, target: switch.to, baggage: None });
                 return Ok(Some(self.propose(approved)));
             }
             Some(Prepared::Switch(Err(Refusal { is_temporary: true, .. }))) if can_wait => {

@@ -22,6 +22,8 @@ pub(super) struct Usage {
     pub has_lost_nodes: bool,
     /// Whether a newer plan cannot start until it has gone.
     pub is_in_the_way: bool,
+    /// Whether it has a guest that the plan before it lacks.
+    pub has_new_guest: bool,
 }
 
 #[derive(Default)]
@@ -47,7 +49,12 @@ impl Retirement {
             let is_due = match index {
                 0 => has_timed_out || (is_unused && (!usage.has_unsaved_state || usage.is_in_the_way)),
                 // The plan before it takes over its positions, so that one must be fit to.
-                _ => is_unused && usage.is_superseded && !old[index - 1].1.has_lost_nodes,
+                _ => {
+                    is_unused
+                        && usage.is_superseded
+                        && !old[index - 1].1.has_lost_nodes
+                        && !usage.has_new_guest
+                }
             };
             due = due.or(is_due.then_some(epoch));
         }
@@ -78,6 +85,7 @@ mod tests {
         has_unsaved_state: false,
         has_lost_nodes: false,
         is_in_the_way: false,
+        has_new_guest: false,
     };
 
     /// The first second at which a plan goes, and which.

@@ -86,7 +86,8 @@ impl Planner {
             // Each shard has a state of its own, which only those who read its part of an output draw on.
             let lags = |stage: StageId, slice: &Slice| {
                 let written = graph[stage].writes[0].stream;
-                let piece = present.piece_of(written).expect("every stage is in a piece");
+                // A guest that is about to join has no state yet.
+                let Some(piece) = present.piece_of(written) else { return false };
                 graph[stage].is_sequential()
                     && !is_near(marks.floor)
                     && !makers(present, written, slice)

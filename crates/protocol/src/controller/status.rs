@@ -7,7 +7,7 @@ use crate::frames::position_bytes;
 use crate::outlook::Running;
 use crate::report::ClientReport;
 use crate::status::{
-    NodeStatus, PlanStatus, RunStatus, SourceStatus, Status, StoreMember, SubscriptionStatus,
+    NodeStatus, OutputStatus, PlanStatus, RunStatus, SourceStatus, Status, StoreMember, SubscriptionStatus,
 };
 use crate::view::{Member, Standing, State};
 
@@ -131,6 +131,13 @@ impl Controller {
         });
         let subscriptions: Vec<SubscriptionStatus> = subscriptions.collect();
         let held_for = subscriptions.iter().filter(|it| !it.best_effort);
+        let outputs = graph.outputs.iter().enumerate().map(|(index, output)| OutputStatus {
+            name: output.name.clone(),
+            from: output.life.from.0,
+            until: output.life.removal.map(|removal| removal.at.0),
+            tokens: output.life.removal.map(|_| run.length(output.stream)),
+            fault: view.amendments.fault_of(index).map(ToString::to_string),
+        });
         RunStatus {
             id: run.id.to_string(),
             program: settings.program.file.clone(),
@@ -155,6 +162,7 @@ impl Controller {
             filled: self.log.draft.filled(),
             subscriptions,
             fault: view.marks.fault.as_ref().map(ToString::to_string),
+            outputs: outputs.collect(),
         }
     }
 }

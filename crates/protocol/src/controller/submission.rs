@@ -12,6 +12,7 @@ use super::{Controller, Pending};
 use crate::bounds::{check_axes, check_packed_run};
 use crate::outlook::{Build, Running};
 use crate::request::Submission;
+use crate::revisions::Revisions;
 use crate::view::{Run, Subscription, TableEntry, View};
 
 /// A submission that can run.
@@ -56,7 +57,7 @@ impl Accepted {
         let subscriptions: Vec<_> = subscriptions.collect();
         // The cost model counts the readers of each output.
         view.subscriptions.edit(0).clone_from(&subscriptions);
-        let running = Running::new(&view, &run, graph, Default::default());
+        let running = Running::new(&view, &run, Revisions::new(graph), Default::default(), build)?;
         let planner = first_planner(view, running, nodes?);
         let first_plan = planner.first_plan(&first_plan.to)?;
         Ok(Accepted { run, tables: tables.collect(), subscriptions, running: planner.run, first_plan })

@@ -9,6 +9,7 @@ use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Position, StreamId, Writer};
 
 use super::Controller;
+use super::amending::Baggage;
 use super::errands::{Finished, Purpose};
 use super::log::edit;
 use super::planner::Approved;
@@ -55,10 +56,10 @@ pub(super) enum Overlap {
 
 /// What an operator asked of the switch that is under way. It enters the view only with the plan, so a switch that
 /// is dropped leaves no trace.
-#[derive(Clone)]
 pub(super) struct Order {
     pub without: Vec<NodeId>,
     pub target: Target,
+    pub baggage: Option<Baggage>,
 }
 
 pub(super) struct Switching {
@@ -74,11 +75,19 @@ impl Controller {
     /// Returns the plan's epoch.
     pub(super) fn propose(&mut self, approved: Approved) -> u64 {
         let Approved { plan, nodes, held, reason } = approved;
+        let amendments = &self.view().amendments;
+        let revision = amendments.log.len() + usize::from(amendments.proposed.is_some());
         let (since, plans) = (self.log.next(), edit!(self, plans));
         plans.last_epoch += 1;
         let epoch = plans.last_epoch;
-        plans.proposed =
-            Some(PlanEntry { epoch, since, cut: Position(0), plan: Arc::new(plan.plan.clone()), held });
+        plans.proposed = Some(PlanEntry {
+            epoch,
+            since,
+            cut: Position(0),
+            plan: Arc::new(plan.plan.clone()),
+            revision,
+            held,
+        });
         self.log.draft.run.as_mut().expect("plans belong to a run").plans.insert(epoch, plan);
         self.switching = Some(Switching {
             nodes,
@@ -176,9 +185,16 @@ impl Controller {
         }
     }
 
-    fn drop_switch(&mut self, why: &str) {
+    pub(super) fn withdraw_proposal(&mut self) {
         (self.switching, self.order, edit!(self, plans).proposed) = (None, None, None);
+        if self.view().amendments.proposed.is_some() {
+            edit!(self, amendments).proposed = None;
+        }
         self.log.draft.refresh();
+    }
+
+    pub(super) fn drop_switch(&mut self, why: &str) {
+        self.withdraw_proposal();
         self.decide(None, format!("a switch was dropped, because {why}"));
     }
 
@@ -187,16 +203,19 @@ impl Controller {
     }
 
     fn commit_plan(&mut self) {
+        let (usual, grid, is_amending) =
+            (self.usual_cut(), self.grid(), self.view().amendments.proposed.is_some());
+        let cut = match self.commit_amendment() {
+            Ok(latest) => usual.min(Position(latest.0 - latest.0 % grid)),
+            Err(why) => return self.drop_switch(&why),
+        };
         let Switching { nodes, reason, .. } = self.switching.take().expect("a switch is under way");
-        // A consumer tells where its next output lies, which after a long integration is far beyond any work.
-        let frontier = self.flow.frontier.position();
-        let answered = self.consumers().map(|reader| self.reached(reader).min(frontier)).max();
-        let cut = answered.map_or(Position(0), |answered| self.cut(answered));
         let plans = edit!(self, plans);
         let entry = PlanEntry { cut, ..plans.proposed.take().expect("a plan was proposed") };
         let epoch = entry.epoch;
-        if let Some(Order { without, target }) = self.order.take() {
-            (plans.without, plans.target, plans.last_ordered) = (without, target, epoch);
+        if let Some(Order { without, target, .. }) = self.order.take() {
+            (plans.without, plans.target) = (without, target);
+            plans.last_ordered = if is_amending { plans.last_ordered } else { epoch };
         }
         plans.log.retain(|old| old.cut < cut);
         plans.log.push(entry);
@@ -229,9 +248,22 @@ impl Controller {
         spans.max().unwrap_or(0).min(view.marks.window)
     }
 
-    /// Just past the work in flight, however deep the backlog, and on the grid of both plans.
-    fn cut(&self, answered: Position) -> Position {
-        let Some(run) = &self.log.draft.run else { return Position(0) };
+    /// Where a plan that was committed now would take over.
+    pub(super) fn usual_cut(&self) -> Position {
+        // A consumer tells where its next output lies, which after a long integration is far beyond any work.
+        let frontier = self.flow.frontier.position();
+        let answered = self.consumers().map(|reader| self.reached(reader).min(frontier)).max();
+        answered.map_or(Position(0), |answered| self.cut(answered))
+    }
+
+    /// No work can have begun beyond this by the time that a commit is known.
+    pub(super) fn earliest_live_cut(&self) -> Position {
+        Position(self.view().marks.ingested.0 + self.flow.ingress.over(self.lead(CUT_LEAD)))
+    }
+
+    /// A cut is a multiple of this, so that it suits every plan.
+    fn grid(&self) -> u64 {
+        let Some(run) = &self.log.draft.run else { return 1 };
         let pieces = || {
             run.plans.values().flat_map(|plan| {
                 plan.plan
@@ -246,12 +278,16 @@ impl Controller {
             .filter(|&(_, is_sequential)| is_sequential)
             .map(|(span, _)| span)
             .reduce(num_integer::lcm);
-        let grid = sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1);
+        sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1)
+    }
+
+    /// Just past the work in flight, however deep the backlog, and on the grid of both plans.
+    fn cut(&self, answered: Position) -> Position {
         let begun = (answered.0 + self.in_flight()).min(self.view().marks.ingested.0).max(answered.0);
         let earliest = begun + self.flow.delivery.over(self.lead(CUT_LEAD));
         // A consumer that joins at the end of a backlog makes the rate of delivery look far higher than it is.
         let earliest = earliest.min(answered.max(self.flow.frontier.position()).0);
-        Position(earliest.next_multiple_of(grid))
+        Position(earliest.next_multiple_of(self.grid()))
     }
 
     /// `basis` is the nodes that the plan now counts on.
@@ -339,12 +375,14 @@ impl Controller {
             !has_unsaved_state && self.flow.is_moving() && self.now > self.switched + OVERLAP_TIMEOUT;
         let teams = entry.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
         let mut owners = teams.flat_map(|team| &team.shards).filter_map(|shard| shard.nodes.first());
+        let stages = |entry: &PlanEntry| run.plans.get(&entry.epoch).map(|plan| plan.graph.stages.len());
         Usage {
             is_superseded: is_overdue || self.consumers().any(is_done),
             progress: users.map(|(reader, _)| reader.delivered).reduce(u64::wrapping_add),
             has_unsaved_state,
             has_lost_nodes: owners.any(|&node| !view.roster.serves(node)),
             is_in_the_way,
+            has_new_guest: index > 0 && stages(entry) != stages(&view.plans.log[index - 1]),
         }
     }
 

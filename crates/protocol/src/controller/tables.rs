@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use retune_graph::Position;
+use retune_graph::{Position, TableId};
 
 use super::Controller;
 use super::log::edit;
 use super::requests::{DONE, Outcome};
 use super::storage::table_bytes;
 use crate::Time;
-use crate::limits::MAX_TABLES_BYTES;
+use crate::limits::{MAX_GUEST_TABLES, MAX_TABLES_BYTES};
 use crate::machine::ms;
 use crate::operator::upload_time;
 use crate::request::Reply;
@@ -22,15 +22,19 @@ const TIME_TO_ASK_AGAIN: Duration = ms(2000);
 
 impl Controller {
     pub(super) fn stage_table(&mut self, run: RunId, entry: TableEntry) -> Outcome {
-        let table = self.current(Some(run))?.graph.tables.get(entry.table);
-        if table.is_none_or(|table| table.shape.bytes() != entry.bytes) {
-            return Err("that is not the size of any such table".into());
-        }
-        if self.earliest_update().is_none() {
-            return Err("this run's tables are fixed; submit it without --fixed-tables to update them".into());
-        }
+        let graph = &self.current(Some(run))?.graph;
         if self.view().tables.iter().any(|old| old.update == entry.update) {
             return DONE;
+        }
+        match graph.tables.get(entry.table) {
+            // It is for a guest that is yet to join, and must not displace the table of one that is about to.
+            None if entry.table < graph.tables.len() + MAX_GUEST_TABLES => {
+                if self.view().amendments.proposed.is_some() {
+                    return Ok(None);
+                }
+            }
+            Some(table) if table.shape.bytes() == entry.bytes => self.check_is_live(entry.table)?,
+            _ => return Err("that is not the size of any such table".into()),
         }
         if !self.has_room_for(&entry) {
             let problem =
@@ -45,6 +49,15 @@ impl Controller {
         DONE
     }
 
+    fn check_is_live(&self, table: usize) -> Result<(), String> {
+        let mut stages = self.current(None)?.graph.stages.iter();
+        if !stages.any(|stage| stage.tables.contains(&TableId(table))) {
+            return Err("no stage of the running program uses that table".into());
+        }
+        let fixed = "this run's tables are fixed; submit it without --fixed-tables to update them";
+        self.earliest_update().map(drop).ok_or(fixed.into())
+    }
+
     /// Every version that is still needed lies on every node's disk, and may lie in its memory.
     fn has_room_for(&self, entry: &TableEntry) -> bool {
         let view = self.view();
@@ -56,7 +69,7 @@ impl Controller {
             bytes <= profile.memory_bytes.min(profile.disk_bytes) / 2
         });
         // With no room for a second version, a table could never change.
-        let fits_nodes = fits || needed().filter(|it| it.table == entry.table).count() <= 2;
+        let fits_nodes = fits || needed().filter(|it| it.table == entry.table).count() == 2;
         fits_nodes && recorded_bytes(needed()) <= MAX_TABLES_BYTES
     }
 
@@ -78,6 +91,7 @@ impl Controller {
         if let Some(from) = settled {
             return Ok(Some(Reply::TableSet { from }));
         }
+        self.check_is_live(table)?;
         if from < horizon {
             // Whoever never heard the outcome of an update can simply ask for it again.
             let is_there = view.tables.iter().any(|old| (old.table, old.hash, old.from) == (table, hash, at));

@@ -166,7 +166,8 @@ impl Controller {
             return None;
         }
         let position = |it: &&Subscription| graph.position_of(graph.outputs[it.output].stream, it.confirmed);
-        let whom = match view.holding_subscriptions().min_by_key(position) {
+        let is_unfinished = |it: &&Subscription| it.confirmed < run.length(graph.outputs[it.output].stream);
+        let whom = match view.holding_subscriptions().filter(is_unfinished).min_by_key(position) {
             Some(Subscription { name, output, confirmed, .. }) => {
                 format!(
                     "the subscription `{name}` to confirm `{}` beyond {confirmed}",
@@ -185,8 +186,10 @@ impl Controller {
         let lines = roster.alive().filter_map(|node| {
             let report = self.report(node).filter(|report| report.run == Some(run.id))?;
             let task = report.longest_task.filter(|task| task.elapsed > LONG_TASK)?;
-            let piece = run.plans.get(&task.epoch)?.plan.pieces.get(task.piece)?;
-            let stages: Vec<_> = piece.stages.iter().map(|&stage| &*run.graph[stage].name).collect();
+            let piece =
+                run.plans.get(&task.epoch).and_then(|it| Some((it.plan.pieces.get(task.piece)?, &it.graph)));
+            let (piece, graph) = piece?;
+            let stages: Vec<_> = piece.stages.iter().map(|&stage| &*graph[stage].name).collect();
             Some(format!(
                 "{} to compute `{}` at position {}: the task has run for {} s",
                 roster.name(node),

@@ -42,7 +42,8 @@ impl Node {
             (self.fences, self.repair) = Default::default();
             self.load.begin_run();
         }
-        if let Some(run) = self.up.outlook.run.as_ref().filter(|_| is_new_run) {
+        let is_amended = view.amendments.log.len() != old.amendments.log.len();
+        if let Some(run) = self.up.outlook.run.as_ref().filter(|_| is_new_run || is_amended) {
             self.headroom = Headroom::new(&self.profile, run);
         }
         self.trim(is_new_run);
@@ -63,7 +64,8 @@ impl Node {
         }
         let are_bounds_new =
             view.plans.changed != old.plans.changed || view.sources.changed != old.sources.changed;
-        let mut orphans = self.work.revise(&mut self.up, are_bounds_new);
+        let mut orphans = if is_amended { self.work.follow_amendment(&mut self.up) } else { Vec::new() };
+        orphans.extend(self.work.revise(&mut self.up, are_bounds_new));
         if is_work_void {
             orphans.extend(self.demand.wants.keys());
         }

@@ -37,7 +37,9 @@ impl Node {
         view.run_id() == Some(label.run)
             && match label.key {
                 Key::Input { frame, .. } => frame >= view.marks.first_frame,
-                Key::Snapshot { position, .. } => position >= view.marks.floor,
+                Key::Snapshot { position, revision, .. } => {
+                    position >= view.marks.floor && revision >= view.amendments.revision_at(position)
+                }
                 Key::Table { hash, .. } => {
                     view.tables.iter().any(|entry| entry.hash == hash && !entry.expired)
                 }
@@ -228,7 +230,7 @@ impl Node {
     pub(super) fn trim(&mut self, all: bool) {
         let marks = &self.up.view().marks;
         let old_input = ..Key::Input { frame: marks.first_frame, source: 0 };
-        let other = Key::Snapshot { position: Position(0), chunk: 0 }..;
+        let other = Key::Snapshot { position: Position(0), revision: 0, chunk: 0 }..;
         let held = &self.holdings.held;
         let suspects: Vec<Label> = match all {
             true => held.values().map(|held| held.item.label).collect(),

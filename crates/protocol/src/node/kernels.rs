@@ -58,7 +58,11 @@ impl Kernels {
             let ahead = if needs_building(up, me, proposed.epoch) { ahead_on_host(up, me) } else { 0 };
             self.turn = (proposed.epoch, up.now + TURN * ahead);
         }
-        let proposed = view.plans.proposed.iter().filter(|_| up.now >= self.turn.1);
+        let proposed = view
+            .plans
+            .proposed
+            .iter()
+            .filter(|it| up.now >= self.turn.1 && has_tables(up, it.epoch, &tables.index));
         let entries = entries.map(|(_, entry)| entry).chain(proposed);
         let epochs = entries.map(|entry| entry.epoch).filter(|_| tables.missing_from.is_none()).collect();
         let order = Order { run: view.run_id(), epochs, tables: tables.index.clone() };
@@ -103,6 +107,13 @@ pub(crate) fn kernels_on(
     plan.shards_on(node)
         .into_iter()
         .map(|(piece, slice)| (piece, (&plan.plan.pieces[piece].stages[..], slice)))
+}
+
+/// Whether we have a version of every table that a plan uses. Those of a guest may still be on their way.
+fn has_tables(up: &Uplink, epoch: u64, tables: &TableIndex) -> bool {
+    let plan = up.outlook.run.as_ref().and_then(|run| run.plans.get(&epoch));
+    let mut used = plan.into_iter().flat_map(|plan| &plan.graph.stages).flat_map(|stage| &stage.tables);
+    used.all(|table| tables.versions.get(table.0).is_some_and(|versions| !versions.is_empty()))
 }
 
 /// Whether a plan gives us a kernel that no plan in force does.

@@ -231,11 +231,11 @@ impl Node {
                 let name = |len| block_name(&run.graph, entry, frame, len);
                 (name(held.item.settled), name(held.item.label.len))
             }
-            Key::Snapshot { position, chunk } => {
+            Key::Snapshot { position, chunk, .. } if key == view.snapshot_key(position, chunk) => {
                 let Some(name) = super::snapshots::chunk_name(run, position, chunk) else { return };
                 (name.clone(), name)
             }
-            Key::Table { .. } => return,
+            Key::Snapshot { .. } | Key::Table { .. } => return,
         };
         let partner = held.live_partner(&self.up);
         let is_ours = |want: &Want| {

@@ -30,13 +30,14 @@ impl Snapshots {
         let saving =
             up.view().marks.saving.as_ref().filter(|(_, nodes)| up.me.is_some_and(|me| nodes.contains(&me)));
         let position = saving.map(|&(position, _)| position);
-        let is_over = |key: &Key, _: &mut _| !matches!(*key, Key::Snapshot { position: at, .. } if Some(at) == position);
+        let view = up.view().clone();
+        let is_over = |key: &Key, _: &mut _| !matches!(*key, Key::Snapshot { chunk, .. } if position.is_some_and(|at| *key == view.snapshot_key(at, chunk)));
         for (key, _) in self.pulling.extract_if(.., is_over) {
             puller.cancel(up, Tag::Snapshot(key));
         }
         let (Some(position), Some(run)) = (position, &up.outlook.run) else { return };
         for (chunk, name) in snapshot_names(&run.graph, position, &run.bounds.ends).into_iter().enumerate() {
-            let key = Key::Snapshot { position, chunk };
+            let key = view.snapshot_key(position, chunk);
             if holdings.latest(key).is_none() && !self.pulling.contains_key(&key) {
                 puller.want(
                     up,
@@ -76,7 +77,7 @@ pub(super) fn whole(up: &Uplink, holdings: &Holdings) -> Vec<Position> {
     let (Some(run), marks) = (&up.outlook.run, &up.view().marks) else { return Vec::new() };
     let is_whole = |&position: &Position| {
         let chunks = snapshot_names(&run.graph, position, &run.bounds.ends).len();
-        (0..chunks).all(|chunk| holdings.held.contains_key(&Key::Snapshot { position, chunk }))
+        (0..chunks).all(|chunk| holdings.held.contains_key(&up.view().snapshot_key(position, chunk)))
     };
     let positions = [marks.floor].into_iter().chain(marks.saving.as_ref().map(|&(position, _)| position));
     positions.filter(|position| position.0 > 0 && run.graph.is_sequential()).filter(is_whole).collect()

@@ -64,7 +64,9 @@ impl Tables {
 
     /// Call when the view's tables or the chunks on disk have changed.
     pub fn take_stock(&mut self, up: &Uplink, holdings: &Holdings) {
-        let count = up.outlook.run.as_ref().map_or(0, |run| run.graph.tables.len());
+        // The tables of a guest are staged before the graph has them.
+        let listed = up.view().tables.iter().map(|entry| entry.table + 1);
+        let count = up.outlook.run.as_ref().map_or(0, |run| listed.fold(run.graph.tables.len(), usize::max));
         let mut index = TableIndex { versions: vec![Vec::new(); count], chunks: BTreeMap::new() };
         let was_missing = std::mem::take(&mut self.missing);
         self.skipped.clear();

@@ -55,6 +55,7 @@ impl View {
             lineage,
             roster,
             run,
+            amendments,
             plans,
             placements,
             sources,
@@ -67,6 +68,7 @@ impl View {
         } = self;
         at_most("the size of the roster", encoded_bytes(&**roster), MAX_ROSTER_BYTES)?;
         run.iter().try_for_each(check_packed_run)?;
+        at_most("the size of the amendments", encoded_bytes(&**amendments), MAX_AMENDMENTS_BYTES)?;
         at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
         placements.check_budget()?;
         at_most("the size of the sources", encoded_bytes(&**sources), MAX_SOURCES_BYTES)?;

@@ -101,7 +101,8 @@ mod tests {
     fn a_plan_is_sent_when_it_is_proposed_and_not_again_when_it_is_committed() {
         let plan = Arc::new(Plan { pieces: Vec::new() });
         let (mut follower, proposal) = edited(&View::default(), |view, since| {
-            let entry = PlanEntry { epoch: 1, since, cut: Position(0), plan: plan.clone(), held: false };
+            let entry =
+                PlanEntry { epoch: 1, revision: 0, since, cut: Position(0), plan: plan.clone(), held: false };
             view.plans.edit(since).proposed = Some(entry);
         });
         let (_, commit) = edited(&follower, |view, version| {

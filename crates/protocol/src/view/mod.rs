@@ -2,6 +2,7 @@
 //!
 //! An old view can waste time but cannot make an answer wrong.
 
+mod amendments;
 mod budget;
 mod delta;
 mod fills;
@@ -16,10 +17,13 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use retune_compiler::NodeId;
+use retune_graph::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::block::Key;
 
+pub use amendments::*;
 pub use fills::*;
 pub use ledger::*;
 pub use lineage::*;
@@ -117,6 +121,7 @@ sections! {
     lineage: Lineage,
     roster: Roster,
     run: Option<Run>,
+    amendments: Amendments,
     plans: Plans,
     placements: Placements,
     sources: Vec<SourceEntry>,
@@ -136,8 +141,13 @@ impl View {
 
     /// The last version that changed whom to ask for what. Others only moved marks.
     pub fn routing(&self) -> u64 {
-        let changes =
-            [&self.roster.changed, &self.run.changed, &self.plans.changed, &self.placements.changed];
+        let changes = [
+            &self.roster.changed,
+            &self.run.changed,
+            &self.amendments.changed,
+            &self.plans.changed,
+            &self.placements.changed,
+        ];
         changes
             .into_iter()
             .fold(self.sources.changed.max(self.tables.changed), |last, changed| last.max(*changed))
@@ -145,6 +155,10 @@ impl View {
 
     pub fn run_id(&self) -> Option<RunId> {
         self.run.as_ref().map(|run| run.id)
+    }
+
+    pub(crate) fn snapshot_key(&self, position: Position, chunk: usize) -> Key {
+        Key::Snapshot { position, revision: self.amendments.revision_at(position), chunk }
     }
 
     /// An input ends where the shortest of its sources does. `u64::MAX` while none has.

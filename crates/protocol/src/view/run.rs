@@ -108,6 +108,8 @@ pub struct PlanEntry {
     pub since: u64,
     pub cut: Position,
     pub plan: Arc<Plan>,
+    /// Of the graph whose stages it has. See [`super::Amendments`].
+    pub revision: usize,
     /// Its work waits until the older plans have retired.
     pub held: bool,
 }

@@ -362,6 +362,10 @@ impl Observer {
         };
         let (is_kept, is_relied_on) = match label.key {
             Key::Input { frame, .. } => (frame >= view.marks.first_frame, false),
+            // One from before an amendment has been replaced by another at the same position.
+            Key::Snapshot { position, revision, .. } if revision < view.amendments.revision_at(position) => {
+                (false, false)
+            }
             Key::Snapshot { position, .. } => (position >= view.marks.floor, position == view.marks.floor),
             Key::Table { hash, .. } => (
                 true,

@@ -1,5 +1,6 @@
 //! The outside observer. It knows what clients sent and got, and what is on the disks, and judges by that alone.
 
+mod amendments;
 mod effort;
 mod input;
 mod output;
@@ -23,6 +24,7 @@ use retune_protocol::status::Status;
 use retune_protocol::view::RunId;
 use retune_stages::random::Case;
 
+pub use self::amendments::Invited;
 use self::effort::Effort;
 use self::input::Fed;
 pub use self::input::Loss;
@@ -82,7 +84,11 @@ pub struct Observer {
 pub struct Record {
     pub id: RunId,
     pub case: Case,
+    /// With the first `revision` amendments.
     pub graph: Arc<Graph>,
+    revision: usize,
+    /// The guest that the operator has asked for and has not been refused, until it joins.
+    pub invited: Option<Invited>,
     pub workload: Workload,
     pub began: Time,
     pub is_stopped: bool,
@@ -171,6 +177,8 @@ impl Record {
             id,
             began: Time::MAX,
             is_stopped: false,
+            revision: 0,
+            invited: None,
             tables: case.fixed_tables(),
             feeds: workload.feeds.iter().map(|plan| Fed::new(plan.tokens)).collect(),
             readings: readings.collect(),

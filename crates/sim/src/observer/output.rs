@@ -15,6 +15,8 @@ use crate::Tally;
 pub struct Read {
     /// How many it must come to.
     pub tokens: u64,
+    /// How many it would come to if its output were never removed. A reader may get those before it hears of that.
+    max_tokens: u64,
     /// `committed <= confirmed <= taken`, the most that any of its consumers reached.
     pub committed: u64,
     pub confirmed: u64,
@@ -31,7 +33,7 @@ pub struct Read {
 
 impl Read {
     pub(super) fn new(tokens: u64) -> Read {
-        Read { tokens, ..Read::default() }
+        Read { tokens, max_tokens: tokens, ..Read::default() }
     }
 
     fn skip_to(&mut self, token: u64) {
@@ -89,7 +91,7 @@ impl Observer {
         if record.workload.readings[reading].is_best_effort {
             read.skip_to(first);
         }
-        if first != read.next || end > read.tokens || end == first {
+        if first != read.next || end > read.max_tokens || end == first {
             let what = format!(
                 "consumer {reading} got {first}..{end} when {} of {} was next",
                 read.next, read.tokens
@@ -119,7 +121,7 @@ impl Observer {
             read.taken = read.taken.max(position);
         }
         (read.is_complete, read.confirmed) = (true, read.taken);
-        if read.next != read.tokens {
+        if !(read.tokens..=read.max_tokens).contains(&read.next) {
             let what = format!(
                 "consumer {reading} was told that the stream ends at {}, not {}",
                 read.next, read.tokens
@@ -131,7 +133,7 @@ impl Observer {
     /// Compares every delivery with the plain reference, on the accepted input and the history of the tables.
     pub fn check_outputs(&mut self, tally: &mut Tally) {
         let mut wrong = None;
-        tally.outputs = 0;
+        (tally.outputs, tally.guest_outputs, tally.outputs_beyond_the_end) = (0, 0, 0);
         tally.zeros = self.runs.iter().flat_map(|record| &record.feeds).map(|fed| fed.zeros_used()).sum();
         let feeds = self.runs.iter().flat_map(|record| &record.feeds);
         tally.most_fills = feeds.map(|fed| fed.filled.len()).max().unwrap_or(0);
@@ -146,9 +148,11 @@ impl Observer {
                     (graph.outputs[plan.output].stream, outputs[plan.output].clone().into());
                 let shape = &graph[stream].shape;
                 let whole =
-                    Part { name: Name { stream, tokens: 0..read.tokens, region: shape.whole() }, bytes };
+                    Part { name: Name { stream, tokens: 0..read.max_tokens, region: shape.whole() }, bytes };
+                // The reference knows nothing of positions, so it runs even a guest whose start was never reached.
+                let is_unreached = graph.life(stream).guest.is_some() && read.max_tokens == 0;
                 assert_eq!(
-                    whole.bytes.len(),
+                    if is_unreached { 0 } else { whole.bytes.len() },
                     graph.bytes(&whole.name),
                     "the reference has as many tokens as were foreseen"
                 );
@@ -159,6 +163,9 @@ impl Observer {
                         region: shape.region(&plan.slice),
                     };
                     tally.outputs += delivery.count;
+                    tally.guest_outputs += graph.life(stream).guest.map_or(0, |_| delivery.count);
+                    tally.outputs_beyond_the_end +=
+                        name.tokens.end.saturating_sub(name.tokens.start.max(read.tokens));
                     if whole.extract(&name).bytes != delivery.bytes {
                         wrong.get_or_insert(format!(
                             "consumer {reading} got wrong bytes for {:?}, of epoch {}",

@@ -1,12 +1,11 @@
 //! Judges the plans and placements that the controller commits.
 
-use std::sync::Arc;
-
-use retune_compiler::{Compiled, Machine, Machines, predict};
-use retune_graph::Graph;
+use retune_compiler::{Machine, Machines, predict};
+use retune_protocol::Outlook;
 use retune_protocol::view::{PlanEntry, View};
 
 use super::Promise;
+use crate::process::build;
 use crate::world::World;
 
 /// No honest stream is so many frames ahead of what the controller knows.
@@ -35,12 +34,12 @@ impl World {
     /// A plan that was just proposed must fit in every node's memory, beside the plans in force.
     pub fn check_proposal(&mut self) {
         let view = &self.control.records.view;
-        let (Some(run), Some(proposed)) = (view.run_id(), &view.plans.proposed) else { return };
+        let Some(proposed) = &view.plans.proposed else { return };
         if view.roster.0.len() > MAX_NODES_TO_SIZE {
             return;
         }
         let (needed, allowance) = (
-            peak_bytes(&self.observer.run(run).graph, view, proposed),
+            peak_bytes(view, proposed),
             self.scenario.declared_memory_bytes.unwrap_or(self.scenario.memory_bytes),
         );
         self.tally.most_planned_bytes = self.tally.most_planned_bytes.max(needed);
@@ -55,10 +54,9 @@ impl World {
 }
 
 /// The most that any node needs to run `proposed` while it keeps the kernels of the plans in force.
-fn peak_bytes(graph: &Arc<Graph>, view: &View, proposed: &PlanEntry) -> u64 {
-    let compile = |entry: &PlanEntry| {
-        Compiled::new(graph.clone(), (*entry.plan).clone()).expect("it was compiled before")
-    };
+fn peak_bytes(view: &View, proposed: &PlanEntry) -> u64 {
+    let plans = Outlook::new(view.clone(), build).run.expect("plans belong to a run").plans;
+    let compile = |entry: &PlanEntry| plans[&entry.epoch].clone();
     let (new, old) = (compile(proposed), Vec::from_iter(view.plans.log.iter().map(compile)));
     let machines =
         view.roster.iter().map(|(id, member)| Machine { cores: member.profile.cores, ..Machine::usual(id) });

@@ -1,5 +1,6 @@
 //! Processes: each a state machine in a shell, with an inbox and a clock of its own.
 
+mod amending;
 mod consumer;
 mod controller;
 mod filler;
@@ -278,7 +279,7 @@ pub fn build(program: &Program) -> Result<Arc<Graph>, String> {
         }
         let graph = Arc::new(retune_stages::build(program).map_err(|diagnostic| diagnostic.to_string())?);
         built.insert(0, (program.text.clone(), graph.clone()));
-        built.truncate(2);
+        built.truncate(8);
         Ok(graph)
     })
 }

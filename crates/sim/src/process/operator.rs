@@ -1,19 +1,21 @@
 //! The operator: it submits and stops programs, switches plans, sets tables, drains nodes and watches status.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_compiler::{Layout, NodeId, random_plan};
-use retune_graph::{Position, TableId, TableVersion};
+use retune_graph::{Graph, Position, TableId, TableVersion};
 use retune_protocol::request::{Reply, Request, Submission, Switch, Target};
 use retune_protocol::view::{Run, TableEntry};
 use retune_protocol::{Operator, StateMachine, Time};
 
+use super::amending::{Arrival, draw_removal};
 use super::consumer::subscription;
 use super::{Habit, Input, Seat, Shell, Turn, build};
 use crate::chance::ms;
-use crate::observer::Promise;
-use crate::scenario::Step;
+use crate::observer::{Invited, Promise, Record};
+use crate::scenario::{Change, Step};
 use crate::world::{Event, World};
 
 #[derive(Clone, Debug)]
@@ -26,6 +28,8 @@ pub enum Errand {
     Drain { node: usize, undo: bool },
     Forget { node: usize, accept_loss: bool },
     DeclareAbsent { run: usize, feed: usize },
+    Change(usize, Change),
+    Invite(Box<Arrival>),
     Status,
 }
 
@@ -73,7 +77,9 @@ impl OperatorShell {
         let nodes: Vec<NodeId> = roster.serving().collect();
         let to = match chance.within(0..10) {
             0..6 if !nodes.is_empty() => {
-                Target::Plan(random_plan(&world.observer.runs[run].graph, &nodes, chance.number()))
+                let graph =
+                    self.running(&world.observer.runs[run]).unwrap_or(&world.observer.runs[run].graph);
+                Target::Plan(random_plan(graph, &nodes, chance.number()))
             }
             6..8 => Target::Layout(chance.pick(&Layout::ALL).to_string()),
             _ => Target::Best,
@@ -82,6 +88,11 @@ impl OperatorShell {
         let without =
             leaves_one_out.then(|| roster.name(chance.pick(&nodes)).to_owned()).into_iter().collect();
         Switch { to, without, stop_the_world: !world.scenario.is_calm && chance.odds(0.05), force }
+    }
+
+    /// The graph of that run, as we believe it to be now.
+    fn running(&self, record: &Record) -> Option<&Arc<Graph>> {
+        self.operator.outlook().run.as_ref().filter(|run| run.id == record.id).map(|run| &run.graph)
     }
 
     fn submission(&self, world: &mut World, run: usize) -> Submission {
@@ -125,13 +136,14 @@ impl OperatorShell {
             Errand::Submit(0) => self.operator.outlook().view.roster.0.len() < world.scenario.nodes,
             // The observer must know the whole history of the tables.
             Errand::Stop(_) | Errand::StageTable { .. } => self.errands.values().any(is_busy),
+            Errand::Change(_, Change::Add) => self.errands.values().any(|it| matches!(it, Errand::Invite(_))),
             _ => false,
         }
     }
 
     fn begin(&mut self, world: &mut World, errand: Errand) {
         let request = match &errand {
-            &(Errand::Switch(run) | Errand::StageTable { run, .. })
+            &(Errand::Switch(run) | Errand::StageTable { run, .. } | Errand::Change(run, _))
                 if world.observer.runs[run].is_stopped =>
             {
                 return;
@@ -169,6 +181,36 @@ impl OperatorShell {
                 let plan = &world.observer.runs[run].workload.feeds[feed];
                 Request::DeclareAbsent { input: plan.input, range: plan.range.clone() }
             }
+            &Errand::Change(run, change) => {
+                let (record, view) = (&world.observer.runs[run], &self.operator.outlook().view);
+                let Some(graph) = self.running(record) else { return };
+                match change {
+                    Change::Remove { discard_unread } => {
+                        draw_removal(graph, view, discard_unread, &mut world.chance)
+                    }
+                    Change::Add => {
+                        let arrival = Arrival::draw(run, record, graph, view, &mut world.chance);
+                        return self.begin(world, Errand::Invite(Box::new(arrival)));
+                    }
+                }
+            }
+            Errand::Invite(arrival) => {
+                let (record, addition) = (&mut world.observer.runs[arrival.run], arrival.addition().clone());
+                match arrival.tables.get(arrival.staged) {
+                    _ if record.is_stopped => return,
+                    Some(version) => {
+                        let (update, table) =
+                            (addition.tables[arrival.staged], arrival.first_table + arrival.staged);
+                        Request::StageTable { run: record.id, entry: entry(update, table, version) }
+                    }
+                    None => {
+                        record.invited =
+                            Some(Invited { addition: addition.clone(), tables: arrival.tables.clone() });
+                        world.reach(Step::Requested);
+                        Request::Add(addition)
+                    }
+                }
+            }
             Errand::Status => Request::Status,
         };
         self.errands.insert(self.operator.request(request), errand);
@@ -200,12 +242,45 @@ impl OperatorShell {
                 world.heard_status(*status);
                 turn.later(ms(400), Input::Errand(Errand::Status));
             }
+            (Errand::Invite(mut arrival), Ok(Reply::Done)) => {
+                let version = &arrival.tables[arrival.staged];
+                self.operator.upload(
+                    world.observer.runs[arrival.run].id,
+                    version.hash,
+                    version.bytes.clone(),
+                );
+                arrival.staged += 1;
+                self.begin(world, Errand::Invite(arrival));
+            }
+            (Errand::Invite(arrival), Ok(Reply::Amended { .. })) => self.welcome(turn, &arrival),
+            // A guest that was refused must never join.
+            (Errand::Invite(arrival), Err(why)) => {
+                world.observer.runs[arrival.run].invited = None;
+                world.trace(turn.pid, format_args!("a guest was refused: {why}"));
+            }
+            (Errand::Change(..), _) => {}
+            (Errand::StageTable { run, .. }, Err(_))
+                if !world.observer.runs[run].workload.changes.is_empty() => {}
             (Errand::Forget { .. }, Ok(_)) => world.tally.forgets += 1,
             (Errand::Forget { .. }, Err(_)) => world.tally.forgets_refused += 1,
             // These may be overtaken or come too late, and are then refused.
             (Errand::Switch(_) | Errand::SetTable { .. } | Errand::Drain { .. }, _) => {}
             (Errand::DeclareAbsent { .. }, Ok(_)) => {}
             (errand, reply) => world.observer.violate(Promise::Progress, format!("{errand:?} got {reply:?}")),
+        }
+    }
+
+    /// A guest has joined: starts its consumers, and changes one of its tables a little later.
+    fn welcome(&mut self, turn: &mut Turn, arrival: &Arrival) {
+        let (run, world) = (arrival.run, &mut *turn.world);
+        let record = &world.observer.runs[run];
+        for reading in record.readings.len() - arrival.addition().subscriptions.len()..record.readings.len() {
+            world.agenda.after(world.chance.millis(0..500), Event::Start(Seat::Consumer { run, reading }));
+        }
+        if let Some(first) = arrival.tables.first().filter(|_| record.workload.lead.is_some()) {
+            let version = TableVersion::new(Position(0), first.bytes.iter().map(|byte| !byte).collect());
+            let delay = world.chance.millis(0..4000);
+            turn.later(delay, Input::Errand(Errand::StageTable { run, table: arrival.first_table, version }));
         }
     }
 
@@ -231,6 +306,7 @@ impl OperatorShell {
                 Errand::StageTable { run, table, version: TableVersion::new(Position(0), bytes) },
             ));
         }
+        errands.extend(workload.changes.iter().map(|&(delay, change)| (delay, Errand::Change(run, change))));
         if run + 1 < world.scenario.programs.len() {
             errands.push((workload.duration() * chance.within(10..100) / 100, Errand::Stop(run)));
         }

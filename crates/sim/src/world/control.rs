@@ -130,10 +130,11 @@ impl World {
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
         }
-        take!(roster run plans placements tables sources marks);
+        take!(roster run amendments plans placements tables sources marks);
 
         if is_checked {
             self.observer.fills_committed(view);
+            self.observer.amendments_committed(view, &mut self.tally);
         }
 
         let down = view.roster.0.iter().filter(|member| member.state == State::Down);

@@ -1,6 +1,7 @@
 //! The promises, under drawn faults and under scripted ones.
 
 mod absence;
+mod amendments;
 mod best_effort;
 mod control;
 mod dealing;

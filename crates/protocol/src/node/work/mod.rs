@@ -484,6 +484,17 @@ impl Work {
         changed.into_iter().flat_map(|job| self.remove(up, job).askers).collect()
     }
 
+    /// Drops the tasks that an amendment has changed, even those that are running, as a guest may have hung in one.
+    /// Those that failed are dropped too, and fail again if they are still the same. Returns who wanted them.
+    pub fn follow_amendment(&mut self, up: &mut Uplink) -> Vec<Asker> {
+        self.tally.fault = None;
+        let is_changed = |&(&job, entry): &(&Job, &Entry)| {
+            entry.phase == Phase::Failed || task_of(up, job).is_none_or(|(_, task)| *entry.task != task)
+        };
+        let changed: Vec<Job> = self.entries.iter().filter(is_changed).map(|(&job, _)| job).collect();
+        changed.into_iter().flat_map(|job| self.remove(up, job).askers).collect()
+    }
+
     /// For a new run. Tasks that are running still count against the cores until they stop.
     pub fn clear(&mut self, up: &mut Uplink) {
         for job in self.entries.keys().copied().collect::<Vec<_>>() {
@@ -498,7 +509,8 @@ impl Work {
 
 fn task_of(up: &Uplink, job: Job) -> Option<(Arc<Compiled>, Task)> {
     let run = up.outlook.run.as_ref()?;
-    let plan = run.plans.get(&job.epoch)?;
+    // A guest that is only proposed may never join, and its names would then mean the next one's values.
+    let plan = run.plans.get(&job.epoch).filter(|plan| plan.graph.stages.len() <= run.graph.stages.len())?;
     // Nobody gets so far honestly, and beyond it the arithmetic could overflow.
     job.task
         .unit

@@ -1,0 +1,61 @@
+//! `retune add`
+
+use miette::{IntoDiagnostic, Result, bail};
+use retune_client::{AddOptions, DEFAULT_SUBSCRIPTION};
+use retune_graph::Position;
+
+use crate::cluster::ClusterArgs;
+use crate::program::{ProgramArgs, assignment};
+use crate::progress::waiting;
+
+#[derive(clap::Args)]
+pub struct Add {
+    #[command(flatten)]
+    program: ProgramArgs,
+    /// Its outputs and tables are then called NAME.theirs [default: the name of its file]
+    #[arg(long)]
+    name: Option<String>,
+    /// What an input reads in the running program: an output, a stage or an input [default: the one of the same name]
+    #[arg(long = "input", value_name = "INPUT=STREAM", value_parser = assignment)]
+    inputs: Vec<(String, String)>,
+    /// The position from which it reads [default: the earliest possible]
+    #[arg(long, value_name = "SAMPLE")]
+    at: Option<u64>,
+    /// Hold its outputs for this subscription, or with NAME=OUTPUT only that one; may be repeated
+    #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
+    subscriptions: Vec<String>,
+    /// Hold no input back for those subscriptions
+    #[arg(long)]
+    best_effort: bool,
+    /// Add it even if the nodes are not expected to carry the load then
+    #[arg(long)]
+    force: bool,
+}
+
+impl Add {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        let loaded = self.program.load()?;
+        let stem = self.program.program.file_stem().unwrap_or_default().to_string_lossy();
+        let name = self.name.unwrap_or(stem.into());
+        let options = AddOptions {
+            name: name.clone(),
+            inputs: self.inputs.into_iter().collect(),
+            at: self.at.map(Position),
+            subscriptions: self.subscriptions,
+            best_effort: self.best_effort,
+            force: self.force,
+        };
+        let added = cluster.with_client(async |client| {
+            match waiting(&client, client.add(&loaded, options)).await {
+                Err(retune_client::Error::Program(diagnostic)) => bail!(*diagnostic),
+                result => result.into_diagnostic(),
+            }
+        })?;
+        println!("{name} starts at position {}", added.from.0);
+        for (input, (stream, first)) in &added.inputs {
+            println!("input {input} reads {stream} from token {first}");
+        }
+        added.outputs.iter().for_each(|output| println!("output {output}"));
+        Ok(())
+    }
+}

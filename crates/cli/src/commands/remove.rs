@@ -1,0 +1,28 @@
+//! `retune remove`
+
+use miette::{IntoDiagnostic, Result};
+use retune_graph::Position;
+
+use crate::cluster::ClusterArgs;
+
+#[derive(clap::Args)]
+pub struct Remove {
+    /// An output, or a guest for all its outputs
+    name: String,
+    /// The position at which it ends [default: the earliest possible]
+    #[arg(long, value_name = "SAMPLE")]
+    at: Option<u64>,
+    /// Let it end in the past, so that output which has not been read is lost, and a stage that hangs is given up
+    #[arg(long)]
+    discard_unread: bool,
+}
+
+impl Remove {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        let at = cluster.with_client(async |client| {
+            client.remove(&self.name, self.at.map(Position), self.discard_unread).await.into_diagnostic()
+        })?;
+        println!("{} ends at position {}", self.name, at.0);
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! Adding a guest program to the one that is running, and removing outputs from it.
+
+use std::collections::BTreeMap;
+
+use retune_graph::{Graph, Guest, Position};
+use retune_protocol::request::{Addition, Reply, Request};
+use retune_stages::Loaded;
+
+use crate::client::unexpected;
+use crate::endpoint::find_input;
+use crate::submit::{first_versions, held_outputs};
+use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
+
+#[derive(Clone, Debug)]
+pub struct AddOptions {
+    /// The guest's outputs and tables are then called `name.theirs`. A run has each name once.
+    pub name: String,
+    /// The stream that an input of the guest reads, where that is not the one of the same name.
+    pub inputs: BTreeMap<String, String>,
+    /// The position from which it reads. If not given, as soon as it can.
+    pub at: Option<Position>,
+    /// As in [`crate::SubmitOptions`], with the guest's own names for its outputs.
+    pub subscriptions: Vec<String>,
+    /// Those subscriptions hold no input back.
+    pub best_effort: bool,
+    /// Adds it even if the nodes are not expected to carry the load then.
+    pub force: bool,
+}
+
+/// A guest that has joined.
+#[derive(Clone, Debug)]
+pub struct Added {
+    pub from: Position,
+    /// For each of its inputs, the stream that it reads, and the token of that stream which is its token zero.
+    pub inputs: BTreeMap<String, (String, u64)>,
+    /// By the names under which they are read.
+    pub outputs: Vec<String>,
+}
+
+impl AddOptions {
+    pub fn named(name: &str) -> AddOptions {
+        AddOptions {
+            name: name.into(),
+            inputs: BTreeMap::new(),
+            at: None,
+            subscriptions: vec![DEFAULT_SUBSCRIPTION.into()],
+            best_effort: false,
+            force: false,
+        }
+    }
+}
+
+impl Client {
+    /// Returns once the guest is part of the program. Its outputs are then what it would give if it ran alone on the
+    /// streams that it reads, from their first tokens at its start.
+    pub async fn add(&self, guest: &Loaded, options: AddOptions) -> Result<Added> {
+        let AddOptions { name, inputs, at, subscriptions, best_effort, force } = options;
+        let (run, host) = self.run().await?;
+        inputs.keys().try_for_each(|input| find_input(&guest.graph, input).map(drop))?;
+        let taps = guest.graph.inputs.iter().map(|it| inputs.get(&it.name).unwrap_or(&it.name).clone());
+        let (id, taps) = (rand::random(), Vec::from_iter(taps));
+        let join = |from: Position| {
+            let graph = host.with_guest(&Guest { id, name: &name, graph: &guest.graph, taps: &taps, from });
+            graph.map_err(|diagnostic| Error::Program(Box::new(guest.program.locate(diagnostic))))
+        };
+        // The controller would find the same mistakes, but only after the upload, and could not show their lines.
+        join(at.unwrap_or(host.last_arrival()))?;
+        let subscriptions = held_outputs(&guest.graph, &subscriptions)?;
+
+        let (client, mut tables) = (self.for_run(run), Vec::new());
+        for (mut entry, bytes) in first_versions(guest)? {
+            entry.table += host.tables.len();
+            tables.push(entry.update);
+            let hash = entry.hash;
+            client.order(Request::StageTable { run, entry }).await?;
+            self.operator.act(|operator| operator.upload(run, hash, bytes));
+        }
+        let addition = Addition {
+            id,
+            name: name.clone(),
+            program: guest.program.clone(),
+            taps: taps.clone(),
+            at,
+            tables,
+            subscriptions,
+            is_best_effort: best_effort,
+            force,
+        };
+        match client.request(Request::Add(addition)).await? {
+            Reply::Amended { at } => Ok(Added::of(&join(at)?, id, &name, at)),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Ends an output, or all those of a guest, and with them the stages that nothing else needs. They end at `at`, or
+    /// else as soon as can be, and that position is returned. What lies before it can still be read.
+    ///
+    /// With `discard_unread` they may end in the past, by default where their input has been freed already.
+    pub async fn remove(&self, name: &str, at: Option<Position>, discard_unread: bool) -> Result<Position> {
+        match self.request(Request::Remove { name: name.into(), at, discard_unread }).await? {
+            Reply::Amended { at } => Ok(at),
+            other => Err(unexpected(other)),
+        }
+    }
+}
+
+impl Added {
+    fn of(graph: &Graph, id: u64, name: &str, from: Position) -> Added {
+        let inputs = graph.taps(id).map(|(tap, stream, first)| {
+            (tap.name[name.len() + 1..].to_owned(), (graph[stream].name.clone(), first))
+        });
+        let outputs = graph.outputs_called(name).into_iter().map(|output| graph.outputs[output].name.clone());
+        Added { from, inputs: inputs.collect(), outputs: outputs.collect() }
+    }
+}

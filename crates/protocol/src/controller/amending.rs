@@ -1,0 +1,363 @@
+//! Amends the running program.
+//!
+//! A guest joins by a switch: its amendment is proposed with a plan that has its stages, and the two are committed
+//! together, at a cut that is no later than the guest's start. A removal is only a record in the view, since every plan
+//! can stop a stage where it is. Once the floor has passed it, one more switch leaves the removed stages out.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use retune_graph::{Fault, Graph, Position, Slice};
+
+use super::errands::{Finished, Prepared, Purpose};
+use super::log::edit;
+use super::planner::{Approved, Planner, Refusal};
+use super::requests::{Outcome, REPLAN_INTERVAL, STALL_PATIENCE};
+use super::switch::{MOST_PLANS, Order};
+use super::{Controller, Pending};
+use crate::bounds::{check_amendments, check_axes};
+use crate::machine::ms;
+use crate::outlook::Build;
+use crate::request::{Addition, Reply, Target};
+use crate::revisions::amended;
+use crate::view::{Amendment, AmendmentEntry, GuestEntry, PackedProgram, Subscription, TableEntry};
+
+/// Unless it is told otherwise, a guest starts this far ahead of the input, which is the time for planning and preparing.
+/// Each time that this proves too little, it is doubled.
+const START_LEAD: Duration = ms(2000);
+const MAX_DOUBLINGS: u32 = 5;
+/// Outputs end this far ahead of the input at the earliest, so that their readers hear of the end before they pass it.
+const END_LEAD: Duration = ms(1000);
+/// The time between attempts to retire what was removed.
+const RETIRE_INTERVAL: Duration = ms(5000);
+
+/// A plan that has passed every check, and the amendment that it is for.
+pub(super) struct Amending {
+    amendment: Amendment,
+    approved: Approved,
+}
+
+/// What enters the view with the guest that is proposed.
+pub(super) struct Baggage {
+    /// The updates under which its tables were staged.
+    tables: Vec<u64>,
+    subscriptions: Vec<Subscription>,
+}
+
+impl Amending {
+    fn new(
+        amendment: Amendment,
+        mut planner: Planner,
+        build: Build,
+        force: bool,
+    ) -> Result<Amending, Refusal> {
+        let graph = amended(&planner.run.graph, &amendment, build)?;
+        let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
+        check_axes(axes.unwrap_or(0)).map_err(|error| error.to_string())?;
+        let reason = match &amendment {
+            Amendment::Add(guest) => format!("`{}` joins at position {}", guest.name, guest.from.0),
+            _ => "what was removed has finished, and is left out".into(),
+        };
+        planner.run.graph = graph;
+        Ok(Amending { approved: planner.amended_plan(force, reason)?, amendment })
+    }
+}
+
+impl Controller {
+    pub(super) fn add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
+        self.current(pending.origin.run)?;
+        if let Some(guest) = self.view().amendments.guests().find(|guest| guest.id == addition.id) {
+            return Ok(Some(Reply::Amended { at: guest.from }));
+        }
+        // Once it is proposed it may yet be committed, so nothing may be refused until it has been dropped.
+        if self.switching.is_some() {
+            return Ok(None);
+        }
+        if self.view().marks.fault.is_some() {
+            return Err("the program has halted".into());
+        }
+        if let Some(at) = addition.at.filter(|&at| !self.can_start_at(at)) {
+            let earliest = self.ahead_of_input(2 * START_LEAD).0;
+            return Err(format!(
+                "too late to start at {}; the earliest position that will do is {earliest}",
+                at.0
+            ));
+        }
+        let since = *pending.since.get_or_insert(self.now);
+        let is_timely = self.can_amend() && self.are_stored(&addition.tables)?;
+        match pending.prepared.take() {
+            _ if !is_timely => {}
+            Some(Prepared::Addition(Ok(amending))) => {
+                let baggage = self.baggage(&addition, &amending)?;
+                pending.attempts += 1;
+                self.propose_amendment(*amending, Some(baggage));
+            }
+            Some(Prepared::Addition(Err(Refusal { is_temporary: true, .. })))
+                if self.now < since + STALL_PATIENCE =>
+            {
+                pending.next_errand = self.now + REPLAN_INTERVAL;
+            }
+            Some(Prepared::Addition(Err(Refusal { why, .. }))) => return Err(why),
+            _ if self.now < pending.next_errand || self.errands.is_running(Purpose::Request) => {}
+            _ => self.plan_addition(addition, pending),
+        }
+        Ok(None)
+    }
+
+    fn plan_addition(&mut self, addition: Addition, pending: &Pending) {
+        let Addition { id, name, program, taps, at, force, .. } = addition;
+        let lead = START_LEAD * (1 << pending.attempts.min(MAX_DOUBLINGS));
+        let from = at.unwrap_or_else(|| self.ahead_of_input(lead));
+        let planner = self.planner(self.view().plans.basis.clone());
+        let (request, build) = ((pending.link, pending.id), self.log.draft.build);
+        self.errands.start(Purpose::Request, &self.log.draft.view, move || {
+            let guest = GuestEntry { id, name, program: PackedProgram::new(program), taps, from };
+            let amending = Amending::new(Amendment::Add(guest), planner, build, force);
+            Finished::Request(request, Prepared::Addition(amending.map(Box::new)))
+        });
+    }
+
+    /// Whether a switch can begin now, and has no lost node to deal with first.
+    fn can_amend(&self) -> bool {
+        let plans = self.view().plans.log.len();
+        self.switching.is_none() && self.has_lost_none() && (1..MOST_PLANS).contains(&plans)
+    }
+
+    /// The first frame that the input will not have reached after this long.
+    fn ahead_of_input(&self, lead: Duration) -> Position {
+        let (marks, frame) = (&self.view().marks, self.running().graph.frame);
+        Position((marks.ingested.0 + self.flow.ingress.over(lead)).next_multiple_of(frame))
+    }
+
+    /// A guest can start anywhere that the work has not reached, also within a backlog.
+    fn can_start_at(&self, from: Position) -> bool {
+        from >= self.view().marks.floor && (from >= self.usual_cut() || from >= self.earliest_live_cut())
+    }
+
+    /// Whether these staged versions are on two nodes. Fails if one has been displaced.
+    fn are_stored(&self, updates: &[u64]) -> Result<bool, String> {
+        let view = self.view();
+        let report = |node| self.report(node).filter(|report| report.version >= view.tables.changed);
+        updates.iter().try_fold(true, |are_stored, &update| {
+            let hash = &self.staged(update)?.hash;
+            let holders = view.roster.serving().filter_map(report).filter(|it| it.tables.contains(hash));
+            Ok(are_stored && holders.count() >= 2)
+        })
+    }
+
+    fn staged(&self, update: u64) -> Result<&TableEntry, String> {
+        let entry = self.view().tables.iter().find(|entry| entry.update == update && entry.from.is_none());
+        entry.ok_or_else(|| "another guest came in between; try again".into())
+    }
+
+    /// Checks what the request brings against the amended graph, and that there is room for it all.
+    fn baggage(&self, addition: &Addition, amending: &Amending) -> Result<Baggage, String> {
+        let (view, old, new) = (self.view(), &self.running().graph, &amending.approved.plan.graph);
+        let staged = addition.tables.iter().map(|&update| self.staged(update).map(|it| (it.table, it.bytes)));
+        let sizes = new.tables.iter().map(|table| table.shape.bytes()).enumerate().skip(old.tables.len());
+        if !sizes.eq(staged.collect::<Result<Vec<_>, _>>()?) {
+            return Err(
+                "another guest came in between, or the tables do not match the program; try again".into()
+            );
+        }
+        let subscriptions = addition.subscriptions.iter().map(|(name, own)| {
+            let output = own.checked_add(old.outputs.len()).filter(|&output| output < new.outputs.len());
+            Ok(Subscription {
+                name: name.clone(),
+                output: output.ok_or("the subscriptions do not match the program")?,
+                slice: Slice::default(),
+                since: 0,
+                confirmed: 0,
+                is_best_effort: addition.is_best_effort,
+            })
+        });
+        let subscriptions = subscriptions.collect::<Result<Vec<_>, String>>()?;
+        self.check_room_to_subscribe(&subscriptions)?;
+        check_amendments(&view.amendments, &amending.amendment, new.outputs.len())
+            .map_err(|error| format!("this run has had as many guests as it has room for: {error}"))?;
+        self.check_disks_for(new)?;
+        Ok(Baggage { tables: addition.tables.clone(), subscriptions })
+    }
+
+    fn propose_amendment(&mut self, Amending { amendment, approved }: Amending, baggage: Option<Baggage>) {
+        let plans = &self.view().plans;
+        // A plan that the operator wrote out does not have the same stages.
+        let target = if let Target::Plan(_) = plans.target { Target::Best } else { plans.target.clone() };
+        self.order = Some(Order { without: plans.without.clone(), target, baggage });
+        edit!(self, amendments).proposed = Some(amendment);
+        self.propose(approved);
+    }
+
+    /// Commits the amendment that is proposed, if there is one. Returns the latest cut that its plan may have.
+    pub(super) fn commit_amendment(&mut self) -> Result<Position, String> {
+        let Some(amendment) = self.view().amendments.proposed.clone() else { return Ok(Position(u64::MAX)) };
+        let latest_cut = match &amendment {
+            Amendment::Add(guest) => self.admit(guest).map(|()| guest.from)?,
+            _ => Position(u64::MAX),
+        };
+        edit!(self, amendments).proposed = None;
+        self.amend(amendment);
+        let graph = self.running().graph.clone();
+        edit!(self, subscriptions).retain(|it| !graph.outputs[it.output].life.is_retired());
+        Ok(latest_cut)
+    }
+
+    fn admit(&mut self, guest: &GuestEntry) -> Result<(), String> {
+        let baggage = self.order.as_mut().and_then(|order| order.baggage.take());
+        let Baggage { tables, subscriptions } = baggage.expect("a guest is proposed with its baggage");
+        if !self.can_start_at(guest.from) {
+            return Err(format!(
+                "the stream reached the start of `{}` before the nodes were ready",
+                guest.name
+            ));
+        }
+        if !self.are_stored(&tables)? {
+            return Err(format!("the tables of `{}` are no longer on two nodes", guest.name));
+        }
+        self.check_room_to_subscribe(&subscriptions)?;
+        for entry in edit!(self, tables).iter_mut().filter(|entry| tables.contains(&entry.update)) {
+            entry.from = Some(Position(0));
+        }
+        edit!(self, subscriptions).extend(subscriptions);
+        Ok(())
+    }
+
+    fn amend(&mut self, amendment: Amendment) {
+        let version = self.log.next();
+        edit!(self, amendments).log.push(AmendmentEntry { version, amendment });
+        self.log.draft.refresh();
+        // What it has learnt is about the plans of another graph.
+        self.start_tuner();
+        self.hold_tuner();
+    }
+
+    /// Expires the tables of retired stages, once the last plan that has those stages has gone.
+    fn expire_unused_tables(&mut self) {
+        let (view, run) = (self.view(), self.running());
+        let stages = run.plans.values().flat_map(|plan| &plan.graph.stages).chain(&run.graph.stages);
+        let used: BTreeSet<usize> = stages.flat_map(|stage| &stage.tables).map(|table| table.0).collect();
+        let is_unused =
+            |entry: &TableEntry| entry.from.is_some() && !entry.expired && !used.contains(&entry.table);
+        if view.tables.iter().any(is_unused) {
+            edit!(self, tables).iter_mut().for_each(|entry| entry.expired |= is_unused(entry));
+        }
+    }
+
+    pub(super) fn remove(&mut self, name: &str, at: Option<Position>, discard_unread: bool) -> Outcome {
+        let graph = self.current(None)?.graph.clone();
+        let outputs = graph.outputs_called(name);
+        if outputs.is_empty() {
+            return Err(format!("the program has no output or guest `{name}`; `retune status` lists them"));
+        }
+        let floor = self.view().marks.floor;
+        let earliest = if discard_unread { floor } else { self.ahead_of_input(END_LEAD) };
+        let ends = outputs.iter().map(|&output| graph.outputs[output].life.removal.map(|it| it.at));
+        let wanted = at.unwrap_or(earliest);
+        if let Some(Some(end)) = ends.max_by_key(|end| end.unwrap_or(Position(u64::MAX)))
+            && end <= wanted
+        {
+            return Ok(Some(Reply::Amended { at: end }));
+        }
+        let soonest = Position(self.view().marks.ingested.0 + self.flow.ingress.over(END_LEAD));
+        if wanted < earliest.min(soonest) {
+            let earliest = if discard_unread { floor } else { self.ahead_of_input(3 * END_LEAD) }.0;
+            return Err(format!(
+                "too late to end at {}; the earliest position that will do is {earliest}",
+                wanted.0
+            ));
+        }
+        self.remove_outputs(&graph, outputs, wanted, None)?;
+        self.decide(None, format!("the operator removed `{name}` at position {}", wanted.0));
+        Ok(Some(Reply::Amended { at: wanted }))
+    }
+
+    fn remove_outputs(
+        &mut self,
+        graph: &Graph,
+        outputs: Vec<usize>,
+        at: Position,
+        fault: Option<Fault>,
+    ) -> Result<(), String> {
+        if let Some(input) = graph.with_removal(&outputs, at).unread_input() {
+            return Err(format!(
+                "no output would be left of the input `{}`; `retune stop` ends a run",
+                input.name
+            ));
+        }
+        let amendment = Amendment::Remove { outputs, at, fault };
+        check_amendments(&self.view().amendments, &amendment, 0).map_err(|error| error.to_string())?;
+        if self.view().amendments.proposed.is_some() {
+            self.drop_switch("the program was amended meanwhile");
+        }
+        self.amend(amendment);
+        Ok(())
+    }
+
+    /// A fault in a guest's stage ends the outputs that depend on that stage, just before it. Any other halts the run.
+    pub(super) fn notice_faults(&mut self) {
+        let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return };
+        // Nodes forget their faults with each amendment, and report again any that it did not cure.
+        let reports = view.roster.alive().filter_map(|node| self.report(node));
+        let fault =
+            reports.filter(|it| it.version >= view.amendments.changed).find_map(|it| it.fault.clone());
+        let Some(fault) = fault.filter(|_| view.marks.fault.is_none()).map(shortened) else { return };
+        let (graph, floor) = (run.graph.clone(), view.marks.floor);
+        let stage = graph
+            .planned_stages()
+            .find(|&it| graph[it].name == fault.stage && graph[it].life.guest.is_some());
+        if let Some(stage) = stage {
+            let (outputs, write) = (graph.outputs_after(stage), &graph[stage].writes[0]);
+            let at = graph.position_of(write.stream, fault.firing.saturating_mul(write.push)).max(floor);
+            if graph[stage].life.removal.is_some_and(|removal| removal.at <= at) {
+                return;
+            }
+            if self.remove_outputs(&graph, outputs, at, Some(fault.clone())).is_ok() {
+                return self.decide(None, format!("a guest's outputs end at position {}, as {fault}", at.0));
+            }
+        }
+        edit!(self, marks).fault = Some(fault);
+    }
+
+    /// Starts to plan without the stages that were removed, once the floor has passed them.
+    pub(super) fn retire_removed(&mut self) {
+        if self.view().amendments.log.is_empty() || self.log.draft.run.is_none() {
+            return;
+        }
+        self.expire_unused_tables();
+        let floor = self.view().marks.floor;
+        let is_due = self.running().graph.can_retire(floor);
+        if !is_due
+            || self.now < self.next_retirement
+            || !self.can_amend()
+            || self.errands.is_running(Purpose::Retirement)
+        {
+            return;
+        }
+        self.next_retirement = self.now + RETIRE_INTERVAL;
+        let (planner, build) = (self.planner(self.view().plans.basis.clone()), self.log.draft.build);
+        self.errands.start(Purpose::Retirement, &self.log.draft.view, move || {
+            Finished::Retirement(
+                Amending::new(Amendment::Retire { floor }, planner, build, true).map(Box::new),
+            )
+        });
+    }
+
+    pub(super) fn finish_retirement(&mut self, amending: Result<Box<Amending>, Refusal>) {
+        let has_room = |it: &Amending| check_amendments(&self.view().amendments, &it.amendment, 0).is_ok();
+        match amending {
+            Ok(amending) if self.can_amend() && has_room(&amending) => {
+                self.propose_amendment(*amending, None)
+            }
+            Ok(_) => {}
+            Err(Refusal { why, .. }) => tracing::info!("removed stages stay in the plan for now: {why}"),
+        }
+    }
+}
+
+/// A fault's words come from the program, and the view has room for only so many.
+fn shortened(mut fault: Fault) -> Fault {
+    for text in [&mut fault.stage, &mut fault.what] {
+        text.truncate(text.floor_char_boundary(crate::limits::MAX_FAULT_BYTES));
+    }
+    fault
+}

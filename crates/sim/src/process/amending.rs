@@ -1,0 +1,60 @@
+//! The operator's requests that add a guest to the running program, and that remove outputs from it.
+
+use retune_graph::{Graph, Position, TableVersion};
+use retune_protocol::request::{Addition, Request};
+use retune_protocol::view::View;
+use retune_stages::random::Case;
+
+use super::consumer::subscription;
+use crate::chance::Chance;
+use crate::observer::Record;
+
+/// A guest on its way in. Its tables are staged one by one, and then it is added.
+#[derive(Clone, Debug)]
+pub struct Arrival {
+    pub run: usize,
+    /// The number of its first table in the amended graph.
+    pub first_table: usize,
+    pub tables: Vec<TableVersion>,
+    pub staged: usize,
+    addition: Addition,
+}
+
+impl Arrival {
+    /// A random guest of `graph`, with a subscription for each of its outputs.
+    pub fn draw(run: usize, record: &Record, graph: &Graph, view: &View, chance: &mut Chance) -> Arrival {
+        let id = chance.number() >> 32;
+        let (case, taps) = Case::guest_of(graph, id);
+        let tables = Vec::from_iter(case.fixed_tables().into_iter().flatten());
+        let outputs = 0..case.graph.outputs.len();
+        // A stated start may lie anywhere above the floor, and is refused if the work has passed it.
+        let latest = view.marks.ingested.0 + 40 * graph.frame;
+        let addition = Addition {
+            id,
+            name: format!("guest{id}"),
+            program: case.program,
+            taps,
+            at: chance.odds(0.4).then(|| Position(chance.within(view.marks.floor.0..latest))),
+            tables: (0..tables.len() as u64).map(|table| id << 16 | table).collect(),
+            subscriptions: outputs.map(|own| (subscription(record.readings.len() + own), own)).collect(),
+            is_best_effort: chance.odds(0.2),
+            force: true,
+        };
+        Arrival { run, first_table: graph.tables.len(), tables, staged: 0, addition }
+    }
+
+    pub fn addition(&self) -> &Addition {
+        &self.addition
+    }
+}
+
+/// A request to remove any output, or the whole of its guest.
+pub fn draw_removal(graph: &Graph, view: &View, discard_unread: bool, chance: &mut Chance) -> Request {
+    // Later outputs are guests', and those should go more often than the host's.
+    let output = chance.within(0..graph.outputs.len()).max(chance.within(0..graph.outputs.len()));
+    let name = &graph.outputs[output].name;
+    let name = name.split('.').next().filter(|_| chance.odds(0.5)).unwrap_or(name).to_owned();
+    let latest = view.marks.ingested.0 + 60 * graph.frame;
+    let at = chance.odds(0.4).then(|| Position(chance.within(view.marks.floor.0..latest)));
+    Request::Remove { name, at, discard_unread }
+}

@@ -1,0 +1,85 @@
+//! Guests join a running program and outputs leave it. Every output is still exact, and the others do not stall.
+
+use std::time::Duration;
+
+use retune_sim::scenario::{Change, Step, When};
+use retune_sim::{Fault, Return, Scenario, Target};
+
+use crate::holds;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Twenty seconds of input. A guest comes and something goes, and those are the only switches.
+fn visit(seed: u64, is_calm: bool) -> Scenario {
+    let mut scenario = Scenario::without_faults(seed, Some(5), true);
+    scenario.programs.truncate(1);
+    let workload = &mut scenario.programs[0];
+    workload.lengthen(400, ms(50));
+    (workload.cost, workload.tune, workload.switches) = (ms(10), false, Vec::new());
+    workload.changes = vec![(ms(1000), Change::Add), (ms(9000), Change::Remove { discard_unread: false })];
+    Scenario { is_calm, controllers: 3, ..scenario }
+}
+
+#[test]
+fn no_output_stalls_or_passes_its_end_while_a_guest_comes_and_goes() {
+    let tally = holds(0..24, |seed| visit(seed, true));
+    assert!(tally.guests >= 16 && tally.retirements >= 8 && tally.guest_outputs > 1000, "{tally:?}");
+    assert_eq!(tally.outputs_beyond_the_end, 0);
+}
+
+#[test]
+fn the_promises_hold_through_a_fault_at_each_step_of_an_amendment() {
+    let crash =
+        |target, has_power| Fault::Crash { target, has_power, disk: Return::Intact, duration: ms(3000) };
+    let faults =
+        [crash(Target::Leader, true), Fault::Depose, crash(Target::Node(1), false), Fault::PowerCut(ms(800))];
+    // The first switch brings the guest, and the second retires what was removed.
+    let moments = [
+        (Step::Requested, 0),
+        (Step::Proposed, 0),
+        (Step::Committed, 0),
+        (Step::Proposed, 1),
+        (Step::Committed, 1),
+    ];
+    let tally = holds(0..80, |seed| {
+        let ((step, count), fault) = (moments[seed as usize / 4 % 5], faults[seed as usize / 20]);
+        Scenario { faults: vec![(When::Switch(step, count), fault)], ..visit(seed, false) }
+    });
+    assert!(tally.guests >= 50 && tally.retirements >= 20 && tally.faults >= 60, "{tally:?}");
+    assert!(tally.elections_in_a_switch > 0, "no leader was lost between a proposal and its commit");
+}
+
+#[test]
+fn a_reader_that_trails_crosses_the_amendments_long_after_the_others() {
+    let tally = holds(0..16, |seed| {
+        let mut scenario = visit(seed, true);
+        let workload = &mut scenario.programs[0];
+        workload.readings.push(workload.readings[0].clone());
+        workload.readings.last_mut().unwrap().behind = ms(6000);
+        workload.switches = vec![ms(5000)];
+        scenario
+    });
+    assert!(tally.guests >= 10 && tally.removals >= 6, "{tally:?}");
+}
+
+#[test]
+fn a_guest_that_is_discarded_under_a_snapshot_leaves_none_of_it_behind() {
+    let tally = holds(0..32, |seed| {
+        let mut scenario = visit(2 * seed + 1, false);
+        let changes = (0..6).map(|turn| (ms(7000 + 900 * turn), Change::Remove { discard_unread: true }));
+        scenario.programs[0].changes.splice(1.., changes);
+        // What is read after this comes from the snapshots alone.
+        scenario.faults =
+            (0..4).map(|turn| (When::After(ms(7500 + 2500 * turn)), Fault::PowerCut(ms(100)))).collect();
+        scenario
+    });
+    assert!(tally.removals_under_a_snapshot > 0, "no removal came while a later snapshot was being stored");
+}
+
+#[test]
+fn the_promises_hold_through_amendments_under_drawn_faults() {
+    let tally = holds(0..96, |seed| Scenario::draw(seed, None).with_changes());
+    assert!(tally.guests >= 60 && tally.removals >= 20 && tally.guest_outputs > 1000, "{tally:?}");
+}
