@@ -20,6 +20,9 @@ use crate::units::{bytes, seconds};
 /// In seconds.
 const USUAL_LONGEST_GAP: f64 = 600.0;
 
+/// So much memory is touched before the first packet, since that takes longer than the socket can wait.
+const WARM_BYTES: usize = 192 << 20;
+
 #[derive(clap::Args)]
 pub struct Gateway {
     input: String,
@@ -64,6 +67,7 @@ impl Gateway {
             let help = "to listen on one interface, give its address to --listen";
             miette::bail!(help = help, "--interface is only for an IPv4 multicast group");
         }
+        retune_buffer::reserve(WARM_BYTES.min(self.buffer as usize));
         cluster.with_sender(async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let shape = find_input(&graph, &self.input).into_diagnostic()?.1;

@@ -4,9 +4,13 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use retune_buffer::Buffer;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::setpriority_process;
+use rustix::thread::gettid;
 use socket2::{Domain, Socket, Type};
 
 use crate::{Error, Result};
@@ -17,6 +21,10 @@ const LARGEST_PACKET: usize = 1 << 16;
 const BATCH_BYTES: usize = 512 << 10;
 const MOST_BATCHES: usize = 128;
 const BATCH_EVERY: Duration = Duration::from_millis(2);
+/// Waking for each packet would cost more than reading it. While packets come, an empty socket is left for this long.
+const POLL_INTERVAL: Duration = Duration::from_micros(200);
+/// As a nice value. Any other thread of a gateway can wait for a core, and this one loses packets if it does.
+const PRIORITY: i32 = -15;
 /// Time for which this thread did not run is not held against heaps, which may have lain in the socket all along.
 const LONGEST_STEP: Duration = Duration::from_millis(10);
 
@@ -40,7 +48,7 @@ pub fn bind(address: SocketAddr, interface: Option<Ipv4Addr>) -> Result<UdpSocke
     let bind = || {
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_recv_buffer_size(SOCKET_BYTES)?;
-        socket.set_read_timeout(Some(BATCH_EVERY))?;
+        socket.set_nonblocking(true)?;
         socket.set_reuse_address(address.ip().is_multicast())?;
         socket.bind(&address.into())?;
         match address.ip() {
@@ -62,6 +70,9 @@ pub(super) fn read(
 ) -> Receiver<io::Result<Batch>> {
     let (sender, batches) = sync_channel(MOST_BATCHES);
     std::thread::spawn(move || {
+        if let Err(error) = setpriority_process(Some(gettid()), PRIORITY) {
+            tracing::info!(%error, "the thread that reads packets keeps the usual priority");
+        }
         let (mut last_step, mut now) = (Instant::now(), Duration::ZERO);
         let mut next = || {
             let (mut bytes, mut packets, mut used) = (Buffer::new(BATCH_BYTES), Vec::new(), 0);
@@ -72,7 +83,9 @@ pub(super) fn read(
                         packets.push((from, used..used + len));
                         used += len;
                     }
-                    Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+                    Err(error) if error.kind() == ErrorKind::WouldBlock && used > 0 => sleep(POLL_INTERVAL),
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => await_packet(&socket),
+                    Err(error) if error.kind() == ErrorKind::Interrupted => {}
                     Err(error) => return Err(error),
                 }
                 let step = last_step.elapsed();
@@ -83,4 +96,10 @@ pub(super) fn read(
         while sender.send(next()).is_ok() {}
     });
     batches
+}
+
+/// For [`BATCH_EVERY`] at most. Whatever goes wrong here, the next read reports it.
+fn await_packet(socket: &UdpSocket) {
+    let timeout = Timespec::try_from(BATCH_EVERY).expect("it is short");
+    _ = poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&timeout));
 }
