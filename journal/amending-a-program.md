@@ -1,33 +1,57 @@
 # Adding stages to a running program
 
-2027-01-04. Not built. A run still has one graph from `submit` to `stop`, so a new stage or output needs a new run.
-Until then a guest reads an existing output with a [best-effort subscription](best-effort.md), and runs its pipeline outside the cluster.
-This page records the design that we would take, and what makes it more than a switch.
+2027-01-05. A guest is a whole program whose inputs read streams of the running one, and whose own tokens count from zero.
+It is appended to a graph that only grows, and joins by an ordinary switch. A removal limits the firings of some stages, and needs no switch.
 
 ## The problem
 
-A guest's pipeline should not need a restart of the array. It should start at a stated position and end at another, with no gap in the other outputs.
+A guest's pipeline needed a restart of the array. It should start at a stated position and end at another, with no gap in the other outputs.
 
 ## Options
 
-They were weighed on paper, by reading the code.
+They were weighed on paper, and only the last was built.
 
 | | against it |
 |---|---|
 | A second run that shares the first one's input | the run is in every name, label and section of the view, and the guest would compute the filter bank again |
-| A graph for each plan | the same stream would have different numbers under two plans, so state could not cross the cut by name |
-| **A graph that only grows** | see below |
+| A separate graph for each plan | the same stream would have different numbers under two plans, so state could not cross the cut by name |
+| Submit the whole program again, and compare the two | the guest needs the host's text and settings. And its stages would begin at some firing other than zero, which state, delays, folds, the executor and the reference would all have to allow for |
+| **Append a second program, which reads the first through taps** | each tap copies its stream once |
 
-In the last, an amendment appends streams, stages, tables and outputs, and renumbers nothing. Every old name keeps its meaning, so old plans run on beside the first
-plan of the larger graph, and the amendment is a switch whose cut is the stated position. A removed stage stays as an entry that no plan needs to cover.
+A *tap* is a stage that copies a stream from some token on. Everything behind it begins at firing zero, as in any program, so
+no stage, kernel or fold had to change. It also gives the guest a meaning that can be checked without any of this code: the
+reference, run on the guest alone.
 
-## What it needs first
+## How it stays exact
 
-1. **A stage with a first firing.** State is zero before firing 0 and nowhere else. A guest's state must be zero at its own start, in the carry, the tasks, the executor and the reference.
-   Refusing stages with state is no way round: a long integration is rewritten as a running total, so it would refuse the usual guest.
-2. **Snapshots that name their graph.** A snapshot's blocks are numbered by their place in the carry. A guest that peeks at a stage with state changes that carry, under a floor that is already stored.
-3. **Stable numbering.** The builder sorts stages, and chooses the frame and the rewriting of long firings from the whole program. An amendment must leave all three as they were.
-4. **Plans that omit stages,** in the compiler's checks, the cost model and the tuner's comparison of two plans.
-5. **A guest's fault must not halt the array.** Today one failing stage halts its run.
+- **Names keep their meaning,** since nothing is renumbered. Each plan keeps the graph that it was made for, and takes only the ends of stages from later ones.
+- **The carry up to an amendment's position does not change.** So the old plan can hand over at any cut up to the guest's start, and the snapshot at the floor stays valid.
+  The guest and its plan are committed together. If the stream has passed the start by then, both are dropped.
+- **Snapshots beyond an amendment are renamed.** A removal may lie under a snapshot that is half stored, and its blocks are numbered by their place in the carry.
+  So their keys have the number of the last amendment before them.
+- **A guest that is only proposed never runs,** and kernels are cached by the guest's random number. One that is dropped leaves its stage numbers to the next.
+- **A plan never takes over from a later one that has more stages,** though otherwise a plan in the middle of the log may retire first.
 
-We left it unbuilt rather than offer it for stages without state only.
+A removal is like the end of an input: stages stop firing, in every plan, once the view says so. That is why a guest's fault
+can be cured by the controller alone. It removes the outputs that depend on the stage, just before the firing, and the task
+that failed is then a different task. Dead stages would still keep the host's kernels from fusing, so a later switch retires them.
+
+## What failed
+
+The simulator found three mistakes in its first 250 seeds, and none gave a wrong token.
+
+- The controller looked up a proposed plan's streams in the committed graph.
+- Tokens that need only initial tokens were delivered before the guest's start, so that the next ones looked like a stall.
+- A guest whose start lay beyond the end of the input had such tokens too, and its reader waited for them for ever.
+  A reader now waits for the start before it asks for them, and a guest that is never reached has none.
+
+## Figures
+
+FIGURES
+
+## Not done
+
+- A guest is not kept apart from its host. One that hangs holds up the pieces that it is fused with, and the floor, until it is discarded.
+- A guest's inputs have the full range of their type, where the host may know tighter bounds. The bits are the same, but `detect` may then sum in wider words.
+- A loop in a guest is never cut across pieces, since the proof of its slack counts from position zero.
+- Retired guests stay in the view, so a run has room for only about a hundred.
