@@ -70,7 +70,9 @@ def send_all(address, megabytes, antennas, width):
     share, began = antennas // SENDERS, time.monotonic() + 0.5
     groups = [range(first, first + share) for first in range(0, antennas, share)]
     with multiprocessing.Pool(SENDERS) as pool:
-        sent = sum(pool.starmap(send, [(address, megabytes * 1e6 / SENDERS, it, width, began) for it in groups]))
+        sent = sum(
+            pool.starmap(send, [(address, megabytes * 1e6 / SENDERS, it, width, began) for it in groups])
+        )
     sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
     return sent, sum(int(row[-1]) for row in sockets if row[1].endswith(f":{address[1]:04X}"))
 

@@ -45,7 +45,10 @@ def main(megabytes, nodes=8):
             stall = np.diff(times[first:]).max() - spacing
             time.sleep(SECONDS)
             cost = (processor_seconds(pids) - seconds) / ((len(times) - count) * FRAME_BYTES / 1e9)
-            print(f"{what:<28} took {took:4.1f} s; stall {1e3 * stall:4.0f} ms; {cost:.2f} core-s a GB", flush=True)
+            print(
+                f"{what:<28} took {took:4.1f} s; stall {1e3 * stall:4.0f} ms; {cost:.2f} core-s a GB",
+                flush=True,
+            )
 
         def add(name):
             start = int(site.retune(f"add {GUESTS[name]} {SIZES[name]} --name on_{name}").split()[4])
@@ -54,7 +57,9 @@ def main(megabytes, nodes=8):
 
         def remove(name):
             site.retune(f"remove on_{name}")
-            wait_for("a plan without it", lambda: all("on_" not in it["summary"] for it in site.mark("plans")))
+            wait_for(
+                "a plan without it", lambda: all("on_" not in it["summary"] for it in site.mark("plans"))
+            )
 
         try:
             site.up(f"--nodes {nodes} --cores 1 --memory 3GiB --disk 3GiB")
@@ -63,7 +68,9 @@ def main(megabytes, nodes=8):
             reader = site.start("read beams --to -").stdout
             threading.Thread(target=note_arrivals, args=(reader, times), daemon=True).start()
             for first in range(0, 512, 128):
-                site.start(f"feed antennas --sky 1 --slice antenna={first}..{first + 128} --rate {megabytes // 4}MB/s")
+                site.start(
+                    f"feed antennas --sky 1 --slice antenna={first}..{first + 128} --rate {megabytes // 4}MB/s"
+                )
             wait_for("output", lambda: len(times) > 3 / spacing)
             report("alone")
             for name in GUESTS:

@@ -472,7 +472,11 @@ def guests(r):
             wrong.append(f"{name} starts at {added['start']}, and reads from token {added['first']}")
         if got != list(enumerate(map(digest, expected))):
             wrong.append(f"{name} got wrong tokens, or not in order")
-        wrong += [f"{name} ended at {e['position']}, not {count}" for e in only(own, "end") if e["position"] != count]
+        wrong += [
+            f"{name} ended at {e['position']}, not {count}"
+            for e in only(own, "end")
+            if e["position"] != count
+        ]
         later = [e["names"] for e in only(r.guests, "present") if e["t"] > added["t"]]
         wrong += [f"{name} was added, and later not listed"] * any(name not in names for names in later)
     listed = {name for e in only(r.guests, "present") for name in e["names"]}
@@ -480,7 +484,11 @@ def guests(r):
     wrong += [f"{name} was refused, and joined all the same" for name in refused if name in listed]
     wrong += [f"a guest raised {e['error']}" for e in only(r.guests, "raised")]
     seen = len(only(r.guests, "end"))
-    return seen, f"{tokens} tokens, {len(refused)} refusals", wrong + (bits(r)[2] + order(r)[2] if seen else [])
+    return (
+        seen,
+        f"{tokens} tokens, {len(refused)} refusals",
+        wrong + (bits(r)[2] + order(r)[2] if seen else []),
+    )
 
 
 CHECKS = {

@@ -109,7 +109,9 @@ class Cluster:
             force: Adds it even if the nodes are not expected to carry the load then.
         """
         names = _listed(subscriptions)
-        return Guest(*self._client.add(program._check(), name, dict(inputs or {}), at, names, best_effort, force))
+        return Guest(
+            *self._client.add(program._check(), name, dict(inputs or {}), at, names, best_effort, force)
+        )
 
     def remove(self, name: str, *, at: int | None = None, discard_unread: bool = False) -> int:
         """Ends an output or a guest at position `at`, or as soon as possible, and returns that position.

@@ -1,9 +1,13 @@
 """Guests join a running program and outputs leave it, while the others go on without a gap."""
 
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from array_site import ANTENNAS, CHANNELS, INTEGRATE, ROOT, noise, wait_for
+from array_site import ANTENNAS, CHANNELS, INTEGRATE, PATIENCE, ROOT, noise, wait_for
+
+import retune
 
 FRAME = 16 * CHANNELS * INTEGRATE
 SIZES = f"-D antennas={ANTENNAS} -D channels={CHANNELS} -D beams=3"
@@ -26,12 +30,18 @@ def bursts_alone(site, tapped, options=""):
     return site.load("alone.npy")
 
 
-def test_a_guest_comes_and_goes_while_input_flows_and_a_node_dies(site):
-    site.submit("kestrel", frame=FRAME)
-    sent = noise(400 * FRAME)
-    site.save("all.npy", sent)
-    reader = site.start("read beams --to beams.npy")
-    feed = site.start("feed antennas --from all.npy --rate 5MB/s --close")
+def send_until(site, is_over):
+    """Sends about twenty frames a second, for as long as the test needs. Returns all that it sent."""
+    source, frames = retune.Cluster(site.folder / "cluster/cluster.toml").source("antennas"), []
+    while not is_over.wait(0.05):
+        frames.append(noise(FRAME, len(frames)))
+        source.send(frames[-1], timeout=PATIENCE)
+    source.close()
+    return np.concatenate(frames)
+
+
+def come_and_go(site):
+    """Returns the guest's first token of the host's voltages, and the position at which it ended."""
     site.await_progress()
     assert "too late" in site.refusal(f"add {BURSTS} --at 0")
 
@@ -39,17 +49,31 @@ def test_a_guest_comes_and_goes_while_input_flows_and_a_node_dies(site):
     site.save("weights.npy", weights)
     said = site.retune(f"add {BURSTS} -D weights=weights.npy")
     start, first = map(int, re.search(r"position (\d+)\n.* from token (\d+)", said).groups())
-    assert 0 < start < len(sent) and first == start // CHANNELS and "output bursts.peaks" in said
+    assert start > 0 and first == start // CHANNELS and "output bursts.peaks" in said
     guest = site.start("read bursts.peaks --to peaks.npy")
     wait_for("a snapshot with the guest's state", lambda: site.mark("floor") > start)
     site.kill("node1")
     end = int(site.retune("remove bursts").split()[-1])
     site.finish(guest)
-    assert start < end < len(sent)
+    assert start < end
 
     wait_for("a plan without the guest", lambda: "bursts" not in site.mark("plans")[-1]["summary"])
     assert "has been used" in site.refusal(f"add {BURSTS}")
-    site.finish(feed), site.finish(reader)
+    return first, end
+
+
+def test_a_guest_comes_and_goes_while_input_flows_and_a_node_dies(site):
+    site.submit("kestrel", frame=FRAME)
+    reader, is_over = site.start("read beams --to beams.npy"), threading.Event()
+    with ThreadPoolExecutor() as pool:
+        sending = pool.submit(send_until, site, is_over)
+        try:
+            first, end = come_and_go(site)
+        finally:
+            is_over.set()
+    sent = sending.result()
+    site.finish(reader)
+    assert end < len(sent)
     assert site.load("beams.npy").tobytes() == site.reference(antennas=sent).tobytes()
     expected = bursts_alone(site, voltages(site, sent[:end])[first:], "-D weights=weights.npy")
     assert len(expected) > 0 and site.load("peaks.npy").tobytes() == expected.tobytes()
