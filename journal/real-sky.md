@@ -35,6 +35,19 @@ The standard chain itself, before and after, alternately: 682, 711, 654 against 
 first load is the same for each sample: voltages have 8 bits whatever came in. Beamforming with 4-bit voltages would be
 another chain, and no instruction here multiplies nibbles. We did not try it.
 
+A later profile gives the bound. `retune run --threads 1` took 403 M samples through the standard chain, on an EPYC with AVX-512 whose other cores were busy.
+These are seconds in the kernels, by `perf`, in three runs each:
+
+| | in all | in the beamformer's multiplications |
+|---|---|---|
+| `ci8` | 1.29, 1.28, 1.25 | 0.75, 0.74, 0.75 |
+| `ci4`, which is half the bytes | 1.31, 1.31, and 1.98 while disturbed | 0.74, 0.76, 0.99 |
+| `ci8` with 128 beams | 0.82, 0.99, 0.87 | 0.37, 0.39, 0.37 |
+
+The multiplications are 58% of the chain, at 550 G a second, and a byte of 4-bit samples needs twice as many. So it would cost 16% more than
+a byte of the standard chain even if the filter bank, the gains and detection were free. What can be had is the standard chain's time for each
+*sample*, and we have that to within 3%. There is nothing in the unpacking left to gain.
+
 ## Choices
 
 Only the two ways of merging delayed antennas were both built. The other options were rejected on paper.
