@@ -47,7 +47,19 @@ The simulator found three mistakes in its first 250 seeds, and none gave a wrong
 
 ## Figures
 
-FIGURES
+`bench/guests.py 800 12`: the standard chain at full size and 800 MB/s, on twelve one-core nodes of one machine, which gave the run 18 cores while its others were busy.
+One run. The stall is the longest wait for an output of the host, less the usual 84 ms between two. The cost is the processor time of all nodes.
+
+| | Seconds until it had taken effect | The host's stall | Core-seconds for a GB |
+|---|---|---|---|
+| the host alone | | 35 ms | 2.11 |
+| `programs/bursts.toml` is added, which forms beams of its own from the voltages | 2.4 | 115 ms | 4.02 |
+| it is removed | 2.6 | 56 ms | 2.08 |
+| a guest is added that reads the host's beams | 2.2 | 27 ms | 2.01 |
+| it is removed | 3.1 | 17 ms | 1.93 |
+
+Both guests were fused with the host as far as they keep no state, so the voltages crossed no link a second time. What a guest computes is paid for in full, and the host's
+cost comes back when it has gone.
 
 ## Not done
 

@@ -54,8 +54,8 @@ system allowed the socket 4 MiB, which is 8 ms at 500 MB/s. Single runs on a bus
 | one thread reads, another copies heaps whole and interleaves them at settling | 336: none; 391: 1.0%; 477: none; 501: 1.1%; 720: 39%; 897: 37% |
 | the same, interleaving eight antennas at a time, on a busier machine | 361: 0.02%; 599: 5.6%; 749: 7.7%; 981: 27% |
 
-So a gateway takes about 700 MB/s at most, on 1.6 cores, and should be given half of that. The interleaving is still what
-limits it. Where the counts were looked at, all loss was in the socket's buffer.
+So a gateway then took about 700 MB/s at most, on 1.6 cores. The interleaving was what
+limited it. Where the counts were looked at, all loss was in the socket's buffer.
 
 Later, the interleaving was moved into vector registers and heaps into recycled buffers. The target was 1 GB/s on two cores with no loss, and it was **not shown**. The machine
 was crowded, with load averages from 40 to 350 on 32 cores, and the senders themselves never got beyond 844 MB/s. The gateway was built with debug assertions.
@@ -68,7 +68,19 @@ was crowded, with load averages from 40 to 350 on 32 cores, and the senders them
 
 That is about 1.7 core-seconds a GB, half of it in the kernel, so two cores should just do. In the better runs the loss is all in the socket: it holds 4 ms of samples, and the
 reading thread was often kept off its core for longer. In the worst, the senders also fell out of step. Sleeping 0.3 ms on an empty socket, instead of waking for each packet, saved
-a seventh of the kernel's time and no samples, so it was dropped.
+a seventh of the kernel's time and no samples.
+
+The reading thread now does sleep so, for 0.2 ms, and runs ahead of the gateway's other threads where the system allows it. The first 192 MiB of buffers are touched before the first packet.
+`bench/gateway.py 1050` has eight senders, which reached 1,029 MB/s, and gives the gateway two cores. These are release builds, run in turn for 7 s each, on 18 cores of a machine whose other cores were busy.
+
+| | Missing | Cores in the receiver, and in the kernel for it |
+|---|---|---|
+| before | 8.4%, 6.3% | 0.60 to 0.66, and 0.77 to 0.78 |
+| now | none, 2.2%, 1.7% | 0.61 to 0.71, and 0.65 to 0.75 |
+| `--bare`, a receiver that only reads its socket | none | 0.05, and 0.21 |
+
+So two cores are enough for 1 GB/s, but **no loss was shown in only one run of three**. All loss was in the socket, whose 4 MiB are the system's limit and last 4 ms. It cannot all be laid on the kernel:
+the bare receiver lost nothing here, though it lost 0.65% at 933 MB/s in an earlier run. What holds the reader up for so long has not been found, and a larger `net.core.rmem_max` was not tried.
 
 In the first runs, a dump of 500 MB took 0.4 to 0.6 s. The longest gap in output was 35 to 179 ms then, and 43 to 527 ms otherwise.
 
