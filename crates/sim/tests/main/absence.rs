@@ -71,8 +71,13 @@ fn gaps_are_filled_although_fillers_and_leaders_die() {
         (6900, Fault::RestartSource { feed: 0, contradicts: true, zombie: None }),
     ];
     let tally = under(None, &faults);
-    assert!(tally.most_fills > 1, "no source ever left a gap");
     assert!(tally.fillers > 2 * tally.seeds && tally.zeros > 0);
+
+    // Paused nodes seldom leave a gap, as they wake to the blocks that were sent. Those behind a cut link never get theirs.
+    let cut = |node| (700, Fault::CutLink(Target::Source(0), Target::Node(node), ms(2000)));
+    let with_cuts: Vec<_> = (0..4).map(cut).chain(faults[3..].iter().copied()).collect();
+    let cut_off = holds(0..24, |seed| with(Scenario::without_faults(seed, Some(7), true), None, &with_cuts));
+    assert!(tally.most_fills.max(cut_off.most_fills) > 1, "no source ever left a gap");
 }
 
 #[test]
