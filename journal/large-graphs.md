@@ -26,6 +26,9 @@ A pipeline of 1,000 stages took 21 s to plan, on the controller's only thread. N
 | mesh | 6 ms | 61 ms | 0.16 s | 1.7 s |
 | many small loops | 13 ms | 44 ms | 2.4 s | 1.3 s |
 
+Two more quadratic steps were found later: ordering the stages of many small loops, and finding running totals. Checking 10,000 stages of small loops now takes 0.25 s.
+On a still more crowded machine, three plans of 1,000 stages took 107 to 139 ms for the pipeline, and 172 to 220 ms with state.
+
 A wrong guess: that a search from both ends always stops at once. It did along a stream, but not against one, where no path can exist anyway.
 With it, 10,000 stages with state took 17 s and more.
 
@@ -59,6 +62,17 @@ At first an errand only filled the memory of a search, and the controller walked
 checking of a program, the placing of a plan after a failure, and the cost model for each check. For 10,000 stages those take from 0.2 to several seconds.
 
 A new leader still builds the graph before it answers, and every node and client builds it once on the thread that talks to the controller.
+
+`bench/graphs/large.py` runs 10,000 stages (665 KiB) on four local nodes, while another client keeps asking for the status. This is one run of a development build on a
+crowded machine. The output was exact, and only the killed node was marked down.
+
+| phase | took | slowest status |
+|---|--:|--:|
+| submit, and feed | 8.8 s | 1,274 ms |
+| switch, and feed | 6.5 s | 81 ms |
+| lose a node, until the new plan | 10.6 s | 68 ms |
+
+We think that the slowest status is the asking client building the graph, but have not shown it.
 
 ## Loops
 

@@ -52,37 +52,41 @@ A lone stage with state had the same trouble, since its loop kept the state in r
 
 ## Figures
 
-`cargo run --release -p retune-exec --example graphs`, on a crowded AMD EPYC (load 75 on 32 cores), against gcc 12 `-O3 -march=native`. Both sides
-are pinned to one core, timed in processor seconds, and checked bit for bit. Ours is a whole run, scheduler included, as `retune run` plans it: up to
-16 frames in a unit. The last column is the same in units of one frame, which is what a cluster starts with.
+`cargo run --release -p retune-exec --example graphs`, on a very crowded AMD EPYC, against gcc 12 `-O3 -march=native`. `RETUNE_KERNELS=avx2` holds both
+sides to AVX2, on the same processor. Both sides are pinned to one core, timed in processor seconds, and checked bit for bit. Ours is a whole run,
+scheduler included, as `retune run` plans it, with many frames in a unit. A cluster starts with units of one frame, which are shown too.
 
-| graph | stages | C, ns a token | times slower (range of 5) | target | in single frames |
-|---|--:|--:|---|--:|--:|
-| `one_pole` | 2 | 1.64 | 1.03 (1.01 to 1.03) | 2 | 1.15 |
-| `two_pole` | 3 | 1.64 | 1.06 (1.04 to 1.06) | 2 | 1.18 |
-| `soft_loop` | 2 | 2.67 | 1.09 (1.07 to 1.10) | 2 | 1.14 |
-| `analysis_bank` | 17 | 0.35 | 1.09 (1.06 to 1.15) | 1.25 | 1.72 |
-| `polyphase_bank` | 6 | 0.15 | **1.52** (1.46 to 1.60) | 1.25 | 2.91 |
-| `subbands` | 17 | 2.69 | 0.87 (0.83 to 0.87) | 1.25 | 1.00 |
-| `sort` | 82 | 0.87 | 0.33 (0.31 to 0.39) | 1.5 | 0.92 |
-| `hadamard` | 386 | 1.22 | 0.65 (0.60 to 0.71) | 1.5 | 1.92 |
-| `pipeline` | 300 | 15.0 | 1.10 (1.09 to 1.12) | 1.5 | 1.13 |
-| `smoothers` | 200 | 263 | 1.16 (1.14 to 1.22) | 1.5 | 1.46 |
-| `flag` | 1 | 1,415 | 0.95 (0.87 to 0.96) | 1.5 | 0.93 |
-| `flag_by_rows` | 1 | 674 | **1.91** (1.78 to 1.95) | 1.5 | 1.99 |
-| `limit` | 1 | 343 | 1.13 (1.00 to 1.20) | 1.5 | 1.21 |
-| `requantize` | 1 | 248 | 1.44 (1.34 to 1.71) | 1.5 | 1.54 |
-| `power` | 1 | 103 | 0.75 (0.74 to 0.82) | 1.5 | 0.78 |
-| `normalize` | 1 | 603 | 0.76 (0.71 to 0.85) | 1.5 | 0.73 |
+| graph | stages | target | AVX-512: times slower (range of 5) | in single frames | AVX2 | in single frames |
+|---|--:|--:|---|--:|---|--:|
+| `one_pole` | 2 | 2 | 1.03 (1.02 to 1.05) | 1.19 | 1.08 (1.07 to 1.10) | 1.23 |
+| `two_pole` | 3 | 2 | 1.08 (1.06 to 1.15) | 1.27 | 1.09 (1.07 to 1.12) | 1.25 |
+| `soft_loop` | 2 | 2 | 1.10 (1.08 to 1.11) | 1.18 | 1.07 (1.06 to 1.13) | 1.21 |
+| `analysis_bank` | 17 | 1.25 | 1.07 (1.00 to 1.10) | 1.78 | 0.85 (0.84 to 0.89) | 1.15 |
+| `polyphase_bank` | 6 | 1.25 | **1.54** (1.32 to 1.57) | 2.44 | **1.88** (1.76 to 1.94) | 2.99 |
+| `subbands` | 17 | 1.25 | 0.87 (0.83 to 0.89) | 0.97 | 0.73 (0.72 to 0.86) | 0.80 |
+| `sort` | 82 | 1.5 | 0.35 (0.32 to 0.39) | 0.93 | 0.74 (0.68 to 0.82) | 2.00 |
+| `hadamard` | 386 | 1.5 | 1.23 (1.17 to 1.27) | 2.89 | 0.93 (0.81 to 1.80) | 2.27 |
+| `pipeline` | 300 | 1.5 | 1.14 (1.12 to 1.15) | 1.16 | 1.10 (1.03 to 1.10) | 1.11 |
+| `smoothers` | 200 | 1.5 | 1.26 (1.20 to 1.42) | 1.58 | 1.30 (1.20 to 1.37) | 1.42 |
+| `flag` | 1 | 1.5 | 0.50 (0.46 to 0.64) | 0.44 | 0.40 (0.38 to 0.50) | 0.41 |
+| `flag_by_rows` | 1 | 1.5 | 1.20 (0.67 to 1.30) | 0.79 | 1.05 (0.82 to 1.10) | 1.07 |
+| `kurtosis` | 1 | 1.5 | 0.84 (0.67 to 0.94) | 0.87 | 0.67 (0.55 to 0.71) | 0.67 |
+| `limit` | 1 | 1.5 | 0.97 (0.52 to 1.26) | 0.74 | 0.97 (0.87 to 1.01) | 1.06 |
+| `requantize` | 1 | 1.5 | 0.75 (0.49 to 1.15) | 0.64 | 1.11 (0.95 to 1.31) | 1.31 |
+| `power` | 1 | 1.5 | 0.54 (0.32 to 1.19) | 0.58 | 1.20 (1.00 to 1.39) | 1.23 |
+| `normalize` | 1 | 1.5 | 0.50 (0.31 to 0.54) | 0.46 | 0.53 (0.51 to 0.55) | 0.55 |
 
-Other runs of this code, under more load, gave up to 1.26 for `analysis_bank`, 1.79 for `polyphase_bank`, 1.17 for `hadamard` and 2.27 for `flag_by_rows`.
+Earlier runs gave up to 1.16 for `analysis_bank`, 1.76 and 1.93 for `polyphase_bank`, and 1.41 for `requantize`.
 
-- **`polyphase_bank`** is about as fast as memory in C: a frame takes it 10 µs. A task costs us about 14 µs, for naming it, handing it over and its ragged
-  ends. That is what the last column shows everywhere, and a longer `frame` cures it. It explains only a part of the 1.52. We think that the rest is
-  permutations, since our lanes are periods and so the input must be transposed, but have not shown it.
-- **`flag_by_rows`** is the kurtosis stage against a twin whose loops were interchanged by hand. We keep the loops as they were written, and walk down 64 rows.
-- **The kurtosis example** still takes 2.7 to 4.5 times as long as the chain alone (128 antennas, 64 beams, three pairs). We did not profile it. Its stage
-  breaks the chain's kernel in two, so every spectrum passes through memory as `cf32`.
+- **`polyphase_bank`** misses. C puts the four filters side by side in a vector, and needs no permutation. Our lanes are periods, so we transpose the input: 88
+  permutations for 96 sums and products with AVX-512, and with AVX2 62 spills and reloads as well. In profiles the loop alone took 1.2 to 1.3 times C's time, and
+  1.5 with AVX2. The rest is the scheduler. Longer units and other distances of prefetching changed nothing that we could measure. The cure is to find stages
+  that are alike and give each a lane, which we have not built.
+- **Single frames** of the quickest graphs take C about 10 µs, and a task costs us about 14 µs. A longer `frame` cures that.
+- **`flag_by_rows`** and **`kurtosis`** are timed against C whose loops were interchanged by hand. The second is the stage of `programs/kurtosis.py`.
+- **The kurtosis example** as a whole still takes 1.9 to 2.9 times as long as the chain alone, and 1.3 to 2.2 with AVX2 (`--example layouts`, three pairs each, by the clock).
+  Its stage breaks the chain's kernel in two, so each frame passes through memory twice as 256 MiB of `cf32`. Running the first three stages on a few antennas
+  at a time should cure that, and has not been built.
 
 ## What failed, and wrong guesses
 
@@ -97,4 +101,5 @@ Other runs of this code, under more load, gave up to 1.26 for `analysis_bank`, 1
 
 `crates/exec/tests/main/subgraphs.rs` builds random graphs of library and written stages, with loops, delays, splits, changing tables and NaNs, and runs
 them whole and under random plans against the reference. A second test shows that they contain each kind of subgraph. The fuzzer of written stages now has
-axes long enough for wide vectors. 4,000 random graphs gave no difference.
+axes long enough for wide vectors. 4,000 random graphs gave no difference with AVX-512. Both tests now run under each instruction set, and another tries every conversion
+between types at the numbers where a shortcut would round twice.
