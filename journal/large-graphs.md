@@ -27,7 +27,8 @@ A pipeline of 1,000 stages took 21 s to plan, on the controller's only thread. N
 | many small loops | 13 ms | 44 ms | 2.4 s | 1.3 s |
 
 Two more quadratic steps were found later: ordering the stages of many small loops, and finding running totals. Checking 10,000 stages of small loops now takes 0.25 s.
-On a still more crowded machine, three plans of 1,000 stages took 107 to 139 ms for the pipeline, and 172 to 220 ms with state.
+On 18 cores of a machine whose other cores were busy, three plans of 1,000 stages took 62 to 94 ms for the pipeline, and 112 to 128 ms with state.
+On the busy cores they took up to 139 and 220 ms.
 
 A wrong guess: that a search from both ends always stops at once. It did along a stream, but not against one, where no path can exist anyway.
 With it, 10,000 stages with state took 17 s and more.
@@ -63,14 +64,14 @@ checking of a program, the placing of a plan after a failure, and the cost model
 
 A new leader still builds the graph before it answers, and every node and client builds it once on the thread that talks to the controller.
 
-`bench/graphs/large.py` runs 10,000 stages (665 KiB) on four local nodes, while another client keeps asking for the status. This is one run of a development build on a
-crowded machine. The output was exact, and only the killed node was marked down.
+`bench/graphs/large.py` runs 10,000 stages (665 KiB) on four local nodes, while another client keeps asking for the status. These are single runs of a development build, on those 18
+cores and on the busy ones. The output was exact, and only the killed node was marked down.
 
-| phase | took | slowest status |
-|---|--:|--:|
-| submit, and feed | 8.8 s | 1,274 ms |
-| switch, and feed | 6.5 s | 81 ms |
-| lose a node, until the new plan | 10.6 s | 68 ms |
+| phase | took | slowest status | on the busy cores |
+|---|--:|--:|--:|
+| submit, and feed | 6.2 s | 304 ms | 1,274 ms |
+| switch, and feed | 4.1 s | 6 ms | 81 ms |
+| lose a node, until the new plan | 7.4 s | 7 ms | 68 ms |
 
 We think that the slowest status is the asking client building the graph, but have not shown it.
 
@@ -91,6 +92,9 @@ so the nodes did not have a core each. One thread's time on the clock flatters u
 | 22.6 s | 20.2 s | 4.36 s | 5.2 | 4.6 |
 | 27.9 s | 20.3 s | 4.23 s | 6.6 | 4.8 |
 | 22.3 s | 19.9 s | 3.93 s | 5.7 | 5.0 |
+
+With nine cores to itself, the same took 19.9 to 20.1 s on one thread and 2.91 to 3.07 s on eight nodes, which is **6.5 to 6.9 times**. That is three pairs with
+AVX-512 and three with AVX2.
 
 With a tenth of the work for each token (`-D turns=40`) it was only 2.4 to 3.1 times by processor time, since a unit then takes half a millisecond. A loop
 of one heavy stage is not spread at all, unless it has an independent axis.
