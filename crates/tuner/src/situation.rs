@@ -9,6 +9,8 @@ pub struct Situation<'a> {
     /// The nodes that may be given work, with what is known of them without measuring.
     pub machines: Machines,
     pub name: &'a dyn Fn(NodeId) -> String,
+    /// Why the stream could not go on through a switch to a plan, if it could not: its units are too long, say.
+    pub obstacle: &'a dyn Fn(&Proposal) -> Option<String>,
     /// The newest plan.
     pub epoch: u64,
     pub plan: &'a Compiled,

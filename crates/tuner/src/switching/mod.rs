@@ -264,9 +264,9 @@ impl Switching {
         if standing.is_behind && demand * NOISE > standing.modelled {
             self.lessons.forget_old(at.now);
         }
-        let why = match search(at.plan, &upcoming, present, &self.lessons) {
-            None => "No other plan is predicted to be faster".into(),
-            Some(Candidate { proposal, gain }) => {
+        let why = match search(at, &upcoming, present, &self.lessons) {
+            Err(why) => why,
+            Ok(Candidate { proposal, gain }) => {
                 let change = change(at.plan, &proposal.compiled);
                 let offer = format!("{change} should gain {gain}, and a switch costs {cost:.1} s");
                 let saving = load * (1.0 - gain.least.recip());

@@ -1,10 +1,12 @@
 //! Looks for a plan that the model puts above the present one.
 
+use std::cell::RefCell;
 use std::fmt;
 
 use retune_compiler::{Choices, Compiled, Layout, Machines, Piece, Proposal, best_where, predict};
 
 use super::lessons::{Lessons, structure};
+use crate::Situation;
 use crate::numbers::percent;
 
 /// The factor by which the model may err about one plan against another.
@@ -29,31 +31,41 @@ impl fmt::Display for Gain {
     }
 }
 
-/// The best plan for `machines`, if that is better than `plan`. The bounds of its gain also cover the same nodes as
+/// The best plan for `machines` that can be switched to, or else why the present one is to stay. The bounds of its gain also cover the same nodes as
 /// they are at `present`. The result depends on the arguments alone.
 pub(super) fn search(
-    plan: &Compiled,
+    at: &Situation,
     machines: &Machines,
     present: &Machines,
     lessons: &Lessons,
-) -> Option<Candidate> {
+) -> Result<Candidate, String> {
+    let plan = at.plan;
     let (own, to_beat) = (structure(plan), predict(plan, machines).rate);
     let trust =
         |new: &Proposal| if structure(&new.compiled) == own { 1.0 } else { lessons.trust(new, machines) };
     let gain = |new: &Proposal| trust(new) * new.prediction.rate / to_beat;
     // To insist on a faster plan would make the search try every combination whenever there is none.
-    let is_sound = |new: &Proposal| trust(new) == 1.0 || gain(new) > 1.0;
+    let obstacle = RefCell::new(None);
+    let is_sound = |new: &Proposal| match gain(new) > 1.0 {
+        true => (at.obstacle)(new).map(|why| obstacle.replace(Some(why))).is_none(),
+        false => trust(new) == 1.0,
+    };
     // Of equals the last wins, which is the present structure placed again.
     let proposals = [
         best_where(&plan.graph, machines, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
         Proposal::new(&plan.graph, &Choices::of(plan), machines),
     ];
-    let others = proposals.into_iter().flatten().filter(|new| *new.plan() != plan.plan);
-    let (expected, proposal) = others.map(|new| (gain(&new), new)).max_by(|a, b| a.0.total_cmp(&b.0))?;
+    let others = proposals.into_iter().flatten().filter(|new| *new.plan() != plan.plan && is_sound(new));
+    let best = others.map(|new| (gain(&new), new)).max_by(|a, b| a.0.total_cmp(&b.0));
+    let Some((expected, proposal)) = best.filter(|&(gain, _)| gain > 1.0) else {
+        return Err(match obstacle.into_inner() {
+            Some(why) => format!("A faster plan cannot be switched to, because {why}"),
+            None => "No other plan is predicted to be faster".into(),
+        });
+    };
     let now = trust(&proposal) * predict(&proposal.compiled, present).rate / predict(plan, present).rate;
     let (least, most) = (expected.min(now) / MODEL_ERROR, expected.max(now) * MODEL_ERROR);
-    let gain = Gain { expected, least, most };
-    (expected > 1.0).then_some(Candidate { proposal, gain })
+    Ok(Candidate { proposal, gain: Gain { expected, least, most } })
 }
 
 /// In words.

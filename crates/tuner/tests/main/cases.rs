@@ -150,6 +150,27 @@ fn a_switch_from_a_plan_that_kept_up_to_one_that_just_cannot_is_undone() {
 }
 
 #[test]
+fn a_plan_that_would_be_refused_gives_way_to_the_next_best() {
+    let has_long_units =
+        |new: &Proposal| new.plan().pieces.iter().any(|it| it.span > new.compiled.graph.frame);
+    let settle = |obstacle| {
+        let (mut plant, mut tuner) = start("monitor", Layout::Unfused, 10.0);
+        plant.obstacle = obstacle;
+        plant.run(&mut tuner, 30.0, |_, _| SOUND);
+        plant
+    };
+    assert!(has_long_units(&settle(|_| None).present), "the best plan would not have been refused");
+
+    let plant =
+        settle(|new| (new.plan().pieces[0].span > new.compiled.graph.frame).then(|| "it is long".into()));
+    assert!(!plant.switches.is_empty() && !has_long_units(&plant.present), "{:#?}", plant.switches);
+
+    let plant = settle(|_| Some("memory is short".into()));
+    assert_eq!(plant.switches, []);
+    assert!(plant.last_stay.ends_with("because memory is short"), "{}", plant.last_stay);
+}
+
+#[test]
 fn a_paused_tuner_only_measures() {
     let (mut plant, mut tuner) = start("kestrel", Layout::Unfused, 1.0);
     plant.paused = true;

@@ -46,6 +46,8 @@ pub struct Plant {
     pub longest_decision: Duration,
     /// It runs so much slower than its costs say whenever it is not dealt.
     pub hidden_loss: f64,
+    /// What the controller would say against a plan.
+    pub obstacle: fn(&Proposal) -> Option<String>,
     epoch: u64,
     preparing: Option<(f64, Proposal)>,
     usages: Vec<Usage>,
@@ -86,6 +88,7 @@ impl Plant {
             last_stay: String::new(),
             longest_decision: Duration::ZERO,
             hidden_loss: 1.0,
+            obstacle: |_| None,
             epoch: 1,
             preparing: None,
             usages: vec![Usage::default(); nodes],
@@ -166,6 +169,7 @@ impl Plant {
             now: Duration::from_secs_f64(self.now),
             machines: Machines::alike(self.usages.len()),
             name: &|node| format!("node{}", node.0),
+            obstacle: &self.obstacle,
             epoch: self.epoch,
             plan: &self.present.compiled,
             ingested,
