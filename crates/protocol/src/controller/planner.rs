@@ -228,7 +228,7 @@ impl Planner {
     }
 
     /// Why the stream cannot go on through a switch to this plan now, if it cannot.
-    fn obstacle(&self, new: &Proposal) -> Option<String> {
+    pub fn obstacle(&self, new: &Proposal) -> Option<String> {
         let too_large = check_plan(new.plan()).err().map(|error| error.to_string());
         too_large
             .or_else(|| self.lagging_state(&new.compiled))

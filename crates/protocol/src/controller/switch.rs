@@ -2,11 +2,12 @@
 //!
 //! No step holds up the stream, and none needs every node. Whoever has not heard goes on with the old plan.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{Circuit, NodeId};
-use retune_graph::{Position, StreamId, Writer};
+use retune_graph::{Position, Slice, StreamId, Writer};
 
 use super::Controller;
 use super::amending::Baggage;
@@ -15,6 +16,7 @@ use super::log::edit;
 use super::planner::Approved;
 use super::retirement::Usage;
 use crate::Time;
+use crate::awaited::Awaited;
 use crate::machine::ms;
 use crate::report::ConsumerReport;
 use crate::request::Target;
@@ -226,11 +228,29 @@ impl Controller {
         self.decide(Some(epoch), reason);
     }
 
-    /// Where the work for a reader stands. Shards with state go each at their own pace, and then the slowest counts: it
-    /// is often the reason for the switch, and must not be left to finish all that the others have run ahead with.
-    fn reached(&self, (reader, stream): Reader) -> Position {
-        let graph = &self.log.draft.run.as_ref().expect("plans belong to a run").graph;
-        if graph.is_sequential() { graph.position_of(stream, reader.delivered) } else { reader.answered }
+    /// How far the present plan has got, if anybody reads it.
+    ///
+    /// Shards with state go each at their own pace, and outputs without state run ahead of them all. A slow shard is
+    /// often the reason for the switch, and must not be left to finish all that the rest have run ahead with. So while
+    /// a reader waits for state, only what has come in order from state counts.
+    fn front_of_work(&self) -> Option<Position> {
+        let plan = self.log.draft.run.as_ref()?.plans.get(&self.view().plans.log.last()?.epoch)?;
+        let mut known = BTreeMap::new();
+        let needs_state = |&(_, stream): &Reader| {
+            *known.entry(stream).or_insert_with(|| {
+                Awaited::new(plan, stream, &Slice::default()).0.keys().any(|&piece| plan.is_sequential(piece))
+            })
+        };
+        let on_state: Vec<Reader> = self.consumers().filter(needs_state).collect();
+        let front = match on_state.iter().any(|(reader, _)| reader.waiting.is_some()) {
+            true => on_state
+                .iter()
+                .map(|&(reader, stream)| plan.graph.position_of(stream, reader.delivered))
+                .max(),
+            false => self.consumers().map(|(reader, _)| reader.answered).max(),
+        };
+        // A consumer tells where its next output lies, which after a long integration is far beyond any work.
+        Some(front?.min(self.flow.frontier.position()))
     }
 
     fn lead(&self, least: Duration) -> Duration {
@@ -250,10 +270,7 @@ impl Controller {
 
     /// Where a plan that was committed now would take over.
     pub(super) fn usual_cut(&self) -> Position {
-        // A consumer tells where its next output lies, which after a long integration is far beyond any work.
-        let frontier = self.flow.frontier.position();
-        let answered = self.consumers().map(|reader| self.reached(reader).min(frontier)).max();
-        answered.map_or(Position(0), |answered| self.cut(answered))
+        self.front_of_work().map_or(Position(0), |front| self.cut(front))
     }
 
     /// No work can have begun beyond this by the time that a commit is known.

@@ -122,6 +122,7 @@ impl Controller {
                 now,
                 machines,
                 name,
+                obstacle: &|new| planner.obstacle(new),
                 epoch,
                 plan: &plan,
                 ingested,
