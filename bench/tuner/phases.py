@@ -2,10 +2,12 @@
 
 import statistics
 import subprocess
+from pathlib import Path
 
 from runs import NODES, ROOT, each, scenario_file, speed, together
 
 PHASE_SECONDS = 60
+FROZEN_SECONDS = 12
 # The rate that the model is told for a link with no cap, in bytes a second.
 FREE_LINK = 1.25e9
 GAIN = 1.3
@@ -55,17 +57,35 @@ class Phases:
         listing = subprocess.run([*words, *phases], check=True, stdout=subprocess.PIPE, text=True).stdout
         return {file: list(map(int, phases.split(","))) for file, phases in map(str.split, listing.splitlines())}
 
+    def through_all(self, plan):
+        """One plan's rate in each phase. The phases are short, and only the steady end of each counts."""
+        start = self.spans[0][0]
+        shrink = lambda at: 2 + (at - start) * FROZEN_SECONDS / PHASE_SECONDS
+        caps = [it | {"at": shrink(it["at"]), "lasting": it["lasting"] * FROZEN_SECONDS / PHASE_SECONDS} for it in self.caps]
+        slowdowns = [it | {key: shrink(it[key]) for key in ("from", "until") if key in it} for it in self.slowdowns]
+        load = {"warm_up": 2, "hold": FROZEN_SECONDS * len(self.spans)}
+        run = self.run(f"plan{Path(plan).stem}", caps, ["--no-tuner", f"--plan={plan}"], slowdown=slowdowns, load=load)
+        return {phase: run.mean_rate(shrink(begin) + 4, shrink(end)) for phase, (begin, end) in enumerate(self.spans)}
+
     def frozen(self):
-        """Each listed plan's measured rate in each of its phases. It is timed once it runs, and pays for no change."""
+        """Each listed plan's measured rate in each of its phases.
+
+        Plans that suit a phase can take turns in one run. One that does not would leave its backlog to the next.
+        """
         listed = self.short_list()
+        rivals = [plan for plan in listed if len(listed[plan]) == len(self.spans)]
+        rates = dict(zip(rivals, together(self.through_all, rivals)))
 
         def measure(phase):
             caps, slowdowns = self.conditions(phase)
             run = lambda label, **changes: self.run(label, caps, ["--no-tuner"], slowdown=slowdowns, **changes)
-            return self.lab.survey(run, f"frozen{phase}", [plan for plan in listed if phase in listed[plan]])
+            plans = [plan for plan in listed if phase in listed[plan] and plan not in rivals]
+            return self.lab.survey(run, f"frozen{phase}", plans)
 
-        found = together(measure, range(len(self.spans)))
-        return {plan: {phase: found[phase][plan][0] for phase in phases} for plan, phases in listed.items()}
+        for phase, found in enumerate(together(measure, range(len(self.spans)))):
+            for plan, (rate, *_) in found.items():
+                rates.setdefault(plan, {})[phase] = rate
+        return rates
 
     def best_frozen(self, over):
         """The highest rate of any one plan, where `over` makes one figure of its rates in all phases."""

@@ -63,7 +63,8 @@ class Lab:
         self.locks = defaultdict(threading.Lock)
 
     def defines(self, program):
-        if program in ("kestrel", "search", "kurtosis", "live"):
+        parameters = tomllib.loads((ROOT / f"programs/{program}.toml").read_text()).get("parameters", {})
+        if parameters.get("channels") == 1024:
             return {"channels": self.channels}
         return {"antennas": 256} if program == "receiver" else {}
 
@@ -165,8 +166,7 @@ class Run:
 
 def in_turn(make_run, name, plans, seconds):
     """Runs each plan flat out for so long. Gives its rate, its forecast, and the model's last word on it."""
-    # A smooth switch is refused if it would stall, and may have its units shortened.
-    switches = {"count": len(plans), "first": 6, "every": seconds, "plans": list(map(str, plans)), "stop_the_world": True}
+    switches = {"count": len(plans), "first": 6, "every": seconds, "plans": [str(plan) for plan in plans]}
     load = {"rate": "flat-out", "warm_up": 0, "hold": 8 + seconds * len(plans)}
     run = make_run(name, switches=switches, load=load)
     steps, commits = run.events("switch"), run.events("epoch")

@@ -76,7 +76,7 @@ impl Tuner {
         let interruption = self.switching.follow(at, &self.flow);
         // Before learning, so that a new plan's forecast owes nothing to its own timings.
         self.revise_estimate(at);
-        self.model.learn(at, self.switching.is_settled(at.now));
+        self.model.learn(at, self.switching.is_settled(at.now), self.flow.is_behind(self.model.transit()));
         if interruption.is_some() || at.paused {
             return interruption;
         }

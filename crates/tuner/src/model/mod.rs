@@ -1,5 +1,6 @@
 //! The cluster as the compiler should see it: the rates that nodes report, and what work really costs on them.
 
+mod contrast;
 mod costs;
 mod efficiency;
 mod level;
@@ -59,7 +60,7 @@ impl Model {
     }
 
     /// Prices are learnt only while `is_settled`, since building kernels is no cost of traffic.
-    pub fn learn(&mut self, at: &Situation, is_settled: bool) {
+    pub fn learn(&mut self, at: &Situation, is_settled: bool, is_behind: bool) {
         let nodes = || at.machines.nodes.iter().filter_map(|node| self.nodes.get(&node.id));
         let mut timings: BTreeMap<_, Vec<Timing>> = BTreeMap::new();
         for (piece, timing) in nodes().flat_map(NodeModel::timings) {
@@ -68,6 +69,8 @@ impl Model {
         let timings =
             timings.into_iter().filter_map(|(piece, all)| Some((piece, Timing::usual(&all)?))).collect();
         let rates = medians(&Vec::from_iter(nodes().map(|node| node.rates(Level::present))));
+        let frame_bytes = self.position_bytes * at.plan.graph.frame as f64;
+        self.nodes.values_mut().for_each(|node| node.compare(rates, frame_bytes, is_behind));
 
         let predicted = predict(at.plan, &self.costs.apply(at.machines.clone()));
         let speed = rates.speed.unwrap_or(1.0);
@@ -122,13 +125,14 @@ impl Model {
     }
 
     fn machines(&self, known: &Machines, level: fn(&Level) -> Option<f64>) -> Machines {
-        let of = |node: &Machine| self.nodes.get(&node.id).map(|it| it.rates(level)).unwrap_or_default();
-        let rates: Vec<Rates> = known.nodes.iter().map(of).collect();
-        let usual = medians(&rates);
+        let model = |node: &Machine| self.nodes.get(&node.id);
+        let usual = medians(&Vec::from_iter(known.nodes.iter().filter_map(model).map(|it| it.rates(level))));
         // A node that is near the median counts as equal to it, so that noise can never show a gain.
         let even = |own: Option<f64>, usual: Option<f64>, noise: f64| {
             own.filter(|&own| usual.is_some_and(|usual| apart(own, usual) >= noise)).or(usual)
         };
+        let rates =
+            known.nodes.iter().map(|node| model(node).map(|it| it.distinct_rates(level)).unwrap_or_default());
         let nodes = known.nodes.iter().zip(rates).map(|(node, own)| Machine {
             speed: even(own.speed, usual.speed, NOISE).unwrap_or(node.speed),
             // A transfer is timed with the noise of both its ends.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use retune_compiler::rate_text;
 
+use super::contrast::Contrast;
 use super::efficiency::Efficiency;
 use super::level::{Level, MEMORY};
 use crate::numbers::{median, since};
@@ -124,6 +125,8 @@ pub(super) struct NodeModel {
     speed: Level,
     link: Level,
     disk: Level,
+    /// Of the link and of the disk.
+    contrasts: [Contrast; 2],
     efficiency: Efficiency,
     /// Until then, the node's own rates for its link and its disk date from when its processor was throttled.
     throttled_until: Duration,
@@ -138,6 +141,7 @@ impl NodeModel {
             speed,
             link,
             disk,
+            contrasts: Default::default(),
             efficiency: Efficiency::default(),
             throttled_until: Duration::ZERO,
             slowness: None,
@@ -154,6 +158,21 @@ impl NodeModel {
 
     pub fn rates(&self, of: fn(&Level) -> Option<f64>) -> Rates {
         Rates { speed: of(&self.speed), link: of(&self.link), disk: of(&self.disk) }
+    }
+
+    /// Without the link or the disk, unless it has been shown to differ from the usual one.
+    pub fn distinct_rates(&self, of: fn(&Level) -> Option<f64>) -> Rates {
+        let (all, [link, disk]) = (self.rates(of), self.contrasts.map(Contrast::is_proven));
+        Rates { link: all.link.filter(|_| link), disk: all.disk.filter(|_| disk), ..all }
+    }
+
+    pub fn compare(&mut self, usual: Rates, frame_bytes: f64, is_behind: bool) {
+        let own = self.rates(|level| Some(level.present()?.min(level.dependable()?)));
+        for (contrast, rates) in
+            self.contrasts.iter_mut().zip([own.link.zip(usual.link), own.disk.zip(usual.disk)])
+        {
+            rates.into_iter().for_each(|(own, usual)| contrast.update(own, usual, frame_bytes, is_behind));
+        }
     }
 
     pub fn timings(&self) -> impl Iterator<Item = (PieceId, Timing)> {
@@ -213,13 +232,13 @@ impl NodeModel {
         if speed < SLOW_PROCESSOR {
             return Some(Cause::Processor(speed));
         }
-        let slow = |own: &Level, usual: Option<f64>, ample: f64| {
-            // The higher of the two levels, so that a fall must have lasted.
-            let (rate, usual) = (own.present()?.max(own.dependable()?), usual?);
-            (rate < (SLOW_TRAFFIC * usual).min(ample)).then_some((own.present()?, usual))
+        // The higher of the two levels, so that a fall must have lasted.
+        let own = self.distinct_rates(|level| Some(level.present()?.max(level.dependable()?)));
+        let slow = |own: Option<f64>, usual: Option<f64>, ample: f64| {
+            own.zip(usual).filter(|&(rate, usual)| rate < (SLOW_TRAFFIC * usual).min(ample))
         };
-        let link = slow(&self.link, norms.rates.link, norms.ample_link);
-        match (link, slow(&self.disk, norms.rates.disk, norms.ample_disk)) {
+        let link = slow(own.link, norms.rates.link, norms.ample_link);
+        match (link, slow(own.disk, norms.rates.disk, norms.ample_disk)) {
             (Some((rate, usual)), disk) if disk.is_none_or(|(disk, _)| rate < disk) => {
                 Some(Cause::Link { rate, usual })
             }
