@@ -1,7 +1,7 @@
 # The tuner
 
 2027-01-04. The tuner chooses structure only, and goes by the rates that nodes measure for the dealer. It switches once staying has
-lost as much as a switch costs, and undoes a switch that fails. It has 33 tuned constants, where it had 81.
+lost as much as a switch costs, and undoes a switch that fails. [The measurements against frozen plans](tuner-phases.md) came later, and changed how it rates nodes.
 
 **The problem.** The first tuner also balanced input, by *shares*. Its whole gain on the main job came from those, with no switch, and most of
 its code guessed at slow links and disks from how long sources waited. It guessed badly: it blamed the neighbours of a bad link, and rated
@@ -31,12 +31,9 @@ makes no switch there, and 1 to 5 with heavy state, so it is no longer kept as a
 | **Their upper quartile** | A transfer can only be held up, so the noise is all on one side. |
 | Add the answers that arrive while input is timed | One answer can be many times a block. A link of 10 MB/s read 14 to 29. |
 | **Take the greater of the timed rate and all that the link carried** | Both are lower bounds. |
-| Count a rate only when the node has stored something | A capped node is soon dealt nothing, so it was named after 18 s. |
-| **Let two samples that agree count again each second** | One bad transfer still counts only once. |
 
 The dealer's moving average reads a link about a quarter too high, since the last blocks of a frame have it to themselves. On capped links, forecasts were then 56% too high.
-Timing whole stretches of transfers instead, and counting on 85% of the rate, made that 8%. But one bad stretch then lasted long enough to blame five sound nodes. So the
-stretch now only corrects the average, which gives 14% and blames nobody wrongly.
+So whole bursts of transfers are timed, and 85% of their rate is counted on.
 
 A slow processor receives slowly, and such a node came back with a link of 65 MB/s on its record. Links and disks are now not rated while the processor is slow.
 
@@ -54,8 +51,6 @@ The rule is that of ski rental. It replaced a least gain, a payback time and two
 - A plan on probation was "undone" because the nodes under it had slowed. Probation now ends when the nodes explain the shortfall.
 - After a failure the tuner tried the same structure with each other span, and then every other structure, one every 18 s. Lessons now ignore spans, and failures back off.
 - Under a quota, a node with little to do seems twice as quick as it is. It kept a small shard, and the plan delivered 170 MB/s where one without it gave 290. Nodes under half speed now get no state.
-
-A switch cannot save what is already in flight. When the old plan has become ten times slower, a second of such work takes ten to drain.
 
 ## The search
 
