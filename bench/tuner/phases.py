@@ -29,9 +29,9 @@ class Phases:
         self.spans = [(at, at + PHASE_SECONDS) for at in range(start, start + hold, PHASE_SECONDS)]
 
     def run(self, label, caps, flags=(), **changes):
-        size = f"{1500 * self.share:.0f}MB"
+        memory, disk = (f"{megabytes * self.share:.0f}MB" for megabytes in (1500, 4000))
         # Nodes with a part of a core each are not pinned, or two busy ones could share a core while another idles.
-        cluster = {"core_share": self.share, "memory": size, "disk": size, "pinned": self.share == 1}
+        cluster = {"core_share": self.share, "memory": memory, "disk": disk, "pinned": self.share == 1}
         fault = [it | {"rate": speed(it["rate"])} for it in caps]
         return self.lab.run(f"{self.name}-{label}", self.scenario, None, flags, cluster=cluster, fault=fault, **changes)
 
