@@ -41,3 +41,11 @@ whose links will be scarce and a little to all others, and the ratio is 1.54.
 
 We first let all listed plans take turns in one run. A bad plan left its backlog to the next, so some good plans read zero, which flattered the tuner.
 A plan that is to be judged over all phases now has a run of its own.
+
+## Still open
+
+- The monitor's best plan fuses everything, and is refused while `levels` runs over 350 ms ahead of `bursts`. Flat out, that is most of the time.
+  In one run a chance came during warm-up, and in another only after 146 s. Serving the lagging output first for a moment would open the way.
+- Our first runs gave each node 750 MB of disk, less than the scenario says. At 1.4 GB/s the quick nodes then held more than an even share of the window,
+  and the dealer sent 130 frames in a row to the four slow ones. Output fell to a twentieth for 2 to 5 s, a dozen times in a run. The figures are for 2 GB,
+  and the dealer is unchanged.
