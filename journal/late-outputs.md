@@ -67,6 +67,23 @@ The sustained rate is the figure that matters most, so the default stays. Whoeve
 **Both holders sharing each task** was weighed and not built. Each would run the whole filter bank, which adds a fifth to the work. And a node holds two frames in a row, so it
 would compute two halves in place of one whole, and finish no sooner.
 
+## On the real product
+
+**The targets are still missed.** On the EPYC with AVX2, with one trial for each of three seeds:
+
+| case | rate, MB/s | median delay, s | p99, s | core-seconds a GB |
+|---|--:|---|---|---|
+| 0.6 of the undisturbed rate | 1,042 | 0.50, 0.60, 0.61 | 0.87, 1.02, 1.15 | 6.8, 7.4, 7.5 |
+| 0.75 | 1,303 | 0.75, 0.90, 1.48 | 1.88, 3.06, 2.39 | 7.3, 7.4, 8.0 |
+| 0.78, last of all, with a fourth seed | 1,358 | 0.59 | 1.13 | 6.6 |
+| `main-wide.toml` at 0.6 | 1,530 | 0.20, 0.20, 0.20 | 0.48, 0.45, 0.45 | 7.5, 7.4, 7.6 |
+
+The rates were fixed from a flat-out run that cost 6.5 core-seconds a GB, and the host was slower than that for most of the next half hour. When all four drifting nodes are at their slowest,
+0.75 leaves 7% to spare, so a host that is an eighth slower has a backlog. We take that for the cause of the second row, but did not trace those runs.
+
+On the Zen 5 machine with `RETUNE_KERNELS=avx2`, at 1,612 MB/s and with one seed, the median and p99 were 0.70 and 1.16 s before, and 0.43 and 0.93 s with nearly the final design, but only holders bidding.
+The run in which spares bid too had 0.74 and 4.26 s. Other processes had taken about four of its nodes' cores for half the run, and it is where we saw spares move frames about.
+
 ## What is left
 
 A frame is computed whole by one core, and a task that is interrupted starts again elsewhere. On the EPYC an undisturbed frame takes 0.45 s from due to delivered, and an interrupted one about
