@@ -10,7 +10,6 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use smallvec::SmallVec;
 
-use super::congestion::{CongestionWindow, MIN_BLOCKS};
 use crate::block::{Holder, Item, Key, Label, Receipt};
 use crate::estimate::Lateness;
 use crate::machine::ms;
@@ -26,7 +25,9 @@ const STUCK_TIMEOUT: Duration = ms(700);
 const REFUSAL_TIMEOUT: Duration = ms(250);
 /// However late they all are, a block is on offer to no more nodes than this, since every copy takes room.
 const MAX_COPIES: usize = CANDIDATES + 1;
-/// However wide the congestion window, no more bytes are on offer, unless in [`MIN_BLOCKS`] or fewer.
+/// No block is offered while both of these are exceeded. Were seconds of a full link granted at once, the oldest
+/// block would be no sooner than the youngest.
+const MAX_BLOCKS: usize = 32;
 const MAX_BYTES: usize = 256 << 20;
 /// The oldest blocks get these. Where every block takes a while, a ping for each would be a fifth of all messages.
 const MAX_PINGS_PER_TICK: usize = 4;
@@ -43,7 +44,6 @@ pub(super) struct Copies {
     /// Nodes that have refused a block, and until when they are passed over.
     shunned: BTreeMap<NodeId, Time>,
     lateness: Lateness,
-    window: CongestionWindow,
     /// The frame after the last that was offered, and the last that is on two nodes.
     next_frame: u64,
     newest_stored: u64,
@@ -68,7 +68,7 @@ struct Copy {
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Offered,
-    Sent(Time),
+    Sent,
     Stored(Receipt),
 }
 
@@ -125,22 +125,17 @@ impl Copies {
     pub fn granted(&mut self, up: &mut Uplink, node: NodeId, label: Label) {
         let Some((_, Block { copies, body, .. })) = self.find(label) else { return };
         if let Some(copy) = copies.iter_mut().find(|copy| copy.node == node && copy.state == State::Offered) {
-            copy.state = State::Sent(up.now);
+            copy.state = State::Sent;
             up.send_with(Link::Node(node), Message::Put(Item { label, settled: 0 }), body.clone());
         }
     }
 
     pub fn stored(&mut self, now: Time, node: NodeId, label: Label, receipt: Receipt) {
-        let offered = self.offered_blocks();
         let Some((frame, block)) = self.find(label) else { return };
-        let before = block.copies.iter().find(|copy| copy.node == node).map(|copy| copy.state);
         block.copies.retain(|copy| copy.node != node);
         block.copies.push(Copy { node, state: State::Stored(receipt) });
         let trailed = now - *block.overtaken.get_or_insert(now);
         self.lateness.record(trailed);
-        if let Some(State::Sent(sent)) = before {
-            self.window.record(now, sent, offered);
-        }
         self.dirty.insert(frame);
     }
 
@@ -204,13 +199,9 @@ impl Copies {
         settled
     }
 
-    fn offered_blocks(&self) -> usize {
-        self.blocks.len() - self.unoffered.len()
-    }
-
     fn has_room(&self) -> bool {
-        let (offered, window) = (self.offered_blocks(), self.window.blocks().min(MAX_OFFERS / 2));
-        offered < MIN_BLOCKS || (self.offered_bytes < MAX_BYTES && offered < window)
+        let offered = self.blocks.len() - self.unoffered.len();
+        offered < MAX_BLOCKS || (self.offered_bytes < MAX_BYTES && offered < MAX_OFFERS / 2)
     }
 
     /// Two nodes whose receipts for the frame's block stand, if there are.

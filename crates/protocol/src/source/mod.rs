@@ -3,7 +3,6 @@
 //! A position has one content for ever. Within an incarnation that is easy, as it writes each position once.
 //! A new incarnation fences the old, surveys the nodes and adopts what it finds before it writes anything.
 
-mod congestion;
 mod copies;
 mod draft;
 mod filling;
