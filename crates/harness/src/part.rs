@@ -6,6 +6,7 @@
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
+use retune_client::status::Status;
 use retune_client::{Client, ClusterFile};
 use tokio::runtime::{Builder, Runtime};
 
@@ -83,7 +84,7 @@ impl Part<'_> {
             let agenda = async {
                 tokio::try_join!(conductor.request_switches(), conductor.request_updates())?;
                 log.clock.until(load.window().end).await;
-                while !client.status().await.is_ok_and(|status| status.state == "ended") {
+                while !client.status().await.is_ok_and(|status| is_over(&status)) {
                     sleep(0.25).await;
                 }
                 Ok(())
@@ -121,6 +122,12 @@ impl Part<'_> {
     fn log(&self, writer: impl std::fmt::Display) -> Result<Log> {
         Log::open(self.records, writer, Clock::starting_at(self.start))
     }
+}
+
+/// A run has ended with its input, but its consumers may still be reading.
+fn is_over(status: &Status) -> bool {
+    let mut subscriptions = status.run.iter().flat_map(|run| &run.subscriptions);
+    status.state == "ended" && !subscriptions.any(|subscription| subscription.connected)
 }
 
 /// Returns once the floor has stood still for the scenario's patience, after the load has ended.
