@@ -4,11 +4,12 @@
 //! link, so no client can keep another waiting for long. Members are trusted, and are not counted here.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use retune_rights::limits::{MAX_OBSTRUCTION, max_standing_requests, max_unsent_bytes};
 
-use super::unsent::Unsent;
 use crate::{Link, Right, Time};
 
 /// A client that does not read can fill only this fraction of its right's allowance.
@@ -24,12 +25,38 @@ pub(super) struct Clients {
 struct Client {
     right: Right,
     usage: Usage,
+    /// When it was last seen to have read something, and how much it had unsent then.
+    progress: (Time, usize),
 }
 
 #[derive(Default)]
 struct Usage {
     requests: usize,
-    unsent: Unsent,
+    unsent_bytes: Arc<AtomicUsize>,
+}
+
+/// The body of an answer, which counts as unsent until the shell drops it.
+struct Unsent {
+    body: Bytes,
+    counters: [Arc<AtomicUsize>; 2],
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        self.counters.iter().for_each(|counter| _ = counter.fetch_sub(self.body.len(), Relaxed));
+    }
+}
+
+impl Usage {
+    fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes.load(Relaxed)
+    }
 }
 
 impl Clients {
@@ -45,7 +72,7 @@ impl Clients {
     pub fn accept(&mut self, link: Link, right: Right) {
         if right != Right::Member {
             self.rights.entry(right).or_default();
-            self.links.insert(link, Client { right, usage: Usage::default() });
+            self.links.insert(link, Client { right, usage: Usage::default(), progress: (Time::ZERO, 0) });
         }
     }
 
@@ -86,33 +113,45 @@ impl Clients {
     /// Whether the link may be sent another body now. One is always allowed, however large, if no others wait.
     pub fn has_room(&self, link: Link) -> bool {
         self.links.get(&link).is_none_or(|client| {
-            client.usage.unsent.bytes() <= self.max_unsent_bytes / SHARES && !self.is_full(client.right)
+            client.usage.unsent_bytes() <= self.max_unsent_bytes / SHARES && !self.is_full(client.right)
         })
     }
 
     fn is_full(&self, right: Right) -> bool {
-        self.rights[&right].unsent.bytes() > self.max_unsent_bytes
+        self.rights[&right].unsent_bytes() > self.max_unsent_bytes
     }
 
     /// The same bytes, counted against the link for as long as they live.
     pub fn charge(&mut self, now: Time, link: Link, body: Bytes) -> Bytes {
         let Some(client) = self.links.get_mut(&link) else { return body };
-        let body = client.usage.unsent.charge(now, body);
-        self.rights.entry(client.right).or_default().unsent.charge(now, body)
+        client.note_progress(now);
+        client.progress.1 += body.len();
+        let counters = [&client.usage, &self.rights[&client.right]].map(|usage| usage.unsent_bytes.clone());
+        counters.iter().for_each(|counter| _ = counter.fetch_add(body.len(), Relaxed));
+        Bytes::from_owner(Unsent { body, counters })
     }
 
     /// The link to close so that `waiting` can be served: one that reads nothing while the allowance is used up.
     pub fn obstacle(&mut self, now: Time, waiting: Link) -> Option<Link> {
-        let right = self.links.get(&waiting).filter(|client| client.usage.unsent.bytes() == 0)?.right;
+        let right = self.links.get(&waiting).filter(|client| client.usage.unsent_bytes() == 0)?.right;
         if !self.is_full(right) {
             return None;
         }
         let peers = self.links.iter_mut().filter(|(_, client)| client.right == right);
         let stuck = peers.filter_map(|(&link, client)| {
-            let unsent = &mut client.usage.unsent;
-            (now >= unsent.stuck_since(now) + MAX_OBSTRUCTION).then(|| (unsent.bytes(), link))
+            client.note_progress(now);
+            (now >= client.progress.0 + MAX_OBSTRUCTION).then_some((client.progress.1, link))
         });
         stuck.max().map(|(_, link)| link)
+    }
+}
+
+impl Client {
+    fn note_progress(&mut self, now: Time) {
+        let unsent = self.usage.unsent_bytes();
+        if unsent == 0 || unsent < self.progress.1 {
+            self.progress = (now, unsent);
+        }
     }
 }
 

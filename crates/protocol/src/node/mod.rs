@@ -10,7 +10,6 @@ mod bandwidth;
 mod clients;
 mod disk_health;
 mod effect;
-mod egress;
 mod follow;
 mod headroom;
 mod holdings;
@@ -30,7 +29,6 @@ mod serve;
 mod service;
 mod snapshots;
 mod tables;
-mod unsent;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -41,7 +39,6 @@ use retune_compiler::NodeId;
 use self::clients::Clients;
 use self::disk_health::DiskHealth;
 pub use self::effect::*;
-use self::egress::Egress;
 use self::headroom::Headroom;
 use self::holdings::Holdings;
 use self::intake::Intake;
@@ -80,7 +77,6 @@ pub struct Node {
     /// Who is waiting for a whole block.
     fetches: BTreeSet<(Key, Link)>,
     clients: Clients,
-    egress: Egress,
     /// Clients that we have hung up on. The rest of their messages in this batch are ignored.
     closing: BTreeSet<Link>,
     demand: Demand,
@@ -115,7 +111,6 @@ impl Node {
             boot: up.dice.roll(),
             work: Work::new(profile.cores),
             chores: report::Chores::new(up.head, recovered),
-            egress: Egress::default(),
             clients: Clients::new(profile.memory_bytes),
             up,
             holdings: Holdings::new(profile.footprint),
@@ -242,9 +237,6 @@ impl Node {
 
     fn settle(&mut self) {
         self.resume_blocked();
-        while let Some(key) = self.egress.release(self.up.now) {
-            self.serve_block(key, ..);
-        }
         loop {
             while let Some((link, message, body)) = self.up.loopback.pop_front() {
                 self.dispatch(link, message, body, None);
@@ -298,7 +290,6 @@ impl Node {
             && self.tables.is_idle()
             && self.holdings.quarantine().is_empty()
             && self.demand.is_idle()
-            && self.egress.is_idle()
     }
 }
 

@@ -9,7 +9,6 @@ use retune_buffer::Buffer;
 use retune_graph::{Name, Part, assemble};
 
 use super::Node;
-use super::egress::Rank;
 use super::work::Made;
 use crate::block::{Key, checksum};
 use crate::frames::block_name;
@@ -35,16 +34,11 @@ impl Demand {
     pub fn is_idle(&self) -> bool {
         self.blocked.is_empty()
     }
+}
 
+impl Demand {
     pub fn has_parked(&self) -> bool {
         !self.parked.is_empty()
-    }
-
-    /// The answer's place on the link, if this is a request from elsewhere for stored input.
-    fn rank(&self, asker: Asker) -> Option<Rank> {
-        let want = self.wants.get(&asker).filter(|_| asker.0 != MYSELF)?;
-        let Via::Block(Key::Input { frame, .. }) = want.via else { return None };
-        Some(Rank { is_replay: want.is_live != Some(true), frame })
     }
 }
 
@@ -261,8 +255,7 @@ impl Node {
         // The shards of a team want the same tokens, which are then unpacked once.
         let mut unpacked: Option<Part> = None;
         for asker in askers {
-            let is_early = |rank| !self.egress.admit(self.up.now, rank, key);
-            if self.demand.rank(asker).is_some_and(is_early) || self.block_if_behind(asker) {
+            if self.block_if_behind(asker) {
                 continue;
             }
             let name = &self.demand.wants[&asker].name;
@@ -292,10 +285,7 @@ impl Node {
 
     fn send_answer(&mut self, asker: Asker, body: Bytes, crc: u32, epoch: Option<u64>) {
         let (link, id) = asker;
-        let body = match self.demand.rank(asker).filter(|_| !self.clients.contains(link)) {
-            Some(rank) => self.egress.charge(self.up.now, rank, link, body),
-            None => self.clients.charge(self.up.now, link, body),
-        };
+        let body = self.clients.charge(self.up.now, link, body);
         self.up.send_with(link, Message::Answer { id, crc, epoch }, body);
         self.cancel(asker);
     }
