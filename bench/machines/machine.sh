@@ -169,7 +169,7 @@ harm_one() {
     kill | pause)
         local fault="\"fault\":$4,\"on\":[\"$who\"]"
         note "$4" "\"fault_began\":{$fault,\"kind\":{\"kind\":\"$how\"}}"
-        if [[ $how == kill ]]; then kill -KILL "$pid"; else kill -STOP "$pid"; fi
+        if [[ $how == kill ]]; then kill -KILL "$pid" && rm "$WORK/pids/$who"; else kill -STOP "$pid"; fi
         (($# > 4)) || return 0
         until_second $((start + $5))
         if [[ $how == kill ]]; then up; else kill -CONT "$pid"; fi
