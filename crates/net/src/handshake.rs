@@ -6,10 +6,11 @@
 //!
 //! The dialler sends the first frame, so no plain byte can end up in the buffer of a TLS session.
 
+use std::io;
 use std::net::SocketAddr;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsStream;
 
 use crate::credentials::{right_of, subject};
@@ -24,6 +25,29 @@ pub fn is_loopback(address: SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
 }
 
+/// A socket to connect to this address, or to listen on it.
+///
+/// Blocks come in bursts, which BBR paces at a stale guess of the link's rate, so we ask for cubic. That must come
+/// before the connection: a socket that has ever used BBR stays paced, and takes a timer interrupt for each packet.
+pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // A kernel may not allow the choice.
+    let _ = rustix::net::sockopt::set_tcp_congestion(&socket, "cubic");
+    Ok(socket)
+}
+
+/// Tries the addresses in turn, and gives the last error if none answers.
+async fn connect(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut error = io::ErrorKind::AddrNotAvailable.into();
+    for &address in addresses {
+        match async { socket_for(address)?.connect(address).await }.await {
+            Ok(tcp) => return Ok(tcp),
+            Err(latest) => error = latest,
+        }
+    }
+    Err(error)
+}
+
 pub async fn dial(address: &str, security: &Security, version: u32) -> Result<Transport, LinkError> {
     let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
     targets.retain(|&target| security.tls.is_some() || is_loopback(target));
@@ -32,7 +56,7 @@ pub async fn dial(address: &str, security: &Security, version: u32) -> Result<Tr
             "{address} is beyond loopback, which needs credentials; use a cluster file from `retune init`"
         )));
     }
-    let mut tcp = TcpStream::connect(targets.as_slice()).await?;
+    let mut tcp = connect(&targets).await?;
     // With nothing listening on a port in the ephemeral range, TCP now and then connects a socket to itself.
     if tcp.local_addr()? == tcp.peer_addr()? {
         return Err(LinkError::Closed);
@@ -76,8 +100,6 @@ fn carry_on(stream: TlsStream<ReadAhead<TcpStream>>, plain: bool) -> Transport {
 
 async fn greet(tcp: &mut TcpStream, security: &Security, version: u32) -> Result<(), LinkError> {
     tcp.set_nodelay(true)?;
-    // Blocks come in bursts, which BBR paces at a stale guess of the link's rate. A kernel may not allow the choice.
-    let _ = rustix::net::sockopt::set_tcp_congestion(&*tcp, "cubic");
     let flags = [FRAMING_VERSION, security.tls.is_some().into()];
     let ours = [&MAGIC[..], &flags, &version.to_le_bytes(), &security.cluster.to_le_bytes()].concat();
     tcp.write_all(&ours).await?;

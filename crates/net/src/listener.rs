@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use retune_rights::limits::max_handshakes;
 use serde::de::DeserializeOwned;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
@@ -32,7 +32,7 @@ impl Listener {
             return Err(SetupError::NotMember(security.right()));
         }
         let listen = || {
-            let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            let socket = handshake::socket_for(resolved)?;
             socket.set_reuseaddr(true)?;
             // Inherited by every caller's socket, which then ends in time even if its machine vanishes.
             socket.set_keepalive(true)?;
