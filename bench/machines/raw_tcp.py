@@ -51,9 +51,10 @@ def receive(meter):
 def send(host, meter):
     chunk = bytes(CHUNK)
     time.sleep(max(0, meter.start - WARM_UP - time.time()))
-    connection = socket.create_connection((host, PORT))
+    connection = socket.socket()
     # As on retune's own links.
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    connection.connect((host, PORT))
     meter.pump(lambda: connection.send(chunk))
 
 
