@@ -17,6 +17,8 @@ use crate::view::View;
 const OUT_OF_TURN_SHARE: f64 = 1.0 / 3.0;
 /// No longer a live task goes out of turn. It would cost the output that waits for it more than it could gain.
 pub(super) const MAX_SHORT_TASK: Duration = ms(250);
+/// An old plan's task goes ahead of the new plan's if it is short enough to end the gap within the promised 500 ms.
+const MAX_BRIDGING_TASK: Duration = ms(350);
 
 /// Smaller is more urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +54,7 @@ impl Priority {
         let position = positions.start.max(own_cut.unwrap_or_default());
         // An old plan is asked beyond the next cut only when the new one is late, so it must not wait behind that.
         let position = match log.iter().find(|entry| entry.epoch > epoch) {
-            Some(next) if time.is_some_and(|time| time < MAX_SHORT_TASK) => {
+            Some(next) if time.is_some_and(|time| time < MAX_BRIDGING_TASK) => {
                 position.min(Position(next.cut.0.saturating_sub(1)))
             }
             _ => position,

@@ -126,14 +126,16 @@ impl Work {
         costs.map(|cost| self.processor.time_for(cost)).collect()
     }
 
-    /// The processor's queue for the frames before `end`, and its time for another under the newest plan.
+    /// The processor's queue for the frames before `end`, and its time for another under the plan that serves that one.
     pub fn station(&self, up: &Uplink, end: u64, frame_bytes: usize) -> Station {
         let live = self.of_frames(0..end).filter(|job| self.entries[job].priority.class == Class::Live);
         let is_queued = |job: &Job| self.entries[job].is_queued();
         let queued: f64 = live.filter(is_queued).map(|job| self.cost(job)).sum();
         let queued = self.processor.time_for(queued + self.cost_in_hand(None));
-        let plan =
-            up.view().plans.log.last().and_then(|entry| up.outlook.run.as_ref()?.plans.get(&entry.epoch));
+        let plan = up.outlook.run.as_ref().and_then(|run| {
+            let (log, next) = (&up.view().plans.log, Position(end.saturating_mul(run.graph.frame)));
+            run.plans.get(&log.iter().rfind(|entry| entry.cut <= next).or(log.first())?.epoch)
+        });
         let tasks = plan.and_then(|plan| {
             let held = plan.plan.pieces.iter().filter(|piece| piece.crew == Crew::Holders);
             held.map(|piece| self.processor.cost(Kind::of(piece), plan.graph.frame as f64))
