@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use retune_compiler::{
-    Choices, Compiled, Layout, Machines, NodeId, Piece, Plan, PlanError, Proposal, Search, best_where,
+    Choices, Compiled, Crew, Layout, Machines, NodeId, Piece, Plan, PlanError, Proposal, Search, best_where,
     budget, bytes_text,
 };
 
-use super::stalls::Traffic;
+use super::stalls::{MIN_SHARE_OF_PRESENT, Traffic};
 use super::switch::Overlap;
 use crate::bounds::check_plan;
 use crate::node::kernels_on;
@@ -198,7 +198,15 @@ impl Planner {
                         present.is_none_or(|old| suits(&old.plan, new)) && self.obstacle(new).is_none()
                     })
                 };
-                best_that(&|old, new| moved_share(old, new) >= MIN_MOVED_SHARE)
+                let other = best_that(&|old, new| moved_share(old, new) >= MIN_MOVED_SHARE);
+                let is_far_slower = |than: &Proposal| {
+                    let least = MIN_SHARE_OF_PRESENT * than.prediction.rate;
+                    other.as_ref().is_ok_and(|(_, other)| other.prediction.rate < least)
+                };
+                if let Some(shifted) = present.and_then(|old| self.shifted(&old.plan)).filter(is_far_slower) {
+                    return Ok(shifted);
+                }
+                other
                     .or_else(|_| best_that(&|old, new| old != new.plan()))
                     .or_else(|_| search.best_where(&Layout::ALL, |_| true))
                     .map(|(_, proposal)| proposal)
@@ -225,6 +233,20 @@ impl Planner {
             }),
         };
         storable(proposal)
+    }
+
+    /// The same plan with each node's shards on the next node, if it has any and can be switched to. Nobody who asks
+    /// for just any switch wants a structure that carries far less, and this moves real work too.
+    fn shifted(&self, plan: &Plan) -> Option<Proposal> {
+        let mut shifted = plan.clone();
+        for piece in &mut shifted.pieces {
+            let Crew::Teams(teams) = &mut piece.crew else { continue };
+            for node in teams.iter_mut().flat_map(|team| &mut team.shards).flat_map(|it| &mut it.nodes) {
+                *node = self.nodes[(self.nodes.binary_search(node).ok()? + 1) % self.nodes.len()];
+            }
+        }
+        let shifted = Compiled::new(self.run.graph.clone(), shifted).ok().filter(|it| it.plan != *plan)?;
+        Proposal::of(shifted, &self.machines).ok().filter(|it| self.obstacle(it).is_none())
     }
 
     /// Why the stream cannot go on through a switch to this plan now, if it cannot.

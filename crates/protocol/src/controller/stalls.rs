@@ -22,7 +22,7 @@ const MAX_TASK_TIME: Duration = MAX_STALL.checked_div(2).unwrap();
 /// A plan is taken to carry a load if its forecast reaches this share of it, since forecasts err.
 const MIN_SHARE_OF_LOAD: f64 = 0.9;
 /// If even the present plan can hardly carry the load, a new one need reach only this share of its rate.
-const MIN_SHARE_OF_PRESENT: f64 = 0.5;
+pub(super) const MIN_SHARE_OF_PRESENT: f64 = 0.5;
 
 /// How the stream was moving at one moment.
 #[derive(Default)]
