@@ -57,6 +57,8 @@ impl Priority {
             Some(next) if time.is_some_and(|time| time < MAX_BRIDGING_TASK) => {
                 position.min(Position(next.cut.0.saturating_sub(1)))
             }
+            // A long one would only hold up the new plan's tasks for the same output.
+            Some(next) if positions.start >= next.cut => positions.end,
             _ => position,
         };
         Priority { class, position }

@@ -126,20 +126,22 @@ impl Work {
         costs.map(|cost| self.processor.time_for(cost)).collect()
     }
 
-    /// The processor's queue for the frames before `end`, and its time for another under the plan that serves that one.
+    /// The processor's queue for the frames before `end`, and its time for another. Near a cut that is under
+    /// the costlier plan, since the next frames may fall on either side.
     pub fn station(&self, up: &Uplink, end: u64, frame_bytes: usize) -> Station {
         let live = self.of_frames(0..end).filter(|job| self.entries[job].priority.class == Class::Live);
         let is_queued = |job: &Job| self.entries[job].is_queued();
         let queued: f64 = live.filter(is_queued).map(|job| self.cost(job)).sum();
         let queued = self.processor.time_for(queued + self.cost_in_hand(None));
-        let plan = up.outlook.run.as_ref().and_then(|run| {
+        let tasks = up.outlook.run.as_ref().and_then(|run| {
             let (log, next) = (&up.view().plans.log, Position(end.saturating_mul(run.graph.frame)));
-            run.plans.get(&log.iter().rfind(|entry| entry.cut <= next).or(log.first())?.epoch)
-        });
-        let tasks = plan.and_then(|plan| {
-            let held = plan.plan.pieces.iter().filter(|piece| piece.crew == Crew::Holders);
-            held.map(|piece| self.processor.cost(Kind::of(piece), plan.graph.frame as f64))
-                .sum::<Option<f64>>()
+            let serving = log.iter().rposition(|entry| entry.cut <= next).unwrap_or(0);
+            let costs = log[serving..].iter().filter_map(|entry| run.plans.get(&entry.epoch)).map(|plan| {
+                let held = plan.plan.pieces.iter().filter(|piece| piece.crew == Crew::Holders);
+                held.map(|piece| self.processor.cost(Kind::of(piece), run.graph.frame as f64))
+                    .sum::<Option<f64>>()
+            });
+            costs.reduce(|a, b| Some(a?.max(b?)))?
         });
         // A node stores two frames for each that it computes.
         let per_frame =
