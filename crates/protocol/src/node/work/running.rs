@@ -68,9 +68,10 @@ impl Work {
     /// always has. A live lane has only while the cores serve a reader that is catching up.
     fn passed_over(&self, up: &Uplink) -> Option<(Priority, Job)> {
         let is_catching_up = self.lanes.iter().any(|(&(epoch, _, class, _), lane)| {
-            let oldest =
-                lane.admitted.first().map(|&task| &self.entries[&Job { epoch, task }].task.positions);
-            class == Class::Live && oldest.is_some_and(|positions| positions.end <= up.view().marks.delivered)
+            let oldest = lane.admitted.first().map(|&task| &self.entries[&Job { epoch, task }]);
+            // What a new plan needs from before its cut ranks at the cut, and is no sign of a reader that lags.
+            let reach = oldest.map(|entry| entry.task.positions.end.max(entry.priority.position));
+            class == Class::Live && reach.is_some_and(|reach| reach <= up.view().marks.delivered)
         });
         let heads = self.lanes.iter().filter_map(|(&(epoch, ..), lane)| {
             let mut jobs = lane.admitted.iter().map(|&task| Job { epoch, task });
