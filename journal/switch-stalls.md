@@ -36,6 +36,9 @@ No span makes that smaller, so the switch was refused for memory.
   never got a turn at all. The test now has 400 seeds in place of 17.
 - **The test of a step to a slower plan had been narrowed** to programs whose firings divide the frame. In the others a unit's input lay now
   mostly in one frame and now in the next, so every fifth frame got two units. All units of a piece now lie alike. The filter is gone, and there are 40 seeds in place of 8.
+  The added seeds then showed four more causes, each of 510 to 630 ms. An old plan's task of 250 ms was just too long to go ahead of the new plan's. A far longer one held up
+  the new plan's short tasks for the same output. Nodes forecast the old plan's last frames as if they cost nothing. And the new plan's first tasks took turns meant for a lagging reader.
+  Of 160 seeds one still fails: seed 131 stalls for 608 ms as its first switch is proposed, under a dealt plan whose frames take 650 ms. We did not trace it.
 - **Rare outputs behind a backlog** had been allowed one core's time for every frame between them. Seeds 10000000644 and 10000001389 do need
   an allowance. In the first, outputs are 36 frames apart, and a chain of state takes 23 ms over each frame, so they come 0.8 s apart with or without a switch.
   There is nothing to refuse, since the old plan has the same gaps. The rule now excuses only the time in which some node really worked on those frames.
@@ -50,6 +53,8 @@ No span makes that smaller, so the switch was refused for memory.
 
 ## Left
 
+- The cluster refuses no plan for units of one frame, however long they take. Beside a node at a fifth of its speed, `slow-shard` had gaps of 0.5 s with or without a switch.
+- A forced switch of `kurtosis` to `unfused` had gaps of 1.3 s and overstepped the memory. The bare switch no longer goes there, but nothing else about it has changed.
 - Spare copies of input are never freed before the floor, so heavy overload still fills the disks. That now costs time only.
 - A plan with state that is run beyond its limit in tight memory can lose the outputs of that state, and replay it for tens of seconds.
 - A node starts only one task beyond its cores. If a replay has been overtaken, a short urgent task then waits for a long one.
