@@ -1,12 +1,10 @@
-//! Runs the model of a large cluster, and prints its traffic.
-//!
-//!     cargo run --release -p retune-sim --example scale -- --nodes 200 --cores 4 --sources 171 --consumers 8 --frames 600
-//!     cargo run --release -p retune-sim --example scale -- --nodes 100,1000 -D antennas=64 -D channels=256 -D beams=32 -D integrate=256
+//! Runs the model of a large cluster, and prints its traffic. docs/scale.md has commands to try.
 
 use std::time::Duration;
 
 use clap::Parser;
-use retune_sim::scale::{Cluster, Figures, Overload, Purpose, Setup};
+use retune_sim::scale::{Cluster, Count, Figures, Overload, Purpose, Setup};
+use serde_json::json;
 
 const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
 
@@ -27,6 +25,9 @@ struct Options {
     /// Frames a second.
     #[arg(long, default_value_t = 238.0)]
     frames: f64,
+    /// Frames a second for each node, so that the input grows with the cluster.
+    #[arg(long, conflicts_with = "frames")]
+    frames_per_node: Option<f64>,
     /// GB/s of each link, each way.
     #[arg(long, default_value_t = 0.6)]
     link: f64,
@@ -45,6 +46,9 @@ struct Options {
     /// The seconds for which they last.
     #[arg(long, default_value_t = 30)]
     lasting: u64,
+    /// Print only the control traffic of the first layout, as a line of JSON for each size.
+    #[arg(long, conflicts_with = "overload")]
+    json: bool,
 }
 
 fn main() {
@@ -57,7 +61,7 @@ fn main() {
         let mut cluster = Cluster::start(Setup {
             program: loaded.program.clone(),
             layout: options.layouts[0].clone(),
-            frames_per_second: options.frames,
+            frames_per_second: options.frames_per_node.map_or(options.frames, |each| each * nodes as f64),
             nodes,
             cores_per_node: options.cores,
             shared_cores: options.shared_cores,
@@ -66,6 +70,11 @@ fn main() {
             link_rate: options.link * 1e9,
             seed: 1,
         });
+        if options.json {
+            cluster.run(duration);
+            println!("{}", control_traffic(nodes, &cluster.run(duration)));
+            continue;
+        }
         print(&format!("{nodes} nodes, warming up"), &cluster.run(duration));
         print(&format!("{nodes} nodes"), &cluster.run(duration));
         for layout in &options.layouts[1..] {
@@ -85,6 +94,18 @@ fn main() {
             println!("lifted: {marked_down} more marked down; delay after each second: {}", delays.join(" "));
         }
     }
+}
+
+fn control_traffic(nodes: usize, figures: &Figures) -> serde_json::Value {
+    let [leader, node, source] = [figures.leader, figures.node, figures.source].map(|traffic| {
+        let Count { messages, bytes } = traffic.of(&Purpose::CONTROL);
+        json!({ "messages": messages, "bytes": bytes })
+    });
+    json!({
+        "nodes": nodes, "leader": leader, "node": node, "source": source, "frames": figures.frames,
+        "worst_delay": figures.worst_delay.as_secs_f64(),
+        "leader_cores": figures.leader_cores, "dealer_cores": figures.dealer_cores,
+    })
 }
 
 fn print(title: &str, figures: &Figures) {

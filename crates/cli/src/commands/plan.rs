@@ -4,7 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use miette::{IntoDiagnostic, Result, WrapErr};
-use retune_compiler::{Compiled, Layout, Machine, Machines, NodeId, Proposal, best_where};
+use retune_compiler::{
+    Compiled, Layout, Machine, Machines, NodeId, Proposal, best_where, bytes_text, rate_text,
+};
+use retune_stages::chain::Variant;
 
 use super::switch::read_plan;
 use crate::overwrite::{expect_replaceable, is_same_file};
@@ -81,7 +84,40 @@ impl Plan {
                 .into_diagnostic()
                 .wrap_err_with(|| format!("cannot write {}", path.display()))?;
         }
-        print(&if self.dot { proposal.compiled.dot() } else { format!("{heading}\n\n{proposal}") })
+        if self.dot {
+            return print(&proposal.compiled.dot());
+        }
+        print(&format!("{heading}\n\n{proposal}\n{}", self.assumptions(&machines)))
+    }
+
+    /// What the prediction takes for granted, and which option changes it.
+    fn assumptions(&self, machines: &Machines) -> String {
+        let (cores, kernels) = (self.cores, Variant::in_use().name());
+        let memory = bytes_text(machines.nodes[0].memory_bytes);
+        let (link, disk) = (rate_text(self.link), rate_text(self.disk));
+        let speeds = if self.speeds.is_empty() { "1" } else { "as given, or else 1" };
+        let [ingest, send] = [machines.prices.ingest, machines.prices.send].map(|seconds| seconds * 1e9);
+        let lines = [
+            format!(
+                "each node has {cores} {} and {memory} to itself (--cores, --memory)",
+                if cores == 1 { "core" } else { "cores" }
+            ),
+            format!(
+                "its speed is {speeds}, which is a core that runs the {kernels} kernels at their usual pace (--speeds)"
+            ),
+            format!("its link carries {link} each way, and its disk syncs {disk} (--link, --disk)"),
+            format!(
+                "a GB takes {ingest:.1} core-seconds to receive and store, and {send:.1} to send, as without encryption"
+            ),
+            "input is not packed, each frame comes as one block, and every output is read once".into(),
+            "sources, consumers and the network between the nodes are never the limit".into(),
+            "no node pauses, slows down or fails, and the bottleneck is never idle".into(),
+        ];
+        let list: String = lines.iter().map(|line| format!("  - {line}\n")).collect();
+        format!(
+            "Nothing was measured. The prediction assumes that:\n{list}\
+             So the rate is a ceiling. `retune bench` measures what a cluster sustains.\n"
+        )
     }
 
     fn machines(&self) -> Result<Machines> {

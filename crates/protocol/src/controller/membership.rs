@@ -15,12 +15,18 @@ use crate::view::{Doubt, Member, Profile, Standing, State};
 use crate::{Link, Time};
 
 impl Controller {
+    /// Lets any number of nodes join, although their list would not fit in one commit. Only for the simulator.
+    pub fn without_roster_limit(self) -> Controller {
+        Controller { is_roster_limited: false, ..self }
+    }
+
     pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64) -> Option<NodeId> {
         let roster = &self.view().roster;
         let node = roster.find(&profile.name).unwrap_or(NodeId(roster.0.len() as u32));
         let old = roster.get(node).cloned();
         // The check reads the whole roster, and after a change of leader every node joins again.
-        if old.as_ref().is_none_or(|old| old.profile != profile)
+        if self.is_roster_limited
+            && old.as_ref().is_none_or(|old| old.profile != profile)
             && let Err(error) = check_room_for_node(self.view(), &profile)
         {
             tracing::warn!(name = profile.name, "a node cannot join: {error}");

@@ -93,6 +93,7 @@ pub struct Controller {
     /// The newest committed version for which no broadcast is waiting.
     announced: u64,
     detector: FailureDetector,
+    is_roster_limited: bool,
     /// The last from each node's present process.
     reports: BTreeMap<NodeId, NodeReport>,
     clients: BTreeMap<Link, Client>,
@@ -177,6 +178,7 @@ impl Controller {
             callers: BTreeMap::new(),
             broadcasts: Broadcasts::default(),
             announced: 0,
+            is_roster_limited: true,
             clients: BTreeMap::new(),
             pending: Vec::new(),
             owed: Vec::new(),

@@ -209,7 +209,8 @@ impl Cluster {
 
     fn elect(&mut self) -> Machine {
         let ((view, deals), seed) = (self.store.elect(), self.setup.seed + self.store.term());
-        Machine::Leader(Box::new(Controller::new(view, deals, "leader".into(), 0, build, seed, self.now())))
+        let leader = Controller::new(view, deals, "leader".into(), 0, build, seed, self.now());
+        Machine::Leader(Box::new(leader.without_roster_limit()))
     }
 
     fn add_processor(&mut self, lanes: usize) -> usize {

@@ -272,6 +272,9 @@ impl Cluster {
         });
         let Some(end) = end else { return cost };
         let head = self.sizes.of(&mut message);
+        if let Message::Update(update) = &mut message {
+            self.store.share_roster(update);
+        }
         process.traffic.record(Purpose::of(&message), head);
         cost += cost_of_message(head, body.len());
         letters.push((end, head + body.len(), Input::Message(end.peer(), message, head, body)));

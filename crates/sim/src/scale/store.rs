@@ -4,12 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_protocol::deals::DealLog;
-use retune_protocol::view::{State, View};
+use retune_protocol::view::{Roster, Section, State, Update, View};
 
 use crate::chance::ms;
 
+const KEPT_ROSTERS: usize = 64;
+
 pub struct Store {
     entries: BTreeMap<String, Vec<u8>>,
+    /// The last few, by version.
+    rosters: BTreeMap<u64, Section<Roster>>,
     term: u64,
     delay: Duration,
     is_down: Vec<bool>,
@@ -21,8 +25,8 @@ impl Store {
     pub const USUAL_DELAY: Duration = ms(5);
 
     pub fn new() -> Store {
-        let (entries, is_down) = Default::default();
-        Store { entries, term: 0, delay: Self::USUAL_DELAY, is_down, marked_down: 0, last_epoch: 0 }
+        let (entries, rosters, is_down) = Default::default();
+        Store { entries, rosters, term: 0, delay: Self::USUAL_DELAY, is_down, marked_down: 0, last_epoch: 0 }
     }
 
     pub fn term(&self) -> u64 {
@@ -58,8 +62,22 @@ impl Store {
             self.marked_down += u64::from(is_down && !std::mem::replace(was_down, is_down));
             *was_down = is_down;
         }
+        if changes.roster.changed > 0 {
+            self.rosters.insert(changes.roster.changed, changes.roster);
+        }
+        if self.rosters.len() > KEPT_ROSTERS {
+            self.rosters.pop_first();
+        }
         self.entries.extend(entries);
         self.delay
+    }
+
+    /// Puts a shared copy of the whole roster in place of an update's changes to it. Otherwise every node would make
+    /// its own, and 10,000 of those do not fit in one machine's memory.
+    pub fn share_roster(&self, update: &mut Update) {
+        if let Some(roster) = update.members.as_ref().and_then(|members| self.rosters.get(&members.changed)) {
+            (update.roster, update.members) = (Some(roster.clone()), None);
+        }
     }
 
     /// Begins a new term, and returns what its leader starts from.

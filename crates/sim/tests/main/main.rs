@@ -8,6 +8,7 @@ mod dealing;
 mod drawn;
 mod forgotten;
 mod long;
+mod overload;
 mod peers;
 mod rogues;
 mod scripted;
