@@ -7,7 +7,7 @@ use crate::block::Label;
 use crate::machine::ms;
 use crate::report::{NodeReport, Usage};
 use crate::view::Head;
-use crate::{Link, Message, Time};
+use crate::{Message, Time};
 
 const REMEMBER_EVERY: Duration = ms(5000);
 
@@ -37,8 +37,7 @@ impl Node {
             || (self.receipt().is_none() && self.up.is_heeded() && self.up.now >= self.chores.next_join)
         {
             self.chores.next_join = self.up.now + ms(1000);
-            let (profile, boot, remembered) = (self.profile.clone(), self.boot, self.up.head);
-            self.up.send(Link::Controller, Message::Join { profile, boot, have, remembered });
+            self.up.join(self.profile.clone(), self.boot);
         }
         let report = Box::new(if self.receipt().is_some() { self.report() } else { NodeReport::default() });
         self.up.beat(Message::Beat { have, as_of: self.up.leader_time(), report }, interval);

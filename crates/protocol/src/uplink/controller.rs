@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use super::Uplink;
+use crate::limits::MAX_NODES;
 use crate::machine::ms;
 use crate::report::ClientReport;
 use crate::request::{Reply, Request};
 use crate::settings::CONTACT_TIMEOUT;
-use crate::view::RunId;
+use crate::view::{Profile, RunId};
 use crate::{Link, Message, Time};
 
 const CLIENT_BEAT: Duration = ms(100);
@@ -42,6 +43,7 @@ pub(super) struct ControllerLink {
     /// The leader's clock as it sent its last update on this connection, and ours as that arrived.
     clocks: Option<(Time, Time)>,
     failed_dials: u32,
+    is_node: bool,
     /// Whether a leader has sent a view that we believe on this connection. Requests wait for that, so one that
     /// fails while no leader is in reach is known not to have acted.
     is_led: bool,
@@ -71,6 +73,8 @@ impl ControllerLink {
     pub fn tick(&mut self, now: Time, lull: Duration, nodes: usize) -> bool {
         let Some(since) = &mut self.unanswered_since else { return false };
         *since += lull;
+        // A node that has no roster yet may be one of thousands that are waiting for theirs.
+        let nodes = if self.is_node && nodes == 0 { MAX_NODES } else { nodes };
         let longest = (TIMEOUT_PER_NODE * nodes as u32).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
         let timeout = (self.longest_wait * 2).clamp(MIN_TIMEOUT, longest);
         let is_overdue = now >= *since + timeout;
@@ -125,6 +129,13 @@ impl Uplink {
             self.controller.next_beat = self.now;
             self.wake();
         }
+    }
+
+    /// Introduces a node, ahead of its beat.
+    pub fn join(&mut self, profile: Profile, boot: u64) {
+        self.controller.is_node = true;
+        let (have, remembered) = (self.view().head(), self.head);
+        self.send(Link::Controller, Message::Join { profile, boot, have, remembered });
     }
 
     pub fn beat(&mut self, message: Message, next_in: Duration) {

@@ -26,7 +26,7 @@ impl Update {
         let since = self.since;
         if let Some(roster) = &self.roster {
             let changed = roster.iter().filter(|(_, member)| member.changed > since);
-            if changed.clone().nth(roster.0.len() / 8).is_none() {
+            if changed.clone().nth(roster.0.len() / 2).is_none() {
                 let members = changed.map(|(node, member)| (node, member.clone())).collect();
                 self.members = Some(Section { changed: roster.changed, value: Arc::new(members) });
                 self.roster = None;
