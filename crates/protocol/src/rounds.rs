@@ -36,7 +36,9 @@ impl Rounds {
             let first = up.dice.pick(0..self.left.len());
             self.left.rotate_left(first.unwrap_or(0));
         }
-        for node in self.left.drain(self.left.len().saturating_sub(NODES_PER_TICK)..) {
+        // Some pings must go on, or nothing might ever show that the overload has ended.
+        let count = if up.peers.are_overloaded() { 1 } else { NODES_PER_TICK };
+        for node in self.left.drain(self.left.len().saturating_sub(count)..) {
             up.watch(node);
         }
     }

@@ -46,6 +46,9 @@ impl Node {
         if let Some(run) = self.up.outlook.run.as_ref().filter(|_| is_new_run || is_amended) {
             self.headroom = Headroom::new(&self.profile, run);
         }
+        if is_new_run || view.roster.changed != old.roster.changed {
+            self.load.follow_roster(&view.roster, &self.profile.host);
+        }
         self.trim(is_new_run);
         if is_new_run
             || view.roster.changed != old.roster.changed

@@ -10,12 +10,16 @@ use crate::frames::position_bytes;
 use crate::limits::MAX_DURATION;
 use crate::machine::ms;
 use crate::report::{Load, Service, Station, deal_interval, hears_every_round};
+use crate::view::Roster;
 use crate::{Link, Message, Time};
 
 /// Sources go by the clock, so once one has offered its part of a frame, the rest are expected for this long.
 const SKEW: Duration = ms(200);
 /// How often a node that seems slow, and so gets no work, measures its processor.
 const PROBE_INTERVAL: Duration = ms(200);
+/// On a host with more nodes than this, none probes, and the dealer tries them with frames instead. Probing takes a
+/// tenth of a core, so a crowd of nodes that an overload has slowed would keep each other slow for ever.
+const MAX_PROBING_NODES_PER_HOST: usize = 32;
 /// It goes on for this long after the last deal, because the stream may be waiting for a plan that uses it.
 const PROBING_TIMEOUT: Duration = ms(10_000);
 /// The queue that a disk reports while its writes fail. The dealer then prefers any other node.
@@ -36,6 +40,7 @@ pub(super) struct LoadMeter {
     awaited: Option<u64>,
     dealt: Time,
     probed: Time,
+    is_host_crowded: bool,
 }
 
 impl LoadMeter {
@@ -49,6 +54,11 @@ impl LoadMeter {
 
     pub fn begin_run(&mut self) {
         (self.next_frame, self.newest, self.awaited) = Default::default();
+    }
+
+    pub fn follow_roster(&mut self, roster: &Roster, host: &str) {
+        let mut housemates = roster.serving().filter(|&node| roster[node].profile.host == host);
+        self.is_host_crowded = housemates.nth(MAX_PROBING_NODES_PER_HOST).is_some();
     }
 
     pub fn ask(&mut self) {
@@ -116,6 +126,7 @@ impl Node {
         let (now, meter) = (self.up.now, &mut self.load);
         if now < meter.dealt + PROBING_TIMEOUT
             && now >= meter.probed + PROBE_INTERVAL
+            && !meter.is_host_crowded
             && self.work.needs_probe()
         {
             meter.probed = now;
@@ -168,7 +179,7 @@ impl Node {
             link: bounded(meter.link.station(incoming, frame_bytes)),
             disk: bounded(disk),
             processor: bounded(self.work.station(&self.up, next_frame, frame_bytes)),
-            is_probing: self.work.processor.is_slow(),
+            is_probing: self.work.processor.is_slow() && !meter.is_host_crowded,
         })
     }
 }

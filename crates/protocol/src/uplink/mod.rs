@@ -197,7 +197,7 @@ impl Uplink {
     pub fn tick(&mut self, now: Time) {
         self.advance(now);
         let lull = self.now.saturating_sub(self.next_tick + TICK);
-        self.next_tick = self.now + TICK;
+        self.next_tick = self.now + TICK.max(self.peers.tick_interval());
         let roster = &self.outlook.view.roster;
         for chore in self.peers.tick(self.now, lull, |node| roster.is_alive(node)) {
             match chore {
@@ -223,7 +223,7 @@ impl Uplink {
     }
 
     pub fn wake(&mut self) {
-        self.next_tick = self.next_tick.min(self.now + TICK);
+        self.next_tick = self.next_tick.min(self.now + TICK.max(self.peers.tick_interval()));
     }
 
     /// Whether some source is known to be still at work on the frame.

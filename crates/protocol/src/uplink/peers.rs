@@ -90,6 +90,16 @@ impl Peers {
         old.is_some_and(|old| old.lost.is_some())
     }
 
+    /// Whether even the usual ping is slow. Whatever can wait should then wait.
+    pub fn are_overloaded(&self) -> bool {
+        self.usual > SILENT
+    }
+
+    /// There is no use in looking at timeouts much more often than an answer can come.
+    pub fn tick_interval(&self) -> Duration {
+        (self.usual / 8).min(SILENT)
+    }
+
     fn patience(&self) -> Duration {
         (self.usual * 6).clamp(SILENT, SILENT_IN_A_CROWD)
     }

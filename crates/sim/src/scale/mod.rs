@@ -149,7 +149,12 @@ impl Cluster {
         cluster.spawn(leader, None);
         cluster.spawn(Machine::Operator(Box::new(Operator::new(build, cluster.seed()))), None);
         cluster.agenda.after(CLIENT_STEP, Event::ServeClients);
+        // Every node must get every other's name, which takes too long if 10,000 start in the same second.
+        cluster.impose(Overload::Leader(f64::INFINITY));
+        cluster.network.set_link_rate(f64::INFINITY);
         cluster.start_nodes();
+        cluster.impose(Overload::Leader(1.0));
+        cluster.network.set_link_rate(cluster.setup.link_rate);
         cluster.submit();
         cluster.open_clients();
         cluster.lift_overloads();
@@ -276,7 +281,7 @@ impl Cluster {
             let profile = Profile {
                 name: format!("node{number}"),
                 address: (FIRST_NODE + number).to_string(),
-                host: format!("host{number}"),
+                host: format!("host{}", if shared.is_some() { 0 } else { number }),
                 pid: number as u32,
                 dir: format!("/var/lib/retune/node{number}"),
                 cores,
@@ -287,7 +292,13 @@ impl Cluster {
             let node = retune_protocol::node::Node::new(profile, None, Vec::new(), build, self.seed());
             self.spawn(Machine::Node(Box::new(node), Workers::new(cores)), shared);
         }
-        self.run_until("the nodes to join", |it| it.operator().outlook().view.roster.0.len() == nodes);
+        self.run_until("the nodes to join", |cluster| {
+            cluster.processes[OPERATOR..].iter().all(|process| match &process.machine {
+                Machine::Node(node, _) => node.outlook().view.roster.0.len() == nodes,
+                Machine::Operator(operator) => operator.outlook().view.roster.0.len() == nodes,
+                _ => true,
+            })
+        });
     }
 
     fn submit(&mut self) {

@@ -52,6 +52,10 @@ impl Network {
         Network { interfaces: (0..processes).map(interface).collect(), sockets: Vec::new(), link_rate }
     }
 
+    pub fn set_link_rate(&mut self, link_rate: f64) {
+        self.link_rate = link_rate;
+    }
+
     pub fn end(&self, pid: Pid, link: Link) -> Option<End> {
         self.interfaces[pid].ends.get(&link).copied()
     }

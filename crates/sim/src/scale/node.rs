@@ -13,6 +13,7 @@ use retune_protocol::report::Meters;
 const ARITHMETIC: f64 = 2.2e-9;
 /// Processor seconds that any task takes, however small.
 const TASK_OVERHEAD: f64 = 30e-6;
+const PROBE: Duration = Duration::from_millis(20);
 
 /// Memory that is never written is all one page, so it costs nothing to keep and little to sum.
 pub fn zeros(bytes: usize) -> Bytes {
@@ -25,14 +26,27 @@ pub struct Workers {
     cores: u32,
     /// Each with whether it has been abandoned.
     waiting: Vec<(Assignment, bool)>,
-    /// With when it started, and its processor time.
-    running: Option<(Assignment, bool, Time, Duration)>,
+    wants_probe: bool,
+    running: Option<Running>,
     meters: Meters,
+}
+
+struct Running {
+    /// `None` for a probe.
+    task: Option<(Assignment, bool)>,
+    started: Time,
+    processor: Duration,
 }
 
 impl Workers {
     pub fn new(cores: usize) -> Workers {
-        Workers { cores: cores as u32, waiting: Vec::new(), running: None, meters: Meters::default() }
+        Workers {
+            cores: cores as u32,
+            waiting: Vec::new(),
+            wants_probe: false,
+            running: None,
+            meters: Meters::default(),
+        }
     }
 
     pub fn meters(&self) -> Meters {
@@ -43,34 +57,50 @@ impl Workers {
         self.waiting.push((work, false));
     }
 
+    pub fn probe(&mut self) {
+        self.wants_probe = self.running.is_none();
+    }
+
     pub fn abandon(&mut self, ticket: u64) {
         self.waiting.iter_mut().for_each(|(work, is_abandoned)| *is_abandoned |= work.ticket == ticket);
     }
 
-    /// Starts a task if none is running. Returns how long it takes at full speed.
+    /// Starts a task or a probe, if nothing is running. Returns how long it takes at full speed.
     pub fn start(&mut self, now: Time, bytes_per_position: f64) -> Option<Duration> {
-        let next = (0..self.waiting.len()).filter(|_| self.running.is_none());
-        let next = next.min_by_key(|&index| (!self.waiting[index].1, self.waiting[index].0.priority))?;
-        let (work, is_abandoned) = self.waiting.swap_remove(next);
-        let arithmetic = if is_abandoned { 0.0 } else { positions(&work) * bytes_per_position * ARITHMETIC };
-        let processor = Duration::from_secs_f64(TASK_OVERHEAD + arithmetic);
-        self.running = Some((work, is_abandoned, now, processor));
+        if self.running.is_some() {
+            return None;
+        }
+        let urgency = |&index: &usize| (!self.waiting[index].1, self.waiting[index].0.priority);
+        let task = (0..self.waiting.len()).min_by_key(urgency).map(|index| self.waiting.swap_remove(index));
+        let processor = match (&task, std::mem::take(&mut self.wants_probe)) {
+            (Some((work, false)), _) => {
+                Duration::from_secs_f64(TASK_OVERHEAD + positions(work) * bytes_per_position * ARITHMETIC)
+            }
+            (Some((_, true)), _) => Duration::from_secs_f64(TASK_OVERHEAD),
+            (None, true) => PROBE,
+            (None, false) => return None,
+        };
+        self.running = Some(Running { task, started: now, processor });
         Some(processor / self.cores)
     }
 
-    pub fn finish(&mut self, now: Time) -> Event {
-        let (Assignment { ticket, plan, task, .. }, is_abandoned, started, processor) =
-            self.running.take().expect("a task was started");
+    /// Returns what to tell the node, unless it was a probe.
+    pub fn finish(&mut self, now: Time) -> Option<Event> {
+        let Running { task, started, processor } = self.running.take().expect("something was started");
         self.meters.processor += processor;
-        self.meters.workers.processor += processor;
         self.meters.workers.granted += processor;
         self.meters.workers.elapsed += (now - started) * self.cores;
+        let Some((Assignment { ticket, plan, task, .. }, is_abandoned)) = task else {
+            self.meters.workers.probing += processor;
+            return None;
+        };
+        self.meters.workers.processor += processor;
         let part = |name: &Name| Part { name: name.clone(), bytes: zeros(plan.graph.bytes(name)) };
         let outcome = match is_abandoned {
             true => Outcome::Abandoned,
             false => Outcome::Made(task.makes.iter().chain(&task.carry_out).map(part).collect()),
         };
-        Event::Finished { ticket, outcome, elapsed: now - started, processor }
+        Some(Event::Finished { ticket, outcome, elapsed: now - started, processor })
     }
 }
 

@@ -178,7 +178,7 @@ impl Cluster {
             (Input::TaskDone, Machine::Node(node, workers)) => {
                 let event = workers.finish(now);
                 node.meter(workers.meters());
-                node.handle(now, event);
+                event.into_iter().for_each(|event| node.handle(now, event));
             }
             (Input::Committed(term), Machine::Leader(leader)) if term == self.store.term() => {
                 leader.committed(now)
@@ -230,6 +230,7 @@ impl Cluster {
                                 node::Effect::Net(effect) => sent.push(effect),
                                 node::Effect::Run(work) => workers.add(work),
                                 node::Effect::Abandon { ticket } => workers.abandon(ticket),
+                                node::Effect::Probe => workers.probe(),
                                 _ => {}
                             }
                             continue;
