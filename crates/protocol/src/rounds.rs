@@ -8,7 +8,7 @@ use retune_compiler::{Circuit, NodeId, USUAL_TEAM, seat};
 use crate::Time;
 use crate::machine::ms;
 use crate::uplink::Uplink;
-use crate::view::DISTRICT;
+use crate::view::{DISTRICT, Roster};
 
 /// Tunnels and firewalls forget a link that has been idle for half a minute.
 pub(crate) const ROUND_EVERY: Duration = ms(10_000);
@@ -51,10 +51,14 @@ pub(crate) fn first_neighbours(up: &Uplink) -> Vec<NodeId> {
 
 /// Those that any plan may have this node ask.
 pub(crate) fn neighbours(up: &Uplink) -> Vec<NodeId> {
-    let mut nodes: Vec<NodeId> = up.view().roster.serving().collect();
     let Some(me) = up.me else { return Vec::new() };
+    up.neighbours.get_or_init(|| nearest(&up.view().roster, me)).clone()
+}
+
+fn nearest(roster: &Roster, me: NodeId) -> Vec<NodeId> {
+    let mut nodes: Vec<NodeId> = roster.serving().collect();
     nodes.retain(|&node| node != me);
-    nodes.sort_unstable_by_key(|&node| seat(node).wrapping_sub(seat(me)));
+    nodes.sort_by_cached_key(|&node| seat(node).wrapping_sub(seat(me)));
     if nodes.len() > 2 * REACH {
         nodes.drain(REACH..nodes.len() - REACH);
     }

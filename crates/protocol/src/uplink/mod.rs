@@ -6,6 +6,7 @@ mod outbox;
 mod peers;
 mod views;
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub(crate) struct Uplink {
     /// The newest head that was ever believed, on disk or in memory.
     pub head: Head,
     pub refusal: Option<&'static str>,
+    /// Worked out when first needed under each roster, since that takes a sort of all nodes.
+    pub neighbours: OnceCell<Vec<NodeId>>,
     controller: ControllerLink,
     /// `None` in a process that has no use for deals.
     dealer: Option<DealerContact>,
@@ -76,6 +79,7 @@ impl Uplink {
             news: VecDeque::new(),
             head: Head::default(),
             refusal: None,
+            neighbours: OnceCell::new(),
             controller: ControllerLink::default(),
             dealer: Some(DealerContact::default()),
             outbox: Outbox::new(mix(!seed)),

@@ -50,7 +50,10 @@ impl Uplink {
             self.head = update.head;
             self.outlook.view.apply(update);
             self.outlook.refresh();
-            self.redial_restarted(&old);
+            if self.view().roster.changed != old.roster.changed {
+                self.neighbours.take();
+                self.redial_restarted(&old);
+            }
             self.follow_run(&old);
             self.news.push_back(News::View(old));
         }
@@ -61,9 +64,6 @@ impl Uplink {
 
     fn redial_restarted(&mut self, old: &View) {
         let new = &self.outlook.view.roster;
-        if new.changed == old.roster.changed {
-            return;
-        }
         let boot = |roster: &Roster, node| roster.get(node).map(|member| member.boot);
         let restarted: Vec<_> =
             self.peers.known().filter(|&node| boot(new, node) != boot(&old.roster, node)).collect();
