@@ -68,6 +68,8 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Stopping a stage that spins](cancellation.md): only long loops poll, through a call that saves every register.
 - [Requests](requests.md): each names its run, and its answer is committed with its effect, so it acts at most once.
 - [The failure detector](failure-detector.md): only nodes judge nodes, and a client's position counts only where input can exist.
+- [Control traffic](control-traffic.md): deals go to the nodes that they concern, and views travel as deltas.
+- [Overload](overload.md): six ways in which slowness bred more work, of which marking nodes down was the least.
 - [The node and the local cluster](node-and-local-cluster.md): which threads a node has, and how a cluster runs on one machine.
 - [All cores share the most urgent task](tiles.md): cores are permits, and a task that is passed keeps its place on its own stack.
 - [Watching](watching.md): the web server is an ordinary client.

@@ -34,7 +34,7 @@ The price: a node that other nodes can reach, and no client can, stays up. Clien
 When a tenth of the live nodes are quiet, and at least three, every node gets three timeouts in place of one (9 s, or 15 s with
 1,000 nodes), nobody is banned, and no switch leaves a quiet node out. The doubt lasts one timeout longer than its cause.
 The price is that after a real loss of many nodes, repair and the new plan start that much later. These numbers are a judgement:
-they were tried in the simulator and in unit tests, and not yet on 1,000 overloaded processes.
+they were tried in the simulator and in unit tests, and [later](overload.md) proved not to be enough for 1,000 overloaded processes.
 
 ## Positions
 

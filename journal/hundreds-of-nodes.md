@@ -79,4 +79,4 @@ Once it runs, hundreds of nodes are too late with their beats and are marked dow
 in place of three, which did not cure it. The cure would be a corner turn with fewer messages, or a controller that doubts itself when so many go quiet at once.
 
 With all 32 cores and little else running, one run of it passed (seed 42, just before 7dbb853): ten switches that stalled for at most 281 ms, two kills inside
-switches, and a p99 delay of 0.48 s. That does not cure the collapse on 20.
+switches, and a p99 delay of 0.48 s. That does not cure the collapse on 20. [A later entry](overload.md) takes it up.

@@ -101,7 +101,7 @@ fn a_leader_that_is_behind_says_that_its_figures_are_stale() {
 }
 
 #[test]
-fn three_times_the_nodes_take_no_more_control_messages() {
+fn three_times_the_nodes_send_the_leader_no_more_heartbeats() {
     let [small, large] = [NODES, 3 * NODES].map(|nodes| {
         let mut cluster = cluster(nodes);
         // While the horizon's lead builds up, it is broadcast now and then.
