@@ -27,7 +27,7 @@ No span makes that smaller, so the switch was refused for memory.
 |---|---|
 | Count the workers' buffers once | tried [before](switch-cushion.md#memory): 2.5 GB on a node of 2, and stalls of seconds |
 | Units of a sixteenth of a frame | accepted, and **worse than the refusal**: 2.2 GB, and stalls of up to 19 s at 10 MB/s |
-| Keep a stage with its writer if one firing reads over a sixteenth of a team's memory | **chosen**: ten times the rate, within the allowance |
+| Keep a stage with its writer if one firing reads over a sixteenth of a team's memory | **chosen**: all 20 switches at 100 MB/s, within the allowance. But one stalled for 654 ms, so the scenario still fails |
 
 ## In the simulator
 
