@@ -84,4 +84,5 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.
 - [The baseline](baseline.md): the first whole version, against which later ones are measured.
 - [On real machines](real-machines.md): rates and faults beyond one host.
+- [Rehearsing the telescope](many-sources.md): 256 sources on up to 66 nodes, and two mechanisms that did not help.
 - [Against Apache Flink](flink.md): the same kernels and cores under another runtime.
