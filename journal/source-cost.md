@@ -64,16 +64,15 @@ These are core-seconds a GB to pack a block of 4 MiB, as the best of 200, with o
 | the load test's noise, of which a byte in 128 does not fit | 0.160, 0.161, 0.203 | 0.075, 0.075, 0.081 |
 | Gaussian noise of rms 18 | 0.119, 0.116, 0.113 | 0.110, 0.112, 0.106 |
 
-**Our links are still paced, where BBR is the kernel's default.** They ask for cubic once they are connected, but Linux does not turn off the pacing that BBR turned on. It shows in a profile as `tcp_pace_kick`.
+**Our links were still paced, where BBR is the kernel's default.** They asked for cubic once they were connected, but Linux does not turn off the pacing that BBR turned on. It shows in a profile as `tcp_pace_kick`.
 Asking before `connect` and `listen` ends it. On loopback, at 1.5 GB/s and in turn:
 
 | | sources' core-seconds a GB | p99 delay |
 |---|---|---|
-| paced (**kept**) | 0.97, 0.95, 0.97 | 0.25, 0.25, 0.25 s |
-| not paced | 0.79, 0.87, 0.88 | 0.23, 0.36, 0.24 s |
+| paced | 0.97, 0.95, 0.97 | 0.25, 0.25, 0.25 s |
+| not paced (**kept**) | 0.79, 0.87, 0.88 | 0.23, 0.36, 0.24 s |
 
-Every figure from real machines is with pacing, and without it bursts may lose more packets there. So that saving of an eighth waits for a trial on real links.
-To end pacing on loopback alone would only make benchmarks on one machine less like the real thing.
+We feared that unpaced bursts would lose more packets on real links. But [two pairs of trials](many-sources.md) there had less delay without pacing.
 
 ## Gaussian load
 
