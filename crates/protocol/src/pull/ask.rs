@@ -135,6 +135,10 @@ impl<T> Ask<T> {
         let answering: Nodes =
             self.nodes.iter().skip(self.given_up).copied().filter(|&node| !is_out(node)).collect();
         for (rank, &node) in self.nodes.iter().enumerate().take(self.given_up + self.width) {
+            // A faulty deal can name a node twice. Told two things in turn, it would be sent requests without end.
+            if self.nodes[..rank].contains(&node) {
+                continue;
+            }
             // Nobody may leave the answer to a silent node.
             let ahead: Nodes = answering
                 .iter()
