@@ -20,6 +20,7 @@ declare -A yardsticks=(
   [turned-avx2]="calm --plan corner-turn"
   [four]="calm --plan corner-turn --nodes 4"
   [large]="switches/large-state-calm"
+  [unfused]="switches/large-state-calm --plan unfused"
 )
 
 # A name, a load, and a scenario under switches/ with its settings. `own` is the scenario's own load.
@@ -34,7 +35,7 @@ with-updates         70%turned       with-updates
 slow-shard           50%turned       slow-shard
 too-slow            125%turned       too-slow
 large-state          70%large        large-state
-large-state-layouts  own             large-state-layouts
+large-state-layouts  70%unfused      large-state-layouts
 long-frames          own             long-frames
 backlog             100%four         backlog
 overloaded           own             overloaded

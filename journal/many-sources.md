@@ -80,6 +80,20 @@ The last two rows above had it in. One trial each, on 16 nodes behind 22 s of ba
 
 `held-turn` spreads a frame over many connections, which points at the receiver. Not yet tried: fetching half of a frame from each holder, and counting fetched bytes in the window of grants.
 
+### On twelve machines
+
+At 79f87ed, with 32 sources. Raw TCP carried 6.3 GB/s before these trials, and 5.3 between them.
+
+| 50 switches, one every 3 s | input | stall | slip | least rate |
+|---|--:|--:|--:|--:|
+| among named layouts: median, worst | 1.1 GB/s, at which a corner turn fills 60% of the links | 312, **650 ms** | 240, **556 ms** | 61%, **12%** |
+| equal stretches with no switch | | 219, 428 ms | 260, 525 ms | 73%, 49% |
+
+Six broke promise 3, and four of those were switches to `corner-turn`. Every output matched. We have not traced them.
+
+Then the cluster picked fifty plans itself, at 2.27 GB/s, where `dealt` fills 60 to 70% of the links. **It accepted all fifty although its links could not carry them:**
+2.6 bytes crossed the network for each byte, and sources fell 13 s behind. We collected the records too early, so the consumers' are missing and no stall is known.
+
 ## A thousand machines
 
 They could not be had. The script was rehearsed on 70 nodes of one core, with frames of 8 MiB at 500 MB/s, and every output matched. Thirty switches followed each other closely. A node's power cut among them

@@ -340,3 +340,23 @@ The drawn seeds report slip and least rate but do not limit them; the worst of 2
 
 Outputs here are small, so a consumer has many in hand, and that hides short stalls in a backlog. The judge times gaps, and so passes a trickle. An isolated node's new
 connections work for 50 ms before they are cut. Without `--cluster` there is one host, no TLS, and no load near capacity.
+
+## After guests were added
+
+2027-01-05, at 79f87ed unless said, on one machine beside the test suite. The checker had written none of the code. Its stricter copy of the `guests` job
+also checked stated positions, resumption and hung readers. No run gave a wrong token or lost one, and the worst switch stalled for 0.16 s.
+
+| seed | jobs | faults | result |
+|---|---|--:|---|
+| 770247; 182133; 941726, at ccf9680 | guests | 40; 51; 12 | kept |
+| 442951 | guests | 37 | **broken:** a reader was told that a guest's output does not exist, by a deposed leader that had just woken. Not yet mended |
+| 981506 | trailing, feedback | 44 | kept |
+| 217362; 177105 | search and long; search and standard | 33; 24 | kept |
+
+It also read the tests that had been changed, and found these weaker than before. They have yet to be made strict again.
+
+- The simulator's consumer excuses exactly the refusal above.
+- The calm scenarios of amendments got quicker frames after seed 181 failed. With the old ones seed 565 stalls for 549 ms in a switch, with guests or without.
+- The dealer's test near capacity gained a warm-up, without which the slow node gets 89 frames of the 90 that it demands.
+- The trailing reader's test shows in another way that its case happened, since the old count fell one short.
+- The simulator's observers ignore the replies to removals.

@@ -13,7 +13,7 @@ No buffer came back. The figures, with every failed run, are in [performance.md]
 | `overloaded` **stopped for good** | Spare copies filled the disks. Sources then sent blocks beyond their frame's candidates, repair could not bring them back, and nobody asked any other node | A request that stays unanswered goes on to the nodes that the source would have tried next |
 | an old plan that never retired, and did all the work twice | A burst made the consumer underrate the spacing of outputs. It then asked the old plan before the input had come, so there was no pause, and the old plan won every race | Each time that happens the spacing is taken to be longer |
 | 2.6 s and 1.3 s in `echo` and `kurtosis` | A bare switch went to the only other structure, which carried a tenth or a quarter of the load that the present one could | If every other structure is under half as fast, it shifts the present plan's shards to other nodes |
-| 1.1 s in `bandpass` | No switch: 128 frames between snapshots filled the disks, and ingress waited | The scenario has larger disks |
+| 1.1 s in `bandpass` | No switch: 128 frames between snapshots filled the disks, and ingress waited | None yet. With disks of 6 GB it goes away, but the scenario keeps its 4 |
 | 1.0 s after a switch with 512 MB of weights | Busy nodes were left out for building too slowly, though they still held frames of the new plan | The last nodes get five times as long as the first half took |
 
 The first of these is very likely the 6 s that was once seen on a starved machine. It appeared at the same moment, and went with the cure.
