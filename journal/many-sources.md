@@ -89,7 +89,7 @@ At 79f87ed, with 32 sources. Raw TCP carried 6.3 GB/s before these trials, and 5
 | among named layouts: median, worst | 1.1 GB/s, at which a corner turn fills 60% of the links | 312, **650 ms** | 240, **556 ms** | 61%, **12%** |
 | equal stretches with no switch | | 219, 428 ms | 260, 525 ms | 73%, 49% |
 
-Six broke promise 3, and four of those were switches to `corner-turn`. Every output matched. We have not traced them.
+Six broke promise 3: two each to `corner-turn`, `fetched` and `dealt`. Every output matched. We have not traced them.
 
 Then the cluster picked fifty plans itself, at 2.27 GB/s, where `dealt` fills 60 to 70% of the links. **It accepted all fifty although its links could not carry them:**
 2.6 bytes crossed the network for each byte, and sources fell 13 s behind. We collected the records too early, so the consumers' are missing and no stall is known.
