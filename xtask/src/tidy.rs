@@ -60,10 +60,13 @@ fn modules_open_with_their_purpose() {
 
 #[test]
 fn nothing_is_left_unfinished_or_switched_off() {
-    assert_none(&["rs", "py"], "finish these", |_, text| {
-        let marks =
-            ["todo!(", "unimplemented!(", "dbg!(", "#[ignore", "mark.skip(", "mark.xfail", "TODO", "FIXME"];
-        marks.iter().any(|mark| text.contains(mark))
+    assert_none(&["rs", "py"], "finish these", |path, text| {
+        let unfinished = ["todo!(", "unimplemented!(", "dbg!(", "TODO", "FIXME"];
+        // A test that shows an open bug has the mark `open_bug`, which that one file turns into an `xfail`.
+        let switched_off =
+            ["#[ignore", "mark.skip", "pytest.skip", "importorskip", "a promise was broken\")]"];
+        unfinished.iter().chain(&switched_off).any(|mark| text.contains(mark))
+            || text.contains("xfail") && path != Path::new("tests/conftest.py")
     });
 }
 

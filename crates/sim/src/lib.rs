@@ -12,6 +12,7 @@ mod chance;
 mod faults;
 mod noise;
 mod observer;
+mod open_bug;
 mod process;
 pub mod scale;
 pub mod scenario;
@@ -20,6 +21,7 @@ mod world;
 
 pub use faults::{Absence, Fault, Return, Target};
 pub use observer::{Promise, Smoothness, Violation};
+pub use open_bug::open_bug;
 pub use process::{Abuse, build, make_body};
 pub use scenario::Scenario;
 pub use sweep::{Sweep, Tally, sweep};

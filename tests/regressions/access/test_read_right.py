@@ -1,0 +1,34 @@
+"""docs/security.md: a hostile caller "cannot harm callers with another right, or the cluster"."""
+
+import time
+
+import pytest
+
+import rogue_caller as rogue
+from testbed import eventually, require
+
+
+def subscribe_and_then_switch(bed, *, lanes):
+    cluster = bed.start(3, credentials=True)
+    bed.stream()
+    require(eventually(lambda: cluster.status()["run"]["capacity"], 20), "the capacity to be measured")
+    run = cluster.status()["run"]
+    link = rogue.Link(f"127.0.0.1:{bed.port}", bed.folder / "read.toml")
+    link.request(run["id"], rogue.SUBSCRIBE, "guest", 0, 1, "lane", 0, lanes, False, True)  # It may be refused.
+    link.close()
+    time.sleep(5)
+
+    switch = bed.run("switch", "--without", "n0", "--without", "n1")
+    capacity, refusal = cluster.status()["run"]["capacity"], " ".join(switch.stderr.split())
+    assert switch.returncode == 0, f"the capacity went from {run['capacity']:.3g} to {capacity:.3g} B/s; {refusal}"
+
+
+@pytest.mark.open_bug("D8")
+def test_a_slice_beyond_the_token_does_not_spoil_the_cost_model(bed):
+    """A caller with only `read` leaves a best-effort subscription to lanes 0..2**63 of 16, and goes. An operator can
+    still move a light load to one node."""
+    subscribe_and_then_switch(bed, lanes=2**63)
+
+
+def test_control_a_slice_within_the_token(bed):
+    subscribe_and_then_switch(bed, lanes=16)

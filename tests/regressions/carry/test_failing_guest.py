@@ -1,0 +1,73 @@
+"""A guest that fails harms only itself, even if it is the last reader of an input."""
+
+import time
+
+import numpy as np
+import pytest
+
+import retune
+from testbed import Call, require
+
+FRAME = 256
+TOKENS = 40 * FRAME
+FAILS_AT = 10 * FRAME + 7
+FRAGILE = f"""
+from retune.language import *
+
+
+@stage
+def fragile(x: Read(i32["lane"]), y: Write(i32["lane"])):
+    assert firing() != {FAILS_AT}
+    for lane in range(len(x[0])):
+        y[0, lane] = x[0, lane]
+"""
+
+
+def program(bed, name, inputs, kind):
+    """Each input `i` goes through one stage to the output `from_i`."""
+    (bed.folder / "fragile.py").write_text(FRAGILE)
+    lines = [f"frame = {FRAME}", "[inputs]", *(f'{each} = "i32[lane=4]"' for each in inputs)]
+    lines += [f'[stages.after_{each}]\nkind = "{kind}"\nfrom = "{each}"' for each in inputs]
+    lines += ["[outputs]", *(f'from_{each} = "after_{each}"' for each in inputs)]
+    (bed.folder / f"{name}.toml").write_text("\n".join(lines))
+    return retune.Program.load(bed.folder / f"{name}.toml")
+
+
+def outlive_a_guest(bed, *, inputs, guest_reads, removal):
+    """A guest joins a host that copies its inputs. `removal` ends an output of the host. The guest then fails,
+    and the input pauses for a moment."""
+    cluster, data = bed.start(3), np.arange(4 * TOKENS, dtype=np.int32).reshape(-1, 4)
+    cluster.submit(program(bed, "host", inputs, "copy"))
+    cluster.add(program(bed, "guest", [guest_reads], "fragile.py:fragile"), "guest", at=0)
+    if removal:
+        cluster.remove(removal[0], at=removal[1])
+    host = Call(cluster.read("from_x").all)
+    for each in inputs:
+        cluster.feed(each, data[: TOKENS // 2])
+    guest = Call(cluster.read(f"guest.from_{guest_reads}").all)
+    require(guest.ends_within(15) and isinstance(guest.error, retune.StageFault), "the guest to fail")
+    time.sleep(3)
+    for each in inputs:
+        cluster.feed(each, data[TOKENS // 2 :], close=True)
+
+    assert host.ends_within(15), f"the host has stopped: {bed.waiting_for()}"
+    assert host.error is None, f"the run is {cluster.status()['state']}, and the host's reader got: {host.error}"
+    np.testing.assert_array_equal(host.result(), data)
+
+
+@pytest.mark.open_bug("B20")
+def test_a_failing_guest_spares_the_output_that_it_is_to_replace_later(bed):
+    outlive_a_guest(bed, inputs=["x"], guest_reads="x", removal=("from_x", 1000 * TOKENS))
+
+
+def test_control_a_failing_guest_spares_an_output_that_is_to_stay(bed):
+    outlive_a_guest(bed, inputs=["x"], guest_reads="x", removal=None)
+
+
+@pytest.mark.open_bug("B20")
+def test_a_failing_guest_that_has_taken_over_one_input_spares_the_outputs_of_another(bed):
+    outlive_a_guest(bed, inputs=["x", "flags"], guest_reads="flags", removal=("from_flags", FRAME))
+
+
+def test_control_a_failing_guest_that_shares_one_input_spares_the_outputs_of_another(bed):
+    outlive_a_guest(bed, inputs=["x", "flags"], guest_reads="flags", removal=None)

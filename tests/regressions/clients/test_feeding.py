@@ -1,0 +1,93 @@
+"""`retune feed` puts each sample of a file at its own position, and under its own antenna."""
+
+import numpy as np
+import pytest
+
+from edge_tools import chain, launch, mark, stored, voltages
+from testbed import eventually, require
+
+SAMPLES = voltages(400_000)
+
+
+def feed(bed, name, part, *options):
+    return bed.run("feed", "antennas", "--from", bed.folder / name, "--slice", f"antenna={part}", *options)
+
+
+def rejoin(bed, has_begun):
+    """Both halves of the array are fed from one file. The right half is filled with zeros for a while, and then fed."""
+    cluster = bed.start(3)
+    cluster.submit(chain(bed))
+    np.save(bed.folder / "sky.npy", SAMPLES)
+    if has_begun:
+        words = ["--from", bed.folder / "sky.npy", "--slice", "antenna=4..8", "--rate", "100kB/s"]
+        right = launch(bed, "right", "feed", "antennas", *words)
+        require(eventually(lambda: any(it["acknowledged"] for it in mark(bed, "sources")), 10), "a first frame")
+        right.kill()
+    with cluster.source("antennas", range(0, 4)) as left:
+        left.send(SAMPLES[:102_400, :4])
+        left.flush()
+        cluster.fill("antennas", range(4, 8))
+        require(eventually(lambda: mark(bed, "ingested") >= 102_400, 10), "the zeros to keep up")
+        fed = feed(bed, "sky.npy", "4..8")
+        require(fed.returncode == 0, f"the feed to rejoin, not {fed.stderr}")
+        left.send(SAMPLES[102_400:, :4])
+
+    found = stored(bed, "antennas", 200_000, 300_000)
+
+    is_shifted = np.array_equal(found[:, 4:], SAMPLES[200_000 - 102_400 : 300_000 - 102_400, 4:])
+    assert np.array_equal(found, SAMPLES[200_000:300_000]), f"antennas 4..8 are 102,400 samples late: {is_shifted}"
+
+
+@pytest.mark.open_bug("A3")
+def test_a_late_feed_skips_the_part_of_its_file_that_was_filled(bed):
+    """ "To rejoin, open the source again. It begins at the live position. `feed` skips that far into its file." """
+    rejoin(bed, has_begun=False)
+
+
+def test_control_an_interrupted_feed_skips_the_part_of_its_file_that_was_filled(bed):
+    rejoin(bed, has_begun=True)
+
+
+@pytest.mark.open_bug("A3")
+def test_a_feed_that_was_away_between_two_files_stays_in_step(bed):
+    """Each half of the array feeds first.npy and then second.npy. The right half is filled between the two."""
+    cluster = bed.start(3)
+    cluster.submit(chain(bed))
+    np.save(bed.folder / "first.npy", SAMPLES[:40_960])
+    np.save(bed.folder / "second.npy", SAMPLES[40_960:])
+    require(feed(bed, "first.npy", "4..8").returncode == 0, "the first file to be fed")
+    with cluster.source("antennas", range(0, 4)) as left:
+        left.send(SAMPLES[:102_400, :4])
+        left.flush()
+        cluster.fill("antennas", range(4, 8))
+        require(eventually(lambda: mark(bed, "ingested") >= 102_400, 10), "the zeros to keep up")
+        require(feed(bed, "second.npy", "4..8").returncode == 0, "the feed to rejoin")
+        left.send(SAMPLES[102_400:, :4])
+
+    found = stored(bed, "antennas", 200_000, 300_000)
+
+    is_shifted = np.array_equal(found[:, 4:], SAMPLES[200_000 - 61_440 : 300_000 - 61_440, 4:])
+    assert np.array_equal(found, SAMPLES[200_000:300_000]), f"antennas 4..8 are 61,440 samples late: {is_shifted}"
+
+
+def write_dada(path, data, offset):
+    header = (
+        f"HDR_SIZE 4096\nNBIT 8\nNDIM 2\nNANT 8\nOBS_OFFSET {offset}\nFILE_SIZE {len(data)}\n"
+        "UTC_START 2027-01-04-10:00:00\nTSAMP 1\nFREQ 300\n"
+    )
+    path.write_bytes(header.encode().ljust(4096, b"\0") + data)
+
+
+@pytest.mark.open_bug("A14")
+def test_a_dada_file_that_begins_inside_a_sample_does_not_swap_antennas(bed):
+    """A recorder cuts files every 1,000,004 bytes, and a sample has 16. Only the second file is fed.
+    It may be refused, or begin at its first whole sample."""
+    bed.start(2).submit(chain(bed))
+    cut = 1_000_004
+    write_dada(bed.folder / "second.dada", SAMPLES.tobytes()[cut : 2 * cut], cut)
+
+    fed = bed.run("feed", "antennas", "--from", bed.folder / "second.dada")
+
+    if fed.returncode == 0:
+        found, whole = stored(bed, "antennas", 0, 1000), SAMPLES[cut // 16 + 1 :][:1000]
+        assert np.array_equal(found, whole), f"antenna 0 has those of antenna 2: {np.array_equal(found[1:, 0], whole[:-1, 2])}"

@@ -1,0 +1,40 @@
+"""`retune tables --save DIR --follow` "keeps a folder up to date until the stream ends", so that it can be replayed."""
+
+import time
+
+import numpy as np
+import pytest
+
+from edge_tools import ANTENNAS, CHANNELS, chain, launch, voltages
+from testbed import Call, require
+
+SAMPLES = voltages(600_000)
+
+
+@pytest.mark.parametrize("is_early", [pytest.param(True, marks=pytest.mark.open_bug("B18")), False], ids=["one_slice_closes_early", "control"])
+def test_a_followed_history_replays_the_run(bed, is_early):
+    """Two slices are fed. One may be closed while the other is still far behind, and the gains change after that."""
+    cluster = bed.start(2)
+    cluster.submit(chain(bed), lead=0.2)
+    follower = launch(bed, "follower", "tables", "--save", bed.folder / "history", "--follow")
+    reader = Call(lambda: cluster.read("beams").all())
+    left, right = cluster.source("antennas", range(0, 4)), cluster.source("antennas", range(4, 8))
+    left.send(SAMPLES[:, :4])
+    left.close() if is_early else left.flush()
+    for step, piece in enumerate(np.split(SAMPLES[:, 4:], 60)):
+        right.send(piece)
+        time.sleep(0.08)
+        if step in (20, 30):
+            cluster.set_table("correct.gains", np.full((ANTENNAS, CHANNELS), step / 50))
+    right.flush()
+    time.sleep(1)
+    right.close()
+    require(reader.ends_within(10) and follower.wait(10) == 0, "the reader and the follower to finish")
+    np.save(bed.folder / "in.npy", SAMPLES)
+
+    files = ["--input", f"antennas={bed.folder}/in.npy", "--output", f"beams={bed.folder}/again.npy"]
+    replay = bed.run("reference", bed.folder / "chain.toml", "--history", bed.folder / "history", *files)
+
+    later = bed.run("tables", "--save", bed.folder / "history")
+    assert replay.returncode == 0, f"{replay.stderr}\nSaving it again says: {later.stderr}"
+    assert np.array_equal(np.load(bed.folder / "again.npy"), reader.result())

@@ -1,0 +1,36 @@
+"""A guest with a table and initial tokens starts exactly where the stream ends. Its reader must come to an end.
+
+The simulator finds the same with `retune sim --amend --seeds 503020`.
+"""
+
+import pytest
+
+from allowances import load
+from testbed import Reader, noise, require
+
+FRAME = 1024
+
+
+def gain(bed, read):
+    return load(bed, f'frame = {FRAME}\n[inputs]\nx = "f32[lane=4]"\n[stages.gain]\nfrom = [{read}]\n[outputs]\nout = "gain"\n')
+
+
+def check(bed, fixed_tables):
+    bed.start(2)
+    bed.cluster.submit(gain(bed, '"x"'), fixed_tables=fixed_tables)
+    bed.cluster.feed("x", noise(8 * FRAME, 4), close=True)
+    bed.cluster.read("out").all()
+    guest = bed.cluster.add(gain(bed, '{ stream = "x", delay = 2 }'), "guest", at=8 * FRAME)
+    require(guest.start == 8 * FRAME, "the guest to start at the end")
+    reader = Reader(bed.cluster, "guest.out")
+    assert reader.call.ends_within(20), f"the reader has {reader.tokens} tokens after 20 s; waiting for {bed.waiting_for()}"
+    reader.call.result()
+
+
+@pytest.mark.open_bug("C19")
+def test_the_reader_of_a_guest_that_starts_at_the_end_finishes(bed):
+    check(bed, fixed_tables=False)
+
+
+def test_control_it_finishes_if_tables_are_fixed(bed):
+    check(bed, fixed_tables=True)

@@ -1,0 +1,45 @@
+"""A node joins that has too little memory for the running plan. The controller sees that, and leaves it out of the plan."""
+
+import time
+
+import numpy as np
+import pytest
+
+from allowances import load
+from testbed import Reader, eventually, require
+
+KESTREL = """
+[inputs]
+antennas = "ci8[antenna=256]"
+[stages.channelize]
+from = "antennas"
+channels = 1024
+taps = 8
+[stages.correct]
+from = "channelize"
+[stages.beamform]
+from = "correct"
+beams = 256
+[stages.detect]
+from = "beamform"
+integrate = 8
+[outputs]
+out = "detect"
+"""
+
+
+@pytest.mark.open_bug("C16")
+def test_a_node_that_is_left_out_for_want_of_memory_stays_within_it(bed):
+    bed.start(2, memory="1GiB", disk="600MiB")
+    bed.cluster.submit(load(bed, KESTREL), layout="dealt")
+    bed.keep_feeding(np.ones((8192, 256, 2), np.int8), times_a_second=1, input="antennas")
+    reader = Reader(bed.cluster)
+    require(eventually(lambda: reader.tokens, 20), "output to flow")
+
+    allowance = ["--cores", "1", "--memory", "64MiB", "--disk", "600MiB"]
+    bed.spawn("small", bed.command("node", "--name", "small", "--host", "small", "--dir", bed.folder / "data/small", *allowance))
+    require(eventually(lambda: "small" in bed.nodes(), 10), "the node to join")
+    time.sleep(12)
+    with open(f"/proc/{bed.processes['small'].pid}/status") as lines:
+        peak = next(int(line.split()[1]) // 1024 for line in lines if line.startswith("VmHWM"))
+    assert peak <= 1.25 * 64, f"a node with --memory 64MiB has had {peak} MiB resident; {bed.cluster.why()[-1]['reason']}"

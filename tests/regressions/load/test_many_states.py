@@ -1,0 +1,88 @@
+"""A program with many stages that have state is switched, with no fault and little input. Output must go on."""
+
+import time
+
+import numpy as np
+import pytest
+
+import retune
+from testbed import Call, eventually, noise, require
+
+FRAME = 256
+
+
+def start_a_chain(bed, stages):
+    """Returns a list that gets the time of each frame of output."""
+    bed.start(3, memory="1GiB")
+    reads = ["x"] + [f"s{index}" for index in range(stages)]
+    chain = "".join(f's{index} = {{ kind = "smooth", weight = 0.5, from = "{reads[index]}" }}\n' for index in range(stages))
+    path = bed.folder / "chain.toml"
+    path.write_text(f'frame = {FRAME}\n[inputs]\nx = "f32[lane=1]"\n[stages]\n{chain}[outputs]\nout = "{reads[-1]}"\n')
+    bed.cluster.submit(retune.Program.load(path), tune=False)
+    arrivals = []
+
+    def read():
+        for array in bed.cluster.read("out"):
+            arrivals.extend([time.monotonic()] * (len(array) // FRAME))
+
+    Call(read)
+    return arrivals
+
+
+def longest_gap(arrivals, first, last):
+    return np.diff([first, *(at for at in arrivals if first < at < last), last]).max()
+
+
+def work_off_a_backlog(bed, switch):
+    frames, arrivals = 50, start_a_chain(bed, stages=5000)
+    source = bed.cluster.source("x")
+    source.send(noise(frames * FRAME, 1))
+    source.flush()
+    require(eventually(lambda: len(arrivals) >= 3, 25), "output to flow")
+    began = time.monotonic()
+    if switch:
+        Call(bed.cluster.switch)
+    eventually(lambda: len(arrivals) == frames, 12)
+    gap = longest_gap(arrivals, began, time.monotonic())
+    assert gap < 5, f"no output for {gap:.1f} s. The nodes are {[node['state'] for node in bed.nodes().values()]}"
+
+
+@pytest.mark.timed
+@pytest.mark.open_bug("C22", timing=True)
+def test_a_switch_behind_a_small_backlog_does_not_freeze_the_nodes(bed):
+    work_off_a_backlog(bed, switch=True)
+
+
+@pytest.mark.timed
+@pytest.mark.open_bug("C22", timing=True)
+def test_a_small_backlog_alone_does_not_freeze_the_nodes(bed):
+    work_off_a_backlog(bed, switch=False)
+
+
+def stall_of_a_live_stream(bed, stages, switch):
+    rate, arrivals = 5, start_a_chain(bed, stages)
+    bed.keep_feeding(noise(FRAME, 1), times_a_second=rate)
+    require(eventually(lambda: len(arrivals) >= 25, 25), "output to flow")
+    began = time.monotonic()
+    require(longest_gap(arrivals, began - 2, began) < 1 / rate + 0.25, "even output before the switch")
+    if switch:
+        bed.cluster.switch()
+    time.sleep(6)
+    stall = longest_gap(arrivals, began, time.monotonic()) - 1 / rate
+    assert stall <= 0.5, f"output stalled for {stall:.2f} s"
+
+
+@pytest.mark.timed
+@pytest.mark.open_bug("C22", timing=True)
+def test_a_switch_of_many_states_stalls_for_at_most_500_ms(bed):
+    stall_of_a_live_stream(bed, stages=2000, switch=True)
+
+
+@pytest.mark.timed
+def test_control_many_states_flow_evenly_without_a_switch(bed):
+    stall_of_a_live_stream(bed, stages=2000, switch=False)
+
+
+@pytest.mark.timed
+def test_control_a_switch_of_fewer_states_keeps_the_promise(bed):
+    stall_of_a_live_stream(bed, stages=200, switch=True)

@@ -1,0 +1,32 @@
+"""A guest joins a host that has next to nothing to compute. It fills 40% of five nodes. Needs six free cores."""
+
+import pytest
+
+from clocked import Stream, grinding, start_on_own_cores
+from testbed import Call
+
+PERIOD = 0.8
+
+
+def add(bed, seconds, stage):
+    cluster = start_on_own_cores(bed, 5)
+    guest = grinding(bed, seconds, stage=stage)
+
+    def join():
+        cluster.add(guest, "guest")
+        Call(list, cluster.read("guest.out"))
+
+    return Stream(bed, grinding(bed, 0), PERIOD, layout="dealt").through(join)
+
+
+@pytest.mark.parametrize("stage", ["grind", "search"], ids=["known cost", "unknown cost"])
+@pytest.mark.timed
+@pytest.mark.open_bug("E8", timing=True)
+def test_adding_a_guest_does_not_stall_the_host(bed, stage):
+    """A frame of the guest takes one core 1.6 s."""
+    add(bed, 1.6, stage)
+
+
+@pytest.mark.timed
+def test_control_a_light_guest_is_added(bed):
+    assert add(bed, 0.1, "grind")

@@ -1,0 +1,261 @@
+"""A cluster of real processes on loopback, and the clients that the tests share.
+
+A test's verdict is an `AssertionError`. `NotStaged` means that it never got as far as a verdict.
+"""
+
+import os
+import secrets
+import shutil
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+
+import retune
+
+RETUNE = os.environ.get("RETUNE", "retune")
+HERE = Path(__file__).parent
+_PORT_CLAIMS = []
+
+
+class NotStaged(Exception):
+    """The test could not bring about the situation that it is to judge. Mend the test."""
+
+
+def require(condition, what):
+    if not condition:
+        raise NotStaged(f"expected {what}")
+
+
+def eventually(condition, seconds):
+    """Whether `condition()` becomes true in time."""
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+def noise(tokens, lanes):
+    return np.random.default_rng(0).random((tokens, lanes), np.float32)
+
+
+def free_port():
+    """A port that nothing else takes before this test ends, even while the process that listens on it is down.
+
+    It lies below the range from which the kernel picks. An abstract socket of its name keeps other tests off it.
+    """
+    while True:
+        port, claim = 10_000 + secrets.randbelow(20_000), socket.socket(socket.AF_UNIX)
+        try:
+            claim.bind(f"\0retune-test-port-{port}")
+            socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            claim.close()
+        else:
+            _PORT_CLAIMS.append(claim)
+            return port
+
+
+class Call:
+    """Makes a call on another thread, since clients wait out an outage for ever."""
+
+    def __init__(self, function, *arguments, **options):
+        self.value = self.error = None
+
+        def call():
+            try:
+                self.value = function(*arguments, **options)
+            except Exception as error:
+                self.error = error
+
+        self._thread = threading.Thread(target=call, daemon=True)
+        self._thread.start()
+
+    def ends_within(self, seconds):
+        self._thread.join(seconds)
+        return not self._thread.is_alive()
+
+    @property
+    def refused(self):
+        """Whether retune said no. Finding no controller is not a refusal."""
+        is_refusal = isinstance(self.error, (retune.ClusterError, retune.ProgramError, ValueError))
+        return is_refusal and not isinstance(self.error, retune.Unreachable)
+
+    def result(self):
+        if self.error:
+            raise self.error
+        return self.value
+
+
+class Reader:
+    """Reads an output on another thread, noting how far it has got and whether all was as `expected`."""
+
+    def __init__(self, cluster, output="out", expected=None, **options):
+        self.tokens, self.last_arrival, self.is_exact = 0, None, True
+
+        def read():
+            for array in cluster.read(output, **options):
+                if expected is not None:
+                    self.is_exact &= np.array_equal(array, expected[self.tokens :][: len(array)])
+                self.tokens += len(array)
+                self.last_arrival = time.monotonic()
+
+        self.call = Call(read)
+
+
+class Shim:
+    """A library from shims/, to be preloaded. It counts the calls that it spoils."""
+
+    def __init__(self, folder, name, **settings):
+        library, self._hits = folder / f"{name}.so", folder / f"{name}.hits"
+        source = HERE / f"shims/{name}.c"
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+        settings |= {"LD_PRELOAD": library, "SHIM_HITS": self._hits}
+        self.environment = {key: str(value) for key, value in settings.items()}
+
+    def hits(self):
+        return self._hits.stat().st_size if self._hits.exists() else 0
+
+
+class Testbed:
+    """Owns every process of one test. Their logs stay in its folder; their data does not."""
+
+    __test__ = False
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.file = folder / "cluster.toml"
+        self.port = free_port()
+        self.names, self.processes, self.cluster = [], {}, None
+        self.closing = threading.Event()
+        self._data = folder / "data"
+        self._commands = {}
+        self._supervisor = None
+        # With a name of its own, no client left over from another test can join through a reused port.
+        self._name = secrets.token_hex(8)
+
+    def start(self, nodes, *, memory="256MiB", disk="256MiB", credentials=False, etcd=False, shim=None):
+        """Starts a controller and nodes n0, n1, ... of one core each, and returns a client."""
+        if credentials:
+            init = [RETUNE, "init", "--dir", self.folder, "--controllers", f"127.0.0.1:{self.port}"]
+            subprocess.run(init, check=True, capture_output=True)
+        else:
+            self.write_cluster_file(self.file, self.port)
+        store = ["--etcd", self._start_etcd()] if etcd else ["--dir", self._data / "controller"]
+        self.spawn("controller", self.command("controller", *store))
+        self.names = [f"n{index}" for index in range(nodes)]
+        for name in self.names:
+            identity = ["--name", name, "--host", name, "--dir", self._data / name]
+            allowance = ["--cores", "1", "--memory", memory, "--disk", disk]
+            self.spawn(name, self.command("node", *identity, *allowance), shim)
+        self.cluster = retune.Cluster(self.file)
+        require(eventually(lambda: self.nodes_that_are("up") == self.names, 20), "all nodes to come up")
+        return self.cluster
+
+    def _start_etcd(self):
+        require(shutil.which("etcd"), "etcd on the PATH")
+        address, peer = f"127.0.0.1:{free_port()}", f"http://127.0.0.1:{free_port()}"
+        flags = {
+            "data-dir": self._data / "etcd",
+            "listen-client-urls": f"http://{address}",
+            "advertise-client-urls": f"http://{address}",
+            "listen-peer-urls": peer,
+            "initial-advertise-peer-urls": peer,
+            "initial-cluster": f"default={peer}",
+        }
+        self.spawn("etcd", ["etcd", *(f"--{flag}={value}" for flag, value in flags.items())])
+        return address
+
+    def write_cluster_file(self, path, port):
+        path.write_text(f'name = "{self._name}"\ncontrollers = ["127.0.0.1:{port}"]\n')
+
+    def command(self, *arguments):
+        return [RETUNE, "-c", self.file, *arguments]
+
+    def run(self, *arguments, seconds=20):
+        """Runs a `retune` command to its end, with nobody to answer a question."""
+        options = {"stdin": subprocess.DEVNULL, "capture_output": True, "text": True}
+        return subprocess.run(self.command(*arguments), timeout=seconds, **options)
+
+    def spawn(self, name, command, shim=None):
+        self._commands[name] = (command, shim)
+        environment = os.environ | {"NO_COLOR": "1"} | (shim.environment if shim else {})
+        with open(self.folder / f"{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=log, env=environment
+            )
+
+    def supervise(self):
+        """From now on restarts any node that exits, as a service manager would."""
+
+        def watch():
+            while not self.closing.wait(0.2):
+                for name in self.names:
+                    if self.processes[name].poll() is not None:
+                        self.spawn(name, *self._commands[name])
+
+        self._supervisor = Call(watch)
+
+    def signal(self, names, number):
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def close(self):
+        self.closing.set()
+        if self._supervisor:
+            self._supervisor.ends_within(1)
+        for process in self.processes.values():
+            process.kill()
+        for process in self.processes.values():
+            process.wait()
+        shutil.rmtree(self._data, ignore_errors=True)
+
+    def copying(self, frame, lanes):
+        """A program whose output `out` equals its input `x`."""
+        path = self.folder / "copy.toml"
+        path.write_text(
+            f'frame = {frame}\n[inputs]\nx = "f32[lane={lanes}]"\n'
+            '[stages.y]\nkind = "scale"\nfrom = "x"\nby = 1.0\n[outputs]\nout = "y"\n'
+        )
+        return retune.Program.load(path)
+
+    def keep_feeding(self, tokens, times_a_second, input="x"):
+        source = self.cluster.source(input)
+
+        def feed():
+            due = time.monotonic()
+            while not self.closing.wait(max(0, due - time.monotonic())):
+                source.send(tokens)
+                due += 1 / times_a_second
+
+        Call(feed)
+
+    def stream(self, **options):
+        """Submits a copying program, feeds it 10 frames a second, reads it, and waits for output."""
+        self.cluster.submit(self.copying(frame=8192, lanes=16), **options)
+        self.keep_feeding(noise(8192, 16), times_a_second=10)
+        reader = Reader(self.cluster)
+        require(eventually(lambda: reader.tokens >= 10 * 8192, 15), "output to flow")
+
+    def nodes(self):
+        return {node["name"]: node for node in self.cluster.status()["nodes"]}
+
+    def nodes_that_are(self, state):
+        return sorted(name for name, node in self.nodes().items() if node["state"] == state)
+
+    def holders(self):
+        """The two nodes that have the only block of input so far."""
+
+        def find():
+            return [name for name, node in self.nodes().items() if node["blocks"]]
+
+        require(eventually(lambda: len(find()) == 2, 10), "status to show two nodes with a block")
+        return find()
+
+    def waiting_for(self):
+        return self.cluster.status()["waiting_for"][:1]
