@@ -5,14 +5,13 @@ use std::path::{Path, PathBuf};
 use miette::{IntoDiagnostic, Result, bail};
 use retune_formats::history::Folder;
 use retune_formats::npy::Writer;
-use retune_formats::overwrite::remove_provenance;
+use retune_formats::overwrite::{Lock, remove_provenance};
 use retune_formats::{Error, Reader};
 use retune_graph::{COUNT, Endpoint, Position, Shape, TableId, TableVersion, suggest};
 use retune_stages::Loaded;
 
-use crate::overwrite::{
-    expect_extension, expect_replaceable, is_recomputable, is_same_file, mark_recomputable,
-};
+use crate::log::note;
+use crate::overwrite::{claim, expect_extension, is_recomputable, is_same_file, mark_recomputable};
 use crate::program::assignment;
 
 #[derive(clap::Args)]
@@ -70,13 +69,16 @@ impl FileArgs {
             None => loaded.table_versions()?,
         };
         if self.outputs.is_empty() {
-            eprintln!("note: nothing will be saved; add --output {}=FILE.npy", graph.outputs[0].name);
+            note!("note: nothing will be saved; add --output {}=FILE.npy", graph.outputs[0].name);
         }
         let inputs = inputs.into_iter().flatten().map(PathBuf::from);
         let tables = (0..graph.tables.len()).filter_map(|table| loaded.table_file(TableId(table)));
         self.check_outputs(inputs.chain(tables).chain([loaded.program.file.clone().into()]).collect())?;
-        for (output, path) in graph.outputs.iter().zip(outputs) {
-            let file = path.map(|path| Output::create(path.as_ref(), &graph[output.stream].shape));
+        let claim = |path: &str| claim(path.as_ref(), self.force || is_recomputable(path.as_ref()));
+        let locks =
+            outputs.into_iter().map(|path| path.map(claim).transpose()).collect::<Result<Vec<_>>>()?;
+        for (output, lock) in graph.outputs.iter().zip(locks) {
+            let file = lock.map(|lock| Output::create(lock, &graph[output.stream].shape));
             files.outputs.push(file.transpose()?);
         }
         Ok(files)
@@ -90,7 +92,6 @@ impl FileArgs {
                 bail!(help = help, "{} is named twice, and would be overwritten", path.display());
             }
             expect_extension(path, &["npy"])?;
-            expect_replaceable(path, self.force || is_recomputable(path))?;
             used.push(path.into());
         }
         Ok(())
@@ -99,16 +100,17 @@ impl FileArgs {
 
 /// The file of one output.
 pub struct Output {
-    path: PathBuf,
+    lock: Lock,
     writer: Writer,
 }
 
 impl Output {
-    fn create(path: &Path, shape: &Shape) -> Result<Output> {
+    fn create(lock: Lock, shape: &Shape) -> Result<Output> {
+        let path = lock.path();
         if path.is_file() {
             remove_provenance(path).into_diagnostic()?;
         }
-        Ok(Output { path: path.into(), writer: Writer::create(path, shape).into_diagnostic()? })
+        Ok(Output { writer: Writer::create(path, shape).into_diagnostic()?, lock })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), Error> {
@@ -116,7 +118,7 @@ impl Output {
     }
 
     pub fn finish(self) -> Result<(), Error> {
-        self.writer.finish().map(|()| mark_recomputable(&self.path))
+        self.writer.finish().map(|()| mark_recomputable(self.lock.path()))
     }
 }
 

@@ -1,10 +1,12 @@
 //! The `retune` command, as a library so that the Python package can embed it.
+#![deny(clippy::print_stdout, clippy::print_stderr)] // They panic if they cannot write. See `log`.
 
 mod cluster;
 mod commands;
 mod display;
 mod etcd;
 mod files;
+mod log;
 mod observation;
 mod overwrite;
 mod program;
@@ -22,7 +24,8 @@ use miette::MietteHandlerOpts;
 pub fn main(words: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
     // Wrapping would break paths and commands in the middle, where they could no longer be copied.
     let _ = miette::set_hook(Box::new(|_| Box::new(MietteHandlerOpts::new().wrap_lines(false).build())));
-    match commands::Cli::try_parse_from(words).map(commands::Cli::run) {
+    log::outlive_size_limits();
+    let status = match commands::Cli::try_parse_from(words).map(commands::Cli::run) {
         Ok(Ok(())) => 0,
         Ok(Err(report)) => {
             cluster::complain(&report);
@@ -32,5 +35,7 @@ pub fn main(words: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 
             let _ = usage.print();
             usage.exit_code() as u8
         }
-    }
+    };
+    log::flush();
+    status
 }

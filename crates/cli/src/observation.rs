@@ -4,6 +4,8 @@ use miette::{IntoDiagnostic, Result};
 use retune_client::Client;
 use retune_formats::{Observation, Timestamp};
 
+use crate::log::note;
+
 #[derive(clap::Args)]
 pub struct ObservationArgs {
     /// When sample 0 was taken, such as 2027-01-04T10:00:00Z [default: the program's parameter `start`]
@@ -21,7 +23,7 @@ impl ObservationArgs {
     pub fn observation(&self, client: &Client) -> Result<Observation> {
         let stated = client.stated().into_diagnostic()?;
         let start = self.start.or(stated.start).unwrap_or_else(|| {
-            eprintln!("note: the time of sample 0 is unknown, so 1970 stands in for it; --start gives it");
+            note!("note: the time of sample 0 is unknown, so 1970 stands in for it; --start gives it");
             Timestamp::UNIX_EPOCH
         });
         Ok(stated.observation(start)?)

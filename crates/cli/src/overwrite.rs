@@ -1,12 +1,11 @@
 //! The checks that a command makes before it writes a file.
 
-use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use miette::{Result, bail};
+use miette::{IntoDiagnostic, Result, bail};
 use retune_formats::has_extension;
-use retune_formats::overwrite::{holds_data, is_locked, provenance_path};
+use retune_formats::overwrite::{Lock, holds_data, provenance_path};
 
 /// Refuses a name that promises some other format than these. A device such as `/dev/null` promises none.
 pub fn expect_extension(path: &Path, extensions: &[&str]) -> Result<()> {
@@ -21,11 +20,10 @@ pub fn expect_extension(path: &Path, extensions: &[&str]) -> Result<()> {
     )
 }
 
-/// Refuses a file that holds data, unless `force`. A file that a reader is writing is always refused.
-pub fn expect_replaceable(path: &Path, force: bool) -> Result<()> {
-    if path.is_file() && File::open(path).is_ok_and(|file| is_locked(&file)) {
-        bail!(help = "name another file", "a reader is writing {}", path.display());
-    }
+/// Refuses a file that holds data, unless `force`. A file that another command is writing is always refused.
+/// The answer stays true only for as long as the lock is kept.
+pub fn claim(path: &Path, force: bool) -> Result<Lock> {
+    let lock = Lock::take(path).into_diagnostic()?;
     if !force && holds_data(path) {
         bail!(
             help = "name another file, or add --force to overwrite it",
@@ -33,7 +31,7 @@ pub fn expect_replaceable(path: &Path, force: bool) -> Result<()> {
             path.display()
         );
     }
-    Ok(())
+    Ok(lock)
 }
 
 pub fn is_same_file(a: &Path, b: &Path) -> bool {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use retune_client::Client;
 
+use crate::log::note;
+
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// Counts bytes, out of `total` if that is known.
@@ -59,7 +61,7 @@ pub async fn explaining_stalls<T>(client: &Client, bar: &ProgressBar, work: impl
             for reason in reasons {
                 // A reason is the same one when only its figures have changed.
                 if told.insert(reason.replace(|it: char| it.is_ascii_digit(), "")) {
-                    eprintln!("waiting for {reason}");
+                    note!("waiting for {reason}");
                 }
             }
         }

@@ -3,12 +3,14 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use retune_graph::{Elem, Shape, Slice};
 
 use crate::durable::sync_folder;
 use crate::error::on_file;
 use crate::labels::CHANNEL;
+use crate::overwrite::Lock;
 use crate::{Error, Labels, Problem, dada, filterbank};
 
 /// In a path, this stands for the number of the beam.
@@ -173,40 +175,48 @@ impl FileSet {
 pub struct Writer {
     file_set: FileSet,
     /// Each with the length of its header.
-    files: Vec<(File, u64)>,
+    files: Vec<(Arc<File>, u64)>,
     first: u64,
     tokens: u64,
 }
 
 impl Writer {
     /// Starts empty files, in place of any that were there. They will begin with token number `first`.
-    pub fn create(file_set: &FileSet, first: u64) -> Result<Writer, Error> {
-        for (beam, path) in &file_set.files {
-            let write =
-                || std::fs::write(path, file_set.header(*beam, first, 0)).and_then(|()| sync_folder(path));
-            on_file(path, || Ok(write()?))?;
+    /// `locks` are those of [`FileSet::paths`], in that order.
+    pub fn create(file_set: &FileSet, locks: &[Lock], first: u64) -> Result<Writer, Error> {
+        for ((beam, path), lock) in file_set.files.iter().zip(locks) {
+            on_file(path, || {
+                lock.file().set_len(0)?;
+                lock.file().write_all_at(&file_set.header(*beam, first, 0), 0)?;
+                Ok(sync_folder(path)?)
+            })?;
         }
-        Writer::resume(file_set, first)
+        Writer::open(file_set, locks, first, 0)
     }
 
-    /// Opens files that [`Writer::create`] began. It will go on from the end of the shortest.
-    pub fn resume(file_set: &FileSet, first: u64) -> Result<Writer, Error> {
-        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), first, tokens: u64::MAX };
-        for (beam, path) in &file_set.files {
+    /// Opens files that [`Writer::create`] began, and of which so many `tokens` were committed. It changes nothing.
+    pub fn open(file_set: &FileSet, locks: &[Lock], first: u64, tokens: u64) -> Result<Writer, Error> {
+        assert!(file_set.paths().eq(locks.iter().map(Lock::path)), "these locks are of other files");
+        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), first, tokens };
+        for ((beam, path), file) in file_set.files.iter().zip(locks.iter().map(Lock::file)) {
             on_file(path, || {
-                let file = File::options().read(true).write(true).open(path)?;
-                let header = file_set.header(*beam, first, 0);
-                let mut found = vec![0; header.len()];
-                let is_read = file.read_exact_at(&mut found, 0).is_ok();
+                let (mut found, bytes) = (file_set.header(*beam, first, 0), file.metadata()?.len());
+                let start = found.len() as u64;
+                let left = bytes.checked_sub(start).map(|bytes| bytes / file_set.spectrum_bytes() as u64);
+                if left < Some(tokens) {
+                    return Err(Problem::Unfit(format!(
+                        "it has {} of the {tokens} spectra that were written to it; put the whole file back, or name \
+                         other files",
+                        left.unwrap_or(0)
+                    )));
+                }
+                file.read_exact_at(&mut found, 0)?;
                 let count = dada::stated_bytes(&found).unwrap_or(0) / file_set.spectrum_bytes() as u64;
-                if !is_read || found != file_set.header(*beam, first, count) {
+                if found != file_set.header(*beam, first, count) {
                     let problem =
                         "it was begun with another header; repeat those options, or name another file";
                     return Err(Problem::Unfit(problem.into()));
                 }
-                let start = header.len() as u64;
-                let tokens = (file.metadata()?.len() - start) / file_set.spectrum_bytes() as u64;
-                writer.tokens = writer.tokens.min(tokens);
                 writer.files.push((file, start));
                 Ok(())
             })?;
@@ -218,9 +228,19 @@ impl Writer {
         self.tokens
     }
 
-    /// Keeps at most so many tokens. After a power cut, what had not been committed may be rubbish.
-    pub fn truncate(&mut self, tokens: u64) -> Result<(), Error> {
-        self.tokens = self.tokens.min(tokens);
+    /// The first spectrum of each file, one after the other. There must be a token.
+    pub fn first_spectra(&self) -> Result<Vec<u8>, Error> {
+        let mut spectra = vec![0; self.files.len() * self.file_set.spectrum_bytes()];
+        let files = self.files.iter().zip(self.file_set.paths());
+        for (((file, start), path), spectrum) in files.zip(spectra.chunks_mut(self.file_set.spectrum_bytes()))
+        {
+            on_file(path, || Ok(file.read_exact_at(spectrum, *start)?))?;
+        }
+        Ok(spectra)
+    }
+
+    /// Cuts off whatever follows the committed tokens. After a power cut, that may be rubbish.
+    pub fn trim(&mut self) -> Result<(), Error> {
         self.each(|_, file, end| file.set_len(end))
     }
 

@@ -11,9 +11,17 @@ pub fn sync_folder(of: &Path) -> io::Result<()> {
 
 /// Has `write` make a draft, which then takes the place of `path`. No crash leaves half a file there.
 pub fn replace<E: From<io::Error>>(path: &Path, write: impl FnOnce(&Path) -> Result<(), E>) -> Result<(), E> {
-    let draft = path.with_extension(format!("draft{}", std::process::id()));
-    write(&draft)?;
-    File::open(&draft)?.sync_all()?;
-    std::fs::rename(&draft, path)?;
+    replace_through(&path.with_extension(format!("draft{}", std::process::id())), path, write)
+}
+
+/// The same for the only writer of `path`. If it always uses one `draft`, its crashes leave no more than that behind.
+pub fn replace_through<E: From<io::Error>>(
+    draft: &Path,
+    path: &Path,
+    write: impl FnOnce(&Path) -> Result<(), E>,
+) -> Result<(), E> {
+    write(draft)?;
+    File::open(draft)?.sync_all()?;
+    std::fs::rename(draft, path)?;
     Ok(sync_folder(path)?)
 }

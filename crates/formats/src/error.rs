@@ -27,6 +27,8 @@ pub enum Problem {
     TrailingBytes(u64),
     #[error("its header has no room for a longer stream; remove the file or name another")]
     NoRoom,
+    #[error("another reader or command is writing it; name another file")]
+    Locked,
     /// In a format other than `.npy`.
     #[error("{0}")]
     Unfit(String),

@@ -69,17 +69,19 @@ impl Process {
     /// A process group would not be enough. When the parent of a group in the same session exits while a member
     /// is stopped, the kernel sends the group SIGHUP.
     #[allow(unsafe_code)] // The standard library has no stable way to start a session.
-    pub fn command(&self) -> Result<Command> {
-        let log = || File::options().append(true).create(true).open(&self.log).map_err(at(&self.log));
+    pub fn command(&self) -> Command {
+        // A process with no log is better than none.
+        let log =
+            || File::options().append(true).create(true).open(&self.log).map_or(Stdio::null(), Stdio::from);
         let mut command = Command::new(&self.words[0]);
-        command.args(&self.words[1..]).stdin(Stdio::null()).stdout(log()?).stderr(log()?);
+        command.args(&self.words[1..]).stdin(Stdio::null()).stdout(log()).stderr(log());
         // SAFETY: between fork and exec this makes one system call, and neither allocates nor takes a lock.
         unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
-        Ok(command)
+        command
     }
 
     pub fn start(&self) -> Result<Child> {
-        self.command()?.spawn().map_err(|error| match (self.role, error.kind()) {
+        self.command().spawn().map_err(|error| match (self.role, error.kind()) {
             (Role::Etcd, ErrorKind::NotFound) => Error::NoEtcd,
             _ => at(Path::new(&self.words[0]))(error),
         })

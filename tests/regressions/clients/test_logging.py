@@ -20,7 +20,7 @@ def start_with_a_log_pipe(bed, name):
     return pipe
 
 
-@pytest.mark.parametrize("is_broken", [pytest.param(True, marks=pytest.mark.open_bug("C2")), False], ids=["broken", "control"])
+@pytest.mark.parametrize("is_broken", [True, False], ids=["broken", "control"])
 def test_a_controller_outlives_its_log(bed, is_broken):
     """A node dies, which the controller logs."""
     pipe = start_with_a_log_pipe(bed, "controller")
@@ -34,7 +34,6 @@ def test_a_controller_outlives_its_log(bed, is_broken):
     assert bed.nodes_that_are("up") == ["n0", "n1"]
 
 
-@pytest.mark.open_bug("C2")
 def test_a_node_starts_with_its_log_on_a_full_disk(bed):
     (bed.folder / "n2.log").symlink_to("/dev/full")
     bed.start(2)
@@ -45,7 +44,6 @@ def test_a_node_starts_with_its_log_on_a_full_disk(bed):
     assert eventually(lambda: "n2" in bed.nodes_that_are("up"), 5), f"it exited with {bed.processes['n2'].poll()}"
 
 
-@pytest.mark.open_bug("C2")
 def test_a_gateway_outlives_the_file_that_takes_its_counts(bed):
     """Its standard output is a file that can grow no further after a second."""
     bed.start(2).submit(chain(bed, live=True))
@@ -75,7 +73,7 @@ $0 down --dir trial
 """
 
 
-@pytest.mark.parametrize("logs", [pytest.param("page_ends", marks=pytest.mark.open_bug("C2")), "control"])
+@pytest.mark.parametrize("logs", ["page_ends", "control"])
 def test_privileged_a_local_cluster_outlives_a_full_disk(bed, logs):
     """`retune up` keeps logs beside the data. Somebody fills that disk for six seconds. A log notices only when it
     needs a new page, so the logs are first padded to the end of theirs."""

@@ -5,6 +5,7 @@ use retune_client::{AddOptions, DEFAULT_SUBSCRIPTION};
 use retune_graph::Position;
 
 use crate::cluster::ClusterArgs;
+use crate::log::say;
 use crate::program::{ProgramArgs, assignment};
 use crate::progress::waiting;
 
@@ -51,11 +52,11 @@ impl Add {
                 result => result.into_diagnostic(),
             }
         })?;
-        println!("{name} starts at position {}", added.from.0);
+        say!("{name} starts at position {}", added.from.0);
         for (input, (stream, first)) in &added.inputs {
-            println!("input {input} reads {stream} from token {first}");
+            say!("input {input} reads {stream} from token {first}");
         }
-        added.outputs.iter().for_each(|output| println!("output {output}"));
+        added.outputs.iter().for_each(|output| say!("output {output}"));
         Ok(())
     }
 }

@@ -20,7 +20,9 @@ use tempfile::TempDir;
 
 use crate::cluster::ClusterArgs;
 use crate::display::{explain, watching};
+use crate::log::{note, say};
 use crate::program::{assignment, expect_one_value_each};
+use crate::text::print;
 
 #[derive(clap::Args)]
 pub struct Bench {
@@ -157,7 +159,7 @@ impl Bench {
         outcome.and_then(|report| self.print(report)).inspect_err(|_| {
             if bench::Bench::folder(&records, 0).exists() {
                 temporary.disable_cleanup(self.records.is_none());
-                eprintln!("seed {seed}; records and logs are in {}", records.display());
+                note!("seed {seed}; records and logs are in {}", records.display());
             }
         })
     }
@@ -177,7 +179,7 @@ impl Bench {
         match role {
             Role::Clients => {
                 let clients = who::Role::ALL.into_iter().filter(|role| role.is_client());
-                clients.flat_map(|role| trial.everyone(role)).for_each(|who| println!("{who}"));
+                clients.flat_map(|role| trial.everyone(role)).for_each(|who| say!("{who}"));
                 Ok(())
             }
             Role::Conductor => part()?.conductor(&cluster.file()?).map_err(explain),
@@ -197,8 +199,8 @@ impl Bench {
     fn print(&self, mut report: Report) -> Result<()> {
         report.timeline.retain(|_| self.timeline);
         match self.json {
-            true => println!("{}", serde_json::to_string_pretty(&report).into_diagnostic()?),
-            false => print!("{report}"),
+            true => print(&(serde_json::to_string_pretty(&report).into_diagnostic()? + "\n"))?,
+            false => print(&report.to_string())?,
         }
         if !report.passed {
             bail!("a promise was broken, an expectation was missed, or no rate was sustained");

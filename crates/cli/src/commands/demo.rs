@@ -7,7 +7,8 @@ use retune_harness::Machine;
 use retune_harness::demo;
 
 use crate::display::{explain, watching};
-use crate::overwrite::{expect_extension, expect_replaceable};
+use crate::log::say;
+use crate::overwrite::{claim, expect_extension};
 
 #[derive(clap::Args)]
 pub struct Demo {
@@ -24,12 +25,10 @@ pub struct Demo {
 
 impl Demo {
     pub fn run(self) -> Result<()> {
-        if let Some(path) = &self.picture {
-            expect_extension(path, &["png"])?;
-            expect_replaceable(path, self.force)?;
-        }
+        let claim = |path| expect_extension(path, &["png"]).and_then(|()| claim(path, self.force));
+        let _lock = self.picture.as_deref().map(claim).transpose()?;
         let picture = self.picture.unwrap_or("pulse.png".into());
-        println!(
+        say!(
             "Four nodes turn a synthetic sky into beams. One will slow down, the plan will change, one will crash."
         );
         let seed = self.seed.unwrap_or_else(super::bench::new_seed);
@@ -40,24 +39,26 @@ impl Demo {
 
         let (measures, outputs) = (&report.measures, report.outputs);
         let milliseconds = |seconds: f64| format!("{:.0} ms", seconds * 1e3);
-        println!();
+        say!("");
         for switch in measures.switches.iter().filter(|switch| switch.requested) {
-            println!("The switch held output up for {}.", milliseconds(switch.smoothness.stall));
+            say!("The switch held output up for {}.", milliseconds(switch.smoothness.stall));
         }
         for fault in &measures.faults {
-            println!("The crash of {} held it up for {}.", fault.on[0], milliseconds(fault.stall));
+            say!("The crash of {} held it up for {}.", fault.on[0], milliseconds(fault.stall));
         }
         let (beam, strength) = (pulse.beam, pulse.strengths[pulse.beam]);
         if beam != true_beam {
             bail!("the pulse was found in beam {beam}, but lies in beam {true_beam} (seed {seed})");
         }
-        println!(
+        say!(
             "The pulse is in beam {beam}, as it should be, at {strength:.0} sigma: see {}",
             picture.display()
         );
-        println!(
+        say!(
             "{} of {} outputs matched a run in one process, bit for bit; {} were also checked against the plain reference.",
-            outputs.matched, outputs.delivered, outputs.matched_plain
+            outputs.matched,
+            outputs.delivered,
+            outputs.matched_plain
         );
         Ok(())
     }

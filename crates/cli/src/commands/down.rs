@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use miette::{IntoDiagnostic, Result};
 use retune_local::Lineup;
 
+use crate::log::say;
+
 #[derive(clap::Args)]
 pub struct Down {
     /// The folder that `retune up` was given. Its data stays, and `retune up` goes on from there
@@ -15,7 +17,7 @@ pub struct Down {
 impl Down {
     pub fn run(self) -> Result<()> {
         let stopped = Lineup::open(&self.dir).and_then(|lineup| lineup.down()).into_diagnostic()?;
-        println!("processes stopped: {stopped}");
+        say!("processes stopped: {stopped}");
         Ok(())
     }
 }

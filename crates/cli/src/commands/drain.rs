@@ -3,6 +3,7 @@
 use miette::{IntoDiagnostic, Result};
 
 use crate::cluster::ClusterArgs;
+use crate::log::say;
 use crate::progress::waiting;
 
 #[derive(clap::Args)]
@@ -20,7 +21,7 @@ impl Drain {
                 return client.undrain(&self.node).await.into_diagnostic();
             }
             waiting(&client, client.drain(&self.node)).await.into_diagnostic()?;
-            println!("{} can now be turned off", self.node);
+            say!("{} can now be turned off", self.node);
             Ok(())
         })
     }

@@ -6,6 +6,7 @@ use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{Error, Feed as Feeding, FeedPosition, Samples, SourceOptions};
 
 use crate::cluster::ClusterArgs;
+use crate::log::note;
 use crate::progress::{byte_counter, explaining_stalls, waiting};
 use crate::slice::SliceArgs;
 use crate::units::rate;
@@ -72,7 +73,7 @@ impl Feed {
             let source = waiting(&client, client.source(&self.input, options)).await;
             let source = source.into_diagnostic()?;
             if let Some(filled) = source.filled().last().filter(|filled| filled.end == source.position()) {
-                eprintln!("note: tokens {filled:?} were filled with zeros while this source was absent");
+                note!("note: tokens {filled:?} were filled with zeros while this source was absent");
             }
             let position = match self.at {
                 Some(at) => FeedPosition::At(at),
@@ -86,13 +87,13 @@ impl Feed {
                 feeding => feeding.into_diagnostic()?,
             };
             if feeding.bytes_left() == Some(0) {
-                eprintln!("note: the stream has all these samples already, so nothing is added");
+                note!("note: the stream has all these samples already, so nothing is added");
             }
             if let Some(headers) = headers {
                 let corrections = client.stated().into_diagnostic()?.corrections(headers, feeding.start());
                 if !corrections.is_empty() {
                     let corrections = corrections.join(" -D ");
-                    eprintln!("note: for headers that agree with these files, submit with -D {corrections}");
+                    note!("note: for headers that agree with these files, submit with -D {corrections}");
                 }
             }
             let bar = byte_counter(feeding.bytes_left());

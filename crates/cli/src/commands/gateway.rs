@@ -1,5 +1,6 @@
 //! `retune gateway`
 
+use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -12,9 +13,9 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::ClusterArgs;
+use crate::log::STDOUT;
 use crate::progress::waiting;
 use crate::slice::SliceArgs;
-use crate::text::print;
 use crate::units::{bytes, seconds};
 
 /// In seconds.
@@ -98,9 +99,9 @@ impl Gateway {
                     Role::Standby { first } => ("standby", first, 0),
                 };
                 let line = json!({ "listening": address, "role": name, "first": first, "gaps": gaps });
-                print(&format!("{line}\n"))
+                STDOUT.line(&line.to_string());
             };
-            announce(gateway.role())?;
+            announce(gateway.role());
 
             let monitor = gateway.monitor();
             // A second signal is for when the cluster is not there to take the last samples.
@@ -111,21 +112,21 @@ impl Gateway {
                 }
             };
             tokio::select! {
-                counts = gateway.run(|role| _ = announce(role)) => report(&counts.into_diagnostic()?),
-                outcome = keep_reporting(&monitor, self.report) => outcome,
+                counts = gateway.run(announce) => counts.map(|counts| report(&counts)).into_diagnostic(),
+                never = keep_reporting(&monitor, self.report) => match never {},
                 () = stop => miette::bail!("stopped before all that had arrived was acknowledged"),
             }
         })
     }
 }
 
-async fn keep_reporting(monitor: &Monitor, every: Duration) -> Result<()> {
+async fn keep_reporting(monitor: &Monitor, every: Duration) -> Infallible {
     loop {
         tokio::time::sleep(every).await;
-        report(&monitor.counts())?;
+        report(&monitor.counts());
     }
 }
 
-fn report(counts: &Counts) -> Result<()> {
-    print(&format!("{}\n", serde_json::to_string(counts).into_diagnostic()?))
+fn report(counts: &Counts) {
+    STDOUT.line(&serde_json::to_string(counts).expect("counts are plain data"));
 }

@@ -8,6 +8,8 @@ use std::path::PathBuf;
 use miette::{IntoDiagnostic, Result, bail};
 use retune_net::{Authority, ClusterFile, Right};
 
+use crate::log::say;
+
 const HTTP_FILES: [&str; 3] = ["control.token", "watch.token", "authority.pem"];
 
 #[derive(clap::Args)]
@@ -50,7 +52,7 @@ impl Init {
                 _ => authority.issue(right).into_diagnostic()?,
             };
             cluster.clone().with_credentials(credentials).write(&path).into_diagnostic()?;
-            println!("{} is for {users}", path.display());
+            say!("{} is for {users}", path.display());
         }
         let for_http = [
             (member.token(Right::Control), "operators, on the dashboard and the API"),
@@ -62,7 +64,7 @@ impl Init {
             let mode = if name.ends_with(".token") { 0o600 } else { 0o644 };
             let file = File::options().write(true).create(true).truncate(true).mode(mode).open(&path);
             file.and_then(|mut file| writeln!(file, "{}", text.trim_end())).into_diagnostic()?;
-            println!("{} is for {users}", path.display());
+            say!("{} is for {users}", path.display());
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use retune_compiler::{
 use retune_stages::chain::Variant;
 
 use super::switch::read_plan;
-use crate::overwrite::{expect_replaceable, is_same_file};
+use crate::overwrite::{claim, is_same_file};
 use crate::program::ProgramArgs;
 use crate::text::print;
 use crate::units::{bytes, rate};
@@ -79,7 +79,7 @@ impl Plan {
             let is_program = is_same_file(path, &self.program.program);
             miette::ensure!(!is_program, help = "name another file", "{} is the program", path.display());
             let is_unchanged = path.is_file() && std::fs::read_to_string(path).is_ok_and(|old| old == text);
-            expect_replaceable(path, self.force || is_unchanged)?;
+            let _lock = claim(path, self.force || is_unchanged)?;
             std::fs::write(path, text)
                 .into_diagnostic()
                 .wrap_err_with(|| format!("cannot write {}", path.display()))?;

@@ -1,5 +1,6 @@
 //! `retune read`
 
+use std::io::Write;
 use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 
@@ -12,6 +13,7 @@ use retune_formats::has_extension;
 use retune_formats::spead::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES};
 
 use crate::cluster::ClusterArgs;
+use crate::log::note;
 use crate::observation::ObservationArgs;
 use crate::overwrite::expect_extension;
 use crate::progress::{byte_counter, explaining};
@@ -112,15 +114,22 @@ impl Read {
             };
             let recording = recording.map_err(with_remedy)?;
             if recording.first() > 0 {
-                eprintln!("note: this begins at token {} of `{}`", recording.first(), self.output);
+                note!("note: this begins at token {} of `{}`", recording.first(), self.output);
             }
             let bar = byte_counter(None);
-            let report = |event| match event {
-                RecordingEvent::Written { bytes } => bar.inc(bytes),
-                RecordingEvent::Filled(filled) => bar.suspend(|| eprintln!("note: {filled}")),
-                RecordingEvent::Missed(tokens) => {
-                    bar.suspend(|| eprintln!("missed tokens {tokens:?} of `{}`", self.output))
+            let report = |event| {
+                match event {
+                    RecordingEvent::Written { bytes } => bar.inc(bytes),
+                    RecordingEvent::Filled(filled) if bar.is_hidden() => note!("note: {filled}"),
+                    RecordingEvent::Filled(filled) => bar.println(format!("note: {filled}")),
+                    // This line is no log. It is part of the output, which without it would have a silent gap.
+                    RecordingEvent::Missed(tokens) => {
+                        let line = format!("missed tokens {tokens:?} of `{}`\n", self.output);
+                        let written = bar.suspend(|| std::io::stderr().write_all(line.as_bytes()));
+                        written.map_err(|reason| Error::Write { path: "standard error".into(), reason })?
+                    }
                 }
+                Ok(())
             };
             explaining(&client, &bar, recording.run(report)).await.into_diagnostic()
         })

@@ -8,6 +8,7 @@ use retune_controller::store::{EtcdMembers, set_aside_in};
 
 use crate::cluster::runtime;
 use crate::etcd::EtcdArgs;
+use crate::log::say;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -29,15 +30,15 @@ impl Rejoin {
         let mut members = EtcdMembers::new(etcd.access()?).into_diagnostic()?;
         runtime(async {
             let peer_urls = members.find_stopped(&member).await.into_diagnostic()?;
-            println!("replacing {member}; if this is cut short, run it again for {peer_urls}");
+            say!("replacing {member}; if this is cut short, run it again for {peer_urls}");
             members.readmit(&peer_urls, &data_dir).await.into_diagnostic()?;
-            println!("waiting for it to start, with --initial-cluster-state existing, and to catch up");
+            say!("waiting for it to start, with --initial-cluster-state existing, and to catch up");
             while members.promote(&peer_urls).await.is_err() {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            println!("{member} votes again");
+            say!("{member} votes again");
             if set_aside_in(&data_dir).exists() {
-                println!("its old data can be deleted: {}", set_aside_in(&data_dir).display());
+                say!("its old data can be deleted: {}", set_aside_in(&data_dir).display());
             }
             Ok(())
         })

@@ -4,6 +4,7 @@ use miette::{IntoDiagnostic, Result};
 use retune_graph::Position;
 
 use crate::cluster::ClusterArgs;
+use crate::log::say;
 
 #[derive(clap::Args)]
 pub struct Remove {
@@ -22,7 +23,7 @@ impl Remove {
         let at = cluster.with_client(async |client| {
             client.remove(&self.name, self.at.map(Position), self.discard_unread).await.into_diagnostic()
         })?;
-        println!("{} ends at position {}", self.name, at.0);
+        say!("{} ends at position {}", self.name, at.0);
         Ok(())
     }
 }

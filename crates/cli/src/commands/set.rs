@@ -5,6 +5,7 @@ use retune_formats::npy;
 use retune_graph::{Position, suggest};
 
 use crate::cluster::ClusterArgs;
+use crate::log::say;
 use crate::program::assignment;
 use crate::progress::waiting;
 
@@ -34,7 +35,7 @@ impl Set {
             let origin = std::path::absolute(&path).into_diagnostic()?.display().to_string();
             let set = client.set_table(&name, bytes, &origin, self.at.map(Position));
             let from = waiting(&client, set).await.into_diagnostic()?;
-            println!("{name} changes at position {}", from.0);
+            say!("{name} changes at position {}", from.0);
             Ok(())
         })
     }

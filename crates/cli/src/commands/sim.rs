@@ -6,6 +6,8 @@ use indicatif::ProgressBar;
 use miette::{Result, bail};
 use retune_sim::{Scenario, sweep};
 
+use crate::log::{note, say};
+
 #[derive(clap::Args)]
 pub struct Sim {
     /// The seeds to run, as A..B without B, or a single one
@@ -40,13 +42,13 @@ impl Sim {
         };
         if self.trace {
             let first = scenario(self.seeds.start);
-            eprintln!("{first:#?}");
+            note!("{first:#?}");
             let _ = first.run(true);
         }
         let bar = ProgressBar::new(self.seeds.end - self.seeds.start);
         let sweep = sweep(self.seeds, scenario, || bar.inc(1));
         bar.finish_and_clear();
-        println!("{sweep}");
+        say!("{sweep}");
         let Some((seed, _)) = sweep.failures.first() else { return Ok(()) };
         let nodes = self.nodes.map_or(String::new(), |nodes| format!(" --nodes {nodes}"));
         let amend = if self.amend { " --amend" } else { "" };

@@ -8,6 +8,7 @@ use retune_client::{DEFAULT_SUBSCRIPTION, SubmitOptions};
 
 use super::switch::PlanArgs;
 use crate::cluster::ClusterArgs;
+use crate::log::say;
 use crate::program::ProgramArgs;
 use crate::progress::waiting;
 use crate::units::seconds;
@@ -61,7 +62,7 @@ impl Submit {
         };
         cluster.with_client(async |client| match waiting(&client, client.submit(&loaded, options)).await {
             Err(retune_client::Error::Program(diagnostic)) => bail!(*diagnostic),
-            result => result.map(|run| println!("run {run} has started")).into_diagnostic(),
+            result => result.map(|run| say!("run {run} has started")).into_diagnostic(),
         })
     }
 }

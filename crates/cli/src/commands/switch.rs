@@ -8,6 +8,7 @@ use retune_compiler::{Layout, Plan};
 use retune_graph::Graph;
 
 use crate::cluster::ClusterArgs;
+use crate::log::say;
 use crate::progress::waiting;
 
 #[derive(clap::Args)]
@@ -47,7 +48,7 @@ impl Switch {
                 ..self.plan.switch(&graph)?
             };
             let (epoch, cut) = waiting(&client, client.switch(switch)).await.into_diagnostic()?;
-            println!("epoch {epoch} has taken over from position {}", cut.0);
+            say!("epoch {epoch} has taken over from position {}", cut.0);
             Ok(())
         })
     }

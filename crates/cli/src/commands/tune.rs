@@ -7,6 +7,7 @@ use retune_client::{Client, Switch, Target};
 
 use super::switch::read_plan;
 use crate::cluster::ClusterArgs;
+use crate::log::say;
 use crate::progress::waiting;
 
 #[derive(clap::Args)]
@@ -47,6 +48,6 @@ async fn pin(client: &Client, path: &Path) -> Result<()> {
     let switch = client.switch(Switch { to: Target::Plan(plan), ..Switch::default() });
     let (epoch, _) = waiting(client, switch).await.into_diagnostic()?;
     client.tune(false).await.into_diagnostic()?;
-    println!("epoch {epoch} is pinned until `retune tune release`");
+    say!("epoch {epoch} is pinned until `retune tune release`");
     Ok(())
 }

@@ -3,6 +3,7 @@
 use miette::{IntoDiagnostic, Result};
 
 use crate::cluster::ClusterArgs;
+use crate::log::note;
 
 #[derive(clap::Args)]
 pub struct Unsubscribe {
@@ -16,7 +17,7 @@ impl Unsubscribe {
             let run = client.status().await.into_diagnostic()?.run;
             // No error, so that it can be repeated. But after a slip the disks would go on filling.
             if run.is_some_and(|run| run.subscriptions.iter().all(|it| it.name != name)) {
-                eprintln!("note: there is no subscription `{name}`; `retune status` lists them");
+                note!("note: there is no subscription `{name}`; `retune status` lists them");
             }
             client.unsubscribe(&name).await.into_diagnostic()
         })

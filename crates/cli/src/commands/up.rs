@@ -7,6 +7,8 @@ use miette::{IntoDiagnostic, Result};
 use retune_local::{Lineup, Role, Wish};
 use retune_net::ClusterFile;
 
+use crate::log::{note, say};
+
 #[derive(clap::Args)]
 pub struct Up {
     /// How many nodes. On a cluster that exists, a larger number adds some [default: as before, or 4]
@@ -47,18 +49,18 @@ impl Up {
         let started = lineup.up().into_diagnostic()?;
         let nodes = lineup.processes().iter().filter(|process| process.role == Role::Node).count();
         if self.nodes.is_some_and(|wanted| usize::from(wanted) < nodes) {
-            eprintln!(
+            note!(
                 "note: the cluster has {nodes} nodes already, and `up` never removes one; see `retune drain`"
             );
         }
         if nodes == 1 {
-            eprintln!("warning: input is acknowledged only when it is on two nodes, so one node takes none");
+            note!("warning: input is acknowledged only when it is on two nodes, so one node takes none");
         }
-        println!("nodes up: {nodes}; processes started: {started}");
+        say!("nodes up: {nodes}; processes started: {started}");
         let cluster = ClusterFile::read(&lineup.cluster_file()).into_diagnostic()?;
         let urls: Vec<_> = lineup.dashboards().map(|address| retune_web::url(&cluster, address)).collect();
-        println!("dashboard: {}", urls.join(" or "));
-        println!("next: retune -c {} submit PROGRAM", self.dir.join("cluster.toml").display());
+        say!("dashboard: {}", urls.join(" or "));
+        say!("next: retune -c {} submit PROGRAM", self.dir.join("cluster.toml").display());
         Ok(())
     }
 }

@@ -10,13 +10,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use retune_formats::beam_files::{FileSet, Kind};
+use retune_formats::overwrite::Lock;
 use retune_formats::spead::Packetizer;
 use retune_formats::{Labels, Observation};
 use retune_protocol::status::Filled;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
-use self::provenance::{Fingerprint, Lock, Provenance};
+use self::provenance::{Fingerprint, Provenance, Synced};
 use self::sink::{Sink, Target};
 use self::spead::Sender;
 pub use self::spead::{SpeadOptions, Transport};
@@ -50,7 +51,7 @@ pub struct Recording {
     first: u64,
     /// A pipe has none.
     provenance: Option<(PathBuf, Provenance)>,
-    _lock: Option<Lock>,
+    _locks: Vec<Lock>,
 }
 
 impl Recording {
@@ -69,7 +70,7 @@ impl Recording {
             consumer,
             sink: Sink::Pipe(Box::new(pipe)),
             provenance: None,
-            _lock: None,
+            _locks: Vec::new(),
         })
     }
 
@@ -91,11 +92,12 @@ impl Recording {
             spawn_blocking(move || Sender::connect(packetizer, spead)).await.expect("connecting panicked");
         let sink = Sink::Spead(sender.map_err(failed(spead.address.to_string().as_ref()))?);
         let consumer = open_afresh(client, output, options, force).await?;
-        Ok(Recording { first: consumer.position(), consumer, sink, provenance: None, _lock: None })
+        Ok(Recording { first: consumer.position(), consumer, sink, provenance: None, _locks: Vec::new() })
     }
 
     /// Goes on with the file if it is of this run, output and slice. Otherwise starts it afresh, but
     /// unless `force` it refuses a file that holds data, and a stream that has ended and been read.
+    /// No file is changed until the cluster has granted the tokens that are to follow.
     pub async fn to_file(
         client: &Client,
         output: &str,
@@ -121,29 +123,40 @@ impl Recording {
                 Target::Beams(FileSet::new(kind, path, whole, &slice, labels)?)
             }
         };
-        let path = target.path();
+        // The provenance of the first file stands for all.
+        let path = target.paths()[0];
         let ours = |first| Provenance {
             run: run.clone(),
             output: output.into(),
             first,
             slice: slice.clone(),
             fingerprint: None,
+            synced: None,
             filled: Vec::new(),
         };
 
-        let lock = Lock::take(path)?;
+        let locks = target.paths().into_iter().map(Lock::take).collect::<std::result::Result<Vec<_>, _>>()?;
+        let of_this_run = |consumer: Consumer| match consumer.run().to_string() == run {
+            true => Ok(consumer),
+            false => Err(Failure::Stopped),
+        };
         let is_ours = |found: &Provenance| found.run == run && found.output == output && found.slice == slice;
         let is_replaced = |found: &Provenance| is_ours(found) && !target.matches(found.fingerprint.as_ref());
-        let found = Provenance::read(path).filter(|found| !lock.is_file_empty() && !is_replaced(found));
+        let found = Provenance::read(path).filter(|found| !locks[0].is_file_empty() && !is_replaced(found));
         let (consumer, sink, mut provenance) = match found {
             Some(found) if is_ours(&found) => {
-                let subscriptions = client.view().subscriptions;
-                let own =
-                    subscriptions.iter().find(|it| it.name == options.subscription && it.output == index);
-                let confirmed = own.map_or(u64::MAX, |own| own.confirmed.saturating_sub(found.first));
-                let (sink, tokens) = target.resume(found.first, confirmed)?;
+                // Recordings by earlier releases have no count, but what they confirmed was synced.
+                let synced = found.synced.clone().unwrap_or_else(|| {
+                    let subscriptions = client.view().subscriptions;
+                    let own =
+                        subscriptions.iter().find(|it| it.name == options.subscription && it.output == index);
+                    let tokens = own.map_or(0, |own| own.confirmed.saturating_sub(found.first));
+                    Synced { tokens, first_spectra: None }
+                });
+                let tokens = target.resume_point(&locks, found.first, &synced)?;
                 options.from = Some(found.first + tokens);
-                (client.consumer(output, options).await?, sink, found)
+                let consumer = of_this_run(client.consumer(output, options).await?)?;
+                (consumer, target.resume(&locks, found.first, tokens)?, found)
             }
             _ => {
                 if let Some(occupied) = target.occupied().filter(|_| !force) {
@@ -152,27 +165,18 @@ impl Recording {
                         _ => Error::FileExists(occupied.into()),
                     });
                 }
-                let consumer = open_afresh(client, output, options, force).await?;
+                let consumer = of_this_run(open_afresh(client, output, options, force).await?)?;
                 let first = consumer.position();
                 // In this order, no crash leaves a provenance that describes other contents.
-                Provenance::remove(path)?;
-                let sink = target.create(first)?;
-                ours(first).write(path)?;
-                (consumer, sink, ours(first))
+                target.paths().into_iter().try_for_each(Provenance::remove)?;
+                (consumer, target.create(&locks, first)?, ours(first))
             }
         };
-        if consumer.run().to_string() != run {
-            return Err(Failure::Stopped.into());
-        }
+        provenance.synced = sink.synced()?;
+        provenance.write(path)?;
         let first = provenance.first;
         provenance.fingerprint.take_if(|_| consumer.position() == first);
-        Ok(Recording {
-            consumer,
-            sink,
-            first,
-            provenance: Some((path.into(), provenance)),
-            _lock: Some(lock),
-        })
+        Ok(Recording { consumer, sink, first, provenance: Some((path.into(), provenance)), _locks: locks })
     }
 
     /// The number of the first token in the file or pipe.
@@ -180,9 +184,9 @@ impl Recording {
         self.first
     }
 
-    /// Returns at the end of the stream.
-    pub async fn run(self, mut report: impl FnMut(RecordingEvent)) -> Result<()> {
-        let Recording { mut consumer, mut sink, first, mut provenance, _lock } = self;
+    /// Returns at the end of the stream, or as soon as `report` fails.
+    pub async fn run(self, mut report: impl FnMut(RecordingEvent) -> Result<()>) -> Result<()> {
+        let Recording { mut consumer, mut sink, first, mut provenance, _locks } = self;
         consumer.confirm(consumer.position());
         let mut known = Vec::new();
         let mut note_fills = async |consumer: &Consumer, provenance: &mut Option<(PathBuf, Provenance)>| {
@@ -208,11 +212,11 @@ impl Recording {
                 None => Some(consumer.next().await),
             };
             if let (Some(Ok(_)), Some(missed)) = (&next, consumer.missed()) {
-                report(RecordingEvent::Missed(missed));
+                report(RecordingEvent::Missed(missed))?;
             }
             match next {
                 Some(Ok(Some(delivery))) => {
-                    report(RecordingEvent::Written { bytes: delivery.bytes.len() as u64 });
+                    report(RecordingEvent::Written { bytes: delivery.bytes.len() as u64 })?;
                     if let Some((path, provenance)) = provenance.as_mut().filter(|_| delivery.first == first)
                     {
                         provenance.fingerprint = Some(Fingerprint::of(&delivery.bytes));
@@ -223,15 +227,15 @@ impl Recording {
                 }
                 Some(end) => break end.map(drop),
                 None => {
-                    note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
-                    sink = sink.apart(Sink::sync).await?;
+                    note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
+                    sink = make_safe(sink, &mut provenance).await?;
                     consumer.confirm(consumer.position());
                     sync_at = None;
                 }
             }
         };
-        note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
-        let sink = sink.apart(Sink::sync).await?;
+        note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
+        let sink = make_safe(sink, &mut provenance).await?;
         // A guest's fault ends its output like any other end, so nothing is left to hold input back.
         if !matches!(outcome, Ok(()) | Err(Error::Failed(Failure::GuestFailed(_)))) {
             return outcome;
@@ -239,9 +243,23 @@ impl Recording {
         sink.apart(Sink::end).await?;
         consumer.confirm(consumer.position());
         consumer.commit().await?;
-        note_fills(&consumer, &mut provenance).await?.into_iter().for_each(&mut report);
+        note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
         outcome
     }
+}
+
+/// Returns once a later recording is sure to go on after all that `sink` has taken, which may then be confirmed.
+async fn make_safe(sink: Sink, provenance: &mut Option<(PathBuf, Provenance)>) -> Result<Sink> {
+    let sink = sink.apart(Sink::sync).await?;
+    let Some((path, provenance)) = provenance else { return Ok(sink) };
+    let (sink, synced) = spawn_blocking(move || sink.synced().map(|synced| (sink, synced)))
+        .await
+        .expect("reading panicked")?;
+    if provenance.synced != synced {
+        provenance.synced = synced;
+        provenance.write_apart(path).await?;
+    }
+    Ok(sink)
 }
 
 /// A consumer for a new recording, which must not be empty merely because an earlier one took everything.

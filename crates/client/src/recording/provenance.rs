@@ -1,18 +1,17 @@
 //! A file knows how many tokens it has, but not of which stream or from where. That is kept in a hidden
 //! file beside it, its *provenance*, by which a later recording can tell that it should go on.
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use retune_formats::durable::replace;
-use retune_formats::overwrite::{is_locked, provenance_path, remove_provenance};
+use retune_formats::durable::replace_through;
+use retune_formats::overwrite::{provenance_path, remove_provenance};
 use retune_graph::Slice;
 use retune_protocol::status::Filled;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::failed;
-use crate::{Error, Result};
+use crate::Result;
 
 const MAX_FINGERPRINT_BYTES: usize = 1 << 20;
 
@@ -25,9 +24,19 @@ pub(super) struct Provenance {
     pub slice: Slice,
     /// It is written just before the first token.
     pub fingerprint: Option<Fingerprint>,
+    /// For files of beams, which cannot say so themselves. It is written before any of those tokens is confirmed.
+    pub synced: Option<Synced>,
     /// The input of the run that is zeros, because its source was absent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub filled: Vec<Filled>,
+}
+
+/// What the files of beams are known to have on disk.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Synced {
+    pub tokens: u64,
+    /// A digest of the first spectrum of every file, if there is a token.
+    pub first_spectra: Option<String>,
 }
 
 /// A digest of a file's first tokens, which shows if somebody has put other contents under its name.
@@ -68,37 +77,7 @@ impl Provenance {
 
     pub fn write(&self, path: &Path) -> Result<()> {
         let (path, text) = (provenance_path(path), toml::to_string(self).expect("it is plain data"));
-        replace(&path, |draft| std::fs::write(draft, text)).map_err(failed(&path))
-    }
-}
-
-/// Keeps other recordings off a file for as long as it lives.
-pub(super) struct Lock {
-    file: File,
-    /// The file's path, if it was created only in order to be locked.
-    created: Option<PathBuf>,
-}
-
-impl Lock {
-    pub fn take(path: &Path) -> Result<Lock> {
-        let created = (!path.is_symlink() && !path.exists()).then(|| path.into());
-        let file = File::options().append(true).create(true).open(path).map_err(failed(path))?;
-        if is_locked(&file) {
-            return Err(Error::Invalid(format!("another reader is writing {}", path.display())));
-        }
-        Ok(Lock { file, created })
-    }
-
-    pub fn is_file_empty(&self) -> bool {
-        self.file.metadata().is_ok_and(|file| file.len() == 0)
-    }
-}
-
-impl Drop for Lock {
-    /// A recording that was refused leaves no empty file behind.
-    fn drop(&mut self) {
-        if let Some(path) = self.created.as_ref().filter(|_| self.is_file_empty()) {
-            let _ = std::fs::remove_file(path);
-        }
+        let draft = path.with_added_extension("draft");
+        replace_through(&draft, &path, |draft| std::fs::write(draft, text)).map_err(failed(&path))
     }
 }

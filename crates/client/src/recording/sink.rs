@@ -3,15 +3,15 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use retune_formats::overwrite::holds_data;
+use retune_formats::overwrite::{Lock, holds_data};
 use retune_formats::{beam_files, npy};
 use retune_graph::Shape;
 use tokio::task::spawn_blocking;
 
 use super::failed;
-use super::provenance::Fingerprint;
+use super::provenance::{Fingerprint, Synced};
 use super::spead::Sender;
-use crate::Result;
+use crate::{Error, Result};
 
 /// Files that are yet to be opened.
 pub(super) enum Target {
@@ -27,20 +27,16 @@ pub(super) enum Sink {
 }
 
 impl Target {
-    /// The first file, which stands for all.
-    pub fn path(&self) -> &Path {
+    pub fn paths(&self) -> Vec<&Path> {
         match self {
-            Target::Npy(path, _) => path,
-            Target::Beams(file_set) => file_set.paths().next().expect("there is a beam"),
+            Target::Npy(path, _) => vec![path],
+            Target::Beams(file_set) => file_set.paths().collect(),
         }
     }
 
     /// A file that [`Target::create`] would overwrite, and that holds data.
     pub fn occupied(&self) -> Option<&Path> {
-        match self {
-            Target::Npy(path, _) => holds_data(path).then_some(path),
-            Target::Beams(file_set) => file_set.paths().find(|path| holds_data(path)),
-        }
+        self.paths().into_iter().find(|path| holds_data(path))
     }
 
     /// Whether the file's tokens, if it has any, are those that a recording wrote.
@@ -48,35 +44,60 @@ impl Target {
         match self {
             Target::Npy(path, shape) => npy::Writer::peek(path, shape, fingerprint.map_or(1, |it| it.bytes))
                 .is_ok_and(|start| start.is_empty() || Some(&Fingerprint::of(&start)) == fingerprint),
-            // Resuming checks the headers, and keeps only what was confirmed.
+            // `resume_point` checks these, so that not even `force` starts them all afresh for the sake of one.
             Target::Beams(_) => true,
         }
     }
 
-    pub fn create(&self, first: u64) -> Result<Sink> {
+    /// `locks` are those of [`Target::paths`].
+    pub fn create(&self, locks: &[Lock], first: u64) -> Result<Sink> {
         let mut sink = match self {
             Target::Npy(path, shape) => Sink::Npy(npy::Writer::create(path, shape)?),
-            Target::Beams(file_set) => Sink::Beams(beam_files::Writer::create(file_set, first)?),
+            Target::Beams(file_set) => Sink::Beams(beam_files::Writer::create(file_set, locks, first)?),
         };
         sink.sync().map(|()| sink)
     }
 
-    /// Returns how many tokens it goes on from. Those that were `confirmed` are known to have been synced.
-    pub fn resume(&self, first: u64, confirmed: u64) -> Result<(Sink, u64)> {
-        let (tokens, mut sink) = match self {
+    /// How many tokens the files safely have, or why a recording cannot go on with them. It changes nothing.
+    pub fn resume_point(&self, locks: &[Lock], first: u64, synced: &Synced) -> Result<u64> {
+        match self {
             Target::Npy(path, shape) => {
-                let writer = npy::Writer::resume(path, shape)?;
-                (writer.tokens(), Sink::Npy(writer))
+                // The last life may have been killed between writing the header and syncing it.
+                locks[0].sync()?;
+                Ok(npy::Reader::open(path, shape)?.tokens())
             }
             Target::Beams(file_set) => {
-                let mut writer = beam_files::Writer::resume(file_set, first)?;
-                writer.truncate(confirmed)?;
-                (writer.tokens(), Sink::Beams(writer))
+                let writer = beam_files::Writer::open(file_set, locks, first, synced.tokens)?;
+                if synced.first_spectra.is_some() && synced_by(&writer)? != *synced {
+                    return Err(Error::Invalid(format!(
+                        "{}, or another beam's file, no longer begins with the spectrum that was written to it; put \
+                         it back, or name other files",
+                        locks[0].path().display()
+                    )));
+                }
+                Ok(synced.tokens)
+            }
+        }
+    }
+
+    /// Cuts off what follows the `tokens` that [`Target::resume_point`] gave, and goes on from there.
+    pub fn resume(&self, locks: &[Lock], first: u64, tokens: u64) -> Result<Sink> {
+        let mut sink = match self {
+            Target::Npy(path, shape) => Sink::Npy(npy::Writer::resume(path, shape)?),
+            Target::Beams(file_set) => {
+                let mut writer = beam_files::Writer::open(file_set, locks, first, tokens)?;
+                writer.trim()?;
+                Sink::Beams(writer)
             }
         };
-        // The last life may have been killed between writing and syncing.
-        sink.sync().map(|()| (sink, tokens))
+        sink.sync().map(|()| sink)
     }
+}
+
+fn synced_by(writer: &beam_files::Writer) -> Result<Synced> {
+    let spectra = (writer.tokens() > 0).then(|| writer.first_spectra()).transpose()?;
+    let first_spectra = spectra.map(|spectra| blake3::hash(&spectra).to_hex().to_string());
+    Ok(Synced { tokens: writer.tokens(), first_spectra })
 }
 
 impl Sink {
@@ -108,6 +129,12 @@ impl Sink {
             Sink::Beams(writer) => Ok(writer.commit()?),
             Sink::Pipe(_) | Sink::Spead(_) => Ok(()),
         }
+    }
+
+    /// After [`Sink::sync`], what the provenance must say because the files cannot.
+    pub fn synced(&self) -> Result<Option<Synced>> {
+        let Sink::Beams(writer) = self else { return Ok(None) };
+        synced_by(writer).map(Some)
     }
 
     /// Tells a receiver that the stream has ended.

@@ -1,6 +1,7 @@
 //! The choice of instruction set, made when the program runs.
 
 use std::fmt;
+use std::io::Write;
 use std::sync::OnceLock;
 
 use retune_graph::{Chain, Recipe};
@@ -49,7 +50,8 @@ impl Variant {
             let supported = Variant::supported();
             let Ok(wanted) = std::env::var(KERNELS_VARIABLE) else { return supported[0] };
             supported.iter().copied().find(|variant| variant.name() == wanted).unwrap_or_else(|| {
-                eprintln!(
+                let _ = writeln!(
+                    std::io::stderr(),
                     "warning: ignoring {KERNELS_VARIABLE}={wanted}; on this processor it can be one of {supported:?}"
                 );
                 supported[0]
