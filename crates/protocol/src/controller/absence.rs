@@ -2,6 +2,9 @@
 //!
 //! The controller writes no zeros. A *filler* does, which is an ordinary incarnation of the source. So the survey
 //! that keeps a restarted source from contradicting anything also keeps zeros off acknowledged samples.
+//!
+//! A source's silence makes it only a suspect, since it may have lost nothing but its link to this leader. It is
+//! absent once a [census](crate::census) shows that it has stored no more, and is not waiting for the nodes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,6 +18,7 @@ use crate::block::SourceId;
 use crate::frames::{frame_of, frame_tokens};
 use crate::limits::MAX_FILLS;
 use crate::machine::ms;
+use crate::node::beat_interval;
 use crate::outlook::Running;
 use crate::view::{OPEN_END, RunId};
 
@@ -23,36 +27,59 @@ const RECONNECT_GRACE: Duration = ms(3000);
 /// No source counts as absent sooner, since a busy one reports only a few times in this time.
 const MIN_ABSENCE: Duration = ms(500);
 
+/// The nodes are asked about a source that has been away for this long.
+const SUSPICION: Duration = ms(250);
+/// If they take so many heartbeats to answer, they may have been holding up the sources too.
+const LATE_CENSUS_BEATS: u32 = 4;
+
 /// For how long each source has held up the others without trying to catch up.
 #[derive(Default)]
 pub(super) struct Absences {
     excused_until: BTreeMap<SourceId, Time>,
-    /// When this leader first looked at this run.
-    began: Option<Time>,
+    /// When each was last known to be waiting for the cluster.
+    waited: BTreeMap<SourceId, Time>,
+    /// How many tokens of each the nodes have shown.
+    stored: BTreeMap<SourceId, u64>,
+    /// No time before this is held against any source.
+    grace_ends: Time,
+    /// Since when a census has been awaited, and when the next may be asked for.
+    asked: Option<Time>,
+    next_census: Time,
+}
+
+/// A source that trails another, and would be filled for it.
+struct Suspect {
+    source: SourceId,
+    away_since: Time,
+    timeout: Duration,
 }
 
 impl Absences {
+    pub fn of_new_leader(now: Time) -> Absences {
+        Absences { grace_ends: now + RECONNECT_GRACE, ..Absences::default() }
+    }
+
     /// The source is at work, or nobody is waiting for it.
     pub fn excuse(&mut self, now: Time, source: SourceId) {
         self.excused_until.insert(source, now);
     }
 
-    fn duration(&mut self, now: Time, source: SourceId) -> Duration {
-        let unknown_until = *self.began.get_or_insert(now) + RECONNECT_GRACE;
-        now.saturating_sub(*self.excused_until.get(&source).unwrap_or(&unknown_until))
+    pub fn note_waiting(&mut self, now: Time, source: SourceId) {
+        self.waited.insert(source, now);
     }
 
     /// The controller itself did not run for this long, so it could not hear anybody.
     pub fn discount(&mut self, pause: Duration) {
-        self.excused_until.values_mut().chain(&mut self.began).for_each(|time| *time += pause);
+        let times = self.excused_until.values_mut().chain(self.waited.values_mut());
+        times.chain([&mut self.grace_ends]).for_each(|time| *time += pause);
     }
 }
 
 impl Controller {
-    /// How many frames a source has had acknowledged, counting one that it has begun.
-    fn frames_reached(&self, run: &Running, source: SourceId) -> u64 {
+    /// How many frames so many tokens of a source fill, counting one that they only begin.
+    fn frames_reached(&self, run: &Running, source: SourceId, tokens: u64) -> u64 {
         let input = self.view().sources[source].input;
-        let tokens = self.acknowledged(run, source).min(run.bounds.ends[input]);
+        let tokens = tokens.min(run.bounds.ends[input]);
         let begun = tokens.checked_sub(1).map_or(0, |last| frame_of(&run.graph, input, last) + 1);
         begun.max(frame_of(&run.graph, input, tokens))
     }
@@ -70,32 +97,95 @@ impl Controller {
         if self.view().sources.iter().all(|entry| !entry.is_absent) {
             return 0;
         }
-        let reached = |source| self.frames_reached(run, source);
+        let reached = |source| self.frames_reached(run, source, self.acknowledged(run, source));
         let unfinished = self.present_sources().filter(|&source| !self.is_finished(run, source));
         unfinished.map(reached).min().or_else(|| self.present_sources().map(reached).max()).unwrap_or(0)
     }
 
     /// Marks the sources that have trailed the others, with nothing on its way, for as long as the program allows.
     pub(super) fn notice_absences(&mut self) {
-        let (Some(run), Some(settings)) = (&self.log.draft.run, self.view().run.as_ref()) else { return };
-        if settings.fill_after.iter().all(Option::is_none) {
+        if self.view().run.as_ref().is_none_or(|run| run.fill_after.iter().all(Option::is_none)) {
             return;
         }
-        let reached = |source| self.frames_reached(run, source);
-        let furthest = self.present_sources().map(reached).max().unwrap_or(0);
-        let timeouts = self.present_sources().filter_map(|source| {
-            let timeout = (*settings.fill_after.get(self.view().sources[source].input)?)?;
-            let is_awaited = reached(source) < furthest && !self.is_finished(run, source);
-            Some((source, is_awaited.then_some(timeout.max(MIN_ABSENCE))))
-        });
-        for (source, timeout) in timeouts.collect::<Vec<_>>() {
-            let away = self.flow.absences.duration(self.now, source);
-            match timeout {
-                None => self.flow.absences.excuse(self.now, source),
-                Some(timeout) if away < timeout => {}
-                Some(_) => self.mark_absent(source, &format!("it was away for {:.1} s", away.as_secs_f64())),
+        let interval = beat_interval(self.view().roster.0.len());
+        let asked = self.learn_from_census(interval);
+        let (now, suspects) = (self.now, self.suspects());
+        for &Suspect { source, away_since, timeout } in &suspects {
+            if asked.is_some_and(|asked| asked >= away_since + timeout) {
+                self.mark_absent(
+                    source,
+                    &format!("it was away for {:.1} s", (now - away_since).as_secs_f64()),
+                );
             }
         }
+        let absences = &mut self.flow.absences;
+        let is_due =
+            now >= absences.next_census && suspects.iter().any(|it| now >= it.away_since + SUSPICION);
+        absences.asked = is_due.then(|| absences.asked.unwrap_or(now));
+        if let Some(asked) = absences.asked {
+            self.want_census(asked);
+        }
+    }
+
+    /// Excuses the sources for which the awaited census speaks, once it is conclusive. Returns when it was asked for.
+    fn learn_from_census(&mut self, interval: Duration) -> Option<Time> {
+        let (now, asked, run) = (self.now, self.flow.absences.asked?, self.log.draft.run.as_ref()?);
+        let census = self.census(asked).filter(|census| census.is_conclusive())?;
+        let findings = Vec::from_iter(self.present_sources().map(|source| {
+            let known = self.stored_tokens(run, source);
+            (source, known, census.extent(source, known), census.is_waiting(source))
+        }));
+        let absences = &mut self.flow.absences;
+        for (source, known, stored, is_waiting) in findings {
+            absences.stored.insert(source, stored);
+            if stored > known || now > asked + LATE_CENSUS_BEATS * interval {
+                absences.excuse(now, source);
+            }
+            if is_waiting {
+                absences.note_waiting(now, source);
+            }
+        }
+        (absences.asked, absences.next_census) = (None, now + interval);
+        Some(asked)
+    }
+
+    /// By the source's own word or by that of the nodes.
+    fn stored_tokens(&self, run: &Running, source: SourceId) -> u64 {
+        self.acknowledged(run, source).max(self.flow.absences.stored.get(&source).copied().unwrap_or(0))
+    }
+
+    /// Excuses all other sources.
+    fn suspects(&mut self) -> Vec<Suspect> {
+        let (Some(run), Some(settings)) = (&self.log.draft.run, self.log.draft.view.run.as_ref()) else {
+            return Vec::new();
+        };
+        let reached = |source| self.frames_reached(run, source, self.acknowledged(run, source));
+        let furthest = self.present_sources().map(reached).max().unwrap_or(0);
+        let unfinished = self.present_sources().filter(|&source| !self.is_finished(run, source));
+        let sources = Vec::from_iter(
+            unfinished
+                .map(|source| (source, self.frames_reached(run, source, self.stored_tokens(run, source)))),
+        );
+        // A source holds up nobody while one that is no further waits for the cluster. It may even be waiting for that
+        // one, as a gateway's flags wait for their samples.
+        let waits =
+            Vec::from_iter(sources.iter().filter_map(|&(source, _)| {
+                Some((reached(source), *self.flow.absences.waited.get(&source)?))
+            }));
+        let absences = &mut self.flow.absences;
+        let mut suspects = Vec::new();
+        for (source, stored) in sources {
+            let fill_after = settings.fill_after.get(self.log.draft.view.sources[source].input);
+            let Some(&Some(timeout)) = fill_after.filter(|_| stored < furthest) else {
+                absences.excuse(self.now, source);
+                continue;
+            };
+            let held_up = waits.iter().filter(|&&(reached, _)| reached <= stored).map(|&(_, time)| time);
+            let excuses = held_up.chain(absences.excused_until.get(&source).copied());
+            let away_since = excuses.fold(absences.grace_ends, Time::max);
+            suspects.push(Suspect { source, away_since, timeout: timeout.max(MIN_ABSENCE) });
+        }
+        suspects
     }
 
     fn mark_absent(&mut self, source: SourceId, why: &str) {

@@ -6,7 +6,7 @@ use retune_graph::{Position, Slice, StreamId, overlap};
 
 use super::log::edit;
 use super::requests::{DONE, Outcome};
-use super::{Client, Controller};
+use super::{Client, Controller, Pending};
 use crate::Link;
 use crate::block::SourceId;
 use crate::frames::{frame_tokens, input_width};
@@ -28,8 +28,7 @@ impl Controller {
             .map(|client| &client.report)
     }
 
-    /// Whether every client that is still there has reported after `time`. One that had nothing to say may since
-    /// have become a source.
+    /// Whether every client that is still there has reported after `time`.
     pub(super) fn clients_have_reported_since(&self, time: crate::Time) -> bool {
         self.clients.values().all(|client| client.heard > time || self.now >= client.heard + CONTACT_TIMEOUT)
     }
@@ -102,7 +101,10 @@ impl Controller {
             {
                 let believed = source.acknowledged.min(self.credible(source.source));
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
-                if source.is_busy || believed > *acknowledged {
+                if source.is_busy {
+                    self.flow.absences.note_waiting(self.now, source.source);
+                }
+                if believed > *acknowledged {
                     self.flow.absences.excuse(self.now, source.source);
                 }
                 *acknowledged = believed.max(*acknowledged);
@@ -235,10 +237,9 @@ impl Controller {
         DONE
     }
 
-    /// `id` is the request's number, which rises with each that an incarnation makes.
     pub(super) fn mark(
         &mut self,
-        id: u64,
+        pending: &mut Pending,
         run: RunId,
         (source, incarnation): (SourceId, u32),
         acknowledged: u64,
@@ -246,16 +247,19 @@ impl Controller {
         end: bool,
     ) -> Outcome {
         self.vouched(run, source, incarnation, acknowledged)?;
-        // A late copy must not bring back an older note.
-        if id <= self.view().sources[source].last_mark {
+        // A late copy must not bring back an older note. The numbers of an incarnation's requests rise.
+        if pending.id <= self.view().sources[source].last_mark {
             return DONE;
         }
-        if acknowledged > self.credible(source) {
+        let since = *pending.since.get_or_insert(self.now);
+        if acknowledged > self.credible(source)
+            || (end && !self.may_end_stream(source, acknowledged, since)?)
+        {
             return Ok(None);
         }
         let entry = &mut edit!(self, sources)[source];
         (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
-        entry.last_mark = id;
+        entry.last_mark = pending.id;
         entry.end = entry.end.or(end.then_some(entry.acknowledged));
         entry.is_absent &= entry.end.is_none();
         DONE

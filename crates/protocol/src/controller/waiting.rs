@@ -68,7 +68,7 @@ impl Controller {
         })
     }
 
-    fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {
+    pub(super) fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {
         let names: Vec<_> = nodes.into_iter().map(|node| self.view().roster.name(node)).collect();
         let rest = names.len().saturating_sub(2 * MOST_MENTIONED);
         let listed = names[..names.len() - rest].join(", ");

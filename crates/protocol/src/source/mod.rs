@@ -31,10 +31,12 @@ use crate::report::{ClientReport, SourceReport};
 use crate::rounds::Rounds;
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
-use crate::{Message, Packing, Time};
+use crate::{Link, Message, Packing, Time};
 
 /// A source that a node has fenced waits this long for the view, in order to tell its caller why.
 const FENCE_VIEW_TIMEOUT: Duration = ms(500);
+/// A source that is held up tells so many nodes. A census may miss one of them, and another may be out of reach.
+const WITNESSES: usize = 3;
 
 /// What earlier incarnations left.
 #[derive(Clone, Debug)]
@@ -62,6 +64,8 @@ pub struct Source {
     /// When a node first said that a later incarnation has begun. The view will say whose that is.
     fenced_at: Option<Time>,
     rounds: Rounds,
+    /// How many tokens its last report said were acknowledged.
+    reported: u64,
     /// Whether anything has happened that could let it go on.
     stirred: bool,
     failure: Option<Failure>,
@@ -89,6 +93,7 @@ impl Source {
             filling: Filling::Undecided,
             fenced_at: None,
             rounds: Rounds::default(),
+            reported: 0,
             stirred: true,
             failure: None,
         }
@@ -190,6 +195,25 @@ impl Source {
         matches!(self.mark, Mark::Done)
     }
 
+    /// The leader may not hear us, and asks the nodes before it has zeros recorded in our place.
+    fn tell_witnesses(&mut self, report: &SourceReport) {
+        let (view, peers) = (self.up.view(), &self.up.peers);
+        let input = view.sources.get(report.source).map(|entry| entry.input);
+        if view.run.as_ref().and_then(|run| *run.fill_after.get(input?)?).is_none() {
+            return;
+        }
+        let is_heard = |&node: &NodeId| !peers.is_lost(node) && !peers.is_silent(node);
+        let (have, mut nodes) = (view.head(), Vec::from_iter(view.roster.alive().filter(is_heard)));
+        let first = report.source * WITNESSES % nodes.len().max(1);
+        nodes.rotate_left(first);
+        for node in nodes.into_iter().take(WITNESSES) {
+            self.up.send(
+                Link::Node(node),
+                Message::Watch { have, report: ClientReport::Source(report.clone()) },
+            );
+        }
+    }
+
     fn advance(&mut self) -> Result<(), Failure> {
         let Some(run) = check_run(&self.up, &mut self.run)? else { return Ok(()) };
         self.take_over(run)?;
@@ -274,14 +298,19 @@ impl Client for Source {
         let Some(id) = self.phase.identity().filter(|_| self.failure.is_none()) else {
             return ClientReport::Nothing;
         };
-        ClientReport::Source(SourceReport {
+        let report = SourceReport {
             run: id.run,
             source: id.source,
             incarnation: id.incarnation,
             acknowledged: self.writer().map_or(0, |writer| writer.settled),
             is_busy: self.filling != Filling::Done || self.writer().is_some_and(Writer::is_sending),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
-        })
+        };
+        if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
+        {
+            self.tell_witnesses(&report);
+        }
+        ClientReport::Source(report)
     }
 
     fn act(&mut self) {

@@ -1,0 +1,270 @@
+//! The leader's part in a [census](crate::census).
+//!
+//! Acknowledged input is on two nodes, so a census shows all of it once all nodes but one have answered. A node that
+//! is in doubt may have lost its disk, so it counts as that one, unless every node has answered. A restarted source
+//! goes by the same rule in its survey.
+//!
+//! One census runs at a time, and serves all who asked before it began.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use super::Controller;
+use super::log::edit;
+use super::requests::Outcome;
+use crate::block::SourceId;
+use crate::census::{Answer, Question};
+use crate::machine::ms;
+use crate::outlook::Running;
+use crate::settings::RETRY_INTERVAL;
+use crate::view::{Roster, Standing};
+use crate::{Link, Message, Time};
+
+/// An operator's request waits this long for the nodes, which outlasts a change of leader, and is then refused.
+const CENSUS_TIMEOUT: Duration = ms(10_000);
+/// A seal outlasts so many commits of other things, which may come while the nodes answer.
+const SEALED_VERSIONS: u64 = 2;
+
+/// The newest census, and whether somebody needs another.
+#[derive(Default)]
+pub(super) struct Censuses {
+    newest: Option<Census>,
+    is_wanted: bool,
+    is_seal_wanted: bool,
+    /// The last version for which any census has sealed the nodes.
+    sealed_until: u64,
+}
+
+pub(super) struct Census {
+    question: Question,
+    /// The version of the roster. Any loss of a node's blocks shows there, so answers count only while it stands.
+    roster: u64,
+    /// The nodes that may hold input and have not answered, and when each was last asked.
+    missing: BTreeMap<NodeId, Option<Time>>,
+    in_doubt: BTreeSet<NodeId>,
+    held: BTreeMap<SourceId, Vec<(Range<u64>, NodeId)>>,
+    waiting: BTreeSet<SourceId>,
+}
+
+impl Census {
+    fn new(question: Question, roster: &Roster, roster_version: u64) -> Census {
+        // The operator has accepted the loss of whatever only those that are written off may hold.
+        let counted = roster.iter().filter(|(_, member)| member.standing < Standing::WrittenOff);
+        let asked = counted.clone().filter(|&(node, member)| roster.is_alive(node) || member.is_awaited());
+        Census {
+            question,
+            roster: roster_version,
+            missing: asked.map(|(node, _)| (node, None)).collect(),
+            in_doubt: counted.filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node).collect(),
+            held: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+        }
+    }
+
+    fn record(&mut self, node: NodeId, answer: Answer) {
+        if answer.began == self.question.began && self.missing.remove(&node).is_some() {
+            for (source, tokens) in answer.held {
+                self.held.entry(source).or_default().push((tokens, node));
+            }
+            self.waiting.extend(answer.waiting);
+        }
+    }
+
+    /// The nodes that may have had blocks which the answers do not show.
+    pub fn uncertain(&self) -> BTreeSet<NodeId> {
+        self.missing.keys().chain(&self.in_doubt).copied().collect()
+    }
+
+    /// Whether the answers show every acknowledged token that still exists.
+    pub fn is_conclusive(&self) -> bool {
+        self.missing.len() <= 1 && (self.missing.is_empty() || self.uncertain().len() == 1)
+    }
+
+    /// Whether all live nodes but one have answered. After two losses, that may be all that can be learned.
+    pub fn has_heard_the_living(&self, roster: &Roster) -> bool {
+        self.missing.keys().filter(|&&node| roster.is_alive(node)).nth(1).is_none()
+    }
+
+    /// The first token from `known` on that no node has shown. No later one can have been acknowledged.
+    pub fn extent(&self, source: SourceId, known: u64) -> u64 {
+        let mut stretches = Vec::from_iter(self.held.get(&source).into_iter().flatten().map(|it| &it.0));
+        stretches.sort_by_key(|tokens| tokens.start);
+        stretches
+            .iter()
+            .fold(known, |end, tokens| if tokens.start <= end { end.max(tokens.end) } else { end })
+    }
+
+    /// The nodes that have shown this token, which must not be one that was known to be acknowledged.
+    pub fn holders(&self, source: SourceId, token: u64) -> BTreeSet<NodeId> {
+        let stretches = self.held.get(&source).into_iter().flatten();
+        stretches.filter(|(tokens, _)| tokens.contains(&token)).map(|&(_, node)| node).collect()
+    }
+
+    /// Whether the source has told a node that it waits for the cluster.
+    pub fn is_waiting(&self, source: SourceId) -> bool {
+        self.waiting.contains(&source)
+    }
+}
+
+impl Controller {
+    /// Has a census taken, unless the newest began at `since` or later.
+    pub(super) fn want_census(&mut self, since: Time) {
+        self.flow.censuses.is_wanted |= self.census(since).is_none();
+    }
+
+    /// The newest census, if it began at `since` or later. Answers may still be coming.
+    pub(super) fn census(&self, since: Time) -> Option<&Census> {
+        let newest = self.flow.censuses.newest.as_ref();
+        newest.filter(|it| it.question.began >= since && it.roster == self.view().roster.changed)
+    }
+
+    /// For each input, the tokens that are stored without a gap. That covers all that was acknowledged before `since`,
+    /// and perhaps a little that is about to be. `None` until the nodes have said.
+    pub(super) fn stored_since(&mut self, since: Time) -> Option<Vec<u64>> {
+        let run = self.log.draft.run.as_ref()?;
+        let known = self.acknowledged_inputs(run);
+        if known == run.bounds.ends {
+            return Some(known);
+        }
+        self.want_census(since);
+        let (run, census) = (self.running(), self.census(since).filter(|it| it.is_conclusive())?);
+        Some(self.input_tokens(run, |source| census.extent(source, self.acknowledged(run, source))))
+    }
+
+    /// Whether [`Self::stored_since`] is still true when the draft is committed. If not, has the nodes sealed.
+    pub(super) fn seal_input(&mut self, since: Time) -> bool {
+        let run = self.running();
+        let is_sealed = self.acknowledged_inputs(run) == run.bounds.ends
+            || self.census(since).is_some_and(|it| it.question.sealed_until >= self.log.next());
+        self.flow.censuses.is_seal_wanted |= !is_sealed;
+        is_sealed
+    }
+
+    /// What becomes of an operator's request that has waited for a census from `since` until now.
+    pub(super) fn await_census(&self, since: Time) -> Outcome {
+        if self.now < since + CENSUS_TIMEOUT {
+            return Ok(None);
+        }
+        let missing = self.flow.censuses.newest.iter().flat_map(|census| census.missing.keys().copied());
+        let silent = Some(self.names(missing)).filter(|names| !names.is_empty());
+        Err(format!(
+            "it is not known how much input was acknowledged, since no word has come from {}; try again when the \
+             nodes are back",
+            silent.as_deref().unwrap_or("some nodes")
+        ))
+    }
+
+    /// Begins a census if one is wanted, and asks the nodes that have yet to answer.
+    pub(super) fn take_census(&mut self) {
+        let (view, censuses) = (&self.log.draft.view, &mut self.flow.censuses);
+        censuses.newest.take_if(|census| census.roster != view.roster.changed);
+        // Or a stream of requests would keep a slow census from ever ending.
+        let is_free = censuses.newest.as_ref().is_none_or(|it| it.has_heard_the_living(&view.roster));
+        let (is_wanted, seals) =
+            (std::mem::take(&mut censuses.is_wanted), std::mem::take(&mut censuses.is_seal_wanted));
+        if let Some(run) = self.log.draft.run.as_ref().filter(|_| is_free && (is_wanted || seals)) {
+            let census = Census::new(self.question(run, seals), &view.roster, view.roster.changed);
+            let censuses = &mut self.flow.censuses;
+            censuses.sealed_until = censuses.sealed_until.max(census.question.sealed_until);
+            censuses.newest = Some(census);
+        }
+        // Only commits lift a seal, and a stream that is held up by one moves no mark.
+        if self.log.next() <= self.flow.censuses.sealed_until && !self.is_stopping() {
+            edit!(self, marks);
+        }
+        self.ask_nodes();
+    }
+
+    fn question(&self, run: &Running, seals: bool) -> Question {
+        Question {
+            began: self.now,
+            run: run.id,
+            version: self.view().routing().max(self.term_began),
+            known: (0..self.view().sources.len()).map(|source| self.acknowledged(run, source)).collect(),
+            sealed_until: if seals { self.log.next() + SEALED_VERSIONS } else { 0 },
+        }
+    }
+
+    fn ask_nodes(&mut self) {
+        let (now, committed) = (self.now, self.log.committed.version());
+        let newest = self.flow.censuses.newest.as_mut();
+        let Some(census) = newest.filter(|census| census.question.version <= committed) else { return };
+        let mut links = Vec::new();
+        for (&node, asked) in &mut census.missing {
+            let is_due = asked.is_none_or(|asked| now >= asked + RETRY_INTERVAL);
+            if let Some(link) = self.detector.link(node).filter(|_| is_due) {
+                *asked = Some(now);
+                links.push(link);
+            }
+        }
+        let question = census.question.clone();
+        for link in links {
+            if self.callers.get(&link).is_some_and(|caller| caller.have.version < question.version) {
+                self.tell(link);
+            }
+            self.send(link, Message::Count(question.clone()));
+        }
+    }
+
+    pub(super) fn hear_census(&mut self, link: Link, answer: Answer) {
+        let node = self.callers.get(&link).and_then(|caller| caller.node);
+        let node = node.filter(|&node| self.detector.link(node) == Some(link));
+        let (Some(node), Some(census)) = (node, &mut self.flow.censuses.newest) else { return };
+        let was_conclusive = census.is_conclusive();
+        census.record(node, answer);
+        if census.is_conclusive() && !was_conclusive {
+            self.retry_pending();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_graph::Position;
+
+    use super::*;
+    use crate::view::{Doubt, Member, Profile, RunId, State};
+
+    const DOUBT: Option<Doubt> = Some(Doubt { version: 2, limit: Position(100) });
+
+    fn four_nodes() -> Roster {
+        Roster(vec![Member::new(Profile::default(), 0, 1); 4])
+    }
+
+    fn answered_by(roster: &Roster, nodes: &[u32]) -> Census {
+        let question = Question { began: ms(5), run: RunId(1), version: 1, known: vec![0], sealed_until: 0 };
+        let mut census = Census::new(question, roster, 1);
+        for &node in nodes {
+            census.record(NodeId(node), Answer { began: ms(5), ..Answer::default() });
+        }
+        census
+    }
+
+    #[test]
+    fn one_node_may_be_silent_or_in_doubt_but_not_one_of_each() {
+        let mut roster = four_nodes();
+        let is_conclusive = |roster: &Roster, nodes: &[u32]| answered_by(roster, nodes).is_conclusive();
+        assert!(is_conclusive(&roster, &[0, 1, 2]) && !is_conclusive(&roster, &[0, 1]));
+        roster.0[0].doubt = DOUBT;
+        assert!(is_conclusive(&roster, &[1, 2, 3]) && !is_conclusive(&roster, &[0, 1, 2]));
+        (roster.0[3].doubt, roster.0[3].state) = (DOUBT, State::Down);
+        assert!(!is_conclusive(&roster, &[0, 1, 2]) && is_conclusive(&roster, &[0, 1, 2, 3]));
+        roster.0[3].standing = Standing::WrittenOff;
+        assert!(is_conclusive(&roster, &[0, 1, 2]));
+    }
+
+    #[test]
+    fn the_extent_ends_at_the_first_gap_and_an_answer_to_an_earlier_census_counts_for_nothing() {
+        let mut census = answered_by(&four_nodes(), &[]);
+        let answers = [(5, vec![(0, 20..30), (0, 50..60)]), (5, vec![(0, 10..25)]), (4, vec![(0, 30..50)])];
+        for (node, (began, held)) in (0..).zip(answers) {
+            census.record(NodeId(node), Answer { began: ms(began), held, waiting: Vec::new() });
+        }
+        assert_eq!([5, 10, 35].map(|known| census.extent(0, known)), [5, 30, 35]);
+        assert_eq!([22, 25, 30].map(|token| census.holders(0, token).len()), [2, 1, 0]);
+        assert_eq!(census.uncertain(), [NodeId(2), NodeId(3)].into());
+    }
+}

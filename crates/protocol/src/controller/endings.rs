@@ -1,0 +1,100 @@
+//! Whether a run, an output or a stream may end without the loss of any output whose input was acknowledged.
+//!
+//! What sources have told this leader is enough to refuse. To consent takes a [census](crate::census).
+
+use retune_graph::{Front, Position};
+
+use super::requests::Outcome;
+use super::{Controller, Pending};
+use crate::Time;
+use crate::block::SourceId;
+use crate::frames::input_position;
+use crate::request::Request;
+
+impl Controller {
+    /// Stops the run, unless that would discard finished output which nobody has confirmed.
+    pub(super) fn stop_if_all_is_read(&mut self, pending: &mut Pending) -> Outcome {
+        let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return self.stop() };
+        if !view.subscriptions.is_empty() && view.holding_subscriptions().next().is_none() {
+            return self.stop();
+        }
+        // A consumer may have confirmed more since its last report.
+        let since = *pending.since.get_or_insert(self.now);
+        if !self.clients_have_reported_since(since) {
+            return Ok(None);
+        }
+        self.check_all_is_read(&self.acknowledged_inputs(run))?;
+        let Some(stored) = self.stored_since(since) else { return self.await_census(since) };
+        self.check_all_is_read(&stored)?;
+        // Or a source could be acknowledged between the nodes' answers and their news of the stop.
+        if self.seal_input(since) { self.stop() } else { self.await_census(since) }
+    }
+
+    pub(super) fn is_stopping(&self) -> bool {
+        self.pending.iter().any(|pending| matches!(pending.request, Request::Stop { .. }))
+    }
+
+    /// All that can be computed from so many tokens of each input. An output that needs only some of the inputs may
+    /// be finished far beyond the slowest.
+    fn finished_front(&self, stored: &[u64]) -> Front {
+        let (marks, graph) = (&self.view().marks, &self.running().graph);
+        let reached = stored.iter().enumerate().map(|(input, &tokens)| input_position(graph, input, tokens));
+        let furthest = reached.fold(marks.ingested, Position::max);
+        graph.front(marks.fault.as_ref().map_or(furthest, |fault| fault.position.min(furthest)), stored)
+    }
+
+    /// The earliest position at which these outputs can end and keep all that `stored` finishes of them.
+    pub(super) fn end_of_finished(&self, outputs: &[usize], stored: &[u64]) -> Position {
+        let (graph, front) = (&self.running().graph, self.finished_front(stored));
+        let ends = outputs.iter().filter_map(|&output| {
+            let last = graph.output_before(&front, output).checked_sub(1)?;
+            Some(Position(graph.position_of(graph.outputs[output].stream, last).0 + 1))
+        });
+        ends.max().unwrap_or_default()
+    }
+
+    /// Refuses if output that `stored` finishes has yet to be confirmed, however long its reader has waited for it.
+    fn check_all_is_read(&self, stored: &[u64]) -> Result<(), String> {
+        let (view, run, front) = (self.view(), self.running(), self.finished_front(stored));
+        let held = view.holding_subscriptions().map(|it| (it.output, it.confirmed, Some(&it.name)));
+        // With no subscription, all output above the floor is held for the first.
+        let unclaimed = (0..run.graph.outputs.len()).filter(|_| view.subscriptions.is_empty());
+        let unclaimed = unclaimed.map(|output| (output, run.graph.output_before(&run.floor, output), None));
+        for (output, read, subscription) in held.chain(unclaimed) {
+            if let tokens @ 1.. = run.graph.output_before(&front, output).saturating_sub(read) {
+                let reader =
+                    subscription.map_or("any subscription".into(), |it| format!("subscription `{it}`"));
+                let how = if run.has_ended() { "read them" } else { "close the input and read them" };
+                return Err(format!(
+                    "{tokens} tokens of `{}` have not been read by {reader}; {how} first, or discard them with \
+                     `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
+                    run.graph.outputs[output].name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a source that asked at `since` may end its stream after `end` tokens. False if it is too early to tell.
+    /// retune's own sources survey the nodes first, so only a broken or hostile one is ever refused.
+    pub(super) fn may_end_stream(&mut self, source: SourceId, end: u64, since: Time) -> Result<bool, String> {
+        let refusal = || format!("the stream cannot end after {end} tokens, since more were acknowledged");
+        let (run, entry) = (self.running(), &self.view().sources[source]);
+        if entry.end.is_some() || end >= run.bounds.ends[entry.input] {
+            return Ok(true);
+        }
+        if end < self.acknowledged(run, source) {
+            return Err(refusal());
+        }
+        self.want_census(since);
+        let Some(census) = self.census(since) else { return Ok(false) };
+        let holders = census.holders(source, end);
+        match holders.len() {
+            // The census need not be conclusive, or after two losses no stream could end.
+            0 => Ok(census.has_heard_the_living(&self.view().roster)),
+            // An earlier incarnation may have left a block on one node, which was never acknowledged.
+            1 => Ok(census.uncertain().is_subset(&holders)),
+            _ => Err(refusal()),
+        }
+    }
+}

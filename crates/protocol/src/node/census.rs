@@ -1,0 +1,106 @@
+//! A node's part in a [census](crate::census).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Node;
+use super::holdings::keys;
+use crate::block::{Key, SourceId};
+use crate::census::{Answer, Question};
+use crate::frames::{block_name, frame_of};
+use crate::machine::ms;
+use crate::report::SourceReport;
+use crate::{Link, Message, Time};
+
+/// An answer lists so many stretches exactly, and at most one more for each source.
+const MAX_STRETCHES: usize = 4096;
+/// A source that waits says so several times in this time.
+const WAITING_TIMEOUT: Duration = ms(1000);
+
+/// What a node remembers for censuses, and from them.
+#[derive(Default)]
+pub(super) struct Respondent {
+    /// When each source last said that it waits for the cluster.
+    waiting: BTreeMap<SourceId, Time>,
+    sealed_until: u64,
+}
+
+impl Respondent {
+    /// Whether new input must be refused under this version of the view.
+    pub fn is_sealed(&self, version: u64) -> bool {
+        version < self.sealed_until
+    }
+}
+
+impl Node {
+    pub(super) fn hear_source(&mut self, report: &SourceReport) {
+        let entry = self.up.view().sources.get(report.source);
+        let is_latest = entry.is_some_and(|entry| entry.incarnation == report.incarnation);
+        if report.is_busy && is_latest && self.is_current(report.run) {
+            self.respondent.waiting.insert(report.source, self.up.now);
+        }
+    }
+
+    /// The leader asks again if it gets no answer.
+    pub(super) fn answer_census(&mut self, question: Question) {
+        let (view, Some(run)) = (self.up.view(), &self.up.outlook.run) else { return };
+        if !self.is_current(question.run) || view.version() < question.version {
+            return;
+        }
+        let known = view.sources.iter().zip(&question.known);
+        let first_frame = known.map(|(entry, &known)| frame_of(&run.graph, entry.input, known)).min();
+        let synced = self.holdings.held.range(keys(first_frame.unwrap_or(u64::MAX)..u64::MAX));
+        let items = synced.map(|(_, held)| held.item);
+        let items = items.chain(self.holdings.writing()).chain(self.holdings.quarantine().items());
+        let blocks = items.filter(|item| item.label.run == run.id).filter_map(|item| {
+            let Key::Input { frame, source } = item.label.key else { return None };
+            let tokens = block_name(&run.graph, view.sources.get(source)?, frame, item.label.len).tokens;
+            (tokens.end > *question.known.get(source)?).then_some((source, tokens))
+        });
+        let held = stretches(blocks);
+
+        let (now, respondent) = (self.up.now, &mut self.respondent);
+        respondent.sealed_until = respondent.sealed_until.max(question.sealed_until);
+        respondent.waiting.retain(|_, heard| now < *heard + WAITING_TIMEOUT);
+        let waiting = respondent.waiting.keys().copied().collect();
+        self.up.send(Link::Controller, Message::Counted(Answer { began: question.began, held, waiting }));
+    }
+}
+
+/// Joins the blocks of each source that follow one another. The result may cover more tokens, but never fewer.
+fn stretches(blocks: impl Iterator<Item = (SourceId, Range<u64>)>) -> Vec<(SourceId, Range<u64>)> {
+    let mut stretches: Vec<(SourceId, Range<u64>)> = Vec::new();
+    let mut last_of: BTreeMap<SourceId, usize> = BTreeMap::new();
+    for (source, tokens) in blocks {
+        let is_full = stretches.len() >= MAX_STRETCHES;
+        match last_of.get(&source).map(|&index| &mut stretches[index].1) {
+            Some(last) if is_full || last.end == tokens.start => {
+                *last = last.start.min(tokens.start)..last.end.max(tokens.end);
+            }
+            _ => {
+                last_of.insert(source, stretches.len());
+                stretches.push((source, tokens));
+            }
+        }
+    }
+    stretches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbours_are_joined_and_gaps_are_kept() {
+        let blocks = [(0, 0..4), (1, 0..4), (0, 4..8), (1, 8..12), (0, 12..14)];
+        assert_eq!(stretches(blocks.into_iter()), [(0, 0..8), (1, 0..4), (1, 8..12), (0, 12..14)]);
+    }
+
+    #[test]
+    fn a_long_backlog_makes_a_short_list_that_leaves_nothing_out() {
+        let blocks = (0..100_000).map(|frame| (0, 2 * frame..2 * frame + 1)).chain([(1, 5..6)]);
+        let listed = stretches(blocks);
+        assert_eq!(listed[MAX_STRETCHES - 1..], [(0, 2 * MAX_STRETCHES as u64 - 2..199_999), (1, 5..6)]);
+    }
+}
