@@ -35,7 +35,6 @@ def end_the_stream(bed, *, at):
     )
 
 
-@pytest.mark.open_bug("B7")
 def test_a_source_cannot_discard_acknowledged_input(bed):
     """40 frames are acknowledged, and nobody has read their output. A caller with only `feed` takes the slice over and
     says that the stream ends at token 0. The subscription must still get the output of all that was acknowledged."""

@@ -55,7 +55,6 @@ def remove_and_read(bed, *, flags):
     assert tokens == TOKENS, f"`raw` ended after {tokens} tokens, though {TOKENS} were there to be read"
 
 
-@pytest.mark.open_bug("B4")
 def test_a_plain_remove_keeps_the_output_of_an_input_that_is_ahead_of_another(bed):
     remove_and_read(bed, flags=FRAME)
 
@@ -79,7 +78,6 @@ def is_read(cluster):
     return any(each["connected"] for each in cluster.status()["run"]["subscriptions"])
 
 
-@pytest.mark.open_bug("B4")
 def test_a_plain_stop_keeps_the_output_of_an_input_that_is_ahead_of_another(bed):
     stop_with_raw_unread(bed, flags=FRAME)
 

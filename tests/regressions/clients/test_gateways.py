@@ -242,7 +242,6 @@ def test_gateways_that_contend_for_a_takeover_all_stay_up(bed):
             assert gateway.process.poll() is None, f"one exited in takeover {turn + 1}: {gateway.last_words}"
 
 
-@pytest.mark.open_bug("B3")
 def test_a_gateway_that_waits_for_the_nodes_does_not_count_as_absent(bed):
     """ "One that is waiting for the cluster never does." The second gateway trails the first by `--wait`, since
     one of its digitisers is dead. Then the nodes hang for four seconds."""

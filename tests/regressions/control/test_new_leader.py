@@ -51,7 +51,6 @@ def stop_is_refused(operator):
     assert stop.refused, f"a plain `stop` discarded {ALL - EARLY} acknowledged tokens whose output nobody had read"
 
 
-@pytest.mark.open_bug("B4")
 def test_stop_spares_unread_output_just_after_a_change_of_leader(bed):
     stop_is_refused(feed_while_the_leader_is_replaced(bed, settling=0))
 
@@ -65,7 +64,6 @@ def removal_lies_ahead(operator):
     assert end >= ALL, f"{ALL} tokens had been acknowledged, and a plain `remove` ended their output at {end}"
 
 
-@pytest.mark.open_bug("B4")
 def test_remove_spares_unread_output_just_after_a_change_of_leader(bed):
     removal_lies_ahead(feed_while_the_leader_is_replaced(bed, settling=0))
 

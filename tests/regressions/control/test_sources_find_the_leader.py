@@ -42,7 +42,6 @@ def restart_the_controller(bed, *, lateness):
     assert not filled and not feeds[1].error, f"zeros: {filled}; the source was told: {feeds[1].error}"
 
 
-@pytest.mark.open_bug("B3")
 def test_a_source_has_three_seconds_to_find_a_new_leader(bed):
     restart_the_controller(bed, lateness=1.8)
 

@@ -44,7 +44,6 @@ def cut_one_source_from_the_controller(bed, **options):
     assert eventually(lambda: reader.tokens == 200 * FRAME, 10) and reader.is_exact
 
 
-@pytest.mark.open_bug("B3")
 def test_a_source_that_keeps_up_is_not_filled(bed):
     cut_one_source_from_the_controller(bed, fill_after=2)
 

@@ -23,7 +23,6 @@ def stop_while_the_holders_sleep(bed, *, is_read):
     assert stop.refused, "a plain `stop` discarded acknowledged input, for whose output a reader was waiting"
 
 
-@pytest.mark.open_bug("B4")
 def test_stop_spares_an_ended_stream_whose_reader_is_waiting(bed):
     stop_while_the_holders_sleep(bed, is_read=True)
 

@@ -25,7 +25,6 @@ def stop_after_input(bed, *, is_cut):
     assert cluster.status()["run"], f"`stop` discarded {source.acknowledged} tokens that had been acknowledged 5 s before, and that nobody had read"
 
 
-@pytest.mark.open_bug("B4")
 def test_stop_spares_input_from_a_source_that_cannot_reach_the_controller(bed):
     stop_after_input(bed, is_cut=True)
 

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use retune_local::Signal;
 
+use crate::clients::assert_refused;
 use crate::local::{Chain, Local, wait_for};
 
 /// Every token of this stage takes minutes.
@@ -45,7 +46,8 @@ fn a_stage_that_spins_is_named_by_status_and_ended_by_stop() {
     local.wait_for("every core to spin", |status| {
         status["waiting_for"].to_string().matches("to compute `spin` at position").count() == 2
     });
-    local.retune("stop");
+    assert_refused(&local, "stop", "have not been read");
+    local.retune("stop --discard-unread");
     drop(reader);
 
     local.retune(&format!("submit {}", Chain::STANDARD.words()));

@@ -286,6 +286,7 @@ impl Observer {
         }
         let fed = &mut self.runs[run].feeds[feed];
         fed.acknowledged = fed.acknowledged.max(tokens.end);
+        self.check_plain_stop(run);
     }
 
     pub fn computed_from(&mut self, run: RunId, parts: &[Part]) {

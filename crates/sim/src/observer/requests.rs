@@ -32,6 +32,11 @@ impl Observer {
 
     /// The control store has gone from one run, or none, to another.
     pub fn run_changed(&mut self, old: Option<RunId>, new: Option<RunId>) {
+        // A plain stop may be refused, so it counts only once it is committed.
+        if let Some(old) = old.filter(|&old| self.run(old).workload.plain_stop.is_some()) {
+            self.runs[old.0 as usize - 1].is_stopped = true;
+            self.check_plain_stop(old.0 as usize - 1);
+        }
         if let Some(old) = old.filter(|&old| !self.run(old).is_stopped) {
             self.violate(Promise::AtMostOnce, format!("run {old} ended, and nobody had asked for that"));
         }

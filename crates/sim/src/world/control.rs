@@ -134,6 +134,7 @@ impl World {
 
         if is_checked {
             self.observer.fills_committed(view);
+            self.observer.ends_committed(view);
             self.observer.amendments_committed(view, &mut self.tally);
         }
 

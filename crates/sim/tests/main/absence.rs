@@ -43,6 +43,47 @@ fn a_source_that_waits_for_the_cluster_is_not_absent() {
     assert_eq!(tally.fillers, 0);
 }
 
+/// With fixed tables, so that sources need no leader, and with nothing but these faults.
+fn unheard(faults: &[(u64, Fault)]) -> Tally {
+    holds(0..24, |seed| {
+        let mut scenario = with(Scenario::without_faults(seed, Some(5), true), Some(ms(1000)), faults);
+        (scenario.programs[0].lead, scenario.programs[0].table_updates) = (None, Vec::new());
+        scenario
+    })
+}
+
+fn cut_from_leader(milliseconds: u64) -> Fault {
+    Fault::CutLink(Target::Source(0), Target::Leader, ms(milliseconds))
+}
+
+#[test]
+fn a_source_that_only_the_leader_does_not_hear_is_not_absent() {
+    assert_eq!(unheard(&[(4000, cut_from_leader(8000))]).fillers, 0);
+}
+
+#[test]
+fn a_source_that_finds_a_new_leader_late_is_not_absent() {
+    let late = (0..20).map(|step| (4000 + 100 * step, cut_from_leader(4000)));
+    assert_eq!(unheard(&Vec::from_iter([(4000, Fault::Depose)].into_iter().chain(late))).fillers, 0);
+}
+
+#[test]
+fn a_source_that_waits_for_the_nodes_is_not_absent_although_the_leader_does_not_hear_it() {
+    let stuck_disks = (0..5).map(|node| (5000, Fault::StuckDisk(node, ms(2500))));
+    let pauses = (0..4).map(|node| (10_000, Fault::Pause(Target::Node(node), ms(2500))));
+    let faults =
+        Vec::from_iter([(4000, cut_from_leader(12_000))].into_iter().chain(stuck_disks).chain(pauses));
+    assert_eq!(unheard(&faults).fillers, 0);
+}
+
+#[test]
+fn a_source_that_dies_unheard_is_filled_although_a_node_is_lost() {
+    let crash =
+        Fault::Crash { target: Target::Node(0), has_power: true, disk: Return::Never, duration: ms(0) };
+    let faults = [(4000, cut_from_leader(3000)), (5000, crash), (6000, away(false, false, 6000))];
+    assert!(unheard(&faults).zeros > 0);
+}
+
 #[test]
 fn a_source_is_filled_by_the_operator_and_refused_where_it_comes_late() {
     let tally = under(None, &[(1000, away(true, true, 3000))]);

@@ -1,0 +1,95 @@
+//! A plain `stop` or `remove`, and the end of a stream, lose nothing that was acknowledged, whatever the leader has
+//! heard of that.
+
+use std::time::Duration;
+
+use retune_sim::scenario::{Change, When};
+use retune_sim::{Abuse, Fault, Return, Scenario, Target};
+
+use crate::holds;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// One program of ten seconds, with fixed tables, so that its sources need no leader.
+fn steady(seed: u64, faults: &[(u64, Fault)]) -> Scenario {
+    let mut scenario = Scenario::without_faults(seed, Some(5), true);
+    scenario.programs.truncate(1);
+    let workload = &mut scenario.programs[0];
+    workload.lengthen(200, ms(50));
+    (workload.lead, workload.table_updates) = (None, Vec::new());
+    scenario.faults.extend(faults.iter().map(|&(at, fault)| (When::After(ms(at)), fault)));
+    Scenario { is_calm: false, ..scenario }
+}
+
+/// From `at` on, the operator asks again and again to stop the first program, until it may submit it a second time.
+fn stopped_at(mut scenario: Scenario, at: u64) -> Scenario {
+    scenario.programs.resize(2, scenario.programs[0].clone());
+    scenario.programs[0].plain_stop = Some(ms(at));
+    scenario
+}
+
+/// The leader hears none of the first eight sources for six seconds.
+fn unheard_sources(from: u64) -> Vec<(u64, Fault)> {
+    (0..8).map(|feed| (from, Fault::CutLink(Target::Source(feed), Target::Leader, ms(6000)))).collect()
+}
+
+fn new_leader(at: u64) -> (u64, Fault) {
+    (at, Fault::Crash { target: Target::Leader, has_power: true, disk: Return::Intact, duration: ms(1500) })
+}
+
+#[test]
+fn a_plain_stop_spares_input_that_the_leader_has_not_heard_of() {
+    let tally = holds(0..16, |seed| stopped_at(steady(seed, &unheard_sources(300)), 3000));
+    assert!(tally.stops_refused > tally.seeds);
+}
+
+#[test]
+fn a_plain_stop_spares_input_whose_holders_sleep() {
+    let pauses = (0..4).map(|node| (2000, Fault::Pause(Target::Node(node), ms(6000))));
+    let faults = Vec::from_iter(unheard_sources(300).into_iter().chain(pauses));
+    assert!(holds(0..16, |seed| stopped_at(steady(seed, &faults), 3000)).stops_refused > 0);
+}
+
+#[test]
+fn nothing_is_acknowledged_behind_the_back_of_a_plain_stop() {
+    // The commit takes long, and the first frames fall due between the nodes' answers and their news of the stop.
+    let tally = holds(0..48, |seed| {
+        let mut scenario = steady(seed, &[(130 + 5 * seed, Fault::UncertainCommits(ms(500)))]);
+        scenario.programs[0].lengthen(12, ms(600));
+        stopped_at(scenario, 100)
+    });
+    assert!(tally.stops_refused > 0 && tally.early_stops > 0, "the stop never met the first frames");
+}
+
+#[test]
+fn a_plain_stop_loses_nothing_under_drawn_faults() {
+    let tally = holds(0..48, |seed| stopped_at(Scenario::draw(seed, None), seed * 97 % 3000));
+    assert!(tally.stops_refused > 0);
+}
+
+#[test]
+fn a_plain_removal_lies_beyond_input_that_the_leader_has_not_heard_of() {
+    for faults in [unheard_sources(300), vec![new_leader(3900)]] {
+        let tally = holds(0..24, |seed| {
+            let mut scenario = steady(seed, &faults);
+            let removal = Change::Remove { discard_unread: false };
+            scenario.programs[0].changes =
+                vec![(ms(0), Change::Add), (ms(4000), removal), (ms(4500), removal)];
+            scenario
+        });
+        assert!(tally.removals > 0);
+    }
+}
+
+#[test]
+fn a_rogue_cannot_end_a_stream_before_its_last_acknowledged_token() {
+    let rogue = (1500, Fault::Rogue(Abuse::EarlyEnd));
+    let lost_disk =
+        Fault::Crash { target: Target::Node(0), has_power: true, disk: Return::Empty, duration: ms(100) };
+    for others in [Vec::new(), unheard_sources(300), vec![(1700, lost_disk)]] {
+        let faults = [&others[..], &[rogue]].concat();
+        assert!(holds(0..12, |seed| steady(seed, &faults)).rogue_messages > 0, "the rogue never struck");
+    }
+}
