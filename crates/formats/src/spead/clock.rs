@@ -2,11 +2,20 @@
 //!
 //! It is what most of them agree on, two heaps running. Were it simply the latest timestamp, one stray heap
 //! from the future would turn all the samples up to there into zeros.
+//!
+//! While only a few are heard, the clock goes on at their pace, but does not jump with them. So a digitiser whose
+//! own clock is ahead cannot make the others late, even if it starts before them or outlasts a break in their packets.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 const READ_EVERY: Duration = Duration::from_millis(1);
+/// A digitiser that skips up to this many heaps has only lost them on the way.
+const MAX_SKIPPED_HEAPS: u64 = 16;
+/// A jump that nobody contradicts is believed in the end, since the other digitisers may be dead. That takes so many
+/// waits if several have made it, and this long if only one has.
+const WAITS_FOR_QUORUM: u32 = 5;
+const LONE_JUMP_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Clock {
     wait: Duration,
@@ -16,28 +25,68 @@ pub(super) struct Clock {
     read_at: Option<Duration>,
     pub heard_at: Option<Duration>,
     pub position: u64,
+    /// The furthest that a quorum has agreed on.
+    pub agreed: u64,
     overdue: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Sender {
     heard_at: Duration,
     /// Where its last two heaps ended.
     ends: [u64; 2],
+    /// How far it was ahead of the last quorum. This is never believed.
+    error: u64,
+    /// How far it has jumped ahead since then, and when.
+    jump: u64,
+    jumped_at: Duration,
+}
+
+impl Sender {
+    fn position(&self) -> u64 {
+        self.ends[0].min(self.ends[1])
+    }
+
+    /// Its position, less what is not believed.
+    fn vote(&self) -> u64 {
+        self.position().saturating_sub(self.error + self.jump)
+    }
+
+    /// Disbelieves less, as far as `position` has been shown to be true.
+    fn concede(&mut self, position: u64) {
+        let lead = self.position().saturating_sub(position);
+        self.error = self.error.min(lead);
+        self.jump = self.jump.min(lead - self.error);
+    }
 }
 
 impl Clock {
     pub fn new(senders: usize, wait: Duration, position: u64) -> Clock {
-        let (senders, readings) = (vec![None; senders], VecDeque::new());
-        Clock { wait, senders, readings, read_at: None, heard_at: None, position, overdue: position }
+        Clock {
+            wait,
+            senders: vec![None; senders],
+            readings: VecDeque::new(),
+            read_at: None,
+            heard_at: None,
+            position,
+            agreed: 0,
+            overdue: position,
+        }
     }
 
-    pub fn hear(&mut self, now: Duration, sender: usize, end: u64) {
-        let last = self.senders[sender].map_or(0, |sender| sender.ends[1]);
-        if end != last {
-            self.senders[sender] = Some(Sender { heard_at: now, ends: [last, end] });
-            self.heard_at = Some(now);
+    /// `sender` has sent a heap of `length` samples, which ends at `end`.
+    pub fn hear(&mut self, now: Duration, sender: usize, end: u64, length: u64) {
+        let sender = self.senders[sender].get_or_insert_default();
+        if end == sender.ends[1] {
+            return;
         }
+        let before = sender.position();
+        (sender.heard_at, sender.ends, self.heard_at) = (now, [sender.ends[1], end], Some(now));
+        let skipped = sender.position().saturating_sub(before.max(self.position) + length);
+        if skipped > if before == 0 { 0 } else { MAX_SKIPPED_HEAPS * length } {
+            (sender.jump, sender.jumped_at) = (sender.jump + skipped, now);
+        }
+        sender.concede(self.position);
     }
 
     /// The position that the senders had passed `wait` ago.
@@ -55,10 +104,16 @@ impl Clock {
         self.overdue
     }
 
-    /// How far every sender had got that was live when the last heap came.
+    /// How far every sender had got that was live when the last heap came. Zero, unless they were a quorum.
     pub fn reached_by_all(&self) -> u64 {
-        let live = self.heard_at.into_iter().flat_map(|then| self.live(then));
-        live.map(|sender| sender.ends[0].max(sender.ends[1])).min().unwrap_or(0)
+        let live = || self.heard_at.into_iter().flat_map(|then| self.live(then));
+        let reached = live().map(|sender| sender.ends[0].max(sender.ends[1])).min();
+        reached.filter(|_| self.is_quorum(live().count())).unwrap_or(0)
+    }
+
+    /// Half of the digitisers, but never one alone among several.
+    fn is_quorum(&self, count: usize) -> bool {
+        count >= self.senders.len().div_ceil(2).max(2).min(self.senders.len())
     }
 
     fn live(&self, now: Duration) -> impl Iterator<Item = &Sender> {
@@ -66,9 +121,34 @@ impl Clock {
     }
 
     fn read(&mut self, now: Duration) {
-        let mut ends: Vec<u64> = self.live(now).map(|sender| sender.ends[0].min(sender.ends[1])).collect();
-        let middle = (ends.len() - 1) / 2;
-        self.raise(now, *ends.select_nth_unstable(middle).1);
+        let (wait, overdue) = (self.wait, self.overdue);
+        let mut positions: Vec<u64> = self.live(now).map(Sender::position).collect();
+        // One that is so far behind that its heaps are of no use must not hold up the rest, unless most are with it.
+        if 2 * positions.iter().filter(|&&position| position < overdue).count() <= positions.len() {
+            positions.retain(|&position| position >= overdue);
+        }
+        let (count, is_quorum) = (positions.len(), self.is_quorum(positions.len()));
+        let live = self.senders.iter_mut().flatten().filter(|sender| now - sender.heard_at <= wait);
+        if is_quorum {
+            let agreed = lower_median(positions);
+            // A sender's first heap after a break still counts at its old position, and that outvotes nobody.
+            if agreed >= self.position {
+                live.for_each(|sender| {
+                    (sender.error, sender.jump) = (sender.position().saturating_sub(agreed), 0)
+                });
+            }
+            self.agreed = self.agreed.max(agreed);
+            return self.raise(now, agreed);
+        }
+        let timeout = if count > 1 { wait * WAITS_FOR_QUORUM } else { LONE_JUMP_TIMEOUT };
+        let votes = live.filter(|sender| count > 1 || positions.contains(&sender.position())).map(|sender| {
+            if now - sender.jumped_at >= timeout {
+                sender.jump = 0;
+            }
+            sender.vote()
+        });
+        let position = lower_median(votes.collect());
+        self.raise(now, position);
     }
 
     pub fn raise(&mut self, now: Duration, position: u64) {
@@ -77,4 +157,9 @@ impl Clock {
             self.readings.push_back((now, position));
         }
     }
+}
+
+fn lower_median(mut values: Vec<u64>) -> u64 {
+    let middle = (values.len() - 1) / 2;
+    *values.select_nth_unstable(middle).1
 }

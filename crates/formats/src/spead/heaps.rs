@@ -78,6 +78,11 @@ impl Heaps {
                 counts.malformed_packets += 1;
                 return None;
             }
+            // Packets that announce huge heaps must not push out those that are half there.
+            if len > self.most_bytes / 64 && self.bytes + len > self.most_bytes / 2 {
+                counts.incomplete += u64::from(packet.offset == 0);
+                return None;
+            }
             while self.bytes + len > self.most_bytes || self.order.len() >= MOST_HEAPS {
                 self.forget_oldest(counts);
             }

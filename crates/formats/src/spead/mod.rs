@@ -7,6 +7,7 @@ mod clock;
 mod heaps;
 mod packet;
 mod sender;
+mod stops;
 mod transpose;
 mod window;
 
@@ -18,8 +19,9 @@ use serde::Serialize;
 use self::heaps::{Heap, Heaps};
 use self::packet::Packet;
 pub use self::sender::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES, Packetizer};
+use self::stops::Stops;
 use self::window::Window;
-pub use self::window::{Settings, Settled};
+pub use self::window::{Hearing, Settings, Settled};
 
 /// The items of a heap, with the numbers that MeerKAT's digitisers give them.
 const TIMESTAMP: u64 = 0x1600;
@@ -34,6 +36,8 @@ pub struct Counts {
     pub real_samples: u64,
     /// Settled as flagged zeros.
     pub missing_samples: u64,
+    /// Those of the missing that another gateway has supplied.
+    pub supplied_samples: u64,
     pub packets: u64,
     pub malformed_packets: u64,
     /// Those that were used. The rest of the counts are of heaps that were not.
@@ -64,14 +68,15 @@ pub struct Receiver {
     heaps: Heaps,
     window: Window,
     counts: Counts,
-    stopped: bool,
+    stops: Stops,
 }
 
 impl Receiver {
     /// All before position `first` is settled already.
     pub fn new(settings: Settings, first: u64) -> Receiver {
         let heaps = Heaps::new(settings.wait, settings.buffer_bytes);
-        Receiver { heaps, window: Window::new(settings, first), counts: Counts::default(), stopped: false }
+        let stops = Stops::new(settings.wait);
+        Receiver { heaps, window: Window::new(settings, first), counts: Counts::default(), stops }
     }
 
     pub fn counts(&self) -> &Counts {
@@ -86,14 +91,21 @@ impl Receiver {
         };
         let Some(heap) = self.heaps.add(now, sender, packet, &mut self.counts) else { return };
         let Heap { items, payload } = &heap;
-        self.stopped |= items.number(STREAM_CONTROL, payload) == Some(STOP);
+        if items.number(STREAM_CONTROL, payload) == Some(STOP) {
+            self.stops.hear_stop(now, sender);
+        }
         // Other heaps have descriptors, or news for somebody else.
         let Some(samples) = items.bytes(SAMPLES, payload) else { return };
+        self.stops.hear_samples(now, sender);
         let antenna = items.number(FIRST_ANTENNA, payload).unwrap_or(0);
-        match items.number(TIMESTAMP, payload) {
+        match items.counter(TIMESTAMP, payload) {
             Some(timestamp) => self.window.add(now, timestamp, antenna, samples, &mut self.counts),
             None => self.counts.misfit(format!("it has no timestamp, which is item {TIMESTAMP:#x}")),
         }
+    }
+
+    pub fn hearing(&self, now: Duration) -> Hearing {
+        self.window.hearing(now)
     }
 
     /// Tells it how far other digitisers of the array have got, which matters when all of ours are silent.
@@ -118,8 +130,8 @@ impl Receiver {
         self.window.has_reached_cut(now)
     }
 
-    /// Whether a sender has said that the stream stops, and all have since fallen silent.
+    /// Whether the senders have said that the stream stops, and all have since fallen silent.
     pub fn has_stopped(&self, now: Duration) -> bool {
-        self.stopped && self.window.is_silent(now)
+        self.stops.is_end(now) && self.window.is_silent(now)
     }
 }

@@ -11,6 +11,33 @@ pub(super) struct Pointer {
     /// If not, the value is where the item begins in the heap's payload.
     is_immediate: bool,
     value: u64,
+    /// The width of `value`, which the flavour sets.
+    bits: u8,
+}
+
+/// A number that was sent in so many bits, and so may have wrapped.
+#[derive(Clone, Copy)]
+pub(super) struct Counter {
+    value: u64,
+    bits: u8,
+}
+
+impl Counter {
+    /// Fewer bits than this are taken for a short way to write a small number.
+    const MIN_WRAPPING_BITS: u8 = 32;
+
+    /// The number with these low bits that is nearest to `expected`, as in serial number arithmetic (RFC 1982).
+    /// One that is up to `max_ahead` beyond it is preferred, as long as that leaves some room for latecomers.
+    pub fn unwrap_near(self, expected: u64, max_ahead: u64) -> u64 {
+        if !(Self::MIN_WRAPPING_BITS..64).contains(&self.bits) {
+            return self.value;
+        }
+        let period = 1u64 << self.bits;
+        let ahead = self.value.wrapping_sub(expected) % period;
+        let is_ahead = ahead <= max_ahead.clamp(period / 2, period - period / 16);
+        let earlier = expected.checked_sub(period - ahead).filter(|_| !is_ahead);
+        earlier.unwrap_or(expected.saturating_add(ahead))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -34,7 +61,12 @@ impl Packet<'_> {
         let (pointers, rest) = rest.split_at_checked(8 * usize::from(u16::from_be_bytes([high, low])))?;
         let pointers = pointers.as_chunks().0.iter().map(|&word| {
             let (word, bits) = (u64::from_be_bytes(word), 8 * address_bytes);
-            Pointer { id: word << 1 >> 1 >> bits, is_immediate: word >> 63 == 1, value: word % (1 << bits) }
+            Pointer {
+                id: word << 1 >> 1 >> bits,
+                is_immediate: word >> 63 == 1,
+                value: word % (1 << bits),
+                bits,
+            }
         });
         let mut items = Items(pointers.collect());
         let length = |id| usize::try_from(items.number(id, &[])?).ok();
@@ -60,13 +92,18 @@ impl Items {
         payload.get(start as usize..end.map_or(payload.len(), |end| end as usize))
     }
 
-    /// Immediate, or else big-endian in the payload.
     pub fn number(&self, id: u64, payload: &[u8]) -> Option<u64> {
+        Some(self.counter(id, payload)?.value)
+    }
+
+    /// Immediate, or else big-endian in the payload.
+    pub fn counter(&self, id: u64, payload: &[u8]) -> Option<Counter> {
         let pointer = self.0.iter().find(|pointer| pointer.id == id)?;
         if pointer.is_immediate {
-            return Some(pointer.value);
+            return Some(Counter { value: pointer.value, bits: pointer.bits });
         }
         let bytes = self.bytes(id, payload).filter(|bytes| (1..=8).contains(&bytes.len()))?;
-        Some(bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+        let value = bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+        Some(Counter { value, bits: 8 * bytes.len() as u8 })
     }
 }

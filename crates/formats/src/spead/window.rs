@@ -1,6 +1,7 @@
 //! The frames that are still open to heaps, and the decision, made once for each position, of what it holds.
 
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,12 +10,15 @@ use retune_buffer::Buffer;
 
 use super::Counts;
 use super::clock::Clock;
+use super::packet::Counter;
 use super::transpose::transpose;
 
 /// When all fall silent, heaps this far beyond the clock are still taken for the stream's last.
 const LAST_HEAPS: u64 = 16;
 /// In a silence, heaps that only some digitisers have sent stay open for so many waits: time for a standby to take over.
 const WAITS_FOR_STANDBY: u32 = 32;
+/// A digitiser counts as heard for this long after a heap, and `wait` longer.
+const HEARING_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -36,12 +40,23 @@ pub struct Settings {
 }
 
 /// Whole stretches, within one frame.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Settled {
     /// As `[samples][antennas]`.
     pub samples: Bytes,
     /// As `[stretches][antennas]`: 1 where the samples arrived, and 0 where they are zeros in their place.
     pub flags: Bytes,
+}
+
+/// What may be expected of the positions that are not settled yet.
+#[derive(Clone, Debug, Default)]
+pub struct Hearing {
+    /// For each antenna, the position from which it will be missing. `u64::MAX` while its digitiser is heard.
+    pub reach: Vec<u64>,
+    /// The furthest position that a quorum of the digitisers has agreed on.
+    pub agreed: u64,
+    /// Whether the buffer is close to overflowing.
+    pub is_crowded: bool,
 }
 
 pub(super) struct Window {
@@ -51,6 +66,8 @@ pub(super) struct Window {
     most_frames: usize,
     zeros: Bytes,
     clock: Clock,
+    /// For each digitiser, when a heap of its was last used, and where the furthest of those ended.
+    used: Vec<Option<(Duration, u64)>>,
     longest_heap: u64,
     settled: u64,
     /// Nothing from here on is ever settled.
@@ -116,11 +133,13 @@ impl Frame {
 impl Window {
     pub fn new(settings: Settings, first: u64) -> Window {
         assert!(settings.frame.is_multiple_of(settings.stretch) && first.is_multiple_of(settings.stretch));
+        let digitisers = settings.antennas.len() / settings.heap_antennas;
         Window {
             frames: BTreeMap::new(),
             most_frames: (settings.buffer_bytes / settings.frame_bytes()).max(2),
             zeros: Buffer::zeroed(settings.frame_bytes()).freeze(),
-            clock: Clock::new(settings.antennas.len(), settings.wait, first),
+            clock: Clock::new(digitisers, settings.wait, first),
+            used: vec![None; digitisers],
             longest_heap: 0,
             settled: first,
             cut: None,
@@ -151,7 +170,16 @@ impl Window {
         }
     }
 
-    pub fn add(&mut self, now: Duration, timestamp: u64, antenna: u64, samples: &[u8], counts: &mut Counts) {
+    pub fn add(
+        &mut self,
+        now: Duration,
+        timestamp: Counter,
+        antenna: u64,
+        samples: &[u8],
+        counts: &mut Counts,
+    ) {
+        let expected = self.settings.origin.saturating_add(self.clock.position);
+        let timestamp = timestamp.unwrap_near(expected, self.settings.longest_gap);
         if timestamp < self.settings.origin {
             counts.late += 1;
             return;
@@ -160,8 +188,9 @@ impl Window {
             Ok(place) => place,
             Err(why) => return counts.misfit(why),
         };
-        self.clock.hear(now, column, positions.end);
-        self.longest_heap = self.longest_heap.max(positions.end - positions.start);
+        let (digitiser, length) = (column / self.settings.heap_antennas, positions.end - positions.start);
+        self.clock.hear(now, digitiser, positions.end, length);
+        self.longest_heap = self.longest_heap.max(length);
         let stretch = self.settings.stretch;
         let stretch_bytes = stretch as usize * self.settings.cell_bytes();
         let (mut is_used, mut has_room) = (false, true);
@@ -174,6 +203,8 @@ impl Window {
         }
         if is_used {
             counts.heaps += 1;
+            let furthest = self.used[digitiser].map_or(0, |(_, end)| end).max(positions.end);
+            self.used[digitiser] = Some((now, furthest));
         } else if !has_room {
             counts.overflowed += 1;
         } else if positions.end <= self.settled {
@@ -215,6 +246,23 @@ impl Window {
         true
     }
 
+    pub fn hearing(&self, now: Duration) -> Hearing {
+        let Settings { wait, frame, heap_antennas, .. } = self.settings;
+        let reach = |used: &Option<(Duration, u64)>| match *used {
+            Some((then, _)) if now.saturating_sub(then) < wait + HEARING_TIMEOUT => u64::MAX,
+            Some((_, end)) => end.min(self.near_end()),
+            None => 0,
+        };
+        // Frames from the future give way to others, so they crowd nothing out.
+        let crowd = self.most_frames - self.most_frames / 4;
+        let due = || self.frames.range(..=self.clock.position / frame).count();
+        Hearing {
+            reach: self.used.iter().flat_map(|used| repeat_n(reach(used), heap_antennas)).collect(),
+            agreed: self.clock.agreed,
+            is_crowded: self.frames.len() >= crowd && due() >= crowd,
+        }
+    }
+
     pub fn follow(&mut self, now: Duration, position: u64) {
         self.clock.raise(now, position - position % self.settings.stretch);
     }
@@ -232,10 +280,15 @@ impl Window {
         self.clock.heard_at.is_none_or(|then| now.saturating_sub(then) >= self.settings.wait)
     }
 
+    /// Heaps that end beyond this are strays.
+    fn near_end(&self) -> u64 {
+        self.clock.position.max(self.settled) + LAST_HEAPS * self.longest_heap
+    }
+
     /// Where the last heaps end, now that no more are coming.
     fn last_heard(&self) -> u64 {
         let Settings { frame, stretch, antennas, .. } = &self.settings;
-        let near = self.clock.position.max(self.settled) + LAST_HEAPS * self.longest_heap;
+        let near = self.near_end();
         let mut stretches = self.frames.range(..near.div_ceil(*frame)).rev().flat_map(|(number, open)| {
             let rows = open.flags.chunks(antennas.len()).enumerate().rev();
             rows.filter(|(_, row)| row.contains(&1))

@@ -14,7 +14,11 @@ const HEAPS: u64 = 40;
 const WAIT: u64 = 6;
 
 fn receiver() -> Receiver {
-    let settings = Settings {
+    Receiver::new(settings(), 0)
+}
+
+fn settings() -> Settings {
+    Settings {
         antennas: 0..ANTENNAS as usize,
         heap_antennas: 1,
         sample_bytes: 1,
@@ -24,8 +28,7 @@ fn receiver() -> Receiver {
         wait: Duration::from_millis(WAIT),
         longest_gap: 100_000,
         buffer_bytes: 1 << 16,
-    };
-    Receiver::new(settings, 0)
+    }
 }
 
 fn value(sample: u64, antenna: u64) -> u8 {
@@ -140,4 +143,183 @@ fn going_deaf_between_two_digitisers_heaps_settles_no_zeros_before_a_standby_can
     };
     assert_eq!(flags_by(20 * WAIT), vec![1; (5 * HEAP / STRETCH * ANTENNAS) as usize]);
     assert_eq!(flags_by(40 * WAIT), [1, 0, 0].repeat((HEAP / STRETCH) as usize));
+}
+
+/// A heap in one packet, with `bits` for each number.
+fn whole_heap(bits: u64, items: &[(u64, u64)], payload: &[u8]) -> Vec<u8> {
+    let len = payload.len() as u64;
+    let numbers = [(1, 1), (2, len), (3, 0), (4, len)].into_iter().chain(items.iter().copied());
+    let pointers = numbers.map(|(id, value)| 1 << 63 | id << bits | (value % (1 << bits)));
+    let pointers: Vec<u64> = pointers.chain((len > 0).then_some(0x3300 << bits)).collect();
+    let header = [0x53, 4, 8 - bits as u8 / 8, bits as u8 / 8, 0, 0, 0, pointers.len() as u8];
+    header
+        .into_iter()
+        .chain(pointers.into_iter().flat_map(u64::to_be_bytes))
+        .chain(payload.to_vec())
+        .collect()
+}
+
+/// Digitisers that each send a heap every millisecond from a port of their own, in flavour 64-40.
+struct Array {
+    receiver: Receiver,
+    settings: Settings,
+    time: u64,
+    flags: Vec<u8>,
+}
+
+impl Array {
+    fn new(antennas: usize, origin: u64) -> Array {
+        let settings = Settings { antennas: 0..antennas, origin, longest_gap: 1 << 32, ..settings() };
+        Array { receiver: Receiver::new(settings.clone(), 0), settings, time: 0, flags: vec![] }
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_millis(self.time)
+    }
+
+    fn receive(&mut self, port: u64, packet: &[u8]) {
+        self.receiver.receive(self.now(), ([127, 0, 0, 1], port as u16).into(), packet);
+    }
+
+    /// `error` gives by how many heaps an antenna's clock is ahead, or `None` if it is not heard.
+    fn run(&mut self, milliseconds: u64, error: impl Fn(u64) -> Option<i64>) {
+        for _ in 0..milliseconds {
+            for antenna in 0..self.settings.antennas.end as u64 {
+                let Some(heap) = error(antenna).map(|error| self.time.strict_add_signed(error)) else {
+                    continue;
+                };
+                let items = [(0x1600, self.settings.origin + heap * HEAP), (0x3101, antenna)];
+                self.receive(antenna, &whole_heap(40, &items, &[1; HEAP as usize]));
+            }
+            while let Some(settled) = self.receiver.settle(self.now()) {
+                self.flags.extend(settled.flags);
+            }
+            self.time += 1;
+        }
+    }
+
+    fn stop(&mut self, port: u64) {
+        self.receive(port, &whole_heap(40, &[(6, 2)], &[]));
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.receiver.has_stopped(self.now())
+    }
+
+    /// Whether all these heaps of the last antenna are settled, and real.
+    fn has_kept(&self, heaps: std::ops::Range<u64>) -> bool {
+        let antennas = self.settings.antennas.len();
+        (heaps.start * HEAP / STRETCH..heaps.end * HEAP / STRETCH)
+            .all(|stretch| self.flags.get((stretch as usize + 1) * antennas - 1) == Some(&1))
+    }
+}
+
+#[test]
+fn a_wrong_clock_that_starts_first_costs_the_others_nothing() {
+    for (antennas, error, head_start) in
+        [(8, 1000, 4), (8, 1000, 5000), (8, 10, 20), (2, 1000, 4), (3, 100_000, 100)]
+    {
+        let mut array = Array::new(antennas, 0);
+        array.run(head_start, |antenna| (antenna == 0).then_some(error));
+        array.run(100, |antenna| Some(if antenna == 0 { error } else { 0 }));
+        assert!(
+            array.has_kept(head_start..head_start + 80),
+            "{antennas} antennas, {error} ahead, {head_start} ms first"
+        );
+    }
+}
+
+#[test]
+fn a_wrong_clock_that_outlasts_a_break_in_the_others_packets_costs_them_nothing() {
+    for (error_before, length) in [(1000, 20), (0, 20), (1000, 70_000)] {
+        let mut array = Array::new(8, 0);
+        array.run(50, |antenna| Some(if antenna == 0 { error_before } else { 0 }));
+        array.run(length, |antenna| (antenna == 0).then_some(1000));
+        array.run(100, |antenna| Some(if antenna == 0 { 1000 } else { 0 }));
+        assert!(
+            array.has_kept(50 + length..130 + length),
+            "{error_before} ahead before a break of {length} ms"
+        );
+    }
+}
+
+#[test]
+fn a_clock_that_falls_behind_does_not_hold_up_the_only_other() {
+    let mut array = Array::new(2, 0);
+    array.run(2000, |_| Some(0));
+    array.run(100, |antenna| Some(if antenna == 0 { -1500 } else { 0 }));
+    assert!(array.has_kept(0..2080));
+}
+
+#[test]
+fn the_last_digitisers_keep_the_stream_going_and_their_jump_is_believed_in_the_end() {
+    for (survivors, patience) in [(1, 60_000), (2, 5 * WAIT), (4, 0)] {
+        let (mut array, error) = (Array::new(8, 0), |antenna| (antenna >= 8 - survivors).then_some(0));
+        array.run(50, |_| Some(0));
+        array.run(100, error);
+        assert!(array.has_kept(0..130));
+        array.run(500, |_| None);
+        array.run(patience + 50, error);
+        assert!(array.has_kept(650..680 + patience), "{survivors} survivors");
+    }
+}
+
+#[test]
+fn a_stray_in_a_silence_settles_nothing_before_it() {
+    let mut array = Array::new(8, 0);
+    array.run(50, |_| Some(0));
+    array.run(20, |_| None);
+    array.run(1, |antenna| (antenna == 0).then_some(-10));
+    array.run(29, |_| None);
+    array.run(100, |_| Some(-50));
+    assert!(array.has_kept(0..130));
+}
+
+#[test]
+fn a_timestamp_may_wrap_even_in_an_outage() {
+    for (origin, outage) in [((1 << 40) - 50 * HEAP, 0), ((1 << 40) - 150 * HEAP, 100), ((5 << 40) + 7, 0)] {
+        let mut array = Array::new(3, origin);
+        array.run(100, |antenna| Some(antenna as i64));
+        array.run(outage, |_| None);
+        array.run(100, |antenna| Some(antenna as i64));
+        assert!(array.has_kept(2..100) && array.has_kept(102 + outage..180 + outage), "from {origin}");
+    }
+}
+
+#[test]
+fn a_stop_that_samples_follow_is_forgotten() {
+    let mut array = Array::new(3, 0);
+    array.run(10, |_| Some(0));
+    (0..3).for_each(|port| array.stop(port));
+    array.run(2 * WAIT, |_| Some(0));
+    array.run(10_000, |_| None);
+    assert!(!array.has_stopped());
+}
+
+#[test]
+fn in_a_silence_most_senders_end_the_stream_at_once_one_ends_it_late_and_a_stranger_never() {
+    for (ports, soon, late) in [(0..2, true, true), (0..1, false, true), (7..20, false, false)] {
+        let mut array = Array::new(3, 0);
+        array.run(10, |_| Some(0));
+        ports.for_each(|port| array.stop(port));
+        array.run(2 * WAIT, |_| None);
+        assert_eq!(array.has_stopped(), soon);
+        array.run(10_000, |_| None);
+        assert_eq!(array.has_stopped(), late);
+    }
+}
+
+#[test]
+fn packets_that_announce_huge_heaps_do_not_push_out_those_that_are_half_there() {
+    let huge = |heap| {
+        let mut packet = packet(heap, 0, 0);
+        packet[22..24].copy_from_slice(&(1u16 << 14).to_be_bytes());
+        packet
+    };
+    let packets = everything().flat_map(|(heap, antenna, half)| {
+        let strays = (0..4 * (1 - half)).map(move |stray| huge(1000 + 100 * heap + 10 * antenna + stray));
+        [packet(heap, antenna, half)].into_iter().chain(strays).map(move |packet| (heap, packet))
+    });
+    let (_, flags) = play(&mut receiver(), packets.collect());
+    assert_eq!(flags, vec![1; (HEAPS * HEAP / STRETCH * ANTENNAS) as usize]);
 }
