@@ -6,8 +6,9 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
-from array_site import ANTENNAS, BEAMS, CHANNELS, INTEGRATE, noise, wait_for
+from array_site import ANTENNAS, BEAMS, CHANNELS, INTEGRATE, TAPS, noise, wait_for
 from digitisers import Array, Gateway
+from numpy.lib.stride_tricks import sliding_window_view
 
 RANDOM = np.random.default_rng(0)
 
@@ -57,8 +58,13 @@ def test_updates_through_switches_and_a_crash_are_replayed_to_the_same_bits(site
     inputs = {name: site.load(f"{name}.npy") for name in ["antennas", "arrived"]}
     beams = site.load("beams.npy")
     assert beams.tobytes() == site.reference("--history history", **inputs).tobytes()
-    changed = (beams != site.reference(**inputs)).any(axis=(1, 2)).argmax()
-    assert changed == -(-updates[0][1] // CHANNELS) // INTEGRATE or not inputs["arrived"].all()
+    changed = (beams != site.reference(**inputs)).any(axis=(1, 2))
+    # Gains change nothing in a spectrum whose samples were all lost, so the first that has any is the first to change.
+    has_samples = sliding_window_view(inputs["arrived"].any(axis=1), TAPS).any(axis=1)
+    first = -(-updates[0][1] // CHANNELS)
+    first += has_samples[first:].argmax()
+    assert has_samples[first] and first * CHANNELS < updates[1][1], "no sample arrived under the new gains alone"
+    assert changed.any() and changed.argmax() == first // INTEGRATE
 
 
 def test_the_first_spectrum_at_or_after_the_position_is_the_first_to_change(site):
