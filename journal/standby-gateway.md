@@ -41,6 +41,6 @@ A gateway that was told to stop used to settle its last, half-arrived heaps as z
 A gateway that hears nothing used to follow the others with zeros after a quarter of a second, which hid its deafness from the standby. It now waits for a second.
 One that went deaf between two digitisers' heaps used to settle the rest as zeros after `--wait`, sooner than its standby took over. Such heaps now stay open 32 times as long.
 
-## Not done
+## Later
 
-The two do not merge what they hear. A pause of the active gateway that is too short for a takeover, but long enough to overflow its socket, loses heaps that the standby has.
+At first the two did not merge what they heard, so heaps that only the standby had were lost. [They now do](bugs/B22-gateways-pool-samples.md).

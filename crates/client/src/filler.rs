@@ -14,7 +14,8 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::driver::Driver;
-use crate::{Client, Result, find_input};
+use crate::gateway::complete_flags;
+use crate::{Client, Error, Result, find_input};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// After a filler has failed, or has found that another controller leads.
@@ -68,10 +69,17 @@ impl Client {
     }
 
     async fn fill(self, input: String, range: Range<usize>) {
-        let filler =
-            StateMachine::filler(&input, range.clone(), MAX_UNACKNOWLEDGED_BYTES, build, rand::random());
-        let outcome = Driver::start(&self.access, filler).until(|filler| Ok(filler.failure().cloned())).await;
-        match outcome.unwrap_or_else(|error| Failure::Refused(error.to_string())) {
+        let fill = async {
+            complete_flags(&self, &input, &range).await?;
+            let filler =
+                StateMachine::filler(&input, range.clone(), MAX_UNACKNOWLEDGED_BYTES, build, rand::random());
+            Driver::start(&self.access, filler).until(|filler| Ok(filler.failure().cloned())).await
+        };
+        let failure = match fill.await {
+            Ok(failure) | Err(Error::Failed(failure)) => failure,
+            Err(error) => Failure::Refused(error.to_string()),
+        };
+        match failure {
             Failure::Fenced | Failure::Absent | Failure::Stopped => {}
             // Output has passed the input's end, so no filler is needed again in this run.
             Failure::Ended { .. } => {

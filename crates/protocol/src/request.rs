@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use retune_compiler::Plan;
 use retune_graph::{Position, Program, Slice};
 use serde::{Deserialize, Serialize};
@@ -68,8 +69,10 @@ pub enum Request {
     Status,
     Why,
     /// How the sources of exactly this range are getting on, in every input. It is cheap enough to ask often.
+    /// With a `notice`, which replaces the caller's last, the reply has those of the other callers of this range.
     Probe {
         range: Range<usize>,
+        notice: Option<Notice>,
     },
 
     /// Starts a new incarnation of the source of `range`, which is along the input's first axis.
@@ -159,6 +162,26 @@ pub struct Probe {
     pub sources: Vec<SourceProgress>,
     /// Whether a sound source could store more now: there is room, and no node has gone quiet or is in doubt.
     pub can_store: bool,
+    pub notices: Vec<PostedNotice>,
+}
+
+/// What a gateway tells the others of its slice. The leader keeps it only in memory.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Notice {
+    /// Whether it has samples that are not acknowledged. The slice does not count as absent meanwhile.
+    pub holds_samples: bool,
+    /// Only gateways read this.
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PostedNotice {
+    /// The [`Origin::client`] that posted it.
+    pub author: u64,
+    pub age: Duration,
+    /// How long ago its author's connection closed, if it has.
+    pub hung_up_for: Option<Duration>,
+    pub body: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -265,7 +288,8 @@ impl Request {
     pub fn right(&self) -> Right {
         use Request::*;
         match self {
-            Status | Why | Probe { .. } => Right::Watch,
+            Status | Why | Probe { notice: None, .. } => Right::Watch,
+            Probe { notice: Some(_), .. } => Right::Feed,
             Open { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => Right::Feed,
             Subscribe { .. } | Confirm { .. } => Right::Read,
             _ => Right::Control,

@@ -1,94 +1,198 @@
 //! Takes over from a gateway that crashed, changing nothing that it left.
 //!
 //! Blocks are sent many at a time, so it may have left gaps, and samples whose flags were still to come. Gaps in the
-//! samples get what this gateway heard there, or else zeros. The missing flags are then read off the samples: a stretch that is all zeros is missing.
-//! If an antenna really sent nothing but zeros there, that is just as if its heap had been lost.
+//! samples get what the gateways heard there, or else zeros. The missing flags are then read off the samples: a
+//! stretch that is all zeros is missing. If an antenna really sent nothing but zeros there, that is just as if its heap
+//! had been lost.
 
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_formats::spead::Settings;
+use retune_protocol::Source as StateMachine;
+use retune_protocol::view::{OPEN_END, SourceEntry};
+use tokio::time::{Instant, sleep};
 
-use super::Supply;
-use super::backlog::Backlog;
-use crate::{Client, Result, Retrieval, Retriever};
+use super::note::Note;
+use super::shared::SharedPool;
+use super::standby::PROBE_INTERVAL;
+use super::{Supply, probe};
+use crate::{Client, Failure, Result, Retrieval, Retriever, SourceOptions, find_input};
 
 /// Brings both inputs up to position `end`.
 pub(super) async fn mend(
     client: &Client,
     samples: &mut Supply,
     flags: &mut Supply,
-    backlog: &mut Backlog,
+    pool: &SharedPool,
     settings: &Settings,
     end: u64,
 ) -> Result<()> {
-    let (retriever, stretch) = (client.retriever().await?, settings.stretch);
-    let (token_bytes, mut is_hearing) = (samples.source.shape().bytes(), true);
-    for (gap, stray) in samples.gaps(&retriever, settings, end).await? {
+    let (retriever, antennas) = (client.retriever().await?, &settings.antennas);
+    let (token_bytes, floor) = (samples.source.shape().bytes(), pool.look(|pool| pool.backlog.floor()));
+    let mut patience = 2 * settings.wait;
+    for (gap_end, stray) in
+        samples.strays(&retriever, antennas).await?.into_iter().chain([(end, Bytes::new())])
+    {
         while let position = samples.source.position()
-            && position < gap.end
+            && position < gap_end
         {
-            let bytes = samples.source.frame_rest().min(gap.end - position) as usize * token_bytes;
-            if position >= backlog.floor() && is_hearing {
-                backlog.reach(position, 2 * settings.wait).await;
-                is_hearing = backlog.end() > position;
-            }
-            let piece = match backlog.get(position) {
-                Some(heard) => heard.samples.slice(..bytes.min(heard.samples.len())),
-                None => {
-                    let unheard = backlog.floor().checked_sub(position).filter(|&tokens| tokens > 0);
-                    Buffer::zeroed(unheard.map_or(bytes, |tokens| bytes.min(tokens as usize * token_bytes)))
-                        .freeze()
-                }
-            };
+            let until = if position < floor { floor.min(gap_end) } else { gap_end };
+            let bytes = samples.source.frame_rest().min(until - position) as usize * token_bytes;
+            let heard = if position < floor { None } else { heard(pool, position, &mut patience).await };
+            let piece =
+                heard.map_or_else(|| Buffer::zeroed(bytes).freeze(), |it| it.slice(..bytes.min(it.len())));
             samples.source.send(piece).await?;
+            // The backlog makes room for the next piece only as this one is acknowledged.
+            samples.source.dispatch();
         }
         samples.source.send(stray).await?;
     }
     samples.source.flush().await?;
-    for (gap, stray) in flags.gaps(&retriever, settings, end / stretch).await? {
-        let mut stored = samples.stored(&retriever, settings, gap.start * stretch..gap.end * stretch);
-        while let Some(tokens) = stored.next().await? {
-            flags.source.send(read_off(&tokens, settings)).await?;
+    let strays = flags.strays(&retriever, antennas).await?;
+    let mut reading = FlagReader { retriever: &retriever, samples: samples.input, antennas, flags, strays };
+    reading.reach(end, &[]).await
+}
+
+/// The samples from `position` on, as far as they are in one piece. `None` if the listener settles nothing for as
+/// long as `patience`, which is then used up, and no other gateway has them.
+async fn heard(pool: &SharedPool, position: u64, patience: &mut Duration) -> Option<Bytes> {
+    let (mut end, mut since) = (0, Instant::now());
+    let heard = pool.until(|pool| {
+        if std::mem::replace(&mut end, pool.backlog.end()) != end || !pool.backlog.has_room() {
+            since = Instant::now();
         }
-        flags.source.send(stray).await?;
+        match pool.decided(position) {
+            Some(piece) => Some(Some(piece.samples)),
+            None if end > position || pool.others_reach(position) => None,
+            None => (pool.has_ended() || since.elapsed() >= *patience).then_some(None),
+        }
+    });
+    heard.await.or_else(|| {
+        *patience = Duration::ZERO;
+        None
+    })
+}
+
+/// If this absent source has a gateway's flags, gives it those of all the samples that the gateway left. A filler
+/// would flag them as zeros. Returns once those samples can grow no more, since they are being filled or have ended.
+pub(crate) async fn complete_flags(client: &Client, input: &str, antennas: &Range<usize>) -> Result<()> {
+    let (run, graph) = client.run().await?;
+    let (client, index) = (client.for_run(run), find_input(&graph, input)?.0);
+    let open_fill = |entry: &SourceEntry| entry.fills.ranges().last().filter(|fill| fill.end == OPEN_END);
+    let sources = client.view().sources;
+    let ours = || sources.iter().enumerate().filter(|(_, it)| it.range == *antennas);
+    let samples = ours().find(|(_, it)| Note::parse(&it.note).is_some_and(|note| note.flags == Some(index)));
+    let is_filling = ours().any(|(_, it)| it.input == index && open_fill(it).is_some());
+    let Some((id, &SourceEntry { input: samples, .. })) = samples.filter(|_| !is_filling) else {
+        return Ok(());
+    };
+
+    let options = SourceOptions { range: Some(antennas.clone()), ..SourceOptions::default() };
+    let flags = &mut Supply {
+        input: index,
+        source: client.open_source(input, options, StateMachine::standing_in).await?,
+    };
+    let (retriever, receipts) = (client.retriever().await?, flags.source.receipts());
+    let complete = async {
+        let strays = flags.strays(&retriever, antennas).await?;
+        let mut reading = FlagReader { retriever: &retriever, samples, antennas, flags, strays };
+        loop {
+            // The samples' source may not count as absent before the stream has gone on, which needs these flags.
+            let probe = probe(&client, antennas, None).await?;
+            let acknowledged =
+                probe.sources.iter().find(|it| it.input == samples).map_or(0, |it| it.acknowledged);
+            let view = client.view();
+            let entry =
+                view.sources.get(id).filter(|_| view.run_id() == Some(run)).ok_or(Failure::Stopped)?;
+            let last = open_fill(entry).map(|fill| fill.start).or(entry.end);
+            let end = last.unwrap_or(acknowledged).min(view.input_end(samples));
+            reading.reach(end, &entry.fills.ranges().collect::<Vec<_>>()).await?;
+            if last.is_some() || end == view.input_end(samples) {
+                return reading.flags.source.flush().await;
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
+    };
+    tokio::select! { outcome = complete => outcome, error = receipts.failure() => Err(error) }
+}
+
+/// Sends the flags that the cluster lacks, as it reads them off the stored samples.
+struct FlagReader<'a> {
+    retriever: &'a Retriever,
+    /// The index of their input.
+    samples: usize,
+    antennas: &'a Range<usize>,
+    flags: &'a mut Supply,
+    strays: VecDeque<(u64, Bytes)>,
+}
+
+impl FlagReader<'_> {
+    /// Goes on up to sample `end`. The samples in `filled` are zeros, which may not be stored yet.
+    async fn reach(&mut self, end: u64, filled: &[Range<u64>]) -> Result<()> {
+        let (graph, source) = (self.retriever.graph(), &mut self.flags.source);
+        let stretch = graph[graph.inputs[self.flags.input].stream].rate.per;
+        let filled = filled.iter().map(|fill| fill.start / stretch..fill.end.div_ceil(stretch));
+        let begun = source.position();
+        while let next = source.position()
+            && next < end / stretch
+        {
+            let until = self.strays.front().map_or(u64::MAX, |stray| stray.0).min(end / stretch);
+            let fill = filled.clone().find(|fill| fill.end > next).unwrap_or(until..until);
+            if let Some((_, stray)) = self.strays.pop_front_if(|stray| stray.0 == next) {
+                source.send(stray).await?;
+            } else if fill.contains(&next) {
+                let count = source.frame_rest().min(fill.end.min(until) - next);
+                source.send(vec![0; count as usize * self.antennas.len()].into()).await?;
+            } else {
+                let tokens = next * stretch..fill.start.min(until) * stretch;
+                let mut stored = stored(self.retriever, self.samples, self.antennas, tokens);
+                let sample_bytes = graph[graph.inputs[self.samples].stream].shape.bytes()
+                    / retune_protocol::frames::input_width(graph, self.samples);
+                while let Some(tokens) = stored.next().await? {
+                    source
+                        .send(read_off(&tokens, stretch as usize, self.antennas.len(), sample_bytes))
+                        .await?;
+                }
+            }
+        }
+        if source.position() > begun {
+            source.dispatch();
+        }
+        Ok(())
     }
-    flags.source.dispatch();
-    Ok(())
 }
 
 impl Supply {
-    /// What the cluster lacks before token `end`, each with the tokens that it has just after. A source cannot
-    /// skip those, but may send them again. They are read now, while the first gap keeps them from being released.
-    async fn gaps(
-        &self,
-        retriever: &Retriever,
-        settings: &Settings,
-        end: u64,
-    ) -> Result<Vec<(Range<u64>, Bytes)>> {
-        let (mut gaps, mut next) = (Vec::new(), self.source.position());
+    /// The tokens that the cluster has beyond gaps, each frame with where it starts. A source cannot skip those, but
+    /// may send them again. They are read now, while the first gap keeps them from being released.
+    async fn strays(&self, retriever: &Retriever, antennas: &Range<usize>) -> Result<VecDeque<(u64, Bytes)>> {
+        let mut strays = VecDeque::new();
         for stray in self.source.strays() {
-            let frame = self.stored(retriever, settings, stray.clone()).next().await?;
-            gaps.push((next..stray.start, frame.unwrap_or_default()));
-            next = stray.end;
+            let frame = stored(retriever, self.input, antennas, stray.clone()).next().await?;
+            strays.push_back((stray.start, frame.unwrap_or_default()));
         }
-        gaps.push((next..end, Bytes::new()));
-        Ok(gaps)
-    }
-
-    fn stored<'a>(&self, retriever: &'a Retriever, settings: &Settings, tokens: Range<u64>) -> Retrieval<'a> {
-        let graph = retriever.graph();
-        let mut region = graph[graph.inputs[self.input].stream].shape.whole();
-        region.0[0] = settings.antennas.clone();
-        retriever.input(self.input, tokens, region)
+        Ok(strays)
     }
 }
 
-fn read_off(samples: &[u8], settings: &Settings) -> Bytes {
-    let (antennas, sample_bytes) = (settings.antennas.len(), settings.sample_bytes);
-    let stretches = samples.chunks(settings.stretch as usize * antennas * sample_bytes);
-    let flags = stretches.flat_map(|stretch| {
+fn stored<'a>(
+    retriever: &'a Retriever,
+    input: usize,
+    antennas: &Range<usize>,
+    tokens: Range<u64>,
+) -> Retrieval<'a> {
+    let graph = retriever.graph();
+    let mut region = graph[graph.inputs[input].stream].shape.whole();
+    region.0[0] = antennas.clone();
+    retriever.input(input, tokens, region)
+}
+
+fn read_off(samples: &[u8], stretch: usize, antennas: usize, sample_bytes: usize) -> Bytes {
+    let flags = samples.chunks(stretch * antennas * sample_bytes).flat_map(|stretch| {
         (0..antennas).map(move |antenna| {
             let mut its = stretch.chunks(sample_bytes).skip(antenna).step_by(antennas).flatten();
             u8::from(its.any(|&byte| byte != 0))

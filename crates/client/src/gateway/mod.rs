@@ -5,11 +5,17 @@
 //! acknowledged. So no crash leaves a flag without its samples, and `mend` can make up the flags that one lacks.
 //!
 //! Several gateways may hear the same heaps. One is *active*. The others *stand by*: each keeps what it has settled
-//! until the cluster has acknowledged that position, and takes over if the acknowledgements stop.
+//! until the cluster has acknowledged that position, and takes over if the acknowledgements stop. They also supply
+//! what the active one has missed, as `pool` describes.
 
+mod active;
 mod backlog;
+mod holdings;
 mod listener;
 mod mend;
+mod note;
+mod pool;
+mod shared;
 mod socket;
 mod standby;
 
@@ -18,27 +24,27 @@ use std::net::UdpSocket;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
-use retune_formats::spead::{Counts, Settings};
+use retune_formats::spead::{Counts, Settings, Settled};
 use retune_graph::{Elem, Graph};
 use retune_protocol::frames::input_width;
-use retune_protocol::request::{Reply, Request, SourceProgress};
+use retune_protocol::request::{Notice, Probe, Reply, Request, SourceProgress};
 use retune_protocol::status::Status;
 use retune_protocol::view::SourceEntry;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use self::backlog::Backlog;
 pub use self::listener::Monitor;
+pub(crate) use self::mend::complete_flags;
+use self::note::Note;
+use self::pool::{PEER_TIMEOUT, Pool};
+use self::shared::SharedPool;
 pub use self::socket::bind;
 use self::standby::{Observation, PROBE_INTERVAL, SILENCE_TIMEOUT, STALL_TIMEOUT, Standby};
 use crate::client::unexpected;
-use crate::{Client, Error, Failure, Receipts, Result, Source, SourceOptions, find_input};
+use crate::{Client, Error, Failure, Result, Source, SourceOptions, find_input};
 
-/// Begins the note of every gateway's source.
-const ORIGIN_NOTE: &str = "spead from timestamp ";
 const FOLLOW_EVERY: Duration = Duration::from_millis(250);
-/// An error may come of having been deposed. If so, the sources say that within this time.
+/// The sources of a gateway that has been deposed say so within this time.
 const DEPOSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -73,7 +79,8 @@ pub enum Role {
 /// Stands by if another gateway of the same antennas is active. Once open, it waits out any outage.
 pub struct Gateway {
     post: Post,
-    backlog: Backlog,
+    pool: Pool,
+    settled: mpsc::Receiver<Settled>,
     monitor: Monitor,
     role: Role,
     /// The sources that it opened at its start, if it was active then.
@@ -102,6 +109,7 @@ struct Supplies {
 }
 
 /// How the gateway that is active, if any, is getting on.
+#[derive(Clone, Copy)]
 struct Progress {
     samples: SourceProgress,
     flags: SourceProgress,
@@ -132,12 +140,18 @@ impl Gateway {
         };
 
         let (role, supplies) = loop {
-            let progress = post.probe().await?;
+            let probe = post.probe(Some(Notice::default())).await?;
+            // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.
+            let is_alone = probe
+                .notices
+                .iter()
+                .all(|it| it.body.is_empty() || it.hung_up_for.is_some() || it.age >= PEER_TIMEOUT);
+            let progress = post.progress(&probe).filter(|progress| progress.is_live() || !is_alone);
             // Before any source is opened, so that a mistake does not cost a running gateway its place.
             let noted = post.noted_origin();
             post.settings.origin = options.origin.or(noted).unwrap_or(0);
             post.check_origin(noted)?;
-            if let Some(progress) = progress.filter(|progress| noted.is_some() && progress.is_live()) {
+            if let Some(progress) = progress.filter(|_| noted.is_some()) {
                 let first = progress.samples.acknowledged;
                 break (Role::Standby { first: first - first % post.settings.stretch }, None);
             }
@@ -153,8 +167,9 @@ impl Gateway {
         };
         let (Role::Active { first, .. } | Role::Standby { first }) = role;
         let (settled, monitor) = listener::start(socket, post.settings.clone(), first, post.close);
-        let backlog = Backlog::new(settled, first, &post.settings, unacknowledged_bytes);
-        Ok(Gateway { post, backlog, monitor, role, supplies })
+        let mut pool = Pool::new(first, &post.settings, unacknowledged_bytes);
+        pool.is_active = supplies.is_some();
+        Ok(Gateway { post, pool, settled, monitor, role, supplies })
     }
 
     /// What it began as.
@@ -169,20 +184,23 @@ impl Gateway {
     /// Returns when the senders or the [`Monitor`] have ended it. If it is active then, all that it settled is
     /// acknowledged first. `changed` is told of each new role.
     pub async fn run(self, mut changed: impl FnMut(Role)) -> Result<Counts> {
-        let Gateway { post, mut backlog, monitor, mut supplies, .. } = self;
+        let Gateway { post, pool, settled, monitor, mut supplies, .. } = self;
+        let (pool, (probe_sender, mut probes)) = (SharedPool::new(pool), mpsc::channel(1));
+        let floor = || pool.look(|pool| pool.backlog.floor());
         let mut standby = Standby::new(post.settings.wait);
         let serve = async {
             loop {
                 let is_taking_over = supplies.is_none();
-                if is_taking_over && !post.stand_by(&mut standby, &mut backlog, &monitor).await? {
+                if is_taking_over && !post.stand_by(&mut standby, &pool, &mut probes, &monitor).await? {
                     return Ok(());
                 }
+                pool.change(|pool| pool.is_active = true);
                 let term = async {
                     let supplies = match supplies.take() {
                         Some(supplies) => supplies,
                         None => post.open_supplies().await?,
                     };
-                    let role = supplies.role(backlog.floor(), post.settings.stretch);
+                    let role = supplies.role(floor(), post.settings.stretch);
                     let announce = async {
                         if is_taking_over {
                             // Serving reports whatever has gone wrong.
@@ -190,17 +208,21 @@ impl Gateway {
                             changed(role);
                         }
                     };
-                    tokio::join!(post.serve(supplies, &mut backlog, &monitor), announce).0
+                    tokio::join!(post.serve(supplies, &pool, &monitor), announce).0
                 };
                 match term.await {
                     Err(error) if is_deposed(&error) => standby.deposed(),
+                    // The controller may be back long before the buffer is full.
+                    Err(error) if is_unanswered(&error) => {}
                     outcome => return outcome,
                 }
-                changed(Role::Standby { first: backlog.floor() });
+                pool.change(|pool| pool.is_active = false);
+                changed(Role::Standby { first: floor() });
             }
         };
         tokio::select! {
             outcome = serve => outcome?,
+            never = pool.maintain(&post, settled, &monitor, probe_sender) => match never {},
             never = follow_others(&post.client, post.inputs[0].0, &post.settings, &monitor) => match never {},
         };
         monitor.outcome()
@@ -212,7 +234,28 @@ fn is_deposed(error: &Error) -> bool {
         Error::Failed(Failure::Fenced | Failure::Absent) => true,
         // The controller's refusals come as text.
         Error::Failed(Failure::Refused(why)) => *why == Failure::Fenced.to_string(),
+        Error::OutcomeUnknown(cause) => is_deposed(cause),
         _ => false,
+    }
+}
+
+/// An error may come of having been deposed. If so, that is returned in its place.
+async fn or_deposed(error: Error, source_failure: impl Future<Output = Error>) -> Error {
+    timeout(DEPOSITION_TIMEOUT, source_failure).await.ok().filter(is_deposed).unwrap_or(error)
+}
+
+fn is_unanswered(error: &Error) -> bool {
+    match error {
+        Error::Unreachable { .. } | Error::Failed(Failure::OutcomeUnknown) => true,
+        Error::OutcomeUnknown(cause) => is_unanswered(cause),
+        _ => false,
+    }
+}
+
+async fn probe(client: &Client, antennas: &Range<usize>, notice: Option<Notice>) -> Result<Probe> {
+    match client.request(Request::Probe { range: antennas.clone(), notice }).await? {
+        Reply::Probed(probe) => Ok(probe),
+        other => Err(unexpected(other)),
     }
 }
 
@@ -226,26 +269,23 @@ impl Progress {
 }
 
 impl Post {
+    async fn probe(&self, notice: Option<Notice>) -> Result<Probe> {
+        probe(&self.client, &self.settings.antennas, notice).await
+    }
+
     /// `None` if no gateway has opened both sources yet.
-    async fn probe(&self) -> Result<Option<Progress>> {
-        let probe =
-            match self.client.request(Request::Probe { range: self.settings.antennas.clone() }).await? {
-                Reply::Probed(probe) => probe,
-                other => return Err(unexpected(other)),
-            };
+    fn progress(&self, probe: &Probe) -> Option<Progress> {
         let [samples, flags] =
             self.inputs.each_ref().map(|(input, _)| probe.sources.iter().find(|it| it.input == *input));
-        Ok(samples.zip(flags).map(|(&samples, &flags)| Progress {
-            samples,
-            flags,
-            can_store: probe.can_store,
-        }))
+        samples.zip(flags).map(|(&samples, &flags)| Progress { samples, flags, can_store: probe.can_store })
     }
 
     /// Until the controller has heard from both our sources, a gateway that starts after us would take us for dead.
     async fn await_first_report(&self) -> Result<()> {
         let deadline = Instant::now() + SILENCE_TIMEOUT;
-        while Instant::now() < deadline && !self.probe().await?.is_some_and(|progress| progress.is_live()) {
+        while Instant::now() < deadline
+            && !self.progress(&self.probe(None).await?).is_some_and(|it| it.is_live())
+        {
             sleep(PROBE_INTERVAL / 5).await;
         }
         Ok(())
@@ -255,7 +295,7 @@ impl Post {
         let sources = self.client.view().sources;
         let ours =
             sources.iter().find(|it| it.input == self.inputs[0].0 && it.range == self.settings.antennas);
-        ours?.note.strip_prefix(ORIGIN_NOTE)?.parse().ok()
+        Some(Note::parse(&ours?.note)?.origin)
     }
 
     fn check_origin(&self, noted: Option<u64>) -> Result<()> {
@@ -278,111 +318,70 @@ impl Post {
             Ok::<_, Error>(Supply { input: *input, source: self.client.source(name, options).await? })
         };
         let (mut samples, flags) = tokio::try_join!(supply(&self.inputs[0]), supply(&self.inputs[1]))?;
-        match samples.source.note().strip_prefix(ORIGIN_NOTE) {
-            Some(noted) => self.check_origin(noted.parse().ok())?,
-            None => samples.source.mark(&format!("{ORIGIN_NOTE}{}", self.settings.origin)).await?,
+        let noted = Note::parse(samples.source.note());
+        self.check_origin(noted.map(|note| note.origin))?;
+        let note = Note { origin: self.settings.origin, flags: Some(flags.input) };
+        if noted != Some(note) {
+            samples.source.mark(&note.to_string()).await?;
         }
         // Only zeros that stood in for an absent gateway may have run ahead of the samples.
         let stretch = self.settings.stretch;
         let filled = flags.source.filled().last().map_or(0, |filled| filled.end);
         if flags.reach() > samples.reach().div_ceil(stretch).max(filled) {
-            return Err(Error::Invalid(format!(
-                "`{}` has flags for samples that were never fed",
-                self.inputs[1].1
-            )));
+            // Or else another gateway took over and wrote, between the opening of the two.
+            let error =
+                Error::Invalid(format!("`{}` has flags for samples that were never fed", self.inputs[1].1));
+            return Err(or_deposed(error, samples.source.receipts().failure()).await);
         }
         Ok(Supplies { samples, flags })
     }
 
-    /// Keeps the backlog up to date. Returns true when it is time to take over, and false if there is no more to do.
+    /// Returns true when it is time to take over, and false if there is no more to do.
     async fn stand_by(
         &self,
         standby: &mut Standby,
-        backlog: &mut Backlog,
+        pool: &SharedPool,
+        probes: &mut mpsc::Receiver<Result<Option<Progress>>>,
         monitor: &Monitor,
     ) -> Result<bool> {
-        let mut last = Instant::now();
-        while !monitor.was_stopped() && !monitor.has_failed() {
-            // The jitter keeps several standbys from taking over at the same moment.
-            let due = last + PROBE_INTERVAL.mul_f64(0.5 + rand::random::<f64>());
-            let mut probe = std::pin::pin!(async {
-                sleep_until(due).await;
-                self.probe().await
-            });
-            let progress = loop {
-                tokio::select! {
-                    () = backlog.receive(), if backlog.has_room() && !backlog.has_ended() => {}
-                    progress = &mut probe => break progress,
-                }
-            };
+        // This one may be from long ago.
+        _ = probes.try_recv();
+        let (mut last, mut stopped_at) = (Instant::now(), None);
+        while !monitor.has_failed() {
+            // One that is told to stop stays until the cluster has its samples, which the active gateway may lack.
+            let is_done = pool.look(|pool| pool.has_ended() && !pool.backlog.has_real_samples());
+            if monitor.was_stopped() && (is_done || stopped_at.get_or_insert(last).elapsed() > PEER_TIMEOUT) {
+                break;
+            }
+            let progress = probes.recv().await.expect("probing never ends");
             let elapsed = std::mem::replace(&mut last, Instant::now()).elapsed();
             let progress = match progress {
                 Ok(Some(progress)) => progress,
                 Ok(None) => return Ok(true),
-                Err(Error::Unreachable { .. }) => continue,
+                Err(error) if is_unanswered(&error) => continue,
                 Err(error) => return Err(error),
             };
             let Progress { samples, flags, can_store } = progress;
             if samples.has_ended {
-                return Ok(false);
+                break;
             }
-            backlog.discard_before(samples.acknowledged);
             let acknowledged =
                 samples.acknowledged.min(flags.acknowledged.saturating_mul(self.settings.stretch));
-            let owes_end = self.close && backlog.has_ended();
-            let seen = Observation {
+            let seen = pool.look(|pool| Observation {
                 acknowledged,
                 is_active_silent: !progress.is_live(),
                 can_store,
-                is_ahead: !backlog.is_empty() || acknowledged < samples.acknowledged || owes_end,
-                has_real_samples: backlog.has_real_samples(),
-            };
+                is_ahead: !pool.backlog.is_empty()
+                    || acknowledged < samples.acknowledged
+                    || (self.close && pool.has_ended()),
+                has_real_samples: pool.backlog.has_real_samples(),
+                comparison: pool.compare(),
+            });
             if standby.should_take_over(elapsed, seen) || samples.is_absent || flags.is_absent {
                 return Ok(true);
             }
         }
         Ok(false)
-    }
-
-    /// Returns once the listener has ended and all is acknowledged, or with an error when it is deposed.
-    async fn serve(&self, mut supplies: Supplies, backlog: &mut Backlog, monitor: &Monitor) -> Result<()> {
-        let (samples, flags) = (supplies.samples.source.receipts(), supplies.flags.source.receipts());
-        let failure =
-            async || tokio::select! { error = samples.failure() => error, error = flags.failure() => error };
-        let outcome = tokio::select! {
-            biased;
-            outcome = self.send(&mut supplies, backlog, monitor) => outcome,
-            error = failure() => Err(error),
-        };
-        match outcome {
-            Err(error) if !is_deposed(&error) => {
-                Err(timeout(DEPOSITION_TIMEOUT, failure()).await.ok().filter(is_deposed).unwrap_or(error))
-            }
-            outcome => outcome,
-        }
-    }
-
-    async fn send(&self, supplies: &mut Supplies, backlog: &mut Backlog, monitor: &Monitor) -> Result<()> {
-        let Settings { stretch, frame, .. } = self.settings;
-        // Where the flags are already zeros, the samples must be too.
-        backlog.discard_before(supplies.flags.reach() * stretch);
-        let first = supplies.first(backlog.floor(), stretch);
-        let Supplies { samples, flags } = supplies;
-        mend::mend(&self.client, samples, flags, backlog, &self.settings, first).await?;
-        let (samples, flags) = (&mut samples.source, &mut flags.source);
-        // The backlog bounds what is unacknowledged, and so what waits here.
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let receipts = samples.receipts();
-        tokio::try_join!(
-            send_samples(backlog, samples, sender, frame),
-            send_flags(receiver, receipts, flags, frame)
-        )?;
-        if self.close && !monitor.was_stopped() && !monitor.has_failed() {
-            // The flags first: a stream ends with its shortest input, so this alone is already the end.
-            flags.close().await?;
-            samples.close().await?;
-        }
-        Ok(())
     }
 }
 
@@ -407,18 +406,19 @@ impl Supply {
     }
 }
 
-/// Output waits for every antenna. So while all our digitisers are silent, we go by the other gateways.
-/// That begins only once a standby which still hears them has had time to take over.
+/// Output waits for every antenna. So while too few of our digitisers are heard, we go by the other gateways.
 async fn follow_others(client: &Client, input: usize, settings: &Settings, monitor: &Monitor) -> Infallible {
-    let (mut heaps, mut heard_at) = (0, Instant::now());
+    let (mut heaps, mut agreed, mut heard_at) = (0, 0, Instant::now());
     loop {
         sleep(FOLLOW_EVERY).await;
-        if std::mem::replace(&mut heaps, monitor.counts().heaps) != heaps {
+        let before = (heaps, agreed);
+        (heaps, agreed) = (monitor.counts().heaps, monitor.hearing().agreed);
+        if heaps != before.0 && agreed != before.1 {
             heard_at = Instant::now();
         }
         let sources = client.view().sources;
         let is_other = |source: &SourceEntry| {
-            source.input == input && source.range != settings.antennas && source.note.starts_with(ORIGIN_NOTE)
+            source.input == input && source.range != settings.antennas && Note::parse(&source.note).is_some()
         };
         if heard_at.elapsed() > 2 * STALL_TIMEOUT
             && sources.iter().any(is_other)
@@ -435,49 +435,6 @@ async fn follow_others(client: &Client, input: usize, settings: &Settings, monit
             monitor.follow(positions.get(trusted).copied().unwrap_or(0));
         }
     }
-}
-
-/// Passes each stretch's flags on, with the position at which it ends.
-async fn send_samples(
-    backlog: &mut Backlog,
-    source: &mut Source,
-    flags: mpsc::UnboundedSender<(Bytes, u64)>,
-    frame: u64,
-) -> Result<()> {
-    let receipts = source.receipts();
-    loop {
-        backlog.discard_before(receipts.acknowledged());
-        if let Some(settled) = backlog.get(source.position()) {
-            source.send(settled.samples).await?;
-            if !source.position().is_multiple_of(frame) {
-                source.dispatch();
-            }
-            // If nobody listens, that is for a reason which is about to be reported.
-            _ = flags.send((settled.flags, source.position()));
-        } else if backlog.has_ended() {
-            return Ok(());
-        } else if backlog.has_room() {
-            backlog.receive().await;
-        } else {
-            receipts.beyond(backlog.floor()).await?;
-        }
-    }
-}
-
-async fn send_flags(
-    mut flags: mpsc::UnboundedReceiver<(Bytes, u64)>,
-    samples: Receipts,
-    source: &mut Source,
-    frame: u64,
-) -> Result<()> {
-    while let Some((flags, end)) = flags.recv().await {
-        samples.beyond(end - 1).await?;
-        source.send(flags).await?;
-        if !end.is_multiple_of(frame) {
-            source.dispatch();
-        }
-    }
-    source.flush().await
 }
 
 fn find_flags(graph: &Graph, samples: &str, flags: &str) -> Result<usize> {

@@ -1,9 +1,11 @@
 //! When a standby takes over from the active gateway.
 //!
 //! A wrong decision costs only time: taking over fences the other gateway and adopts all that it stored, and the
-//! other then stands by with all that it had not had acknowledged.
+//! other then stands by with all that it had not had acknowledged. No zeros are sent where it holds samples.
 
 use std::time::Duration;
+
+use super::pool::Comparison;
 
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A source reports to the controller every 100 to 200 ms.
@@ -28,25 +30,31 @@ pub(super) struct Observation {
     /// Whether the standby has anything that the cluster lacks, and whether any of that was really heard.
     pub is_ahead: bool,
     pub has_real_samples: bool,
+    pub comparison: Comparison,
 }
 
+#[derive(Default)]
 pub(super) struct Standby {
     wait: Duration,
     doublings: u32,
     acknowledged: u64,
+    /// For how long the acknowledged position has stood still, and how much of that with nothing else to blame.
     stalled: Duration,
+    blamed: Duration,
+    /// For how long we have heard digitisers, and the active gateway has heard none.
+    deaf: Duration,
     watched: Duration,
 }
 
 impl Standby {
     /// `wait` is how long a gateway waits for late heaps.
     pub fn new(wait: Duration) -> Standby {
-        Standby { wait, doublings: 0, acknowledged: 0, stalled: Duration::ZERO, watched: Duration::ZERO }
+        Standby { wait, ..Standby::default() }
     }
 
     pub fn deposed(&mut self) {
         self.doublings = (self.doublings + 1).min(MAX_DOUBLINGS);
-        (self.stalled, self.watched) = Default::default();
+        (self.stalled, self.blamed, self.deaf, self.watched) = Default::default();
     }
 
     /// `elapsed` is the time since the last observation.
@@ -58,18 +66,16 @@ impl Standby {
             self.doublings = 0;
         }
         let is_stalled = seen.is_ahead && seen.acknowledged <= self.acknowledged;
-        let is_to_blame = seen.is_active_silent || (seen.can_store && seen.has_real_samples);
         self.acknowledged = seen.acknowledged;
-        self.stalled = if is_stalled { self.stalled + elapsed } else { Duration::ZERO };
-        let timeout = if seen.is_active_silent {
-            MIN_STALL
-        } else {
-            (STALL_TIMEOUT + self.wait) * (1 << self.doublings)
-        };
-        if !is_to_blame {
-            self.stalled = self.stalled.min(MIN_STALL);
-        }
-        is_to_blame && self.stalled >= timeout
+        let count =
+            |time: &mut Duration, goes_on| *time = if goes_on { *time + elapsed } else { Duration::ZERO };
+        count(&mut self.stalled, is_stalled);
+        count(&mut self.blamed, is_stalled && seen.can_store && seen.has_real_samples);
+        count(&mut self.deaf, seen.comparison.hears_alone);
+        seen.comparison.is_far_ahead
+            || (seen.is_active_silent && self.stalled >= MIN_STALL)
+            || (seen.has_real_samples && self.deaf >= STALL_TIMEOUT + self.wait)
+            || self.blamed >= (STALL_TIMEOUT + self.wait) * (1 << self.doublings)
     }
 }
 
@@ -83,6 +89,7 @@ mod tests {
         can_store: true,
         is_ahead: true,
         has_real_samples: true,
+        comparison: Comparison { is_far_ahead: false, hears_alone: false },
     };
 
     fn milliseconds_until_takeover(standby: &mut Standby, seen: impl Fn(u64) -> Observation) -> Option<u64> {
@@ -106,6 +113,25 @@ mod tests {
         assert_eq!(after(&|_| Observation { can_store: false, ..STALLED }), None);
         assert_eq!(after(&|_| Observation { has_real_samples: false, ..STALLED }), None);
         assert_eq!(after(&|_| Observation { is_ahead: false, is_active_silent: true, ..STALLED }), None);
+    }
+
+    #[test]
+    fn it_takes_over_from_a_deaf_gateway_that_keeps_the_stream_moving() {
+        let comparison = Comparison { hears_alone: true, ..Comparison::default() };
+        let seen = |acknowledged| Observation { acknowledged, comparison, ..STALLED };
+        assert_eq!(
+            milliseconds_until_takeover(&mut Standby::new(Duration::from_millis(200)), seen),
+            Some(600)
+        );
+    }
+
+    #[test]
+    fn the_time_for_which_nodes_hung_is_not_held_against_the_active_gateway() {
+        let seen = |step| Observation { can_store: !(8..=20).contains(&step), ..STALLED };
+        assert_eq!(
+            milliseconds_until_takeover(&mut Standby::new(Duration::from_millis(200)), seen),
+            Some(1600)
+        );
     }
 
     #[test]

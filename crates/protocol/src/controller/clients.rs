@@ -12,7 +12,7 @@ use crate::block::SourceId;
 use crate::frames::{frame_tokens, input_width};
 use crate::outlook::Running;
 use crate::report::{ClientReport, ConsumerReport};
-use crate::request::{Adoption, Probe, Reply, SourceProgress};
+use crate::request::{Adoption, Reply};
 use crate::settings::{CONTACT_TIMEOUT, MAX_UNSEEN_FRAMES};
 use crate::view::{RunId, SourceEntry, Subscription};
 
@@ -31,30 +31,6 @@ impl Controller {
     /// Whether every client that is still there has reported after `time`.
     pub(super) fn clients_have_reported_since(&self, time: crate::Time) -> bool {
         self.clients.values().all(|client| client.heard > time || self.now >= client.heard + CONTACT_TIMEOUT)
-    }
-
-    pub(super) fn probe(&self, range: &Range<usize>) -> Result<Probe, String> {
-        let (view, run) = (self.view(), self.current(None)?);
-        let sources = view.sources.iter().enumerate().filter(|(_, entry)| entry.range == *range);
-        let sources = sources.map(|(source, entry)| {
-            let is_it = |client: &&Client| {
-                matches!(&client.report, ClientReport::Source(report)
-                    if (report.run, report.source, report.incarnation) == (run.id, source, entry.incarnation))
-            };
-            SourceProgress {
-                input: entry.input,
-                acknowledged: self.acknowledged(run, source),
-                silence: self.clients.values().filter(is_it).map(|client| self.now - client.heard).min(),
-                is_absent: entry.is_absent,
-                has_ended: entry.end.is_some(),
-            }
-        });
-        let sources: Vec<_> = sources.collect();
-        let has_room =
-            |it: &SourceProgress| it.acknowledged < run.graph.input_before(it.input, view.marks.limit);
-        let are_nodes_sound =
-            view.roster.in_doubt().next().is_none() && view.roster.alive().all(|node| !self.is_quiet(node));
-        Ok(Probe { can_store: are_nodes_sound && sources.iter().all(has_room), sources })
     }
 
     /// The consumers that the stream has reached. Only these bear on cuts, rates and the retiring of plans.

@@ -212,6 +212,12 @@ impl FailureDetector {
         self.nodes.get(&node).is_none_or(|it| it.link.is_none() || now > it.last_beat + timeout)
     }
 
+    /// The first sign that a node hangs, well before it counts as quiet.
+    pub fn has_missed_a_beat(&self, now: Time, node: NodeId) -> bool {
+        let timeout = beat_interval(self.nodes.len()) * 2;
+        self.nodes.get(&node).is_none_or(|it| it.link.is_none() || now > it.last_beat + timeout)
+    }
+
     /// Whether the node is quiet, but that says nothing about it yet: it may not have found this leader, or the
     /// detector doubts itself. Nothing should be decided without such a node. This ends within a few timeouts.
     pub fn is_undecided(&self, now: Time, node: NodeId) -> bool {

@@ -11,6 +11,14 @@ use crate::request::Request;
 use crate::view::OPEN_END;
 
 #[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Real,
+    Filler,
+    /// It writes its caller's tokens for an absent source, and neither opens a fill nor closes one.
+    StandIn,
+}
+
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Filling {
     Undecided,
     Requested(u64),
@@ -26,8 +34,8 @@ impl Source {
         if self.filling == Filling::Undecided && writer.has_adopted {
             let (fills, strays) = (&up.view().sources[source].fills, writer.strays());
             let reach = strays.last().map_or(writer.extent, |stray| stray.end);
-            let request = match (self.is_filler, fills.open_from()) {
-                (true, None) => {
+            let request = match (self.role, fills.open_from()) {
+                (Role::Filler, None) => {
                     let starts = [writer.extent].into_iter().chain(strays.iter().map(|stray| stray.end));
                     let ends = strays.iter().map(|stray| stray.start).chain([OPEN_END]);
                     let gaps = starts.zip(ends).map(|(start, end)| start.max(fills.end())..end);
@@ -38,7 +46,8 @@ impl Source {
                         gaps: gaps.filter(|gap| !gap.is_empty()).collect(),
                     })
                 }
-                (false, Some(from)) => {
+                (Role::StandIn, Some(_)) => return Err(Failure::Absent),
+                (Role::Real, Some(from)) => {
                     Some(Request::Rejoin { run, source, incarnation, at: reach.max(from) })
                 }
                 _ => None,
@@ -64,7 +73,7 @@ impl Source {
             None => fills.end(),
         };
         self.stirred |= writer.fill(up, until, self.most_bytes);
-        if !self.is_filler && writer.extent >= until && !writer.is_sending() {
+        if self.role != Role::Filler && writer.extent >= until && !writer.is_sending() {
             self.filling = Filling::Done;
         }
         Ok(())

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 pub use self::draft::Draft;
-use self::filling::Filling;
+use self::filling::{Filling, Role};
 use self::mark::Mark;
 use self::opening::Phase;
 use self::writer::Writer;
@@ -59,7 +59,7 @@ pub struct Source {
     run: Option<RunId>,
     phase: Phase,
     mark: Mark,
-    is_filler: bool,
+    role: Role,
     filling: Filling,
     /// When a node first said that a later incarnation has begun. The view will say whose that is.
     fenced_at: Option<Time>,
@@ -89,7 +89,7 @@ impl Source {
             run: None,
             phase: Phase::Opening(None),
             mark: Mark::Done,
-            is_filler: false,
+            role: Role::Real,
             filling: Filling::Undecided,
             fenced_at: None,
             rounds: Rounds::default(),
@@ -102,7 +102,13 @@ impl Source {
     /// One that writes zeros for an absent source, as far as the others have got, until it is fenced.
     /// It takes no tokens.
     pub fn filler(input: &str, range: Range<usize>, most_bytes: usize, build: Build, seed: u64) -> Source {
-        Source { is_filler: true, ..Source::new(input, Some(range), most_bytes, build, seed) }
+        Source { role: Role::Filler, ..Source::new(input, Some(range), most_bytes, build, seed) }
+    }
+
+    /// Makes it one that takes tokens on behalf of an absent source, before a filler begins. The source stays absent.
+    /// It fails if a fill is open already.
+    pub fn standing_in(self) -> Source {
+        Source { role: Role::StandIn, ..self }
     }
 
     pub fn with_packing(self, packing: Packing) -> Source {

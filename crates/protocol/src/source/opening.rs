@@ -1,6 +1,7 @@
 //! How an incarnation comes to write: it gets a number, surveys what earlier ones left, and adopts that.
 
 use super::Source;
+use super::filling::Role;
 use super::survey::{Conclusion, Survey};
 use super::writer::{Identity, Writer};
 use crate::failure::{Failure, find_endpoint, granted};
@@ -52,7 +53,7 @@ impl Source {
         let input = find_endpoint("input", &graph.inputs, &self.input)?;
         let range = self.range.clone().unwrap_or(0..input_width(&graph, input));
         let id = *request.get_or_insert_with(|| {
-            up.request(Request::Open { run, input, range, is_filler: self.is_filler })
+            up.request(Request::Open { run, input, range, is_filler: self.role != Role::Real })
         });
         let Some(Reply::Opened { source, incarnation }) = granted(up, id)? else { return Ok(()) };
         let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());

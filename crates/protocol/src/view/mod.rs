@@ -162,7 +162,7 @@ impl View {
     }
 
     /// An input ends where the shortest of its sources does. `u64::MAX` while none has.
-    pub(crate) fn input_end(&self, input: usize) -> u64 {
+    pub fn input_end(&self, input: usize) -> u64 {
         let sources = self.sources.iter().filter(|source| source.input == input);
         sources.filter_map(|source| source.end).min().unwrap_or(u64::MAX)
     }

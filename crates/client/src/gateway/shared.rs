@@ -1,0 +1,104 @@
+//! A gateway's [`Pool`], and the work that keeps it up to date in either role.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use retune_formats::spead::Settled;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep};
+
+use super::pool::Pool;
+use super::standby::PROBE_INTERVAL;
+use super::{Monitor, Post, Progress};
+use crate::Result;
+
+pub(super) struct SharedPool(watch::Sender<Pool>);
+
+impl SharedPool {
+    pub fn new(pool: Pool) -> SharedPool {
+        SharedPool(watch::Sender::new(pool))
+    }
+
+    pub fn look<T>(&self, look: impl FnOnce(&Pool) -> T) -> T {
+        look(&self.0.borrow())
+    }
+
+    pub fn change(&self, change: impl FnOnce(&mut Pool)) {
+        self.0.send_modify(change);
+    }
+
+    /// Tries `attempt` after each change until it gives something.
+    pub async fn until<T>(&self, mut attempt: impl FnMut(&Pool) -> Option<T>) -> T {
+        let mut changes = self.0.subscribe();
+        loop {
+            if let Some(result) = self.look(&mut attempt) {
+                return result;
+            }
+            changes.changed().await.expect("we are the sender");
+        }
+    }
+
+    /// The outcome of each probe goes to `probes`, if there is room for it.
+    pub async fn maintain(
+        &self,
+        post: &Post,
+        settled: mpsc::Receiver<Settled>,
+        monitor: &Monitor,
+        probes: mpsc::Sender<Result<Option<Progress>>>,
+    ) -> Infallible {
+        tokio::join!(
+            self.keep_time(monitor),
+            self.receive(settled),
+            self.exchange_notices(post, monitor, probes)
+        )
+        .0
+    }
+
+    async fn keep_time(&self, monitor: &Monitor) -> Infallible {
+        const STEP: Duration = Duration::from_millis(10);
+        let mut last = Instant::now();
+        loop {
+            sleep(STEP).await;
+            // A pause of this process is not held against the other gateways.
+            let step = std::mem::replace(&mut last, Instant::now()).elapsed().min(2 * PROBE_INTERVAL);
+            self.change(|pool| {
+                pool.advance(step);
+                pool.hearing = monitor.hearing();
+            });
+        }
+    }
+
+    async fn receive(&self, mut settled: mpsc::Receiver<Settled>) {
+        while !self.look(Pool::has_ended) {
+            self.until(|pool| pool.backlog.has_room().then_some(())).await;
+            let piece = settled.recv().await;
+            self.change(|pool| pool.receive(piece));
+        }
+    }
+
+    async fn exchange_notices(
+        &self,
+        post: &Post,
+        monitor: &Monitor,
+        probes: mpsc::Sender<Result<Option<Progress>>>,
+    ) {
+        loop {
+            let progress = post.probe(Some(self.look(Pool::notice))).await.map(|probe| {
+                let progress = post.progress(&probe);
+                self.change(|pool| {
+                    pool.backlog.discard_before(progress.map_or(0, |it| it.samples.acknowledged));
+                    monitor.count_supplied(pool.read(&probe.notices));
+                });
+                progress
+            });
+            _ = probes.try_send(progress);
+            let interval = self.look(|pool| match pool {
+                _ if pool.is_patching() => PROBE_INTERVAL / 5,
+                _ if pool.is_active && !pool.has_peers() => PROBE_INTERVAL * 2,
+                _ => PROBE_INTERVAL,
+            });
+            // The jitter keeps several standbys from taking over at the same moment.
+            sleep(interval.mul_f64(0.5 + rand::random::<f64>())).await;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! What the gateways of one slice learn from the controller: how their sources are getting on, and each other's notices.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_rights::limits::{MAX_ALL_NOTICES_BYTES, MAX_NOTICES, MAX_NOTICES_PER_REPLY};
+
+use super::{Client, Controller, Pending};
+use crate::machine::ms;
+use crate::report::ClientReport;
+use crate::request::{Notice, PostedNotice, Probe, SourceProgress};
+use crate::view::RunId;
+use crate::{Link, Time};
+
+/// Longer than any gateway waits for another.
+const NOTICE_LIFETIME: Duration = ms(30_000);
+
+/// The last notice of each gateway, oldest first.
+#[derive(Default)]
+pub(super) struct Notices(VecDeque<Posted>);
+
+struct Posted {
+    author: u64,
+    link: Link,
+    slice: (RunId, Range<usize>),
+    at: Time,
+    hung_up_at: Option<Time>,
+    body: Bytes,
+}
+
+impl Notices {
+    /// Returns the others of that slice, newest first.
+    fn exchange(
+        &mut self,
+        now: Time,
+        author: u64,
+        link: Link,
+        slice: (RunId, Range<usize>),
+        body: Bytes,
+    ) -> Vec<PostedNotice> {
+        self.0.retain(|it| (it.author, &it.slice) != (author, &slice) && now < it.at + NOTICE_LIFETIME);
+        let others = self.0.iter().rev().filter(|it| it.slice == slice).take(MAX_NOTICES_PER_REPLY);
+        let others = others.map(|it| PostedNotice {
+            author: it.author,
+            age: now - it.at,
+            hung_up_for: it.hung_up_at.map(|then| now - then),
+            body: it.body.clone(),
+        });
+        let others = others.collect();
+        self.0.push_back(Posted { author, link, slice, at: now, hung_up_at: None, body });
+        let mut bytes: usize = self.0.iter().map(|it| it.body.len()).sum();
+        while bytes > MAX_ALL_NOTICES_BYTES || self.0.len() > MAX_NOTICES {
+            bytes -= self.0.pop_front().map_or(0, |oldest| oldest.body.len());
+        }
+        others
+    }
+
+    pub fn lost(&mut self, now: Time, link: Link) {
+        self.0.iter_mut().filter(|it| it.link == link).for_each(|it| _ = it.hung_up_at.get_or_insert(now));
+    }
+}
+
+impl Controller {
+    pub(super) fn probe(
+        &mut self,
+        pending: &Pending,
+        range: Range<usize>,
+        notice: Option<Notice>,
+    ) -> Result<Probe, String> {
+        let (view, run) = (self.view(), self.current(None)?);
+        let ids: Vec<_> =
+            (0..view.sources.len()).filter(|&source| view.sources[source].range == range).collect();
+        let sources = ids.iter().map(|&source| {
+            let entry = &view.sources[source];
+            let is_it = |client: &&Client| {
+                matches!(&client.report, ClientReport::Source(report)
+                    if (report.run, report.source, report.incarnation) == (run.id, source, entry.incarnation))
+            };
+            SourceProgress {
+                input: entry.input,
+                acknowledged: self.acknowledged(run, source),
+                silence: self.clients.values().filter(is_it).map(|client| self.now - client.heard).min(),
+                is_absent: entry.is_absent,
+                has_ended: entry.end.is_some(),
+            }
+        });
+        let sources: Vec<_> = sources.collect();
+        let has_room =
+            |it: &SourceProgress| it.acknowledged < run.graph.input_before(it.input, view.marks.limit);
+        let are_nodes_sound = view.roster.in_doubt().next().is_none()
+            && view.roster.alive().all(|node| !self.detector.has_missed_a_beat(self.now, node));
+        let can_store = are_nodes_sound && sources.iter().all(has_room);
+
+        let Some(Notice { holds_samples, body }) = notice else {
+            return Ok(Probe { sources, can_store, notices: Vec::new() });
+        };
+        let slice = (run.id, range);
+        if holds_samples {
+            ids.into_iter().for_each(|source| self.flow.absences.excuse(self.now, source));
+        }
+        let notices = self.flow.notices.exchange(self.now, pending.origin.client, pending.link, slice, body);
+        Ok(Probe { sources, can_store, notices })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_gets_the_last_notice_of_each_other_of_its_slice() {
+        let mut notices = Notices::default();
+        let post = |notices: &mut Notices, now, author, range, body: &'static str| {
+            let others =
+                notices.exchange(ms(now), author, Link::Caller(author), (RunId(1), range), body.into());
+            others.into_iter().map(|it| (it.body, it.age, it.hung_up_for)).collect::<Vec<_>>()
+        };
+        post(&mut notices, 0, 1, 0..4, "old");
+        post(&mut notices, 10, 1, 0..4, "new");
+        post(&mut notices, 10, 2, 4..8, "elsewhere");
+        notices.lost(ms(20), Link::Caller(1));
+        assert_eq!(post(&mut notices, 50, 3, 0..4, ""), [("new".into(), ms(40), Some(ms(30)))]);
+        assert_eq!(post(&mut notices, 40_000, 3, 0..4, ""), []);
+    }
+}

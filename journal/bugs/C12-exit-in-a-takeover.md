@@ -1,0 +1,30 @@
+# C12: a gateway exited in the middle of a takeover
+
+## Status
+
+Fixed.
+
+## How it showed
+
+The loser of a race to take over exited with "the outcome is unknown". So did a standby whose controller was away for 15 s during its takeover, and its backlog went with it.
+
+## Cause
+
+`is_deposed` did not look inside `OutcomeUnknown`, and `Gateway::run` took an absent controller for a fatal error.
+
+## Fix
+
+In both cases the gateway stands by, and tries again. A third way to exit was found only by reading, and has no test: if another gateway wrote between the opening of the two sources, there seemed to be
+flags without samples. That too now counts as being deposed, if the source says so within a second.
+
+## Tests
+
+`test_gateways_that_contend_...` and `test_a_standby_outlasts_an_outage_...` in `tests/regressions/clients/test_gateways.py`.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.

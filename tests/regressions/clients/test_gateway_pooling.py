@@ -1,0 +1,124 @@
+"""Whatever either of two gateways has heard is stored."""
+
+import signal
+import socket
+
+import numpy as np
+
+from edge_tools import ANTENNAS, HEAP, Digitisers, Gateway, chain, heap, mark, stored
+from testbed import eventually, require
+
+PATIENCE = 60
+
+
+def start(bed, *options):
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    active, standby = Gateway(bed, "active", *options), Gateway(bed, "standby", *options)
+    require(standby.roles == ["standby"], "a standby")
+    array = Digitisers(bed, to_all(active, standby))
+    array.start()
+    require(eventually(lambda: mark(bed, "ingested") > 50_000, PATIENCE), "samples to flow")
+    return active, standby, array
+
+
+def to_all(*gateways):
+    return dict.fromkeys(range(ANTENNAS), gateways)
+
+
+def send_heaps(array, count):
+    end = array.sent + (count + 1) * HEAP
+    require(eventually(lambda: array.sent >= end, PATIENCE), "the digitisers to go on")
+
+
+def assert_all_is_stored(bed, end):
+    assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
+    flags = stored(bed, "arrived", 0, end)
+    assert flags.all(), f"{np.count_nonzero(flags == 0)} stretches are zeros"
+    assert np.array_equal(stored(bed, "antennas", 0, end), np.resize(Digitisers.LOOP, (end, ANTENNAS, 2)))
+
+
+def require_losses(*gateways):
+    for gateway in gateways:
+        require(eventually(lambda it=gateway: it.counts["missing_samples"] > 0, PATIENCE), "heaps to be missed")
+
+
+def test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing(bed):
+    """The pause is too short for a takeover. Rubbish fills the socket, as a faster stream would."""
+    active, _, array = start(bed)
+    with open("/proc/sys/net/core/rmem_max") as limit:
+        socket_bytes = 2 * min(int(limit.read()), 256 << 20)
+
+    bed.signal(["active"], signal.SIGSTOP)
+    with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+        for size in [60_000] * (socket_bytes // 50_000) + [1000] * 100:
+            stranger.sendto(bytes(size), active.address)
+    send_heaps(array, 1)
+    bed.signal(["active"], signal.SIGCONT)
+
+    require_losses(active)
+    assert_all_is_stored(bed, array.sent)
+
+
+def test_gateways_that_each_miss_other_antennas_make_whole_samples(bed):
+    active, standby, array = start(bed)
+
+    array.routes = {antenna: [standby if antenna % 2 else active] for antenna in range(ANTENNAS)}
+    send_heaps(array, 25)
+    array.routes = to_all(active, standby)
+
+    require_losses(active, standby)
+    assert_all_is_stored(bed, array.sent)
+
+
+def test_a_standby_that_is_told_to_stop_first_hands_over_what_only_it_has_heard(bed):
+    active, standby, array = start(bed)
+
+    array.routes = to_all(active, standby) | {3: [standby]}
+    send_heaps(array, 2)
+    array.routes = to_all(active, standby)
+    send_heaps(array, 1)
+    standby.process.terminate()
+
+    require_losses(active)
+    assert standby.process.wait(PATIENCE) == 0
+    assert_all_is_stored(bed, array.sent)
+
+
+def test_the_stream_ends_with_the_last_heaps_that_either_gateway_heard(bed):
+    """The active gateway misses them, and hears the stop."""
+    active, standby, array = start(bed, "--close")
+
+    array.routes = to_all(standby)
+    send_heaps(array, 2)
+    end, array.routes = array.sent, {}
+    send_heaps(array, 1)
+    for sender in array.sockets:
+        for gateway in [active, standby]:
+            sender.sendto(heap(1 << 30, {6: 2}), gateway.address)
+
+    assert [gateway.process.wait(PATIENCE) for gateway in [active, standby]] == [0, 0]
+    assert min(source["end"] for source in mark(bed, "sources") if source["input"] == "antennas") >= end
+    assert_all_is_stored(bed, end)
+
+
+def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
+    """The nodes hang, so it holds samples from before its standby was started."""
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    first = Gateway(bed, "first")
+    array = Digitisers(bed, to_all(first))
+    array.start()
+    require(eventually(lambda: mark(bed, "ingested") > 50_000, PATIENCE), "samples to flow")
+    bed.signal(bed.names, signal.SIGSTOP)
+    send_heaps(array, 50)
+    second = Gateway(bed, "second")
+    array.routes = to_all(first, second)
+    send_heaps(array, 10)
+
+    bed.signal(["first"], signal.SIGSTOP)
+    send_heaps(array, 25)
+    bed.signal(bed.names, signal.SIGCONT)
+    require(eventually(lambda: "active" in second.roles, PATIENCE), "a takeover")
+    send_heaps(array, 50)
+    bed.signal(["first"], signal.SIGCONT)
+
+    assert_all_is_stored(bed, array.sent)
