@@ -174,8 +174,9 @@ class Cluster:
 
     def set_table(self, name: str, values: ArrayLike, *, at: int | None = None) -> int:
         """Replaces a table from position `at`, or as soon as possible, and returns that position."""
-        token = find(tokens_by_name(self._client.tables()), name, "table")
-        return self._client.set_table(name, as_bytes(conform(values, token, name, stream=False)), at)
+        client, tables = self._client.tables()
+        token = find(tokens_by_name(tables), name, "table")
+        return client.set_table(name, as_bytes(conform(values, token, name, stream=False)), at)
 
     def switch(
         self, layout: str | None = None, *, without: str | Sequence[str] = (), force: bool = False
@@ -195,7 +196,10 @@ class Cluster:
         self._client.tune(True)
 
     def status(self) -> dict[str, Any]:
-        """What `retune status --json` prints: `state`, `epoch`, `run`, `nodes` and more."""
+        """What `retune status --json` prints: `state`, `epoch`, `run`, `nodes` and more.
+
+        While the control store hangs, `confirmed` is false, and the rest may be out of date.
+        """
         return dict(json.loads(self._client.status()))
 
     def why(self) -> list[dict[str, Any]]:

@@ -37,7 +37,7 @@ class Unreachable(ClusterError, ConnectionError):
 
 
 class OutcomeUnknown(Unreachable):
-    """A request was sent, and no answer came. It may have acted, or may yet, but only once and on its own run."""
+    """A request was sent, and no answer came. It may have acted, which `status` now shows, but will not later."""
 
 
 class Blocked(ClusterError, TimeoutError):

@@ -97,12 +97,16 @@ impl Client {
         wait(py, self.0.consumer(output, options)).map(Consumer)
     }
 
-    fn tables(&self, py: Python<'_>) -> PyResult<Vec<(String, Token)>> {
-        wait(py, self.0.graph()).map(|graph| table_tokens(&graph))
+    /// With a client for the run that they belong to.
+    fn tables(&self, py: Python<'_>) -> PyResult<(Client, Vec<(String, Token)>)> {
+        wait(py, self.0.run()).map(|(run, graph)| (Client(self.0.for_run(run)), table_tokens(&graph)))
     }
 
     fn labels(&self, py: Python<'_>, output: &str, start: Option<&str>) -> PyResult<Labels> {
-        let (graph, stated) = wait(py, async { Ok((self.0.graph().await?, self.0.stated()?)) })?;
+        let (graph, stated) = wait(py, async {
+            let (run, graph) = self.0.run().await?;
+            Ok((graph, self.0.for_run(run).stated()?))
+        })?;
         labels(&graph, stated, output, start)
     }
 
@@ -131,7 +135,7 @@ impl Client {
 
     fn waiting_for(&self, py: Python<'_>, timeout: Duration) -> PyResult<Vec<String>> {
         wait(py, async {
-            Ok(match tokio::time::timeout(timeout, self.0.status()).await {
+            Ok(match tokio::time::timeout(timeout, self.0.latest_status()).await {
                 Ok(Ok(status)) => status.waiting_for,
                 _ => vec!["a controller to answer".into()],
             })
@@ -139,7 +143,7 @@ impl Client {
     }
 
     fn status(&self, py: Python<'_>) -> PyResult<String> {
-        wait(py, self.0.status()).map(json)
+        wait(py, self.0.latest_status()).map(json)
     }
 
     fn why(&self, py: Python<'_>) -> PyResult<String> {

@@ -29,7 +29,7 @@ pub async fn explaining<T>(client: &Client, bar: &ProgressBar, work: impl Future
     let explain = async {
         while !bar.is_hidden() {
             tokio::time::sleep(LOOK_EVERY).await;
-            bar.set_message(match client.status().await {
+            bar.set_message(match client.latest_status().await {
                 Ok(status) => {
                     status.waiting_for.first().map_or(String::new(), |what| format!("waiting for {what}"))
                 }
@@ -54,7 +54,7 @@ pub async fn explaining_stalls<T>(client: &Client, bar: &ProgressBar, work: impl
                 told.clear();
                 continue;
             }
-            let reasons = match client.status().await {
+            let reasons = match client.latest_status().await {
                 Ok(status) => status.waiting_for,
                 Err(error) => vec![format!("a controller: {error}")],
             };

@@ -11,19 +11,25 @@ use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{Reply, Request, Switch};
 use retune_protocol::status::{Decision, Status};
 use retune_protocol::view::{RunId, View};
-use retune_protocol::{Failure, Operator};
+use retune_protocol::{Failure, Operator, REQUEST_LEASE};
 use retune_shell::build;
+use tokio::time::timeout;
 
 use crate::driver::{Access, Driver};
 use crate::{Error, Result};
 
 /// Long enough for etcd and then the controllers each to elect a leader.
 const PATIENCE: Duration = Duration::from_secs(15);
+// Once a client gives up, its request must have acted or lapsed, even if the two clocks run at other rates.
+const _: () = assert!(PATIENCE.as_secs() >= REQUEST_LEASE.as_secs() * 3 / 2);
+/// Decisions that were asked for with a confirmed status come with it, unless the control store hangs just then.
+const WHY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Cheap to clone.
 ///
 /// A request is meant for the run that the client knows of when it is made, and acts at most once. After an error it
-/// never acts, unless [`Error::is_outcome_unknown`]. One that is dropped is not sent again, but may have got through.
+/// never acts, though it may have acted already if [`Error::is_outcome_unknown`]. One that is dropped is not sent
+/// again, and has acted or lapsed within [`REQUEST_LEASE`].
 #[derive(Clone)]
 pub struct Client {
     pub(crate) access: Access,
@@ -43,7 +49,7 @@ impl Client {
     /// Returns once the leading controller has answered.
     pub async fn connect(file: &ClusterFile) -> Result<Client> {
         let client = Client::new(file)?;
-        client.until(|operator| Ok((operator.outlook().view.version() > 0).then_some(()))).await?;
+        client.latest_status().await?;
         Ok(client)
     }
 
@@ -59,6 +65,11 @@ impl Client {
         Client { run: Some(run), ..self.clone() }
     }
 
+    /// A client for the run that is running now. Whatever takes several steps must use one.
+    pub async fn for_this_run(&self) -> Result<Client> {
+        Ok(self.for_run(self.run().await?.0))
+    }
+
     /// What the controller has committed, as of a moment ago.
     pub fn view(&self) -> View {
         self.operator.look(|operator| operator.outlook().view.clone())
@@ -67,6 +78,9 @@ impl Client {
     /// What the running program's parameters say of its samples.
     pub fn stated(&self) -> Result<Stated> {
         let view = self.view();
+        if self.run.is_some_and(|meant| view.run_id() != Some(meant)) {
+            return Err(Failure::Stopped.into());
+        }
         let program = view.run.as_ref().and_then(|run| run.program.unpack()).ok_or(Failure::NoRun)?;
         Ok(Stated::of(&program).map_err(Box::new)?)
     }
@@ -96,8 +110,42 @@ impl Client {
         }
     }
 
+    /// Never older than this call. So it waits while the control store hangs.
     pub async fn status(&self) -> Result<Status> {
-        match self.request(Request::Status).await? {
+        self.ask_status(Request::Status).await
+    }
+
+    /// The same, to show to people and never to act on. While the control store hangs it is not [`Status::confirmed`].
+    pub async fn latest_status(&self) -> Result<Status> {
+        let mut unconfirmed = Vec::new();
+        loop {
+            let status = self.ask_status(Request::LatestStatus).await?;
+            // Each call goes to the next controller. If one answers again, none of the others can do better.
+            if status.confirmed
+                || self.access.controllers.len() == 1
+                || unconfirmed.contains(&status.controller)
+            {
+                return Ok(status);
+            }
+            unconfirmed.push(status.controller);
+            self.operator.act(Operator::leave_controller);
+        }
+    }
+
+    /// The [latest status](Client::latest_status), and the controller's recent decisions if they can be had.
+    pub async fn overview(&self) -> Result<(Status, Option<Vec<Decision>>)> {
+        let id = self.operator.act(|operator| operator.request(Request::Why));
+        let _in_flight = InFlight { operator: &self.operator, id };
+        let status = self.latest_status().await?;
+        let wait = if status.confirmed { WHY_TIMEOUT } else { Duration::ZERO };
+        match timeout(wait, self.until(|operator| Ok(operator.reply(id)))).await {
+            Ok(Ok(Ok(Reply::Why(decisions)))) => Ok((status, Some(decisions))),
+            _ => Ok((status, None)),
+        }
+    }
+
+    async fn ask_status(&self, request: Request) -> Result<Status> {
+        match self.request(request).await? {
             Reply::Status(status) => Ok(*status),
             other => Err(unexpected(other)),
         }

@@ -10,7 +10,7 @@ use retune_shell::build;
 
 use crate::driver::Driver;
 use crate::endpoint::{check_slice, find_output};
-use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
+use crate::{Client, DEFAULT_SUBSCRIPTION, Result};
 
 #[derive(Clone, Debug)]
 pub struct ConsumerOptions {
@@ -57,15 +57,12 @@ impl Client {
         check_slice(whole, &slice)?;
         let shape = whole.sliced(&slice);
         let machine =
-            StateMachine::new(&subscription, output, slice, from, buffered_bytes, build, rand::random())
+            StateMachine::new(run, &subscription, output, slice, from, buffered_bytes, build, rand::random())
                 .with_best_effort(best_effort);
         let driver = Driver::start(&self.access, machine);
         let position = driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.start())).await;
         let position =
             position.map_err(|error| error.giving_up(driver.act(StateMachine::withdraw_requests)))?;
-        if driver.look(|consumer| consumer.outlook().view.run_id()) != Some(run) {
-            return Err(Error::Rejected("another program was submitted meanwhile; try again".into()));
-        }
         Ok(Consumer { driver, run, shape, position, confirmed: 0, missed: None })
     }
 }

@@ -12,7 +12,7 @@ pub enum Error {
     Setup(#[from] SetupError),
     #[error("no leading controller answers at {controllers} ({why}); is the cluster up?")]
     Unreachable { controllers: String, why: String },
-    /// The request was sent and no answer came. It may have acted, or may yet, but only once and on its own run.
+    /// The request was sent and no answer came. It may have acted, which a status now shows, but it will not act later.
     #[error("the outcome is unknown, since the request may have got through: {0}")]
     OutcomeUnknown(Box<Error>),
     /// The credentials, the release or the cluster's name do not fit.

@@ -59,7 +59,7 @@ impl Client {
                         fillers.push((
                             run,
                             id,
-                            tokio::spawn(self.clone().fill(source.input.clone(), start..end)),
+                            tokio::spawn(self.clone().fill(run, source.input.clone(), start..end)),
                         ));
                     }
                 }
@@ -68,11 +68,17 @@ impl Client {
         }
     }
 
-    async fn fill(self, input: String, range: Range<usize>) {
+    async fn fill(self, run: RunId, input: String, range: Range<usize>) {
         let fill = async {
-            complete_flags(&self, &input, &range).await?;
-            let filler =
-                StateMachine::filler(&input, range.clone(), MAX_UNACKNOWLEDGED_BYTES, build, rand::random());
+            complete_flags(&self.for_run(run), &input, &range).await?;
+            let filler = StateMachine::filler(
+                run,
+                &input,
+                range.clone(),
+                MAX_UNACKNOWLEDGED_BYTES,
+                build,
+                rand::random(),
+            );
             Driver::start(&self.access, filler).until(|filler| Ok(filler.failure().cloned())).await
         };
         let failure = match fill.await {
@@ -83,8 +89,7 @@ impl Client {
             Failure::Fenced | Failure::Absent | Failure::Stopped => {}
             // Output has passed the input's end, so no filler is needed again in this run.
             Failure::Ended { .. } => {
-                let run = self.view().run_id();
-                while self.view().run_id() == run {
+                while self.view().run_id() == Some(run) {
                     sleep(RETRY_DELAY).await;
                 }
             }

@@ -23,6 +23,7 @@ impl Client {
     /// Brings a folder up to date. Returns the versions whose contents are nowhere to be found.
     pub async fn save_history(&self, folder: &Folder) -> Result<Vec<Version>> {
         let (graph, view) = self.fresh_view().await?;
+        let client = self.for_run(view.run_id().expect("the view has a run"));
         let mut history = history(&graph, &view);
         if folder.has_history() {
             let (earlier, name) = (folder.history()?, folder.0.display());
@@ -47,7 +48,7 @@ impl Client {
             if bytes.is_none() && view.tables.iter().any(|it| it.hash == entry.hash && !it.expired) {
                 let retriever = match &mut retriever {
                     Some(retriever) => retriever,
-                    none => none.insert(self.retriever().await?),
+                    none => none.insert(client.retriever().await?),
                 };
                 bytes = retriever.table(entry.hash).await?;
             }

@@ -20,14 +20,14 @@ impl Client {
     /// Starts beside a consumer of the output, where nothing has to be computed for the viewer alone.
     /// If there is none, it starts at the newest input.
     pub async fn viewer(&self, output: &str, slice: Slice, buffered_bytes: usize) -> Result<Viewer> {
-        let graph = self.graph().await?;
+        let (run, graph) = self.run().await?;
         let whole = find_output(&graph, output)?.1;
         check_slice(whole, &slice)?;
         let shape = whole.sliced(&slice);
         let subscriptions = self.status().await?.run.into_iter().flat_map(|run| run.subscriptions);
         let from =
             subscriptions.filter(|it| it.connected && it.output == output).map(|it| it.confirmed).max();
-        let machine = StateMachine::viewer(output, slice, from, buffered_bytes, build, rand::random());
+        let machine = StateMachine::viewer(run, output, slice, from, buffered_bytes, build, rand::random());
         Ok(Viewer { driver: Driver::start(&self.access, machine), shape })
     }
 }

@@ -43,19 +43,15 @@ pub enum Failure {
     Refused(String),
 }
 
-/// Ties a client to the run that it found when it started.
-pub(crate) fn check_run(up: &Uplink, mine: &mut Option<RunId>) -> Result<Option<RunId>, Failure> {
+/// Fails once a client's run is no longer the one that is running. `None` until there is a view.
+pub(crate) fn check_run(up: &Uplink, mine: RunId) -> Result<Option<RunId>, Failure> {
     if let Some(refusal) = up.refusal {
         return Err(Failure::Refused(refusal.into()));
     }
-    match (up.outlook.run.as_ref().map(|run| run.id), *mine) {
+    match &up.outlook.run {
         _ if up.view().version() == 0 => Ok(None),
-        (None, None) => Err(Failure::NoRun),
-        (now, Some(mine)) if now != Some(mine) => Err(Failure::Stopped),
-        (now, _) => {
-            *mine = now;
-            Ok(now)
-        }
+        Some(run) if run.id == mine => Ok(Some(mine)),
+        _ => Err(Failure::Stopped),
     }
 }
 

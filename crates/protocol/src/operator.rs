@@ -77,6 +77,11 @@ impl Operator {
         self.up.withdraw(id)
     }
 
+    /// Goes on to the next controller, in case this one has been deposed.
+    pub fn leave_controller(&mut self) {
+        self.up.leave_controller();
+    }
+
     pub fn reply(&mut self, id: u64) -> Option<Result<Reply, String>> {
         self.up.reply(id)
     }

@@ -1,7 +1,7 @@
 //! What clients ask of the controller.
 //!
 //! A reply can be lost, so a request may arrive twice, and a copy may arrive very late. It still acts at most once,
-//! and only on the run that it was meant for.
+//! only on the run that it was meant for, and not after its client has given up.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -143,6 +143,9 @@ pub enum Request {
         at: Option<Position>,
         discard_unread: bool,
     },
+
+    /// The same as `Status`, but answered even while the control store hangs. It is then not [`Status::confirmed`].
+    LatestStatus,
 }
 
 /// What a new incarnation of a source concludes from its survey.
@@ -277,7 +280,7 @@ pub enum Reply {
 impl Request {
     /// Whether it changes nothing.
     pub fn is_query(&self) -> bool {
-        matches!(self, Request::Status | Request::Why | Request::Probe { .. })
+        matches!(self, Request::Status | Request::LatestStatus | Request::Why | Request::Probe { .. })
     }
 
     /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a ledger.
@@ -288,7 +291,7 @@ impl Request {
     pub fn right(&self) -> Right {
         use Request::*;
         match self {
-            Status | Why | Probe { notice: None, .. } => Right::Watch,
+            Status | LatestStatus | Why | Probe { notice: None, .. } => Right::Watch,
             Probe { notice: Some(_), .. } => Right::Feed,
             Open { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => Right::Feed,
             Subscribe { .. } | Confirm { .. } => Right::Read,

@@ -28,7 +28,7 @@ const FETCH_TIMEOUT: Duration = ms(1000);
 
 pub struct Retriever {
     up: Uplink,
-    run: Option<RunId>,
+    run: RunId,
     puller: Puller<u64>,
     /// The answers so far for each stretch.
     stretches: BTreeMap<u64, (Name, Vec<Part>)>,
@@ -45,7 +45,7 @@ impl Retriever {
     pub fn new(run: RunId, build: Build, seed: u64) -> Retriever {
         let (stretches, chunks) = Default::default();
         let up = Uplink::new(build, seed);
-        Retriever { up, run: Some(run), puller: Puller::new(), stretches, next_stretch: 0, chunks }
+        Retriever { up, run, puller: Puller::new(), stretches, next_stretch: 0, chunks }
     }
 
     pub fn outlook(&self) -> &Outlook {
@@ -53,8 +53,8 @@ impl Retriever {
     }
 
     /// Nothing may be asked for until it is.
-    pub fn is_ready(&mut self) -> Result<bool, Failure> {
-        Ok(check_run(&self.up, &mut self.run)?.is_some())
+    pub fn is_ready(&self) -> Result<bool, Failure> {
+        Ok(check_run(&self.up, self.run)?.is_some())
     }
 
     /// Asks for a stretch of an input, which need not have come yet. Returns a ticket for [`Retriever::take`].
@@ -104,7 +104,7 @@ impl Retriever {
     }
 
     fn fetch_chunks(&mut self) {
-        let (up, Some(run)) = (&mut self.up, self.run) else { return };
+        let (up, run) = (&mut self.up, self.run);
         let wanted = self.chunks.iter_mut().filter_map(|(&key, chunk)| match chunk {
             Chunk::Wanted { ask_at } => Some((key, ask_at)),
             Chunk::Here(_) => None,

@@ -6,6 +6,9 @@ use crate::report::Usage;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
+    /// Whether the controller has shown that it still leads, since it was asked. If not, its control store does not
+    /// answer, and another controller may have changed anything here.
+    pub confirmed: bool,
     /// Of the newest committed plan, or zero.
     pub epoch: u64,
     /// `idle`, `loading`, `running`, `ended` or `halted`.

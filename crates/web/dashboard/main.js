@@ -40,7 +40,7 @@ function showHeader(status, mayControl) {
   showState(STATE_TONES[state] ?? "", state);
   const facts = run ? [run.program.split("/").pop(), `epoch ${status.epoch}`, run.tuning ? "tuner on" : "tuner paused"] : [];
   if (run?.preparing) facts.push(`preparing epoch ${run.preparing}`);
-  $("#facts").textContent = [...facts, `led by ${status.controller}`].join("  ·  ");
+  $("#facts").textContent = [...facts, `led by ${status.controller}${status.confirmed ? "" : ", unconfirmed"}`].join("  ·  ");
   $("#right").textContent = mayControl ? "may control" : "watching only";
   $("#tune").hidden = $("#switch").hidden = !(mayControl && run);
   $("#tune").textContent = run?.tuning ? "Pause tuner" : "Release tuner";
@@ -65,7 +65,9 @@ let program, planned;
 
 async function refresh() {
   const look = path => ask(path, { signal: AbortSignal.timeout(8000) });
-  const [session, status, why, history] = await Promise.all(["session", "status", "why", "history"].map(look));
+  // Decisions cannot be had while the control store hangs, and the status then matters most.
+  const looks = [look("session"), look("status"), look("why").catch(() => []), look("history")];
+  const [session, status, why, history] = await Promise.all(looks);
   const plan = status.epoch ? `${status.run.id} ${status.epoch}` : undefined;
   if (plan !== planned) [program, planned] = [plan && (await look("program")), plan];
   document.body.dataset.run = status.run?.id ?? "";

@@ -23,7 +23,8 @@ const HISTORY_SECONDS: usize = 600;
 
 pub struct Sight {
     pub status: Status,
-    pub why: Vec<Decision>,
+    /// `None` while the control store hangs.
+    pub why: Option<Vec<Decision>>,
     pub plan: Option<Arc<Compiled>>,
     pub stated: Option<Stated>,
 }
@@ -62,7 +63,7 @@ impl Monitor {
         monitor
     }
 
-    /// Never older than this call, so that a caller sees what its own orders have done.
+    /// Never older than this call, so that a caller sees what its own orders have done, unless its status is unconfirmed.
     pub async fn look(&self) -> Answer<Arc<Sight>> {
         let (now, mut newest) = (Instant::now(), self.newest.subscribe());
         self.wanted.notify_one();
@@ -79,7 +80,7 @@ impl Monitor {
         client.patience = Duration::MAX;
         loop {
             let asked = Instant::now();
-            let mut answers = std::pin::pin!(async { tokio::try_join!(client.status(), client.why()) });
+            let mut answers = std::pin::pin!(client.overview());
             let (status, why) = loop {
                 match timeout(PATIENCE, &mut answers).await {
                     Ok(answers) => break answers?,

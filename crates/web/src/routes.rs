@@ -102,7 +102,9 @@ async fn status(site: Site) -> Answer<Response> {
 }
 
 async fn why(site: Site) -> Answer<Response> {
-    Ok(Json(&site.monitor.look().await?.why).into_response())
+    let sight = site.monitor.look().await?;
+    let why = sight.why.as_ref().ok_or_else(|| Problem::unavailable("the control store does not answer"))?;
+    Ok(Json(why).into_response())
 }
 
 async fn tables(site: Site) -> Answer<Response> {

@@ -43,7 +43,7 @@ pub async fn stream(
     let average = indices.remove("average").unwrap_or(1).max(1) as u64;
     let busy = Problem::new(StatusCode::TOO_MANY_REQUESTS, "this controller has too many viewers");
     let seat = site.viewers.clone().try_acquire_owned().or(Err(busy))?;
-    let client = site.client()?;
+    let client = site.client()?.for_this_run().await?;
     let graph = client.graph().await?;
     for axis in find_output(&graph, &output)?.1.axes.iter().rev().skip(1) {
         indices.entry(axis.name.clone()).or_default();

@@ -30,7 +30,6 @@ def replace_the_run_under(bed, call, *, replaces=True):
     return pending
 
 
-@pytest.mark.open_bug("A10")
 def test_a_feed_does_not_put_its_samples_into_the_next_run(bed):
     feed = replace_the_run_under(bed, lambda remote: remote.feed("x", noise(10 * FRAME, LANES), close=True))
     sources = bed.cluster.status()["run"]["sources"]
@@ -42,7 +41,6 @@ def test_control_a_feed_is_only_delayed_if_its_run_stays(bed):
     replace_the_run_under(bed, call, replaces=False).result()
 
 
-@pytest.mark.open_bug("A10")
 def test_a_read_that_failed_does_not_make_the_next_run_lose_its_output(bed):
     """The failed `read` was best-effort. The next run's `default` subscription must still hold its output."""
     read = replace_the_run_under(bed, lambda remote: remote.read("out", best_effort=True))
@@ -54,7 +52,6 @@ def test_a_read_that_failed_does_not_make_the_next_run_lose_its_output(bed):
     assert reader.call.ends_within(15) and reader.tokens == len(tokens), f"{read.error}; later: {reader.call.error}"
 
 
-@pytest.mark.open_bug("B12", timing=True)
 def test_a_submit_that_was_given_up_does_not_start_after_a_later_run(bed):
     """A `submit` is held up on its way, and its caller gives up. A whole other run comes and goes. Then it arrives."""
     cluster, program = bed.start(3), bed.copying(FRAME, LANES)

@@ -37,7 +37,6 @@ def add_a_guest_under_the_successor(bed, **options):
     return leaders
 
 
-@pytest.mark.open_bug("A9")
 def test_a_guest_that_was_added_can_be_read(bed):
     ask_after_waking(add_a_guest_under_the_successor(bed), lambda cluster: cluster.read("guest.z"))
 
@@ -46,21 +45,18 @@ def test_control_a_guest_can_be_read_if_the_former_leader_is_dead(bed):
     ask_after_waking(add_a_guest_under_the_successor(bed, wakes=False), lambda cluster: cluster.read("guest.z"))
 
 
-@pytest.mark.open_bug("A9")
 def test_a_run_that_was_submitted_can_be_fed(bed):
     leaders = TwoLeaders(bed)
     depose(leaders).submit(bed.copying(frame=1024, lanes=4))
     ask_after_waking(leaders, lambda cluster: cluster.source("x"))
 
 
-@pytest.mark.open_bug("A9")
 def test_status_shows_a_run_that_was_submitted(bed):
     leaders = TwoLeaders(bed)
     depose(leaders).submit(bed.copying(frame=1024, lanes=4))
     assert ask_after_waking(leaders, retune.Cluster.status)["state"] == "running"
 
 
-@pytest.mark.open_bug("A9")
 def test_a_dump_to_the_newest_sample_has_all_that_was_acknowledged(bed):
     leaders, tokens = TwoLeaders(bed), noise(8192, 4)
     leaders.cluster.submit(bed.copying(frame=1024, lanes=4))
@@ -72,7 +68,6 @@ def test_a_dump_to_the_newest_sample_has_all_that_was_acknowledged(bed):
     assert len(np.load(bed.folder / "dump.npy")) == len(tokens), done.stdout
 
 
-@pytest.mark.open_bug("A9")
 def test_tables_lists_an_update_that_had_returned(bed):
     path = bed.folder / "gain.toml"
     path.write_text('frame = 1024\n[inputs]\nx = "f32[lane=4]"\n[tables]\ngains = 1\n[stages.gain]\nfrom = "x"\n[outputs]\nout = "gain"\n')

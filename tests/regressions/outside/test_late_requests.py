@@ -26,7 +26,6 @@ def deliver(link):
     time.sleep(3)
 
 
-@pytest.mark.open_bug("B12")
 def test_a_submit_that_status_did_not_show_never_starts(bed):
     cluster, program = bed.start(3), bed.copying(frame=1024, lanes=4)
     link = leave_in_doubt(bed, lambda remote: remote.submit(program))
@@ -35,7 +34,6 @@ def test_a_submit_that_status_did_not_show_never_starts(bed):
     assert cluster.status()["state"] == "idle"
 
 
-@pytest.mark.open_bug("B12")
 def test_a_submit_does_not_start_after_a_whole_later_run(bed):
     cluster, program = bed.start(3), bed.copying(frame=1024, lanes=4)
     link = leave_in_doubt(bed, lambda remote: remote.submit(program))
@@ -45,7 +43,6 @@ def test_a_submit_does_not_start_after_a_whole_later_run(bed):
     assert cluster.status()["state"] == "idle"
 
 
-@pytest.mark.open_bug("B12")
 def test_a_stop_that_status_did_not_show_never_discards_later_input(bed):
     cluster = bed.start(3)
     cluster.submit(bed.copying(frame=1024, lanes=4))

@@ -93,18 +93,15 @@ impl Read {
             best_effort: self.best_effort,
             ..ConsumerOptions::default()
         };
-        cluster.with_client(async |client| {
-            let observation = async || {
-                client.run().await.into_diagnostic()?;
-                self.observation.observation(&client)
-            };
+        cluster.with_run(async |client| {
+            let observation = || self.observation.observation(&client);
             let (output, force) = (&self.output, self.force);
             let recording = match (spead, kind) {
                 (Some(spead), _) => {
-                    Recording::to_spead(&client, output, options, spead, observation().await?, force).await
+                    Recording::to_spead(&client, output, options, spead, observation()?, force).await
                 }
                 (None, Some(kind)) => {
-                    let format = Format::Beams(kind, observation().await?);
+                    let format = Format::Beams(kind, observation()?);
                     Recording::to_file(&client, output, options, &self.to, format, force).await
                 }
                 _ if self.to.as_os_str() == "-" => {

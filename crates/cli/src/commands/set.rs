@@ -22,7 +22,7 @@ pub struct Set {
 impl Set {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
         let (name, path) = self.table;
-        cluster.with_client(async |client| {
+        cluster.with_run(async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let Some(table) = graph.table(&name) else {
                 let help = suggest(&name, graph.tables.iter().map(|table| table.name.as_str()));

@@ -17,7 +17,8 @@ pub struct Status {
 
 impl Status {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        let mut status = cluster.with_client(async |client| client.status().await.into_diagnostic())?;
+        let mut status =
+            cluster.with_client(async |client| client.latest_status().await.into_diagnostic())?;
         // Shorter names first, so that node2 comes before node10.
         status.nodes.sort_by_key(|node| (node.name.len(), node.name.clone()));
         print(&if self.json {
@@ -36,6 +37,9 @@ fn describe(status: &status::Status) -> String {
         status.nodes.len(),
         status.controller
     )];
+    if !status.confirmed {
+        lines.push("unconfirmed: the control store does not answer, so all this may be out of date".into());
+    }
     lines.extend(status.run.iter().flat_map(summary));
     if status.unreadable_copies > 0 {
         lines.push(format!("copies that cannot be read: {}", status.unreadable_copies));

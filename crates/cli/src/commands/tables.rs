@@ -28,7 +28,7 @@ pub struct Tables {
 
 impl Tables {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        cluster.with_client(async |client| {
+        cluster.with_run(async |client| {
             if let Some(folder) = self.save {
                 return waiting(&client, save(&client, &Folder(folder), self.follow)).await;
             }

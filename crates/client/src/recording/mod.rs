@@ -83,7 +83,8 @@ impl Recording {
         observation: Observation,
         force: bool,
     ) -> Result<Recording> {
-        let graph = client.graph().await?;
+        let (run, graph) = client.run().await?;
+        let client = &client.for_run(run);
         let (index, whole) = find_output(&graph, output)?;
         check_slice(whole, &options.slice)?;
         let labels = Labels::new(&graph, graph.outputs[index].stream, observation);
@@ -113,6 +114,7 @@ impl Recording {
             ));
         }
         let (run, graph) = client.run().await?;
+        let client = &client.for_run(run);
         let (index, whole) = find_output(&graph, output)?;
         check_slice(whole, &options.slice)?;
         let (run, slice) = (run.to_string(), options.slice.clone());

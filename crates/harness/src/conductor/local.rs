@@ -207,7 +207,8 @@ impl Local<'_> {
 
     /// What the cluster had to say for itself, for whoever looks into a failure.
     async fn keep_last_words(&self, client: &Client) -> Result<()> {
-        let words = async { (client.status().await.ok(), client.why().await.ok()) };
+        let words =
+            async { client.overview().await.map_or((None, None), |(status, why)| (Some(status), why)) };
         let (status, why) = tokio::time::timeout(super::STATUS_PATIENCE, words).await.unwrap_or_default();
         std::fs::write(self.records.join("status.json"), serde_json::to_string_pretty(&status)?)?;
         Ok(std::fs::write(self.records.join("why.json"), serde_json::to_string_pretty(&why)?)?)

@@ -115,7 +115,7 @@ impl<'a> Conductor<'a> {
     async fn watch_status(&self, keep: impl Fn(&Status)) {
         let mut work = WorkCount::default();
         loop {
-            if let Ok(Ok(status)) = tokio::time::timeout(STATUS_PATIENCE, self.client.status()).await {
+            if let Ok(Ok(status)) = tokio::time::timeout(STATUS_PATIENCE, self.client.latest_status()).await {
                 self.leader.set(status.controller_pid);
                 self.log.note(work.add(&status));
                 keep(&status);

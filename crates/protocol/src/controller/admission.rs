@@ -43,7 +43,8 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
         StageTable { .. } | Switch(_) => Ok(()),
         // These are checked as they are committed.
         Add(_) | Remove { .. } => Ok(()),
-        Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } | Status | Why => Ok(()),
+        Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => Ok(()),
+        Status | LatestStatus | Why => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Probe { .. } => Ok(()),
     }
 }
@@ -71,6 +72,7 @@ impl Controller {
     pub(super) fn has_room_to_wait(&self, link: Link, request: &Request) -> bool {
         let links =
             self.pending.iter().map(|pending| pending.link).chain(self.owed.iter().map(|owed| owed.1));
+        let links = links.chain(self.confirmations.links());
         let right = request.right();
         let alike = self.pending.iter().filter(|pending| pending.request.right() == right);
         let is_submission = |request: &Request| matches!(request, Request::Submit(_));

@@ -50,6 +50,7 @@ impl Controller {
         let nodes: Vec<NodeStatus> = nodes.collect();
         let figures = run.map(|run| self.run_status(run));
         Status {
+            confirmed: false,
             epoch: view.plans.log.last().map_or(0, |entry| entry.epoch),
             state: self.state().into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()

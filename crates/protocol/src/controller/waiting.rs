@@ -81,8 +81,12 @@ impl Controller {
         self.names(away.map(|(node, _)| node))
     }
 
+    pub(super) fn is_store_hung(&self) -> bool {
+        self.log.waited(self.now).is_some_and(|waited| waited > LATE)
+    }
+
     fn waiting_for_commit(&self) -> Option<String> {
-        let waited = self.log.waited(self.now).filter(|&waited| waited > LATE)?;
+        let waited = self.log.waited(self.now).filter(|_| self.is_store_hung())?;
         Some(format!("the control store, which has taken no commit for {} s", waited.as_secs()))
     }
 

@@ -56,7 +56,7 @@ pub struct Source {
     range: Option<Range<usize>>,
     most_bytes: usize,
     packing: Packing,
-    run: Option<RunId>,
+    run: RunId,
     phase: Phase,
     mark: Mark,
     role: Role,
@@ -74,6 +74,7 @@ pub struct Source {
 impl Source {
     /// `range` is along the input's first axis. It holds at most about `most_bytes` that are not acknowledged.
     pub fn new(
+        run: RunId,
         input: &str,
         range: Option<Range<usize>>,
         most_bytes: usize,
@@ -86,7 +87,7 @@ impl Source {
             range,
             most_bytes,
             packing: Packing::default(),
-            run: None,
+            run,
             phase: Phase::Opening(None),
             mark: Mark::Done,
             role: Role::Real,
@@ -101,8 +102,15 @@ impl Source {
 
     /// One that writes zeros for an absent source, as far as the others have got, until it is fenced.
     /// It takes no tokens.
-    pub fn filler(input: &str, range: Range<usize>, most_bytes: usize, build: Build, seed: u64) -> Source {
-        Source { role: Role::Filler, ..Source::new(input, Some(range), most_bytes, build, seed) }
+    pub fn filler(
+        run: RunId,
+        input: &str,
+        range: Range<usize>,
+        most_bytes: usize,
+        build: Build,
+        seed: u64,
+    ) -> Source {
+        Source { role: Role::Filler, ..Source::new(run, input, Some(range), most_bytes, build, seed) }
     }
 
     /// Makes it one that takes tokens on behalf of an absent source, before a filler begins. The source stays absent.
@@ -221,7 +229,7 @@ impl Source {
     }
 
     fn advance(&mut self) -> Result<(), Failure> {
-        let Some(run) = check_run(&self.up, &mut self.run)? else { return Ok(()) };
+        let Some(run) = check_run(&self.up, self.run)? else { return Ok(()) };
         self.take_over(run)?;
         if self.fenced_at.is_some_and(|since| self.up.now > since + FENCE_VIEW_TIMEOUT) {
             return Err(Failure::Fenced);

@@ -29,6 +29,11 @@ pub(crate) fn redial_spread(nodes: usize) -> Duration {
     Duration::from_micros(500) * nodes as u32
 }
 
+/// Whether a request waits until the leader has sent a view, which it does not while its store hangs.
+fn needs_view(request: &Request) -> bool {
+    !matches!(request, Request::LatestStatus)
+}
+
 #[derive(Default)]
 pub(super) struct ControllerLink {
     open: bool,
@@ -54,6 +59,9 @@ impl ControllerLink {
         let waited = self.unanswered_since.take().map_or(Duration::ZERO, |since| now.saturating_sub(since));
         self.longest_wait = self.longest_wait.max(waited);
         (self.heard, self.failed_dials) = (Some(now), 0);
+        if matches!(message, Message::NoViewYet) {
+            self.unanswered_beats = self.unanswered_beats.saturating_sub(1);
+        }
         if let Message::Update(update) = message {
             self.longest_wait = waited.max(self.longest_wait * 3 / 4);
             // A new leader answers no beat until its first commit, and then all at once.
@@ -139,8 +147,12 @@ impl Uplink {
     }
 
     pub fn beat(&mut self, message: Message, next_in: Duration) {
+        let was_open = self.controller.open;
         if self.controller.beat(self.now, next_in) {
             self.send(Link::Controller, message);
+            if !was_open {
+                self.send_requests(0, |request| !needs_view(request));
+            }
             self.follow_dealer(next_in);
         }
     }
@@ -149,7 +161,8 @@ impl Uplink {
         // Sources may be as many as nodes.
         let sources = if matches!(report, ClientReport::Source(_)) { self.view().sources.len() } else { 0 };
         let interval = ms(3 * sources as u64).clamp(CLIENT_BEAT, CLIENT_BEAT * 2);
-        self.beat(Message::Watch { have: self.view().head(), report }, interval);
+        let heard = self.controller.clocks.map(|(theirs, _)| theirs);
+        self.beat(Message::Watch { have: self.view().head(), heard, report }, interval);
     }
 
     /// Makes a request about the run that is in the view. It is sent again to each new leader until one replies
@@ -160,9 +173,10 @@ impl Uplink {
 
     /// The same, but about `run` if that is given.
     pub fn request_for(&mut self, run: Option<RunId>, request: Request) -> u64 {
+        let can_send = if needs_view(&request) { self.controller.is_led } else { self.controller.open };
         let id = self.outbox.push(request, run, &self.outlook.view);
-        if self.controller.is_led {
-            self.send_requests_from(id);
+        if can_send {
+            self.send_requests(id, |_| true);
         }
         id
     }
@@ -170,12 +184,19 @@ impl Uplink {
     /// Call when the controller has sent a view that we believe.
     pub(super) fn found_leader(&mut self) {
         if self.controller.open && !std::mem::replace(&mut self.controller.is_led, true) {
-            self.send_requests_from(0);
+            self.send_requests(0, needs_view);
         }
     }
 
-    fn send_requests_from(&mut self, first: u64) {
-        for message in self.outbox.send_from(first, &self.outlook.view) {
+    /// Hangs up, so that the next controller is tried. Requests that have no reply are sent to that one.
+    pub fn leave_controller(&mut self) {
+        if self.controller.open {
+            self.hang_up(Link::Controller);
+        }
+    }
+
+    fn send_requests(&mut self, first: u64, is_chosen: impl Fn(&Request) -> bool) {
+        for message in self.outbox.send_from(first, &self.outlook.view, is_chosen) {
             self.send(Link::Controller, message);
         }
     }
@@ -186,6 +207,10 @@ impl Uplink {
 
     /// Gives up on a request. Returns whether its outcome is unknown; if not, it never acts.
     pub fn withdraw(&mut self, id: u64) -> bool {
+        // The leader drops what waits on a connection that has ended, and our beats no longer renew its lease.
+        if self.outbox.is_in_flight(id) {
+            self.leave_controller();
+        }
         self.outbox.withdraw(id)
     }
 

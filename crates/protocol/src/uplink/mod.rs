@@ -157,7 +157,7 @@ impl Uplink {
             Message::Tell { have } if have.version < self.view().version() => {
                 self.send(link, Message::Update(Box::new(self.view().update_for(have))));
             }
-            Message::Tell { .. } => {}
+            Message::Tell { .. } | Message::NoViewYet => {}
             Message::Follow { run, have, sent } => {
                 if self.view().run_id() == Some(run) {
                     let (batch, echo) =

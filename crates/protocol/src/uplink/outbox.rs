@@ -46,10 +46,16 @@ impl Outbox {
         self.last_id
     }
 
-    /// The messages for the unanswered requests from number `first` on, which now count as sent.
-    pub fn send_from(&mut self, first: u64, view: &View) -> Vec<Message> {
+    /// The messages for the chosen unanswered requests from number `first` on, which now count as sent.
+    pub fn send_from(
+        &mut self,
+        first: u64,
+        view: &View,
+        is_chosen: impl Fn(&Request) -> bool,
+    ) -> Vec<Message> {
         let origin = |run| Origin { client: self.client, version: view.version(), run };
-        let messages = self.unanswered.range_mut(first..).map(|(&id, Unanswered { request, state })| {
+        let chosen = self.unanswered.range_mut(first..).filter(|(_, it)| is_chosen(&it.request));
+        let messages = chosen.map(|(&id, Unanswered { request, state })| {
             let origin = match *state {
                 State::Unbound => origin(view.run_id()),
                 State::Bound(run) => origin(run),
@@ -69,6 +75,11 @@ impl Outbox {
 
     pub fn take_reply(&mut self, id: u64) -> Option<Result<Reply, String>> {
         self.replies.remove(&id)
+    }
+
+    /// Whether the request has been sent, has no reply, and would change something.
+    pub fn is_in_flight(&self, id: u64) -> bool {
+        self.unanswered.get(&id).is_some_and(Unanswered::may_act)
     }
 
     /// Forgets a request, which is never sent again. Returns whether it may have changed something, or may yet.
@@ -104,10 +115,10 @@ mod tests {
     fn a_withdrawn_request_is_never_sent_and_is_in_doubt_only_if_it_had_been() {
         let mut outbox = Outbox::new(1);
         let (sent, query) = (outbox.push(STOP, None, &view(1)), outbox.push(Request::Status, None, &view(1)));
-        assert_eq!(outbox.send_from(0, &view(1)).len(), 2);
+        assert_eq!(outbox.send_from(0, &view(1), |_| true).len(), 2);
         let unsent = outbox.push(STOP, None, &view(1));
         assert_eq!([sent, query, unsent].map(|id| outbox.withdraw(id)), [true, false, false]);
-        assert!(outbox.send_from(0, &view(2)).is_empty());
+        assert!(outbox.send_from(0, &view(2), |_| true).is_empty());
     }
 
     #[test]
@@ -115,7 +126,9 @@ mod tests {
         let mut outbox = Outbox::new(1);
         outbox.push(STOP, Some(RunId(9)), &view(1));
         for version in [2, 3] {
-            let [Message::Request { origin, .. }] = outbox.send_from(0, &view(version))[..] else { panic!() };
+            let [Message::Request { origin, .. }] = outbox.send_from(0, &view(version), |_| true)[..] else {
+                panic!()
+            };
             assert_eq!(origin, Origin { client: 1, version: 2, run: Some(RunId(9)) });
         }
     }

@@ -23,6 +23,7 @@ use crate::recorder::Recorder;
 use crate::updates::Updater;
 use crate::wires::{CONTROLLER, Wires};
 
+const RUN: RunId = RunId(1);
 const STEP: Duration = Duration::from_millis(1);
 const OPERATOR: usize = 1;
 const FIRST_NODE: usize = 2;
@@ -244,7 +245,7 @@ impl<'a> Cluster<'a> {
             from: None,
             expired: false,
         });
-        let (tables, id, allowed): (Vec<_>, _, _) = (tables.collect(), RunId(1), &self.scenario.cluster);
+        let (tables, id, allowed): (Vec<_>, _, _) = (tables.collect(), RUN, &self.scenario.cluster);
         let (program, lead) = (self.program.clone(), Some(Duration::from_secs_f64(allowed.lead)));
         self.ask(Request::Submit(Submission {
             run: Run {
@@ -272,7 +273,7 @@ impl<'a> Cluster<'a> {
             let bytes = shape.bytes() / shape.axes[0].len * share * self.graph.frame as usize;
             let room = (bytes * 2 * self.frames_a_second as usize).max(256 << 20);
             self.sources.push((
-                Source::new(&input.name, Some(first..first + share), room, build, first as u64)
+                Source::new(RUN, &input.name, Some(first..first + share), room, build, first as u64)
                     .with_packing(retune_protocol::Packing::Never),
                 bytes,
                 0,
@@ -283,6 +284,7 @@ impl<'a> Cluster<'a> {
         for (number, output) in outputs.enumerate() {
             let (name, output) = (format!("consumer{number}"), &output.name);
             self.consumers.push(Consumer::new(
+                RUN,
                 &name,
                 output,
                 Slice::default(),

@@ -93,6 +93,7 @@ impl World {
 
     pub fn heard_status(&mut self, status: Status) {
         self.check_committed(&status);
+        self.tally.unconfirmed_statuses += u64::from(!status.confirmed);
         self.tally.sources_at_limit += u64::from(self.is_a_source_at_the_limit(&status));
         self.tally.unreadable_in_status +=
             u64::from(status.unreadable_copies > 0 && status.single_copies > 0);

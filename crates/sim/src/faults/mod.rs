@@ -105,6 +105,8 @@ pub enum Fault {
     TrustStatus(usize),
     /// Another leader is elected while the old one goes on.
     Depose,
+    /// The leader's way to the store hangs, so it does not learn that another is elected.
+    StrandLeader(Duration),
     UncertainCommits(Duration),
     StoreOutage(Duration),
     ControllersDown(Duration),
@@ -365,6 +367,9 @@ impl World {
             }
             Fault::TrustStatus(node) => self.mischief.trusting = Some(node % self.disks.len()),
             Fault::Depose => self.depose(),
+            Fault::StrandLeader(duration) => {
+                self.control.stranded = Some((self.control.leader?, self.lasts(duration)))
+            }
             Fault::UncertainCommits(duration) => self.control.uncertain_until = self.lasts(duration),
             Fault::StoreOutage(duration) => self.control.down_until = self.lasts(duration),
             Fault::ControllersDown(duration) => {

@@ -13,12 +13,13 @@ impl FillerShell {
     pub fn new(world: &mut World, source: usize) -> Option<FillerShell> {
         let view = &world.control.records.view;
         let entry = view.sources.get(source).filter(|entry| entry.is_absent)?;
-        let input = &world.observer.run(view.run_id()?).graph.inputs[entry.input].name;
+        let run = view.run_id()?;
+        let input = &world.observer.run(run).graph.inputs[entry.input].name;
         let (seed, max_bytes) = (world.chance.number(), world.chance.pick(&[1, 1 << 20]));
         let packing = if seed.is_multiple_of(2) { Packing::Always } else { Packing::Never };
         world.tally.fillers += 1;
         Some(FillerShell(
-            Source::filler(input, entry.range.clone(), max_bytes, build, seed).with_packing(packing),
+            Source::filler(run, input, entry.range.clone(), max_bytes, build, seed).with_packing(packing),
         ))
     }
 }
@@ -48,9 +49,7 @@ impl Shell for FillerShell {
         let Some(failure) = self.0.failure() else { return Some(self.0.next_tick()) };
         turn.trace(format_args!("fails: {failure}"));
         let is_fair = match failure {
-            Failure::Fenced | Failure::Absent | Failure::Ended { .. } | Failure::NoRun | Failure::Stopped => {
-                true
-            }
+            Failure::Fenced | Failure::Absent | Failure::Ended { .. } | Failure::Stopped => true,
             Failure::Refused(why) => why.contains("is not absent") || *why == Failure::Fenced.to_string(),
             _ => false,
         };

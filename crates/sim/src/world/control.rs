@@ -33,6 +33,8 @@ pub struct ControlStore {
     pub down_until: Time,
     /// Until then a controller is not told whether its commits took.
     pub uncertain_until: Time,
+    /// A controller whose way to the store hangs, and until when. It does not learn meanwhile that it was deposed.
+    pub stranded: Option<(Pid, Time)>,
     pub leader: Option<Pid>,
     renewed: Time,
     /// Numbers the terms of office.
@@ -51,8 +53,14 @@ impl World {
     fn reaches_store(&self, pid: Pid) -> bool {
         let (host, store) = (self.processes[pid].host, Host::ControlStore);
         self.agenda.now >= self.control.down_until
+            && self.stranded_for(pid).is_zero()
             && self.network.passes(host, store)
             && self.network.passes(store, host)
+    }
+
+    fn stranded_for(&self, pid: Pid) -> Duration {
+        let stranded = self.control.stranded.filter(|&(stranded, _)| stranded == pid);
+        stranded.map_or(Duration::ZERO, |(_, until)| until.saturating_sub(self.agenda.now))
     }
 
     pub(super) fn hold_election(&mut self) {
@@ -83,7 +91,7 @@ impl World {
     /// The leader goes on talking until it finds out.
     pub fn depose(&mut self) {
         if let Some(pid) = self.control.leader.take() {
-            let delay = self.chance.spread(ms(6000));
+            let delay = self.chance.spread(ms(6000)).max(self.stranded_for(pid));
             self.agenda.after(delay, Event::Post(pid, Input::Deposed(self.control.elections)));
         }
     }
@@ -97,7 +105,7 @@ impl World {
         }
         let mut delay = self.chance.heavy(ms(3), self.weather.worst);
         if self.agenda.now < self.control.uncertain_until || !self.reaches_store(commit.pid) {
-            let gives_up = self.chance.spread(ms(2000));
+            let gives_up = self.chance.spread(ms(2000)).max(self.stranded_for(commit.pid));
             self.agenda.after(gives_up, Event::Post(commit.pid, Input::Deposed(commit.term)));
             if self.chance.odds(0.5) {
                 return;

@@ -123,6 +123,7 @@ impl World {
             Net::Send { link, message, body } => (link, message, body),
         };
         self.watch_request(pid, link, &message);
+        self.watch_freshness(pid, link, &message);
         self.replay_later(pid, &message);
         let message = self.falsify(pid, message);
         let process = &mut self.processes[pid];
@@ -185,6 +186,25 @@ impl World {
                     };
                 sender.into_iter().for_each(|sender| self.observer.answered(sender, *id, reply));
             }
+            _ => {}
+        }
+    }
+
+    fn watch_freshness(&mut self, pid: Pid, link: Link, message: &Message) {
+        let honest = |host| match host {
+            Host::Client(client) if !matches!(self.processes[client].seat, Seat::Rogue(_)) => Some(client),
+            _ => None,
+        };
+        match self.processes[pid].host {
+            _ if self.mischief.rolled_back.is_some() => {}
+            Host::Controller(_) => {
+                let callee = self.processes[pid].links.get(&link).map(|end| self.network.ends[end ^ 1].host);
+                self.observer.controller_says(pid, callee.and_then(honest), message);
+                let is_deposed = self.control.leader.is_some_and(|leader| leader != pid);
+                self.tally.views_withheld_by_the_deposed +=
+                    u64::from(is_deposed && matches!(message, Message::NoViewYet));
+            }
+            host if honest(host).is_some() => self.observer.client_says(pid, message),
             _ => {}
         }
     }

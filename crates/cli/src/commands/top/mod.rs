@@ -41,7 +41,8 @@ impl Top {
 
 async fn ask(client: &Client, after: Duration) -> Result<(Status, Vec<Decision>)> {
     sleep(after).await;
-    tokio::try_join!(client.status(), client.why()).into_diagnostic()
+    let (status, why) = client.overview().await.into_diagnostic()?;
+    Ok((status, why.unwrap_or_default()))
 }
 
 async fn show(client: &Client, screen: &mut Screen, terminal: &mut DefaultTerminal) -> Result<()> {

@@ -100,6 +100,9 @@ impl Screen {
             let (tuner, program) = (if run.tuning { "on" } else { "paused" }, &run.program);
             facts += &format!(" · epoch {} · tuner {tuner} · {program}", status.epoch);
         }
+        if !status.confirmed {
+            facts += " · unconfirmed";
+        }
         let colour = if status.state == "halted" { Color::Red } else { Color::Green };
         Line::from(vec!["retune ".bold(), status.state.as_str().fg(colour).bold(), facts.into()])
     }

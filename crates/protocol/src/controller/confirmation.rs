@@ -1,0 +1,81 @@
+//! Keeps a deposed leader from answering. This is Raft's *read index*, with a commit as the proof.
+//!
+//! A leader cannot know that it still leads: another may have been elected while it was paused or cut off. But if a
+//! commit succeeds, no other leader had committed anything when that one began. So every reply, and the first view that
+//! a client gets, waits for a commit that began after it was asked for. Only [`Request::LatestStatus`] does not wait
+//! for a store that hangs, and its answer then says so.
+
+use std::time::Duration;
+
+use super::log::edit;
+use super::{Controller, Pending, TICK};
+use crate::request::{Reply, Request};
+use crate::{Link, Message, Time};
+
+/// So many commits are made at once for callers who change nothing. After that they share one for each tick.
+const BURST: u32 = 40;
+
+/// The queries that wait for a commit.
+#[derive(Default)]
+pub(super) struct Confirmations {
+    /// Each with the version that must be committed first.
+    queries: Vec<(u64, Pending)>,
+    /// A token bucket, kept as the time at which it would be full again.
+    full_at: Time,
+}
+
+impl Confirmations {
+    pub fn links(&self) -> impl Iterator<Item = Link> {
+        self.queries.iter().map(|(_, query)| query.link)
+    }
+
+    pub fn forget(&mut self, link: Link) {
+        self.queries.retain(|(_, query)| query.link != link);
+    }
+
+    fn may_commit_at_once(&mut self, now: Time) -> bool {
+        let has_token = self.full_at <= now + TICK * BURST;
+        self.full_at = self.full_at.max(now) + if has_token { TICK } else { Duration::ZERO };
+        has_token
+    }
+}
+
+impl Controller {
+    /// Asks for a commit that has not begun yet, and returns its version.
+    pub(super) fn confirmation(&mut self) -> u64 {
+        edit!(self, marks);
+        self.is_commit_due = self.is_commit_due || self.confirmations.may_commit_at_once(self.now);
+        self.log.next()
+    }
+
+    pub(super) fn hold_query(&mut self, query: Pending) {
+        let version = self.confirmation();
+        self.confirmations.queries.push((version, query));
+    }
+
+    /// Gives out the first views and the answers that need wait no longer. An answer is made only now, so that it
+    /// shows every request that had acted on the draft when it was asked for.
+    pub(super) fn release_confirmed(&mut self) {
+        let committed = self.log.committed.version();
+        let released = self.callers.iter_mut().filter_map(|(&link, caller)| {
+            caller.first_view.take_if(|version| *version <= committed).map(|_| link)
+        });
+        released.collect::<Vec<_>>().into_iter().for_each(|link| self.tell(link));
+
+        let is_hung = committed >= self.term_began && self.is_store_hung();
+        let is_due = |(version, query): &mut (u64, Pending)| {
+            *version <= committed || (is_hung && matches!(query.request, Request::LatestStatus))
+        };
+        for (version, mut query) in self.confirmations.queries.extract_if(.., is_due).collect::<Vec<_>>() {
+            let Some(mut reply) = self.carry_out(&mut query).transpose() else {
+                self.confirmations.queries.push((version, query));
+                continue;
+            };
+            if let Ok(Reply::Status(status)) = &mut reply {
+                status.confirmed = version <= committed;
+            }
+            self.tell(query.link);
+            self.send(query.link, Message::Reply { id: query.id, reply: Box::new(reply) });
+        }
+    }
+}

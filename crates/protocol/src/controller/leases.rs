@@ -1,0 +1,104 @@
+//! Gives an unknown outcome an end: a request acts only while its client may still be waiting for it.
+//!
+//! Every update carries the leader's clock, and a client's beats echo the last that it got. Its requests hold a lease
+//! until [`REQUEST_LEASE`] after that time, by the leader's clock alone. A client gives up only after a longer silence,
+//! so by then its request has acted or never will, however long the network has held it up. A client that is still there
+//! loses nothing: it is hung up on, and sends its request again.
+
+use super::{Controller, Pending};
+use crate::settings::REQUEST_LEASE;
+use crate::{Link, Time};
+
+/// The request for which a switch is being prepared.
+#[derive(Clone, Copy)]
+pub(super) struct Asker {
+    /// The client, and the request's number.
+    request: (u64, u64),
+    lease_end: Time,
+}
+
+impl Controller {
+    /// `None` for a caller that has not been sent a view. No client makes a request before that.
+    fn lease_end(&self, link: Link) -> Option<Time> {
+        Some(self.callers.get(&link)?.heard? + REQUEST_LEASE)
+    }
+
+    pub(super) fn has_lease_ended(&self, link: Link) -> bool {
+        self.lease_end(link).is_some_and(|end| self.now >= end)
+    }
+
+    /// Makes the switch under way last as long as the lease of `pending`, if that has asked for it.
+    pub(super) fn renew_order(&mut self, pending: &Pending, is_its_own: bool) {
+        let (request, lease_end) = ((pending.origin.client, pending.id), self.lease_end(pending.link));
+        if let Some(order) = &mut self.order
+            && (is_its_own || order.asker.is_some_and(|asker| asker.request == request))
+        {
+            order.asker = lease_end.map(|lease_end| Asker { request, lease_end });
+        }
+    }
+
+    /// Call before anything that could carry a waiting request on.
+    pub(super) fn end_leases(&mut self) {
+        while let Some(link) = self.pending.iter().map(|it| it.link).find(|&link| self.has_lease_ended(link))
+        {
+            self.hang_up(link);
+        }
+        if self.order.as_ref().and_then(|order| order.asker).is_some_and(|asker| self.now >= asker.lease_end)
+        {
+            self.drop_switch("whoever asked for it has gone");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use bytes::Bytes;
+
+    use super::super::Effect;
+    use super::*;
+    use crate::machine::ms;
+    use crate::report::ClientReport;
+    use crate::request::{Origin, Request};
+    use crate::view::{Head, View};
+    use crate::{Message, Net, StateMachine};
+
+    const LINK: Link = Link::Caller(1);
+
+    /// Gives the controller a message, lets its commits succeed, and returns what it does to the link.
+    fn exchange(controller: &mut Controller, now: Time, message: Message) -> Vec<Net> {
+        controller.receive(now, LINK, message, Bytes::new());
+        let mut effects = Vec::new();
+        while let Some(effect) = controller.poll(now) {
+            match effect {
+                Effect::Net(net) => effects.push(net),
+                _ => controller.committed(now),
+            }
+        }
+        effects
+    }
+
+    /// Whether a `stop` acts, which arrives after `delay` behind a beat that echoes `heard`.
+    fn acts(delay: Duration, heard: Time) -> bool {
+        let build = |_: &_| Err("no program".into());
+        let mut controller =
+            Controller::new(View::default(), Default::default(), String::new(), 0, build, 1, Time::ZERO);
+        let beat = |heard| Message::Watch { have: Head::default(), heard, report: ClientReport::Nothing };
+        exchange(&mut controller, Time::ZERO, beat(None));
+        exchange(&mut controller, delay, beat(Some(heard)));
+        let origin = Origin { client: 1, version: 1, run: None };
+        let request = Box::new(Request::Stop { discard_unread: true });
+        let effects = exchange(&mut controller, delay, Message::Request { id: 1, origin, request });
+        let has_acted = controller.view().control_ledger.progress(&origin, 1).is_some();
+        assert_eq!(has_acted, !matches!(effects[..], [Net::Close(LINK)]));
+        has_acted
+    }
+
+    #[test]
+    fn a_request_that_was_held_up_until_its_client_gave_up_does_not_act() {
+        assert!(acts(ms(9000), Time::ZERO));
+        assert!(!acts(ms(15_000), Time::ZERO));
+        assert!(acts(ms(15_000), ms(14_900)));
+    }
+}
