@@ -1,5 +1,6 @@
 //! The controller as a process: its state machine, given a network and a durable store.
 
+mod handover;
 mod serve;
 pub mod store;
 

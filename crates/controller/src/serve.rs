@@ -11,6 +11,7 @@ use retune_protocol::{StateMachine, Time};
 use retune_shell::{Event, Links, build};
 use tokio::task::JoinSet;
 
+use crate::handover::Handover;
 use crate::store::{Records, Store, StoreError, StoreEvent};
 
 #[derive(Debug, thiserror::Error)]
@@ -33,7 +34,7 @@ pub async fn serve(
         Limits { body_bytes: 0, intake_bytes: 64 << 20, outbox_bytes: 64 << 20, ..Limits::default() };
     let mut links = Links::new(security.always_encrypted(), &[], limits);
     links.listen(listener);
-    let mut has_stood_aside = false;
+    let mut handover = Handover::default();
     loop {
         let records = stand_by(&mut links, &mut store).await?;
         let view = View::from_entries(&records).map_err(|error| Error::Unreadable(error.to_string()))?;
@@ -41,7 +42,7 @@ pub async fn serve(
         let (pid, seed) = (std::process::id(), rand::random());
         let deals = DealLog::from_entries(&records, view.run_id());
         let controller = Controller::new(view, deals, address.clone(), pid, build, seed, links.now());
-        lead(controller, &mut links, &mut store, &mut has_stood_aside).await?;
+        lead(controller, &mut links, &mut store, &mut handover).await?;
         tracing::warn!("no longer leading");
         let callers: Vec<_> = links.open().map(|(link, _)| link).collect();
         callers.into_iter().for_each(|link| links.close(link));
@@ -66,16 +67,14 @@ async fn lead(
     mut controller: Controller,
     links: &mut Links,
     store: &mut Store,
-    has_stood_aside: &mut bool,
+    handover: &mut Handover,
 ) -> Result<(), StoreError> {
     let mut members = store.members();
     let mut errands = JoinSet::new();
+    handover.begin_term(links.now());
     loop {
-        // Only once, or with every node really down the office would go round for ever.
-        if controller.hears_a_node() {
-            *has_stood_aside = false;
-        } else if controller.is_cut_off() && !std::mem::replace(has_stood_aside, true) {
-            tracing::warn!("no node can be heard");
+        if handover.is_due(links.now(), controller.is_cut_off()) {
+            tracing::warn!("too few nodes can be heard");
             store.stand_aside();
         }
         while let Some(effect) = controller.poll(links.now()) {

@@ -45,7 +45,6 @@ def kill_the_leader_so_that_it_is_followed_by(bed, controllers, successor):
     bed.signal([third], signal.SIGCONT)
 
 
-@pytest.mark.open_bug("C9")
 def test_a_deaf_controller_stands_aside_each_time_that_it_is_elected(bed):
     """Nobody can call the leader any more, and it stands aside. Its successor dies, and it is elected again."""
     controllers, reader = stream(bed)
@@ -63,7 +62,6 @@ def test_control_a_deaf_controller_stands_aside_the_first_time(bed):
     output_goes_on(reader)
 
 
-@pytest.mark.open_bug("C9")
 def test_a_leader_that_only_one_node_can_call_stands_aside(bed):
     """As when its port is blocked, and one of six nodes is on its own machine. All can call the other controllers."""
     controllers, reader = stream(bed, nodes=6, without_proxy=["n0"])

@@ -233,14 +233,17 @@ impl FailureDetector {
         self.nodes.get(&node).is_some_and(|presence| presence.link.is_some() && is_recent(presence))
     }
 
-    pub fn hears_a_node(&self, now: Time) -> bool {
+    fn hears_a_node(&self, now: Time) -> bool {
         self.nodes.keys().any(|&node| !self.is_quiet(now, node))
     }
 
-    /// Whether every node has been silent for so long that another controller might do better.
-    pub fn is_cut_off(&self, now: Time) -> bool {
+    /// Whether so many of `alive` have been silent for so long that another controller might do better: fewer than
+    /// two are left, or than a quarter. A few may share our machine, and be spared by whatever cuts us off.
+    pub fn is_cut_off(&self, now: Time, alive: impl Iterator<Item = NodeId>) -> bool {
         let is_lost = |it: &Presence| now > it.deadline.max(it.last_beat + MIN_SILENCE_TIMEOUT);
-        !self.nodes.is_empty() && self.nodes.values().all(is_lost)
+        let (all, heard) = alive
+            .fold((0, 0), |(all, heard), node| (all + 1, heard + usize::from(!is_lost(&self.nodes[&node]))));
+        heard < all && (heard < 2 || heard * 4 < all)
     }
 
     /// Where heartbeats are rare, much of the minimum would pass before the next was even due.
@@ -328,6 +331,10 @@ mod tests {
             let alive: Vec<NodeId> = (0..size).map(NodeId).collect();
             let detector = FailureDetector::new(Time::ZERO, alive.clone());
             Cluster { detector, now: Time::ZERO, size, alive, failed: Vec::new() }
+        }
+
+        fn is_cut_off(&self) -> bool {
+            self.detector.is_cut_off(self.now, self.alive.iter().copied())
         }
 
         fn healthy(size: u32) -> Cluster {
@@ -448,7 +455,17 @@ mod tests {
     fn a_controller_that_hears_nobody_blames_nobody() {
         let mut cluster = Cluster::healthy(6);
         cluster.silence(ms(60_000), |_| true);
-        assert!(cluster.failed.is_empty() && cluster.detector.is_cut_off(cluster.now));
+        assert!(cluster.failed.is_empty() && cluster.is_cut_off());
+    }
+
+    #[test]
+    fn a_controller_that_hears_only_a_few_is_cut_off_before_it_blames_the_rest() {
+        for (size, heard, is_cut_off) in [(6, 1, true), (12, 2, true), (6, 2, false), (3, 2, false)] {
+            let mut cluster = Cluster::healthy(size);
+            cluster.silence(ms(3500), |node| node >= heard);
+            assert_eq!(cluster.is_cut_off(), is_cut_off, "{heard} of {size}");
+            assert!(!is_cut_off || cluster.failed.is_empty());
+        }
     }
 
     #[test]

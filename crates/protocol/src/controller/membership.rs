@@ -97,13 +97,9 @@ impl Controller {
             && (!self.is_quiet(node) || self.detector.is_undecided(self.now, node))
     }
 
-    pub fn hears_a_node(&self) -> bool {
-        self.detector.hears_a_node(self.now)
-    }
-
-    /// Whether every node has been silent for so long that another controller might do better.
+    /// Whether nearly every live node has been silent for so long that another controller might do better.
     pub fn is_cut_off(&self) -> bool {
-        self.detector.is_cut_off(self.now)
+        self.detector.is_cut_off(self.now, self.view().roster.alive())
     }
 
     /// The last report of a node that is alive, if it speaks of the present run.

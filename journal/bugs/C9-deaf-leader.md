@@ -1,0 +1,17 @@
+# C9: a leader that nobody could reach kept its office for ever
+
+**Status.** Fixed. Left: a leader that hears at least two nodes and a quarter of them, or that only clients cannot reach, still keeps its office.
+
+**How it showed.** A controller that was cut off from the nodes but not from etcd stood aside once, and stayed when it was elected again. It never stood
+aside if one node still reached it. Output stopped at the horizon, with a healthy controller standing by.
+
+**Cause.** It stood aside only once until it had heard a node, and only if every node was lost.
+
+**Fix.** It is cut off if it hears fewer than two of the live nodes, or under a quarter. It then stands aside in every term, after a delay that doubles
+from 2 s (`controller/src/handover.rs`).
+
+**Tests.** Unit tests of the detector and of `Handover`, and `tests/regressions/control/test_deaf_leader.py`.
+
+**Cost.** If that many nodes really die, the office goes round a few times before they are marked down. Each change leaves the cluster without a leader for 2 to 3 s.
+
+**What was tried and failed.** Nothing.
