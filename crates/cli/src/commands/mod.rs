@@ -8,6 +8,7 @@ mod demo;
 mod down;
 mod drain;
 mod dump;
+mod etcd;
 mod feed;
 mod fill;
 mod forget;
@@ -66,6 +67,8 @@ enum Command {
     Node(node::Node),
     /// Run a controller
     Controller(controller::Controller),
+    /// Run a member of etcd, which then never votes with an old or empty disk
+    Etcd(etcd::Etcd),
     /// Start a program on the cluster
     Submit(submit::Submit),
     /// Add a guest program to the running one, from some position on
@@ -126,6 +129,7 @@ impl Cli {
             Command::Init(command) => command.run(),
             Command::Node(command) => command.run(&self.cluster),
             Command::Controller(command) => command.run(&self.cluster),
+            Command::Etcd(command) => command.run(),
             Command::Submit(command) => command.run(&self.cluster),
             Command::Add(command) => command.run(&self.cluster),
             Command::Remove(command) => command.run(&self.cluster),

@@ -66,7 +66,7 @@ fn store_trouble(StoreMember { name, state }: &StoreMember) -> Option<String> {
         StoreMemberState::Up => None,
         StoreMemberState::Learner => Some(format!("etcd member {name} is a learner, and has no vote yet")),
         StoreMemberState::Down => Some(format!(
-            "etcd member {name} is down; if its disk is old or empty, use `retune rejoin {name}` (or `retune up`, if that started it)"
+            "etcd member {name} is down; start it with `retune etcd` (or `retune up`, if that started it), and never bare"
         )),
     }
 }

@@ -84,6 +84,11 @@ impl EtcdClient {
         self.attempt("/etcdserverpb.Maintenance/Status", ()).await.map(|it: Answer| it.header.member_id)
     }
 
+    /// Succeeds if the member that answers has a leader. This is a probe too.
+    pub async fn probe_leader(&mut self) -> Result<(), Status> {
+        self.attempt("/etcdserverpb.KV/Range", Keys::one("retune")).await.map(|_: Found| ())
+    }
+
     async fn call<A, B>(&mut self, method: &'static str, request: A) -> Result<B, Status>
     where
         A: Message + 'static,

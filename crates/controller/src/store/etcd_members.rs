@@ -63,6 +63,15 @@ impl EtcdMembers {
         Some(members.iter().map(describe).collect())
     }
 
+    /// Whether the members that run have a leader. Only then does one of them answer a read.
+    pub async fn has_majority(&self) -> bool {
+        let probes = self.access.members.iter().map(|url| {
+            let access = EtcdAccess { members: vec![url.clone()], tls: self.access.tls.clone() };
+            async move { EtcdClient::new(&access).ok()?.probe_leader().await.ok() }
+        });
+        probes.collect::<JoinSet<_>>().join_all().await.iter().any(Option::is_some)
+    }
+
     /// The peer URL of a member that is down, given its name or that URL. A URL need not be listed, because an
     /// earlier attempt may have been cut short just after it removed the member.
     pub async fn find_stopped(&mut self, name: &str) -> Result<String, RejoinError> {
@@ -85,11 +94,7 @@ impl EtcdMembers {
     /// Its data is touched only once a majority has agreed to go on without it, and even then is only moved, to
     /// [`set_aside_in`]. `peer_urls` are separated by commas, as on etcd's command line.
     pub async fn readmit(&mut self, peer_urls: &str, data_dir: &Path) -> Result<(), RejoinError> {
-        // A running etcd holds a lock on its database.
-        let lock = File::open(data_dir.join("member/snap/db")).map(|database| database.try_lock_shared());
-        if matches!(lock, Ok(Err(TryLockError::WouldBlock))) {
-            return Err(RejoinError::InUse(data_dir.into()));
-        }
+        check_stopped(data_dir)?;
         self.retry(async |client| match find(client, peer_urls).await? {
             Some(old) => client.remove_member(old.id).await,
             None => Ok(()),
@@ -140,6 +145,14 @@ impl EtcdMembers {
                 Err(_) => sleep(RETRY_INTERVAL).await,
             }
         }
+    }
+}
+
+/// Fails if an etcd is running on the folder. It then holds a lock on its database.
+pub fn check_stopped(data_dir: &Path) -> Result<(), RejoinError> {
+    match File::open(data_dir.join("member/snap/db")).map(|database| database.try_lock_shared()) {
+        Ok(Err(TryLockError::WouldBlock)) => Err(RejoinError::InUse(data_dir.into())),
+        _ => Ok(()),
     }
 }
 

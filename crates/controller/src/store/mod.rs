@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use etcd_client::{EtcdAccess, EtcdTls};
-pub use etcd_members::{EtcdMembers, RejoinError, set_aside_in};
+pub use etcd_members::{EtcdMembers, RejoinError, check_stopped, set_aside_in};
 use retune_protocol::status::StoreMember;
 use tokio::sync::{mpsc, watch};
 

@@ -4,6 +4,7 @@
 //! down and whose log is behind another's rejoins, unless the majority needs it. Of three, that is at most one:
 //! the member with the oldest log. The other two have all that was committed, if only one disk has gone back.
 
+mod guard;
 mod wal;
 
 use std::fs::{self, File};
@@ -11,6 +12,7 @@ use std::path::PathBuf;
 
 use retune_controller::store::{EtcdAccess, EtcdMembers, set_aside_in};
 
+pub use self::guard::Guard;
 use self::wal::LogEnd;
 use crate::{Error, Lineup, Process, Result, Role, at};
 

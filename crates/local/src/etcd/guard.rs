@@ -1,0 +1,233 @@
+//! Starts one member of an etcd that spans several machines, but never with a vote on a disk that may be old.
+//!
+//! If the others have a majority, the member rejoins as a learner. If they have none, the guards of all members compare
+//! their logs, and the oldest waits for the rest, as with `retune up`. While any guard is out of reach nobody can tell,
+//! since only that member may still have what an old disk has lost. So the member waits, unless a person vouches for it.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::ExitStatus;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use retune_controller::store::{EtcdAccess, EtcdMembers, RejoinError, check_stopped, set_aside_in};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::{Child, Command};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::choose;
+use super::wal::LogEnd;
+use crate::{Error, Result, at};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_ANSWER_BYTES: u64 = 4096;
+/// Reading a log takes time, so callers who come this close together share one reading.
+const READING_LASTS: Duration = Duration::from_millis(200);
+/// In the data folder, from when the member is a learner until it votes again.
+const REJOINING: &str = "rejoining";
+/// In the data folder, a person's word that the disk is as the member left it. It is good for one start.
+const TRUSTED: &str = "trust-this-disk";
+
+pub struct Guard {
+    pub name: String,
+    pub data_dir: PathBuf,
+    /// The name and peer URL of every member.
+    pub cluster: Vec<(String, String)>,
+    /// Where the guard of every member listens.
+    pub guards: Vec<String>,
+    pub access: EtcdAccess,
+    /// For etcd, besides those that follow from the above.
+    pub flags: Vec<String>,
+}
+
+/// What a guard tells whoever calls it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Report {
+    name: String,
+    log: LogEnd,
+    is_running: bool,
+    is_rejoining: bool,
+}
+
+impl Guard {
+    /// Returns once etcd has ended. Dropping it kills etcd.
+    pub async fn run(&self, listener: TcpListener) -> Result<ExitStatus> {
+        let own = self.cluster.iter().find(|(name, _)| *name == self.name);
+        let (_, peer_url) =
+            own.ok_or_else(|| RejoinError::Unknown { name: self.name.clone(), known: self.list() })?;
+        fs::create_dir_all(&self.data_dir).map_err(at(&self.data_dir))?;
+        check_stopped(&self.data_dir)?;
+        let is_running = AtomicBool::new(false);
+        let member = async {
+            let mut etcd = self.admit(peer_url).await?;
+            is_running.store(true, Ordering::Relaxed);
+            etcd.wait().await.map_err(at(&self.data_dir))
+        };
+        tokio::select! { status = member => status, never = self.answer(listener, &is_running) => never }
+    }
+
+    /// Returns etcd once it has a vote.
+    async fn admit(&self, peer_url: &str) -> Result<Child> {
+        let mut members = EtcdMembers::new(self.access.clone()).map_err(RejoinError::from)?;
+        let mut told = String::new();
+        loop {
+            let is_trusted = fs::remove_file(self.data_dir.join(TRUSTED)).is_ok();
+            let obstacle = if members.has_majority().await {
+                tracing::info!("the other members have a majority, so this one rejoins as a learner");
+                match members.readmit(peer_url, &self.data_dir).await {
+                    Ok(()) => return self.learn(&mut members, peer_url).await,
+                    Err(error @ RejoinError::Refused(_)) => error.to_string(),
+                    Err(error) => return Err(error.into()),
+                }
+            } else if is_trusted {
+                tracing::warn!("starting on this disk, since `{TRUSTED}` vouches for it");
+                return self.start("existing");
+            } else {
+                match self.compare_logs().await {
+                    Ok(state) => return self.start(state),
+                    Err(obstacle) => obstacle,
+                }
+            };
+            if obstacle != told {
+                tracing::warn!("not starting yet: {obstacle}");
+                told = obstacle;
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn learn(&self, members: &mut EtcdMembers, peer_url: &str) -> Result<Child> {
+        let marker = self.data_dir.join(REJOINING);
+        File::create(&marker).and_then(|_| File::open(&self.data_dir)?.sync_all()).map_err(at(&marker))?;
+        let mut etcd = self.start("existing")?;
+        while members.promote(peer_url).await.is_err() {
+            sleep(RETRY_INTERVAL).await;
+            // It gives up if the member that it asks has yet to hear that it was added.
+            if etcd.try_wait().map_err(at(&self.data_dir))?.is_some() {
+                etcd = self.start("existing")?;
+            }
+        }
+        fs::remove_file(&marker)
+            .and_then(|()| File::open(&self.data_dir)?.sync_all())
+            .map_err(at(&marker))?;
+        let _ = fs::remove_dir_all(set_aside_in(&self.data_dir));
+        tracing::info!("it has caught up, and votes again");
+        Ok(etcd)
+    }
+
+    /// The `--initial-cluster-state` with which the member may start and vote, or why it may not.
+    async fn compare_logs(&self) -> std::result::Result<&'static str, String> {
+        let mut reports = Vec::new();
+        for guard in &self.guards {
+            reports.extend(timeout(ANSWER_TIMEOUT, ask(guard)).await.ok().flatten());
+        }
+        let find = |(name, _): &(String, String)| {
+            reports.iter().find(|report| report.name == *name).cloned().ok_or_else(|| {
+                format!(
+                    "the others have no majority, and the guard of {name} does not answer. Bring it back; or, if you are \
+                     sure that this disk was never put back from a copy, create {}",
+                    self.data_dir.join(TRUSTED).display()
+                )
+            })
+        };
+        let mut reports = self.cluster.iter().map(find).collect::<std::result::Result<Vec<_>, _>>()?;
+        // Every guard must break a tie in the same way.
+        reports.sort_by(|a, b| a.name.cmp(&b.name));
+        if must_wait(&reports, &self.name) {
+            return Err(
+                "this member's log is the oldest, so it waits for the others to form a majority".into()
+            );
+        }
+        Ok(if reports.iter().any(|it| it.log.has_seen_a_leader()) { "existing" } else { "new" })
+    }
+
+    fn start(&self, state: &str) -> Result<Child> {
+        let own = self.cluster.iter().filter(|(name, _)| *name == self.name);
+        let mut etcd = Command::new("etcd");
+        etcd.args(["--pre-vote", "--name", &self.name, "--initial-cluster", &self.list()]);
+        etcd.args(own.flat_map(|(_, url)| ["--initial-advertise-peer-urls", url]));
+        etcd.args(["--initial-cluster-state", state]).arg("--data-dir").arg(&self.data_dir);
+        etcd.args(&self.flags).kill_on_drop(true).spawn().map_err(|_| Error::NoEtcd)
+    }
+
+    fn list(&self) -> String {
+        self.cluster.iter().map(|(name, url)| format!("{name}={url}")).collect::<Vec<_>>().join(",")
+    }
+
+    /// Tells each caller of the member's log. It reads nothing from them.
+    async fn answer<T>(&self, listener: TcpListener, is_running: &AtomicBool) -> T {
+        let (mut text, mut fresh_until) = (String::new(), Instant::now());
+        loop {
+            let Ok((mut caller, _)) = listener.accept().await else {
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            };
+            if Instant::now() >= fresh_until {
+                let (dir, is_rejoining) = (self.data_dir.clone(), self.data_dir.join(REJOINING).exists());
+                let is_running = is_running.load(Ordering::Relaxed);
+                let log = spawn_blocking(move || LogEnd::read(&dir)).await.expect("reading a log panicked");
+                let report = Report { name: self.name.clone(), log, is_running, is_rejoining };
+                text = toml::to_string(&report).expect("a report always encodes");
+                fresh_until = Instant::now() + READING_LASTS;
+            }
+            // It fits the socket's buffer, so no caller can make this wait.
+            let _ = caller.write_all(text.as_bytes()).await;
+        }
+    }
+}
+
+async fn ask(guard: &str) -> Option<Report> {
+    let mut text = String::new();
+    TcpStream::connect(guard).await.ok()?.take(MAX_ANSWER_BYTES).read_to_string(&mut text).await.ok()?;
+    toml::from_str(&text).ok()
+}
+
+/// Whether the member of this name must leave it to the others to form a majority.
+fn must_wait(reports: &[Report], name: &str) -> bool {
+    let own = reports.iter().find(|report| report.name == name).expect("it is one of the members");
+    let is_empty = own.log == LogEnd::default() && reports.iter().any(|it| it.log.has_seen_a_leader());
+    if own.is_rejoining || is_empty {
+        return true;
+    }
+    // A learner has no vote, so every other member is needed for a majority, and the newest log wins.
+    if reports.iter().any(|report| report.is_rejoining) {
+        return false;
+    }
+    let logs: Vec<LogEnd> = reports.iter().map(|report| report.log).collect();
+    let oldest = choose(&logs, |member| reports[member].is_running);
+    oldest.is_ok_and(|oldest| oldest.is_some_and(|member| reports[member].name == name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of three stopped members wait, given where their logs end.
+    fn waiting(indices: [u64; 3], rejoining: Option<usize>) -> [bool; 3] {
+        let report = |member: usize| Report {
+            name: member.to_string(),
+            log: LogEnd { term: indices[member].min(2), index: indices[member] },
+            is_running: false,
+            is_rejoining: rejoining == Some(member),
+        };
+        [0, 1, 2].map(|member| must_wait(&[0, 1, 2].map(report), &member.to_string()))
+    }
+
+    #[test]
+    fn a_majority_starts_and_it_has_the_newest_log() {
+        assert_eq!(waiting([90, 50, 40], None), [false, false, true]);
+        assert_eq!(waiting([90, 50, 50], None), [false, true, false]);
+        assert_eq!(waiting([90, 90, 90], None), [false; 3]);
+        assert_eq!(waiting([0, 0, 0], None), [false; 3]);
+        assert_eq!(waiting([90, 50, 90], Some(2)), [false, false, true]);
+    }
+
+    #[test]
+    fn empty_members_never_outvote_one_that_has_a_log() {
+        assert_eq!(waiting([90, 0, 0], None), [false, true, true]);
+    }
+}
