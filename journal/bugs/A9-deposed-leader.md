@@ -11,6 +11,7 @@ running or that a guest had no such output, `status` said `idle`, and `tables --
 answered when that commit is done, from what is known then. Meanwhile a client's beats get `NoViewYet`, so that a slow store does not make it hang up.
 `Client::status` is always confirmed, and is what code acts on. `Client::latest_status` is for people: once a commit has hung for 1.5 s it gets an
 answer with `confirmed = false`, tries the other controllers, and returns that answer only if none does better.
+A gateway's `Probe` is exempt, as it is advice and must work while the store hangs.
 
 **Tests.** The simulator checks every reply and first view against the newest version that had been shown when it was asked for, and no longer
 excuses a client that a deposed leader misled. `a_deposed_leader_gives_new_clients_no_view_and_no_answer` stages the case with a new fault,

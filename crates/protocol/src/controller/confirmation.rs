@@ -2,8 +2,8 @@
 //!
 //! A leader cannot know that it still leads: another may have been elected while it was paused or cut off. But if a
 //! commit succeeds, no other leader had committed anything when that one began. So every reply, and the first view that
-//! a client gets, waits for a commit that began after it was asked for. Only [`Request::LatestStatus`] does not wait
-//! for a store that hangs, and its answer then says so.
+//! a client gets, waits for a commit that began after it was asked for. [`Request::LatestStatus`] does not wait for a
+//! store that hangs, and its answer then says so. A gateway's probe, which is only advice, does not wait at all.
 
 use std::time::Duration;
 
@@ -49,8 +49,15 @@ impl Controller {
     }
 
     pub(super) fn hold_query(&mut self, query: Pending) {
-        let version = self.confirmation();
+        let version = match query.request {
+            // Gateways ask many times a second, also while the store hangs, and act only through other requests.
+            Request::Probe { .. } => self.term_began,
+            _ => self.confirmation(),
+        };
         self.confirmations.queries.push((version, query));
+        if version <= self.log.committed.version() {
+            self.release_confirmed();
+        }
     }
 
     /// Gives out the first views and the answers that need wait no longer. An answer is made only now, so that it
