@@ -9,8 +9,10 @@ use retune_graph::{Graph, Name, Region};
 use retune_protocol::Retriever as StateMachine;
 use retune_protocol::block::Hash;
 use retune_protocol::frames::{frame_of, frame_tokens};
+use retune_protocol::request::{Reply, Request};
 use retune_shell::build;
 
+use crate::client::unexpected;
 use crate::driver::Driver;
 use crate::{Client, Result};
 
@@ -40,6 +42,15 @@ impl Client {
         let driver = Driver::start(&self.access, StateMachine::new(run, build, rand::random()));
         driver.until_or_alone(self.patience, |machine| Ok(machine.is_ready()?.then_some(()))).await?;
         Ok(Retriever { driver, graph })
+    }
+
+    /// How many tokens there are of `range`, along the input's first axis. That covers all that was acknowledged before
+    /// this call, since the nodes are asked.
+    pub async fn stored(&self, input: usize, range: Range<usize>) -> Result<u64> {
+        match self.request(Request::Stored { input, range }).await? {
+            Reply::Stored { tokens } => Ok(tokens),
+            other => Err(unexpected(other)),
+        }
     }
 }
 

@@ -146,6 +146,11 @@ pub enum Request {
 
     /// The same as `Status`, but answered even while the control store hangs. It is then not [`Status::confirmed`].
     LatestStatus,
+    /// How many tokens of this part of an input's first axis are stored, as the nodes say after the request has come.
+    Stored {
+        input: usize,
+        range: Range<usize>,
+    },
 }
 
 /// What a new incarnation of a source concludes from its survey.
@@ -275,12 +280,22 @@ pub enum Reply {
     Amended {
         at: Position,
     },
+    Stored {
+        tokens: u64,
+    },
 }
 
 impl Request {
     /// Whether it changes nothing.
     pub fn is_query(&self) -> bool {
-        matches!(self, Request::Status | Request::LatestStatus | Request::Why | Request::Probe { .. })
+        matches!(
+            self,
+            Request::Status
+                | Request::LatestStatus
+                | Request::Why
+                | Request::Probe { .. }
+                | Request::Stored { .. }
+        )
     }
 
     /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a ledger.
@@ -291,7 +306,7 @@ impl Request {
     pub fn right(&self) -> Right {
         use Request::*;
         match self {
-            Status | LatestStatus | Why | Probe { notice: None, .. } => Right::Watch,
+            Status | LatestStatus | Why | Probe { notice: None, .. } | Stored { .. } => Right::Watch,
             Probe { notice: Some(_), .. } => Right::Feed,
             Open { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => Right::Feed,
             Subscribe { .. } | Confirm { .. } => Right::Read,

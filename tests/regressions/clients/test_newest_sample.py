@@ -3,8 +3,8 @@
 import time
 
 import numpy as np
-import pytest
 
+import retune
 from testbed import noise, require
 
 FRAME, ROUNDS = 1024, 12
@@ -29,10 +29,23 @@ def shortfalls(bed, *, rest):
     return lacking
 
 
-@pytest.mark.open_bug("A17")
 def test_a_dump_reaches_the_newest_acknowledged_sample(bed):
     assert shortfalls(bed, rest=0) == [0] * ROUNDS
 
 
 def test_control_a_dump_two_seconds_later_does(bed):
     assert shortfalls(bed, rest=2) == [0] * ROUNDS
+
+
+def test_a_dump_of_a_slice_reaches_all_that_its_source_had_acknowledged_before_it_went(bed):
+    """The source leaves no mark, and the other half of the input has no samples yet."""
+    cluster, tokens = bed.start(3), noise(3 * FRAME + 7, 2)
+    cluster.submit(bed.copying(frame=FRAME, lanes=4))
+    cluster.source("x", range(2, 4))
+    source = retune.Cluster(bed.file).source("x", range(2))
+    source.send(tokens)
+    source.flush()
+    del source
+    done = bed.run("dump", "x", "--from", "0", "--slice", "lane=0..2", "-o", bed.folder / "dump.npy")
+    assert done.returncode == 0, done.stderr
+    np.testing.assert_array_equal(np.load(bed.folder / "dump.npy"), tokens)

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 
 import retune
 from control_plane import through_proxy

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 
 import retune
 from testbed import Call, noise, require

@@ -44,7 +44,7 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
         // These are checked as they are committed.
         Add(_) | Remove { .. } => Ok(()),
         Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => Ok(()),
-        Status | LatestStatus | Why => Ok(()),
+        Status | LatestStatus | Why | Stored { .. } => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Probe { .. } => Ok(()),
     }
 }

@@ -11,14 +11,18 @@ use std::ops::Range;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
+use retune_graph::overlap;
 
-use super::Controller;
 use super::log::edit;
 use super::requests::Outcome;
+use super::{Controller, Pending};
 use crate::block::SourceId;
 use crate::census::{Answer, Question};
+use crate::frames::input_width;
 use crate::machine::ms;
+use crate::node::beat_interval;
 use crate::outlook::Running;
+use crate::request::Reply;
 use crate::settings::RETRY_INTERVAL;
 use crate::view::{Roster, Standing};
 use crate::{Link, Message, Time};
@@ -132,6 +136,29 @@ impl Controller {
         self.want_census(since);
         let (run, census) = (self.running(), self.census(since).filter(|it| it.is_conclusive())?);
         Some(self.input_tokens(run, |source| census.extent(source, self.acknowledged(run, source))))
+    }
+
+    /// Answers [`Request::Stored`](crate::request::Request::Stored).
+    pub(super) fn stored(&mut self, input: usize, range: &Range<usize>, query: &mut Pending) -> Outcome {
+        self.current(query.origin.run)?.graph.inputs.get(input).ok_or("no such input")?;
+        let since = *query.since.get_or_insert(self.now);
+        // Anybody may ask, and must not be able to give the nodes more to do than their beats.
+        let lately = self.now.saturating_sub(beat_interval(self.view().roster.0.len()));
+        let must_wait = self.census(since).is_none() && self.census(lately).is_some();
+        if must_wait || self.stored_since(since).is_none() {
+            return self.await_census(since);
+        }
+        let (run, census) = (self.running(), self.census(since));
+        let sources = self.view().sources.iter().enumerate().filter(|(_, entry)| entry.input == input);
+        // Nothing of an input can be read until all its sources have opened.
+        let is_covered =
+            sources.clone().map(|(_, it)| it.range.len()).sum::<usize>() == input_width(&run.graph, input);
+        let extents = sources.filter(|(_, it)| overlap(&it.range, range).is_some()).map(|(source, _)| {
+            let known = self.acknowledged(run, source);
+            census.map_or(known, |census| census.extent(source, known))
+        });
+        let tokens = extents.min().filter(|_| is_covered).unwrap_or(0).min(run.bounds.ends[input]);
+        Ok(Some(Reply::Stored { tokens }))
     }
 
     /// Whether [`Self::stored_since`] is still true when the draft is committed. If not, has the nodes sealed.

@@ -223,7 +223,7 @@ impl Source {
         for node in nodes.into_iter().take(WITNESSES) {
             self.up.send(
                 Link::Node(node),
-                Message::Watch { have, report: ClientReport::Source(report.clone()) },
+                Message::Watch { have, heard: None, report: ClientReport::Source(report.clone()) },
             );
         }
     }
