@@ -144,6 +144,7 @@ impl World {
             self.observer.fills_committed(view);
             self.observer.ends_committed(view);
             self.observer.amendments_committed(view, &mut self.tally);
+            self.observer.marks_committed(view);
         }
 
         let down = view.roster.0.iter().filter(|member| member.state == State::Down);

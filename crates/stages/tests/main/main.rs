@@ -1,3 +1,4 @@
+mod amendments;
 mod chain;
 mod file;
 mod general;

@@ -1,0 +1,114 @@
+//! What amendments do to a graph's timeline, on random programs with chains of guests and inputs that end unevenly.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use retune_graph::{Graph, Guest, Position, Program, StageId};
+use retune_stages::random::Case;
+
+const POSITIONS: u64 = 2000;
+
+/// One step in the life of a random program, with the position up to which it must change nothing.
+enum Step {
+    Amendment(Position),
+    Retirement(Position),
+}
+
+/// Calls `check` with the graph before and after each of many random amendments, and the ends of its inputs.
+fn for_random_amendments(check: impl Fn(&Step, &Graph, &Graph, &[u64]) -> bool) {
+    for seed in 0..600 {
+        let (mut graph, rng) = (Case::new(seed).graph, &mut ChaCha8Rng::seed_from_u64(seed));
+        let ends = Vec::from_iter(graph.inputs.iter().map(|_| rng.random_range(0..POSITIONS)));
+        let mut floor = Position(1);
+        for id in 0..12 {
+            floor.0 += rng.random_range(0..POSITIONS / 8);
+            let at = Position(floor.0 + rng.random_range(0..2) * rng.random_range(0..POSITIONS / 8));
+            let (step, next) = match rng.random_range(0..4) {
+                0 => {
+                    let (guest, taps) = Case::guest_of(&graph, rng.random_range(0..1 << 32));
+                    let (name, from) = (format!("guest{id}"), at.max(graph.last_arrival()));
+                    let guest = Guest { id, name: &name, graph: &guest.graph, taps: &taps, from };
+                    (Step::Amendment(from), graph.with_guest(&guest).unwrap())
+                }
+                1 => (Step::Retirement(floor), graph.with_retirement(floor)),
+                _ => {
+                    (Step::Amendment(at), graph.with_removal(&[rng.random_range(0..graph.outputs.len())], at))
+                }
+            };
+            assert!(check(&step, &graph, &next, &ends), "seed {seed}, step {id}");
+            graph = next;
+        }
+    }
+}
+
+#[test]
+fn no_amendment_changes_the_carry_up_to_its_position() {
+    for_random_amendments(|step, old, new, ends| {
+        let positions = match *step {
+            Step::Amendment(at) => [at.0.div_ceil(2), at.0],
+            Step::Retirement(floor) => [floor.0, 2 * floor.0],
+        };
+        let carry = |graph: &Graph, at| graph.carry(&graph.front(Position(at), ends));
+        positions.into_iter().all(|at| carry(old, at) == carry(new, at))
+    });
+}
+
+#[test]
+fn retirement_changes_no_count() {
+    for_random_amendments(|step, old, new, ends| {
+        let counts = |graph: &Graph, at| graph.front(Position(at), ends).firings;
+        let Step::Retirement(floor) = *step else { return true };
+        [floor.0 / 2, floor.0, 1 << 40].into_iter().all(|at| counts(old, at) == counts(new, at))
+    });
+}
+
+#[test]
+fn a_retired_stage_stays_retired() {
+    for_random_amendments(|_, _, new, _| new.planned_stages().all(|stage| !new[stage].reads.is_empty()));
+}
+
+fn build(text: &str) -> Graph {
+    retune_stages::build(&Program { file: "test.toml".into(), text: text.into(), ..Program::default() })
+        .unwrap()
+}
+
+/// Its output has `push` tokens for every `pop` of its input.
+fn resampling(pop: u64, push: u64) -> Graph {
+    build(&format!(
+        "[inputs]\nx = \"u8\"\n[stages.s]\nkind = \"scramble\"\nfrom = [\"x\"]\npop = [{pop}]\npeek = [{pop}]\n\
+         push = [{push}]\nwrites = [\"u8\"]\n[outputs]\nout = \"s\""
+    ))
+}
+
+fn join(host: &Graph, id: u64, guest: &Graph, tap: &str, from: u64) -> Graph {
+    let (name, taps) = (format!("guest{id}"), [tap.to_owned()]);
+    host.with_guest(&Guest { id, name: &name, graph: guest, taps: &taps, from: Position(from) }).unwrap()
+}
+
+#[test]
+fn a_guest_takes_a_version_at_the_same_token_as_its_host_wherever_it_starts() {
+    for (pop, push) in [(1000, 1), (7, 3), (2, 3), (1, 1)] {
+        for from in [0, 1, 5, 2560, 3000, (1 << 50) + 1] {
+            // Each guest copies the one before it, so its firings are the host's tokens from `first` on.
+            let (mut graph, mut tapped, mut first) = (resampling(pop, push), "out".to_owned(), 0);
+            let turns_before = |position: u64| (position * push).div_ceil(pop);
+            for id in 0..4 {
+                let from = from + 11 * id;
+                graph = join(&graph, id, &resampling(1, 1), &tapped, from);
+                first += graph.taps(id).next().unwrap().2;
+                assert_eq!(first, turns_before(from), "guest {id} at {from}");
+                let stage = StageId(graph.stages.len() - 1);
+                for position in (from..from + 2100).map(Position) {
+                    let firing = graph.first_firing_from(stage, position);
+                    assert_eq!(
+                        first + firing,
+                        turns_before(position.0),
+                        "guest {id} at {from}, {position:?}"
+                    );
+                    let turn = graph.table_positions(stage, &(firing..firing + 1)).start;
+                    assert_eq!(turn.0, (first + firing) * pop / push);
+                }
+                tapped = format!("guest{id}.out");
+            }
+        }
+    }
+}
