@@ -97,3 +97,19 @@ def test_a_guest_that_hangs_is_given_up_when_it_is_discarded(cluster):
     assert cluster.remove("stuck", discard_unread=True) == 0
     assert len(stuck.all()) == 0
     np.testing.assert_array_equal(cluster.read("y").all(), x.cumsum(axis=0))
+
+
+def test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap(cluster, tmp_path):
+    (tmp_path / "windows.toml").write_text(
+        'frame = 256\n[inputs]\nx = "i32[channel=8]"\n'
+        '[stages.stack]\nfrom = "x"\naxis = "time=8"\nstep = 1\n[outputs]\ny = "stack"\n'
+    )
+    x, program = samples(5_000), retune.Program.load(tmp_path / "windows.toml")
+    cluster.submit(program)
+    cluster.add(program, "new", at=3_000)
+    end = cluster.remove("y", at=3_000)
+    cluster.feed("x", x, close=True)
+
+    joined = np.concatenate([cluster.read("y").all(), cluster.read("new.y").all()])
+    np.testing.assert_array_equal(joined, np.stack([x[first : first + 8] for first in range(len(x) - 7)]))
+    assert end == 3_007

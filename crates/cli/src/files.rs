@@ -133,7 +133,10 @@ fn replay(folder: &Folder, loaded: &Loaded, inputs: &[Reader]) -> Result<Vec<Vec
             "the history is complete only up to position {horizon}, and the input is longer"
         );
     }
-    if let Some(other) = history.versions.iter().find(|version| graph.table(&version.table).is_none()) {
+    // A guest's tables are called `guest.theirs`, and no bit of the host depends on them.
+    let is_a_guests = |table: &str| table.split_once('.').is_some_and(|(scope, _)| !graph.has_name(scope));
+    let is_foreign = |table: &str| graph.table(table).is_none() && !is_a_guests(table);
+    if let Some(other) = history.versions.iter().find(|version| is_foreign(&version.table)) {
         bail!(
             "the history is of {}, with a table `{}` that this program lacks",
             history.program,

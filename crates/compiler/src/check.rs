@@ -92,6 +92,9 @@ pub(crate) fn piece(graph: &Graph, piece: &Piece) -> Result<(), PlanError> {
         if piece.span == 0 || piece.tile == 0 {
             return Err("its span and tile must be at least 1".into());
         }
+        if let Some(&stage) = piece.stages.iter().find(|&&stage| graph[stage].reads.is_empty()) {
+            return Err(format!("`{}` is connected to nothing", graph[stage].name));
+        }
         if piece.stages.iter().any(|&stage| graph[stage].is_sequential()) {
             sequential(graph, piece)?;
         }

@@ -12,7 +12,7 @@ pub(crate) type Hash = [u8; 32];
 
 /// Where a workshop gets tables. It asks for contents only when it builds a kernel that it does not have.
 pub trait Tables: Sync {
-    /// When each version takes effect, and its hash, in order. The first covers all before it.
+    /// When each version takes effect, and its hash, in order. No task may have a firing before the first.
     fn versions(&self, table: TableId) -> Vec<(Position, [u8; 32])>;
 
     /// A stretch of a version. `None` if it cannot be read just now.

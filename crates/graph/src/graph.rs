@@ -98,6 +98,8 @@ pub struct Stage {
     pub op: Arc<dyn Op>,
     /// Every stage lies downstream of an input, so only one that is retired has none.
     pub reads: Vec<Read>,
+    /// What it read until it was retired. They still say how often it fired, since an input may have ended before it did.
+    pub former_reads: Vec<Read>,
     pub writes: Vec<Write>,
     pub state: Option<StreamId>,
     pub tables: Vec<TableId>,

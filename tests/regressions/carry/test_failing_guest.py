@@ -3,10 +3,9 @@
 import time
 
 import numpy as np
-import pytest
 
 import retune
-from testbed import Call, require
+from testbed import Call, eventually, require
 
 FRAME = 256
 TOKENS = 40 * FRAME
@@ -55,7 +54,6 @@ def outlive_a_guest(bed, *, inputs, guest_reads, removal):
     np.testing.assert_array_equal(host.result(), data)
 
 
-@pytest.mark.open_bug("B20")
 def test_a_failing_guest_spares_the_output_that_it_is_to_replace_later(bed):
     outlive_a_guest(bed, inputs=["x"], guest_reads="x", removal=("from_x", 1000 * TOKENS))
 
@@ -64,10 +62,25 @@ def test_control_a_failing_guest_spares_an_output_that_is_to_stay(bed):
     outlive_a_guest(bed, inputs=["x"], guest_reads="x", removal=None)
 
 
-@pytest.mark.open_bug("B20")
 def test_a_failing_guest_that_has_taken_over_one_input_spares_the_outputs_of_another(bed):
     outlive_a_guest(bed, inputs=["x", "flags"], guest_reads="flags", removal=("from_flags", FRAME))
 
 
 def test_control_a_failing_guest_that_shares_one_input_spares_the_outputs_of_another(bed):
     outlive_a_guest(bed, inputs=["x", "flags"], guest_reads="flags", removal=None)
+
+
+def test_the_input_is_kept_for_another_guest_if_a_fault_leaves_no_output(bed):
+    cluster, data = bed.start(3), np.arange(4 * TOKENS, dtype=np.int32).reshape(-1, 4)
+    cluster.submit(program(bed, "host", ["x"], "copy"))
+    cluster.add(program(bed, "guest", ["x"], "fragile.py:fragile"), "guest", at=0)
+    cluster.remove("from_x", at=FRAME)
+    cluster.feed("x", data)
+    np.testing.assert_array_equal(cluster.read("from_x").all(), data[:FRAME])
+    guest = Call(cluster.read("guest.from_x").all)
+    require(guest.ends_within(30) and isinstance(guest.error, retune.StageFault), "the guest to fail")
+    assert eventually(lambda: "no output is left" in str(bed.waiting_for()), 30), bed.waiting_for()
+
+    cluster.add(program(bed, "mended", ["x"], "copy"), "mended", at=FAILS_AT)
+    cluster.source("x").close()
+    np.testing.assert_array_equal(cluster.read("mended.from_x").all(), data[FAILS_AT:])

@@ -3,7 +3,6 @@
 The simulator finds the same with `retune sim --amend --seeds 503020`.
 """
 
-import pytest
 
 from allowances import load
 from testbed import Reader, noise, require
@@ -27,7 +26,6 @@ def check(bed, fixed_tables):
     reader.call.result()
 
 
-@pytest.mark.open_bug("C19")
 def test_the_reader_of_a_guest_that_starts_at_the_end_finishes(bed):
     check(bed, fixed_tables=False)
 

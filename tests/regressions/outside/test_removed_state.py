@@ -1,6 +1,5 @@
 """When the last stage with state is removed from a run, it leaves nothing behind."""
 
-import pytest
 
 import retune
 from testbed import Call, Reader, eventually, noise, require
@@ -38,7 +37,6 @@ def assert_that_a_node_can_be_drained(bed, cluster):
     assert eventually(lambda: cluster.status()["single_copies"] == 0, 10), "status counts a single copy for ever"
 
 
-@pytest.mark.open_bug("A4")
 def test_a_node_can_be_drained_after_a_guest_with_state_has_gone(bed):
     assert_that_a_node_can_be_drained(bed, add_and_remove_a_guest(bed, "accumulate"))
 
@@ -47,7 +45,6 @@ def test_control_a_node_can_be_drained_after_a_guest_without_state_has_gone(bed)
     assert_that_a_node_can_be_drained(bed, add_and_remove_a_guest(bed, "copy"))
 
 
-@pytest.mark.open_bug("A4")
 def test_a_node_can_be_drained_after_the_hosts_only_state_has_gone(bed):
     """As after `retune remove peaks` in programs/search.toml."""
     path = bed.folder / "host.toml"

@@ -64,7 +64,7 @@ fn add_and_remove(seed: u64) -> usize {
     let removed: Vec<usize> = (1..trial.graph.outputs.len()).filter(|_| rng.random()).collect();
     let at = Position(rng.random_range(from..=end));
     let amended = trial.graph.with_removal(&removed, at);
-    let is_retirable = amended.unread_input().is_none();
+    let is_retirable = amended.unread_inputs().next().is_none();
     let front = amended.front(at, &lengths(&amended, &trial.inputs));
     for &output in &removed {
         let token_bytes = amended[amended.outputs[output].stream].shape.bytes();

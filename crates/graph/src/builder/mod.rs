@@ -241,6 +241,7 @@ fn add_stage(graph: &mut Graph, declared: &Declared) -> Result<(), Diagnostic> {
         name: name.clone(),
         op: definition.op.clone(),
         reads: vec![],
+        former_reads: vec![],
         writes,
         state,
         tables,

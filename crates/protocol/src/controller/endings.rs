@@ -15,7 +15,7 @@ impl Controller {
     /// Stops the run, unless that would discard finished output which nobody has confirmed.
     pub(super) fn stop_if_all_is_read(&mut self, pending: &mut Pending) -> Outcome {
         let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return self.stop() };
-        if !view.subscriptions.is_empty() && view.holding_subscriptions().next().is_none() {
+        if run.has_subscribers(view) && view.holding_subscriptions().next().is_none() {
             return self.stop();
         }
         // A consumer may have confirmed more since its last report.
@@ -58,7 +58,7 @@ impl Controller {
         let (view, run, front) = (self.view(), self.running(), self.finished_front(stored));
         let held = view.holding_subscriptions().map(|it| (it.output, it.confirmed, Some(&it.name)));
         // With no subscription, all output above the floor is held for the first.
-        let unclaimed = (0..run.graph.outputs.len()).filter(|_| view.subscriptions.is_empty());
+        let unclaimed = (0..run.graph.outputs.len()).filter(|_| !run.has_subscribers(view));
         let unclaimed = unclaimed.map(|output| (output, run.graph.output_before(&run.floor, output), None));
         for (output, read, subscription) in held.chain(unclaimed) {
             if let tokens @ 1.. = run.graph.output_before(&front, output).saturating_sub(read) {

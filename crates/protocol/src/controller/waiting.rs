@@ -44,6 +44,11 @@ impl Controller {
         lines.extend(
             (0..run.graph.inputs.len()).flat_map(|input| self.waiting_for_sources(run, status, input)),
         );
+        let last_removal = run.graph.last_removal().filter(|&last| last < self.view().marks.ingested);
+        lines.extend(last_removal.map(|last| {
+            let last = last.0;
+            format!("a guest: no output is left from position {last}, and the input is kept for `retune add`")
+        }));
         lines.extend(self.waiting_for_room(run));
         let lull = self.flow.arrivals.lull(self.now);
         if lines.is_empty() && !run.has_ended() && lull > LATE {
@@ -178,7 +183,7 @@ impl Controller {
                     graph.outputs[*output].name
                 )
             }
-            None if view.subscriptions.is_empty() => "a first subscription".into(),
+            None if !run.has_subscribers(view) => "a first subscription".into(),
             None => "the floor to rise".into(),
         };
         Some(format!("{whom}: the disks are full, so ingress is held"))

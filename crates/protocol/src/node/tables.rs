@@ -3,11 +3,12 @@
 //! Chunks flow down the tree in a pipeline, so no node sends a table more than about twice. The tree has two roots,
 //! which a client uploads to. Each takes the other for its parent, for the chunks that the client has passed it over for.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_compiler::NodeId;
+use retune_compiler::{Compiled, NodeId, Task};
 use retune_graph::Position;
 
 use super::TableIndex;
@@ -32,6 +33,7 @@ pub(super) struct Tables {
     pub index: Arc<TableIndex>,
     /// From here on some version in force is missing.
     pub missing_from: Option<Position>,
+    /// In the order in which to fetch them. See [`urgency`].
     missing: Vec<Key>,
     /// Those of the missing chunks that come before one that is here.
     skipped: BTreeSet<Key>,
@@ -42,6 +44,22 @@ pub(super) struct Tables {
     uploaded: Time,
     /// The chunks that may be in memory, and until when.
     warm: BTreeMap<Key, Time>,
+}
+
+impl TableIndex {
+    /// Whether none of a task's firings comes before the first version that is listed. One that the floor has passed
+    /// may need a version that has expired, and would be given a later one in its place.
+    pub(super) fn reaches_back_to(&self, plan: &Compiled, task: &Task) -> bool {
+        let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
+        let mut working = stages.iter().zip(&task.firings).filter(|(_, firings)| !firings.is_empty());
+        task.table_positions.is_none()
+            || working.all(|(&stage, firings)| {
+                graph[stage].tables.iter().all(|table| {
+                    let first = self.versions.get(table.0).and_then(|versions| versions.first());
+                    first.is_some_and(|&(from, _)| graph.first_firing_from(stage, from) <= firings.start)
+                })
+            })
+    }
 }
 
 impl Tables {
@@ -71,7 +89,8 @@ impl Tables {
         let was_missing = std::mem::take(&mut self.missing);
         self.skipped.clear();
         self.missing_from = None;
-        for entry in up.view().tables.iter().filter(|entry| !entry.expired && entry.table < count) {
+        let (entries, mut missing) = (up.view().tables.iter().enumerate(), Vec::new());
+        for (place, entry) in entries.filter(|(_, entry)| !entry.expired && entry.table < count) {
             let keys = (0..entry.chunks()).map(|chunk| Key::Table { hash: entry.hash, chunk });
             let labels: Option<Vec<Label>> =
                 keys.clone().map(|key| holdings.held.get(&key).map(|held| held.item.label)).collect();
@@ -86,12 +105,15 @@ impl Tables {
                 (None, from) => {
                     let is_missing = |key: &Key| !holdings.held.contains_key(key);
                     self.skipped.extend(keys.clone().rev().skip_while(is_missing).filter(is_missing));
-                    self.missing.extend(keys.filter(is_missing));
+                    let ranked = keys.filter(is_missing).enumerate();
+                    missing.extend(ranked.map(|(rank, key)| (urgency(from, place, rank), key)));
                     let from = from.map(|from| if is_first { Position(0) } else { from });
                     self.missing_from = self.missing_from.into_iter().chain(from).min();
                 }
             }
         }
+        missing.sort_by_key(|&(urgency, _)| urgency);
+        self.missing = missing.into_iter().map(|(_, key)| key).collect();
         index.versions.iter_mut().for_each(|versions| versions.sort_by_key(|&(from, _)| from));
         if *self.index != index {
             self.index = Arc::new(index);
@@ -138,6 +160,14 @@ impl Tables {
         }
         self.asked.values().for_each(|&(node, _)| up.watch(node));
     }
+}
+
+/// A key by which to sort missing chunks. `place` is a version's in the view, and `rank` a chunk's among those it lacks.
+///
+/// Output waits for the versions that have a position, so they go first. A staged one may have been abandoned, and then
+/// nobody has its chunks. So those take turns, the newest first.
+fn urgency(from: Option<Position>, place: usize, rank: usize) -> (Position, usize, Reverse<usize>) {
+    from.map_or((Position(u64::MAX), rank, Reverse(place)), |from| (from, 0, Reverse(0)))
 }
 
 /// Places count among the serving nodes.

@@ -53,7 +53,8 @@ impl Observer {
         let (record, marks) = (&mut self.runs[run.0 as usize - 1], &view.marks);
         let old = std::mem::replace(&mut record.floor, marks.floor);
         let saved = marks.saving.as_ref().map_or(marks.floor, |&(position, _)| position);
-        let is_stale = marks.floor > old && !record.planned.is_sequential() && !marks.snapshot.is_empty();
+        let has_no_state = !record.planned.is_sequential() && view.amendments.changed < marks.changed;
+        let is_stale = has_no_state && marks.floor > old && !marks.snapshot.is_empty();
         if marks.floor < old || saved < marks.floor || is_stale {
             let what = format!("the floor was at {}, and now the marks are {:?}", old.0, **marks);
             self.violate(Promise::ExactOutput, what);

@@ -136,5 +136,6 @@ fn tables_that_are_never_uploaded_do_not_hold_up_later_updates() {
         scenario.programs[0].changes = vec![(ms(500), Change::AbandonTable); 8];
         scenario
     });
-    assert!(tally.table_updates >= 8 * 17 && tally.worst_delay < ms(2000), "{tally:?}");
+    // A few updates state a position that the horizon overtakes.
+    assert!(tally.table_updates >= 8 * 15 && tally.worst_delay < ms(2000), "{tally:?}");
 }

@@ -72,9 +72,9 @@ fn build(text: &str) -> Graph {
 }
 
 /// Its output has `push` tokens for every `pop` of its input.
-fn resampling(pop: u64, push: u64) -> Graph {
+fn resampling(pop: u64, peek: u64, push: u64) -> Graph {
     build(&format!(
-        "[inputs]\nx = \"u8\"\n[stages.s]\nkind = \"scramble\"\nfrom = [\"x\"]\npop = [{pop}]\npeek = [{pop}]\n\
+        "[inputs]\nx = \"u8\"\n[stages.s]\nkind = \"scramble\"\nfrom = [\"x\"]\npop = [{pop}]\npeek = [{peek}]\n\
          push = [{push}]\nwrites = [\"u8\"]\n[outputs]\nout = \"s\""
     ))
 }
@@ -89,11 +89,11 @@ fn a_guest_takes_a_version_at_the_same_token_as_its_host_wherever_it_starts() {
     for (pop, push) in [(1000, 1), (7, 3), (2, 3), (1, 1)] {
         for from in [0, 1, 5, 2560, 3000, (1 << 50) + 1] {
             // Each guest copies the one before it, so its firings are the host's tokens from `first` on.
-            let (mut graph, mut tapped, mut first) = (resampling(pop, push), "out".to_owned(), 0);
+            let (mut graph, mut tapped, mut first) = (resampling(pop, pop, push), "out".to_owned(), 0);
             let turns_before = |position: u64| (position * push).div_ceil(pop);
             for id in 0..4 {
                 let from = from + 11 * id;
-                graph = join(&graph, id, &resampling(1, 1), &tapped, from);
+                graph = join(&graph, id, &resampling(1, 1, 1), &tapped, from);
                 first += graph.taps(id).next().unwrap().2;
                 assert_eq!(first, turns_before(from), "guest {id} at {from}");
                 let stage = StageId(graph.stages.len() - 1);
@@ -109,6 +109,25 @@ fn a_guest_takes_a_version_at_the_same_token_as_its_host_wherever_it_starts() {
                 }
                 tapped = format!("guest{id}.out");
             }
+        }
+    }
+}
+
+#[test]
+fn an_output_that_is_handed_over_reaches_the_first_token_of_the_guest() {
+    for (pop, peek) in [(1, 1), (1, 8), (4, 4), (4, 32)] {
+        let stage = resampling(pop, peek, 1);
+        for at in [100, 101, 103] {
+            let graph = join(&stage, 0, &stage, "x", at);
+            let ended = graph.with_removal(&[0], graph.handover(0, Position(at)));
+            assert_eq!(
+                ended.outputs[0].life.max_count(),
+                at.div_ceil(pop),
+                "pop {pop}, peek {peek}, at {at}"
+            );
+            // Nobody takes over anywhere else, or from the guest itself.
+            assert_eq!(graph.handover(0, Position(at + 1)), Position(at + 1));
+            assert_eq!(graph.handover(1, Position(at)), Position(at));
         }
     }
 }

@@ -8,11 +8,11 @@ use retune_compiler::{Crew, Task};
 use retune_graph::{Fault, Part, Position};
 
 use super::priority::MAX_SHORT_TASK;
-use super::{Class, Phase, Priority, Work};
+use super::{Class, Entry, Phase, Priority, Work};
 use crate::node::serve::Asker;
 use crate::node::service::Kind;
 use crate::node::tables::Tables;
-use crate::node::{self, Effect, Outcome};
+use crate::node::{self, Effect, Outcome, TableIndex};
 use crate::report::{PieceUsage, RunningTask, Station};
 use crate::uplink::Uplink;
 use crate::{Job, Time, timeline};
@@ -44,15 +44,22 @@ impl Work {
         let horizon =
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
-        while let Some((priority, job)) = self.next_to_start(up, known_until) {
+        while let Some((priority, job)) = self.next_to_start(up, known_until, &tables.index) {
             self.run(up, job, priority, tables);
         }
     }
 
     /// Workers leave a task for a more urgent one, so one more than there are cores is started if it is that.
-    fn next_to_start(&self, up: &Uplink, known_until: Position) -> Option<(Priority, Job)> {
+    fn next_to_start(
+        &self,
+        up: &Uplink,
+        known_until: Position,
+        tables: &TableIndex,
+    ) -> Option<(Priority, Job)> {
         let can_run = |(_, job): &&(Priority, Job)| {
-            self.entries[job].task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
+            let Entry { plan, task, .. } = &self.entries[job];
+            task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
+                && tables.reaches_back_to(plan, task)
         };
         let running = || self.running.values().map(|started| started.priority);
         let overdue = self.passed_over(up).filter(|it| can_run(&it)).filter(|&(_, job)| {

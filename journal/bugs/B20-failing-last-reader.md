@@ -1,0 +1,34 @@
+# B20: a guest's fault halted the whole run if the guest was an input's last reader
+
+## Status
+
+Fixed.
+
+## How it showed
+
+A guest was to replace the host's output, whose removal was set far ahead, or it had taken over one of two inputs. When it failed, the run halted, and the readers of other outputs got its fault.
+
+## Cause
+
+A guest's fault is cured by removing its outputs. That went through the check that every input keeps an output, and a refusal halted the run.
+
+## Fix
+
+The check is for operators only. Three more things follow from an input with no reader:
+
+- The check refuses only a removal that takes an input's last output itself. Otherwise nothing could be removed after such a fault.
+- A guest that hangs can be discarded although it is an input's last reader, if any other output goes on.
+- If no output at all is left, the floor stops at the last removal. So the input is kept for another guest, and is not freed unread. `status` says so.
+
+## Tests
+
+The simulator now has guests that fail. In `a_guest_that_fails_harms_only_itself_even_as_the_last_reader_of_an_input` in `crates/sim/tests/main/names.rs` the run halted without the fix.
+On real processes: `tests/regressions/carry/test_failing_guest.py`.
+
+## Cost
+
+With no output left, the disks fill and ingress stops until a guest is added or the run is stopped. While other outputs go on, an input that has no reader is freed with the rest.
+
+## What was tried and failed
+
+Nothing.

@@ -1,0 +1,29 @@
+# C18: `add` never returned if the stream rested with three plans in force
+
+## Status
+
+Fixed.
+
+## How it showed
+
+Two guests came in quick succession, and the input paused before their cuts. The next `add` was neither carried out nor refused.
+
+## Cause
+
+An amendment waited for one of the three plans to retire, and none does until a reader passes a cut.
+
+## Fix
+
+On a stream at rest, an amendment waits ten seconds from the last switch and then pushes the oldest plan out, as `switch` does.
+
+## Tests
+
+`tests/regressions/control/test_add_at_rest.py`.
+
+## Cost
+
+Such an `add` takes up to ten seconds.
+
+## What was tried and failed
+
+Nothing.

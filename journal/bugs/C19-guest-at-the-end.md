@@ -1,0 +1,29 @@
+# C19: the reader of a guest that started at the end of the stream waited for ever
+
+## Status
+
+Fixed.
+
+## How it showed
+
+The guest had a table and initial tokens, so it had outputs although it got no input. They never came.
+
+## Cause
+
+Those firings lie just after the guest's start. The horizon covered only what lay before the end of the input.
+
+## Fix
+
+Once every input has ended, the horizon covers at least one position more.
+
+## Tests
+
+`tests/regressions/flow/test_guest_at_the_end.py`.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.

@@ -1,0 +1,30 @@
+# G2: replacing a stage left tokens in neither output
+
+## Status
+
+Fixed, if the guest is added before the old output is removed, as the guide says.
+
+## How it showed
+
+By reading, and then staged. A guest that repeats a stage with a window of 8 tokens was added at a position, and the old output was removed at the same one. Seven tokens were in neither output.
+
+## Cause
+
+A removed output has what can be computed from the input before its end. A guest begins with the first token whose turn is not before its start. Behind a stage that peeks, or between two tokens, those differ.
+
+## Fix
+
+If a plain `remove` names the very position at which a guest starts upstream of the output, the output ends just late enough to have every token before the first of the guest (`Graph::handover`). `remove` returns that position.
+
+## Tests
+
+`an_output_that_is_handed_over_reaches_the_first_token_of_the_guest` in `crates/stages/tests/main/amendments.rs`.
+On real processes: `test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap` in `tests/python/test_guest_programs.py`, which fails without the fix.
+
+## Cost
+
+Such a `remove` ends later than it was asked to, by the reach of its stages.
+
+## What was tried and failed
+
+Nothing.
