@@ -82,7 +82,7 @@ async fn lead(
                 Effect::Net(effect) => links.perform(effect, &controller),
                 // The store has a version of its own, which only this term's commits can have moved.
                 Effect::Commit { entries, .. } => store.commit(entries),
-                Effect::Errand(errand) => _ = errands.spawn_blocking(|| errand.run()),
+                Effect::Errand(errand) => _ = errands.spawn_blocking(|| errand.run_contained()),
             }
         }
         tokio::select! {

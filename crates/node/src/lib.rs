@@ -28,6 +28,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use retune_protocol::node::Event;
 
+pub use retune_protocol::containment::is_contained;
 pub use settings::{Settings, check_allowance, host_name};
 pub use shell::serve;
 

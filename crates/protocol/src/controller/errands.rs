@@ -13,9 +13,16 @@ use super::planner::{Approved, Refusal, Replanned};
 use super::submission::Accepted;
 use super::tuning::Verdict;
 use crate::Link;
+use crate::containment::contain;
 use crate::view::{RunId, View};
 
-pub struct Errand(Box<dyn FnOnce() -> ErrandOutcome + Send>);
+pub struct Errand {
+    purpose: Purpose,
+    premise: Premise,
+    /// The link and number of the request that it serves, if it serves one.
+    request: Option<(Link, u64)>,
+    work: Box<dyn FnOnce() -> Finished + Send>,
+}
 
 pub struct ErrandOutcome {
     purpose: Purpose,
@@ -42,6 +49,8 @@ pub(super) enum Finished {
     Retirement(Result<Box<Amending>, Refusal>),
     /// The tuner as it is after deciding.
     Decision(Box<Tuner>, Option<Verdict>),
+    /// One that served no request has panicked.
+    Panicked(Purpose, String),
 }
 
 /// The slow part of a request.
@@ -49,6 +58,8 @@ pub(super) enum Prepared {
     Submission(Result<Box<Accepted>, String>),
     Switch(Result<Approved, Refusal>),
     Addition(Result<Box<Amending>, Refusal>),
+    /// Its plan caused a panic, in the errand or on a node.
+    Panicked(String),
 }
 
 /// What an errand takes for granted: the run and its revision, the last epoch that was proposed, and whether that is still a proposal.
@@ -64,7 +75,19 @@ pub(super) struct Errands {
 impl Errand {
     /// This may take seconds. Give the result to [`super::Controller::finish_errand`].
     pub fn run(self) -> ErrandOutcome {
-        self.0()
+        ErrandOutcome { purpose: self.purpose, premise: self.premise, finished: (self.work)() }
+    }
+
+    /// The same, but a panic becomes a refusal. Otherwise a request that provokes one would end each leader in turn.
+    pub fn run_contained(self) -> ErrandOutcome {
+        let Errand { purpose, premise, request, work } = self;
+        let finished = contain(work).unwrap_or_else(|why| match request {
+            Some(request) => {
+                Finished::Request(request, Prepared::Panicked(format!("no plan could be made, as {why}")))
+            }
+            None => Finished::Panicked(purpose, why),
+        });
+        ErrandOutcome { purpose, premise, finished }
     }
 }
 
@@ -92,10 +115,29 @@ impl Errands {
 
     /// `view` is the one that `work` has copied from.
     pub fn start(&mut self, purpose: Purpose, view: &View, work: impl FnOnce() -> Finished + Send + 'static) {
-        assert!(!self.is_running(purpose), "two errands have one purpose");
-        self.running.push(purpose);
-        let premise = Premise::of(view);
-        self.unsent.push_back(Errand(Box::new(move || ErrandOutcome { purpose, premise, finished: work() })));
+        self.send(Errand { purpose, premise: Premise::of(view), request: None, work: Box::new(work) });
+    }
+
+    /// The same for the slow part of the request with this link and number.
+    pub fn prepare(
+        &mut self,
+        request: (Link, u64),
+        view: &View,
+        work: impl FnOnce() -> Prepared + Send + 'static,
+    ) {
+        let work = Box::new(move || Finished::Request(request, work()));
+        self.send(Errand {
+            purpose: Purpose::Request,
+            premise: Premise::of(view),
+            request: Some(request),
+            work,
+        });
+    }
+
+    fn send(&mut self, errand: Errand) {
+        assert!(!self.is_running(errand.purpose), "two errands have one purpose");
+        self.running.push(errand.purpose);
+        self.unsent.push_back(errand);
     }
 
     pub fn poll(&mut self) -> Option<Errand> {
@@ -112,6 +154,17 @@ impl Errands {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_panic_while_planning_is_a_refusal_with_its_reason() {
+        let (mut errands, view) = (Errands::default(), View::default());
+        errands.prepare((Link::Controller, 7), &view, || panic!("no reads"));
+        let outcome = errands.poll().expect("it was started").run_contained();
+        let Some(Finished::Request((_, 7), Prepared::Panicked(why))) = errands.finish(&view, outcome) else {
+            panic!("the request was not refused");
+        };
+        assert!(why.ends_with("no reads") && !errands.is_running(Purpose::Request));
+    }
 
     #[test]
     fn an_outcome_is_dropped_if_another_plan_was_proposed_meanwhile() {

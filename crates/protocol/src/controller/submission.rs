@@ -3,7 +3,7 @@
 use retune_compiler::NodeId;
 use retune_graph::{Position, Slice};
 
-use super::errands::{Finished, Prepared, Purpose};
+use super::errands::{Prepared, Purpose};
 use super::log::edit;
 use super::planner::Approved;
 use super::planning::first_planner;
@@ -88,9 +88,9 @@ impl Controller {
                 };
                 let (request, view, build) =
                     ((pending.link, pending.id), self.view().clone(), self.log.draft.build);
-                self.errands.start(Purpose::Request, &self.log.draft.view, move || {
+                self.errands.prepare(request, &self.log.draft.view, move || {
                     let accepted = Accepted::new(submission, view, build, nodes).map(Box::new);
-                    Finished::Request(request, Prepared::Submission(accepted))
+                    Prepared::Submission(accepted)
                 });
             }
             return Ok(None);

@@ -75,6 +75,12 @@ pub enum Event {
     Prepared {
         unreadable: Option<Hash>,
     },
+    /// In place of [`Event::Prepared`], if building the kernels of this piece has panicked.
+    Unbuildable {
+        plan: Arc<Compiled>,
+        piece: usize,
+        why: String,
+    },
     Finished {
         ticket: u64,
         outcome: Outcome,

@@ -1,10 +1,11 @@
 //! Keeps the workshop's kernels in step with the plans and tables in force. This is a switch's first step.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{Circuit, Compiled, NodeId};
-use retune_graph::{Slice, StageId, TableId};
+use retune_graph::{Fault, Slice, StageId, TableId};
 
 use super::tables::Tables;
 use super::{Effect, TableIndex};
@@ -23,6 +24,10 @@ pub(super) struct Kernels {
     turn: (u64, Time),
     building: Option<Order>,
     built: Order,
+    /// The plans that are being built, by epoch.
+    plans: Vec<(u64, Arc<Compiled>)>,
+    /// The epochs whose kernels could not be built, and are not tried again.
+    failures: BTreeMap<(Option<RunId>, u64), Fault>,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
     /// While a new kernel is built, some of its tables lie in memory beside it.
@@ -47,7 +52,23 @@ impl Kernels {
 
     pub fn finished(&mut self, is_built: bool) {
         self.passing_bytes = 0;
+        self.plans.clear();
         self.built = self.building.take().filter(|_| is_built).unwrap_or_default();
+    }
+
+    /// What was being built is ordered again without this plan.
+    pub fn failed(&mut self, plan: &Arc<Compiled>, piece: usize, why: String) {
+        let run = self.building.as_ref().and_then(|order| order.run);
+        let last = plan.plan.pieces[piece].stages.last().expect("a piece has stages");
+        let fault = Fault { stage: plan.graph[*last].name.clone(), ..Fault::new(0, why) };
+        let epochs = self.plans.iter().filter(|(_, it)| Arc::ptr_eq(it, plan));
+        self.failures.extend(epochs.map(|&(epoch, _)| ((run, epoch), fault.clone())));
+        self.finished(false);
+    }
+
+    pub fn unbuildable(&self, run: Option<RunId>) -> Option<(u64, Fault)> {
+        let (&(_, epoch), fault) = self.failures.range((run, 0)..=(run, u64::MAX)).next_back()?;
+        Some((epoch, fault.clone()))
     }
 
     pub fn prepare(&mut self, up: &Uplink, tables: &Tables) -> Option<Effect> {
@@ -64,7 +85,12 @@ impl Kernels {
             .iter()
             .filter(|it| up.now >= self.turn.1 && has_tables(up, it.epoch, &tables.index));
         let entries = entries.map(|(_, entry)| entry).chain(proposed);
-        let epochs = entries.map(|entry| entry.epoch).filter(|_| tables.missing_from.is_none()).collect();
+        let is_listed = |epoch| view.plans.log.iter().chain(&view.plans.proposed).any(|it| it.epoch == epoch);
+        self.failures.retain(|&(run, epoch), _| run == view.run_id() && is_listed(epoch));
+        let can_build = |&epoch: &u64| {
+            tables.missing_from.is_none() && !self.failures.contains_key(&(view.run_id(), epoch))
+        };
+        let epochs = entries.map(|entry| entry.epoch).filter(can_build).collect();
         let order = Order { run: view.run_id(), epochs, tables: tables.index.clone() };
         // Kernels are not thrown away just because one table is being fetched.
         if self.building.is_some()
@@ -73,9 +99,12 @@ impl Kernels {
         {
             return None;
         }
-        let plans = order.epochs.iter().filter_map(|epoch| up.outlook.run.as_ref()?.plans.get(epoch));
-        let shards: Vec<_> = plans
-            .flat_map(|plan| {
+        let plan = |&epoch: &u64| Some((epoch, up.outlook.run.as_ref()?.plans.get(&epoch)?.clone()));
+        self.plans = order.epochs.iter().filter_map(plan).collect();
+        let shards: Vec<_> = self
+            .plans
+            .iter()
+            .flat_map(|(_, plan)| {
                 plan.shards_on(me).into_iter().map(|(piece, slice)| (plan.clone(), piece, slice))
             })
             .collect();

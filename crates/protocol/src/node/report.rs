@@ -59,6 +59,7 @@ impl Node {
             run: view.run_id(),
             version: view.version(),
             prepared: self.kernels.epoch(view.run_id()),
+            unbuildable: self.kernels.unbuildable(view.run_id()),
             tables: self.tables.hashes(),
             tables_prepared: self.kernels.tables(),
             snapshots: snapshots::whole(&self.up, &self.holdings),
