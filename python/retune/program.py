@@ -216,7 +216,7 @@ class Program:
                 np.save(array := io.BytesIO(), self.table(name))
                 files[path.parent / f"{path.stem}.{name}.npy"] = array.getvalue()
                 _place_table(document, name, f"{path.stem}.{name}.npy")
-        files[path] = tomli_w.dumps(document).encode()
+        files[path] = _toml(document).encode()
         _write_all(files, overwrite)
 
     def _section(self, heading: str) -> dict[str, Any]:
@@ -242,7 +242,7 @@ class Program:
             name: value if isinstance(value, str) else json.dumps(value)
             for name, value in self._defines.items()
         }
-        text = tomli_w.dumps(self._document) if self._text is None else self._text
+        text = _toml(self._document) if self._text is None else self._text
         loaded = _native.Loaded(self._file, text, defines, self._includes)
         tables = tokens_by_name(loaded.tables())
         for name, values in self._tables.items():
@@ -264,6 +264,15 @@ class Program:
         return {
             name: as_stream(data, token) for (name, token), data in zip(outputs.items(), made, strict=True)
         }
+
+
+def _toml(document: dict[str, Any]) -> str:
+    """Keeps the inputs in order, since the first is the clock. TOML puts plain values before tables."""
+    inputs = document.get("inputs", {})
+    if any(isinstance(entry, dict) for entry in inputs.values()):
+        tables = {name: it if isinstance(it, dict) else {"token": it} for name, it in inputs.items()}
+        document = document | {"inputs": tables}
+    return tomli_w.dumps(document)
 
 
 def _stem(kind: str) -> str:

@@ -77,7 +77,12 @@ def conform(values: ArrayLike, token: Token, name: str, *, stream: bool) -> Arra
                 raise ValueError(f"{name!r} is {token}, which holds only {limits.min} to {limits.max}")
         elif not np.can_cast(array.dtype, token.dtype, "same_kind"):
             raise TypeError(f"{name!r} is {token}, so its array holds {token.dtype}, not {array.dtype}")
-    return np.asarray(array, token.dtype, order="C")
+    try:
+        with np.errstate(over="raise"):
+            return np.asarray(array, token.dtype, order="C")
+    except FloatingPointError:
+        most = np.finfo(token.dtype).max
+        raise ValueError(f"{name!r} is {token}, which holds no finite number beyond {most:.3g}") from None
 
 
 def as_bytes(array: Array) -> NDArray[np.uint8]:

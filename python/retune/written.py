@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import ast
+import builtins
+import cmath
 import inspect
+import math
 import re
 import textwrap
 from collections.abc import Callable, Iterator, Mapping
@@ -18,6 +21,11 @@ if TYPE_CHECKING:
     from retune.program import Stream
 
 BUILT_IN = ("retune", "numpy", "math", "builtins")
+NUMPY_NAMES = ("arcsin", "arccos", "arctan", "arctan2")
+"""A stage knows these too, although `retune.language` has them under other names."""
+
+Meaning = Callable[..., Any] | str | None
+"""What a name stands for: one of the author's functions, the source of a constant, or what the checker makes of it."""
 
 
 class Stage:
@@ -51,29 +59,26 @@ class Stage:
 
     def source(self) -> str:
         """The function, with the functions and constants that it uses as they are now."""
-        functions: dict[str, tuple[bool, int, str]] = {}
-        constants: dict[str, str] = {}
-        pending = [self._function]
+        functions: list[tuple[bool, int, str]] = []
+        # They all go into one file, in which a name can stand for only one thing.
+        meanings: dict[str, Meaning] = {self.name: self._function}
+        pending: list[Callable[..., Any]] = [self._function]
         while pending:
             function = pending.pop()
             line, text = _text(function)
             is_elsewhere = function.__code__.co_filename != self._function.__code__.co_filename
-            functions[function.__name__] = (is_elsewhere, line, text)
+            functions.append((is_elsewhere, line, text))
             for name, value in _outer_names(
                 function, text, self._scope if function is self._function else {}
             ):
-                if _is_own_function(value):
-                    if value.__name__ != name:
-                        raise ProgramError(f"a stage must call {value.__name__} by that name, not as {name}")
-                    if name not in functions:
-                        pending.append(value)
-                elif (literal := _literal(value)) not in (None, name):
-                    if constants.setdefault(name, str(literal)) != literal:
-                        raise ProgramError(
-                            f"the functions of {self.name} give `{name}` two values; rename one"
-                        )
+                meaning = self._function if value is self else _meaning(name, value)
+                if name not in meanings and callable(meaning):
+                    pending.append(meaning)
+                if meanings.setdefault(name, meaning) != meaning:
+                    raise ProgramError(f"the functions of {self.name} give `{name}` two values; rename one")
+        constants = {name: meaning for name, meaning in meanings.items() if isinstance(meaning, str)}
         lines: list[str] = []
-        for is_elsewhere, line, text in sorted(functions.values()):
+        for is_elsewhere, line, text in sorted(functions):
             lines += [""] * (2 if is_elsewhere else line - 1 - len(lines)) + text.splitlines()
         return "\n".join([*lines, "", "", *(f"{name} = {value}" for name, value in constants.items())]) + "\n"
 
@@ -90,16 +95,34 @@ def _text(function: Callable[..., Any]) -> tuple[int, str]:
 def _outer_names(function: Any, text: str, scope: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
     """The names that a function takes from around it, in its annotations too."""
     cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-    outer = {**scope, **function.__globals__, **{name: cell.cell_contents for name, cell in cells}}
+    # Only annotations and defaults need `scope`, which is as old as the function. The closure is up to date.
+    outer = {**vars(builtins), **scope, **function.__globals__}
     if "<locals>" in function.__qualname__:
         outer |= scope
+    outer |= {name: cell.cell_contents for name, cell in cells}
     for node in ast.walk(ast.parse(text)):
         if isinstance(node, ast.Name) and node.id in outer and node.id not in function.__code__.co_varnames:
             yield node.id, outer[node.id]
 
 
-def _is_own_function(value: Any) -> bool:
-    return inspect.isfunction(value) and value.__module__.partition(".")[0] not in BUILT_IN
+def _meaning(name: str, value: Any) -> Meaning:
+    """Refuses a value for which the checker would silently take something else."""
+    from retune import language
+
+    if inspect.isfunction(value) and value.__module__.partition(".")[0] not in BUILT_IN:
+        if value.__name__ != name:
+            raise ProgramError(f"a stage must call {value.__name__} by that name, not as {name}")
+        if hasattr(value, "__wrapped__"):
+            raise ProgramError(f"a stage cannot call {name}, which is wrapped in another function")
+        return value
+    if (literal := _literal(value)) is not None:
+        return None if literal == name else literal
+    # The decorator has done its work, so its name is free.
+    is_built_in = name != "stage" and name in {*language.__all__, *vars(builtins), *NUMPY_NAMES}
+    usual = (vars(module)[name] for module in (language, np, math, cmath, builtins) if name in vars(module))
+    if is_built_in and not any(value is known for known in usual):
+        raise ProgramError(f"in a stage `{name}` is built in, so it cannot stand for {value!r}; rename it")
+    return None
 
 
 def _literal(value: Any) -> str | None:
