@@ -1,3 +1,4 @@
+mod axes;
 mod chain;
 mod cluster;
 mod fusing;

@@ -22,7 +22,8 @@ pub(super) struct Movement {
 enum Along {
     /// With the pop of each read.
     Time(Vec<usize>),
-    Axis(usize),
+    /// By name, since a compiled loop takes its lanes out of the shape, and so moves the other axes.
+    Axis(String),
 }
 
 /// `len` units of each row, from a place in a read to a place in a write, `times` over.
@@ -46,7 +47,7 @@ impl Movement {
 /// With no writes yet, and independent along every axis but the one that it moves along.
 fn define(site: &Site<'_>, along: Along, moves: Vec<Move>, reads: &[(usize, usize)]) -> Definition {
     let shape = &site.reads[0].shape;
-    let moved = if let Along::Axis(axis) = along { Some(axis) } else { None };
+    let moved = if let Along::Axis(axis) = &along { shape.axis(axis) } else { None };
     let unit = shape.bytes() / moved.map_or(1, |axis| shape.axes[axis].len);
     let steps = moves.iter().map(|it| it.times as f64 * (2.0 + it.len as f64 * unit as f64 / 4.0)).sum();
     let axes = shape.axes.iter().enumerate().filter(|&(at, _)| Some(at) != moved).map(|(_, axis)| &axis.name);
@@ -114,7 +115,7 @@ pub(crate) fn select(site: &Site<'_>) -> Result<Definition, Diagnostic> {
         total += len;
         Move { from: (0, range.start as usize), to: (0, total - len), len, times: 1 }
     });
-    let definition = define(site, Along::Axis(axis), moves.collect(), &[(1, 1)]);
+    let definition = define(site, Along::Axis(name.clone()), moves.collect(), &[(1, 1)]);
     Ok(definition.write(1, resized(read, axis, index.is_none().then_some(total))))
 }
 
@@ -152,7 +153,7 @@ pub(crate) fn split(site: &Site<'_>) -> Result<Definition, Diagnostic> {
         .collect();
     Ok(match axis {
         Some(axis) => {
-            let definition = define(site, Along::Axis(axis), moves, &[(1, 1)]);
+            let definition = define(site, Along::Axis(read.shape.axes[axis].name.clone()), moves, &[(1, 1)]);
             lens.iter()
                 .fold(definition, |definition, &len| definition.write(1, resized(read, axis, Some(len))))
         }
@@ -206,7 +207,8 @@ pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
         .collect();
     let total: usize = lens.iter().sum();
     if let Some(axis) = axis {
-        let definition = define(site, Along::Axis(axis), moves, &vec![(1, 1); ways]);
+        let definition =
+            define(site, Along::Axis(result.shape.axes[axis].name.clone()), moves, &vec![(1, 1); ways]);
         return Ok(definition.write(1, resized(&result, axis, Some(total))));
     }
     // Tokens side by side along a new first axis lie just as they do when they follow each other in time.
@@ -223,9 +225,10 @@ impl Bulk for Movement {
 
     fn run(&self, work: Work<'_, '_>) {
         let first = work.reads[0].shape;
-        let (unit, rows) = match self.along {
+        let (unit, rows) = match &self.along {
             Along::Time(_) => (first.bytes(), work.count),
-            Along::Axis(axis) => {
+            Along::Axis(name) => {
+                let axis = first.axis(name).expect("it is not independent, so it stays");
                 let outer: usize = first.axes[..axis].iter().map(|axis| axis.len).product();
                 (first.bytes() / outer / first.axes[axis].len, work.count * outer)
             }
