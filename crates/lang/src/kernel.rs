@@ -13,7 +13,7 @@ use crate::copy::unrolled;
 use crate::fuse::{Fusion, Link, fuse};
 use crate::interchange::{MAX_LOCAL_BYTES, MIN_ROWS, interchange};
 use crate::ir::{Home, Step, any_step};
-use crate::jit::{Calls, Code, Interruption, MAX_WIDTH, Memory, Rates};
+use crate::jit::{Calls, Code, Interruption, MAX_WIDTH, Memory, Misfit, Rates};
 use crate::written::{SECONDS_PER_WORK, Written};
 
 /// Limits on a fused loop, which keep its inner tokens in the first cache and its compilation quick.
@@ -183,7 +183,23 @@ impl Recipe for Fused {
             }
             None => Code::compile(Arc::new(body), &self.shapes, independent, &self.rates, calls),
         };
-        Box::new(Compiled { fused: self.clone(), code, tables: tables.to_vec(), partial_writes, can_fault })
+        match code {
+            Ok(code) => Box::new(Compiled {
+                fused: self.clone(),
+                code,
+                tables: tables.to_vec(),
+                partial_writes,
+                can_fault,
+            }),
+            Err(misfit) => Box::new(misfit),
+        }
+    }
+}
+
+/// A stage that could not be compiled faults, so that it stops only its own program, and no node.
+impl Kernel for Misfit {
+    fn run(&self, batch: Batch<'_>) -> Result<(), Fault> {
+        Err(Fault::new(batch.firings.start, self.to_string()))
     }
 }
 

@@ -142,6 +142,7 @@ impl Builder {
     /// The graph with its rates, and the order that its stages are to be put in.
     fn solve(&self) -> Result<(Graph, Vec<usize>), Diagnostic> {
         let mut graph = self.connect()?;
+        sizes::check_independent_axes(&graph, self)?;
         let order = order::find(&mut graph, self)?;
         rates::solve(&mut graph, self)?;
         Ok((graph, order))

@@ -1,7 +1,7 @@
 //! Limits on one stage, within which no size or count overflows anywhere else.
 
 use super::Builder;
-use crate::{Definition, Diagnostic, Graph, ReadPort, Shape, Stride};
+use crate::{Axis, Definition, Diagnostic, Graph, ReadPort, Shape, Stride};
 
 /// The most that a token, a table, or one firing's share of a stream may hold.
 pub const MAX_BYTES: u64 = 1 << 34;
@@ -44,6 +44,27 @@ pub(crate) fn check_definition(definition: &Definition) -> Result<(), Diagnostic
                 "a stage that makes {shape} is not independent along `{axis}`"
             ))
             .help("its state and all that it writes must have each independent axis"));
+        }
+    }
+    Ok(())
+}
+
+/// Slices and compiled loops go along an independent axis by its name, so it must have one length on all of a stage's ports.
+pub(super) fn check_independent_axes(graph: &Graph, builder: &Builder) -> Result<(), Diagnostic> {
+    for (stage, declared) in graph.stages.iter().zip(&builder.stages) {
+        let streams = stage.writes.iter().map(|it| it.stream).chain(stage.reads.iter().map(|it| it.stream));
+        let shapes = streams.chain(stage.state).map(|stream| &graph[stream].shape);
+        let shapes = shapes.chain(stage.tables.iter().map(|&table| &graph[table].shape));
+        for name in &stage.independent {
+            let mut axes = shapes.clone().flat_map(|shape| &shape.axes).filter(|axis| axis.name == *name);
+            let first = axes.next();
+            if let Some((Axis { len, .. }, other)) = first.zip(axes.find(|&axis| Some(axis) != first)) {
+                let message =
+                    format!("the independent axis `{name}` has two lengths, {len} and {}", other.len);
+                return Err(Diagnostic::new(message)
+                    .at(declared.span.clone(), "")
+                    .help("rename one of them"));
+            }
         }
     }
     Ok(())

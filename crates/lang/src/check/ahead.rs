@@ -111,7 +111,7 @@ impl Checker<'_> {
         self.turns = turns;
 
         // The stage's ports do not exist yet, and the result will not exist when it runs.
-        let unused = Array { home: Home::Constant(Arc::new([])), ty, dims: vec![] };
+        let unused = Array { home: Home::Constant(Arc::new([])), ty, dims: vec![0] };
         let mut body = Body { steps, ..self.b.body.clone() };
         for (id, array) in body.arrays.iter_mut().enumerate() {
             if id != result.0 && !matches!(array.home, Home::Local | Home::Constant(_)) {

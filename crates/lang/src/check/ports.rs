@@ -71,6 +71,11 @@ impl Checker<'_> {
                 given.axes.get(start..(start + given.axes.len() + 1).checked_sub(entries.len())?)
             });
             axes.others = others.map(<[Axis]>::to_vec);
+            let differs = |other: &&Axis| axes.named.iter().any(|it| it.name == other.name && it != *other);
+            if let Some(Axis { name, .. }) = axes.others.iter().flatten().find(differs) {
+                let help = "an earlier read names it with another; rename one of them with a `reshape` stage";
+                return Err(self.error(format!("the axis `{name}` has two lengths"), help));
+            }
         }
         let mut shape = Shape { elem, axes: vec![] };
         for entry in entries {

@@ -50,9 +50,14 @@ impl<'a> Checker<'a> {
         self.stage_body(def)?;
 
         let independent: Vec<String> = lanes.iter().map(|axis| axis.name.clone()).collect();
-        let lanes = lanes.iter().map(|axis| axis.len).product();
-        let written = Written { body: Arc::new(self.b.body), independent: independent.clone(), lanes };
-        let definition = Definition { state, ..Definition::new(written).independent(independent) };
+        let count = lanes.iter().map(|axis| axis.len).product();
+        let written = Written { body: Arc::new(self.b.body), independent, lanes: count };
+        // A plan slices every read by name, even one that only drives the stage and has lengths of its own.
+        let is_alike = |lane: &&Axis| {
+            site.reads.iter().flat_map(|read| &read.shape.axes).all(|it| it.name != lane.name || it == *lane)
+        };
+        let splittable = lanes.iter().filter(is_alike).map(|axis| &axis.name);
+        let definition = Definition { state, ..Definition::new(written).independent(splittable) };
         // A stage with no read fires once for each token of the stream that it is given, and does not see them.
         let is_source = declared.iter().all(|it| it.port.role != Role::Read);
         let definition = if is_source { definition.read(1, 1) } else { definition };

@@ -5,6 +5,7 @@
 //! bits are the interpreter's. Where lanes take different paths, both run, under a mask.
 #![allow(unsafe_code)] // Calls to generated code.
 
+mod bounds;
 mod compute;
 mod convert;
 mod emitter;
@@ -28,6 +29,7 @@ use cranelift_module::{FuncId, Module, default_libcall_names};
 
 use crate::addressing::{Shapes, local_bytes};
 use crate::ir::{Body, Home, Step, any_step};
+pub use bounds::Misfit;
 use nest::Nest;
 use poll::{POLL_INTERVAL, Poller, emit_trampoline, trampoline_signature, worst_work};
 use variance::Variance;
@@ -148,7 +150,8 @@ impl Code {
         independent: &[String],
         rates: &Rates,
         calls: Calls,
-    ) -> Code {
+    ) -> Result<Code, Misfit> {
+        bounds::check(&body, shapes, independent, rates)?;
         let nest = |width| Nest::new(&body, shapes, independent, rates, calls.max_firings, width);
         let compiled = target_in_use().and_then(|target| {
             let widest = nest(target.lanes());
@@ -162,7 +165,7 @@ impl Code {
             Some((wide, widest, width)) => (Some(wide), widest.remainder(width), 1),
         };
         let narrow = rest.map(|nest| Narrow::compile(&nest));
-        Code { wide, narrow, grain, body, shapes: shapes.clone(), rates: rates.clone() }
+        Ok(Code { wide, narrow, grain, body, shapes: shapes.clone(), rates: rates.clone() })
     }
 
     /// Every call must be for a multiple of this many firings.
@@ -205,7 +208,8 @@ impl Code {
         let Some(narrow) = self.narrow.as_ref().filter(|_| !firings.is_empty()) else { return Ok(()) };
         let mut poller = Poller::new(narrow.trampoline, abandoned);
         // SAFETY: the code reaches only the elements of these arrays that their shapes and rates allow,
-        // because each index in a body is proved or checked to be in range. It stores only to writes, state
+        // because each index in a body is proved or checked to be in range, and `bounds::check` has held
+        // those ranges and the lanes against the shapes. It stores only to writes, state
         // and locals, which are borrowed mutably. It assumes no alignment, and `narrow` keeps it alive.
         match unsafe {
             (narrow.entry)(starts.as_ptr(), firings.start, firings.end - firings.start, &mut poller)

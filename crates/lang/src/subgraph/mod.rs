@@ -72,7 +72,7 @@ pub struct Product {
 pub fn subgraphs(graph: &Graph, stages: &[StageId], slice: &Slice) -> Vec<Subgraph> {
     partition::groups(graph, stages, slice)
         .iter()
-        .map(|group| Subgraph::compile(graph, group, slice))
+        .filter_map(|group| Subgraph::compile(graph, group, slice))
         .collect()
 }
 
@@ -91,7 +91,8 @@ impl Product {
 }
 
 impl Subgraph {
-    fn compile(graph: &Graph, group: &Group, slice: &Slice) -> Subgraph {
+    /// `None` if the loop would not fit its ports. The stages then fire one by one.
+    fn compile(graph: &Graph, group: &Group, slice: &Slice) -> Option<Subgraph> {
         let Inlined { body, shapes, rates, members, imports, products, tables, chunk } =
             inline::inline(graph, group, slice);
         let locals_bytes = body.arrays.iter().map(|array| local_bytes(array, MAX_WIDTH)).sum();
@@ -103,7 +104,9 @@ impl Subgraph {
             &rates,
             Calls { max_firings: chunk, are_whole: true },
         );
-        Subgraph { members, imports, products, tables, is_serial: group.is_serial, chunk, locals_bytes, code }
+        debug_assert!(code.is_ok(), "a subgraph does not fit its own ports: {:?}", code.as_ref().err());
+        let (code, is_serial) = (code.ok()?, group.is_serial);
+        Some(Subgraph { members, imports, products, tables, is_serial, chunk, locals_bytes, code })
     }
 
     /// Every call must be for a multiple of this many periods.

@@ -1,5 +1,7 @@
 //! Mistakes are refused at their line, before anything runs.
 
+use retune_graph::Program;
+
 use crate::rig::chain;
 
 /// The line that ends in `#!` is the culprit.
@@ -129,4 +131,22 @@ fn nothing_is_accepted_and_then_ignored() {
     refuses(&format!("def g(a) -> None: return a #!\n{head}: y[0] = g(1)"), "declares 0");
     refuses(&format!("def g(a, a): return a #!\n{head}: y[0] = g(1, 2)"), "");
     refuses(&format!("def g(a): return a\ng = 2 #!\n{head}: y[0] = g(1)"), "defined twice");
+}
+
+/// Compiled code would run over the longer in both.
+#[test]
+fn an_axis_has_one_length_whether_it_is_named_or_among_the_others() {
+    let (named, others) = ("Read(f32['lane'])", "Read(f32[...])");
+    for (first, second) in [(named, others), (others, named), (others, others), (named, named)] {
+        for from in ["['narrow', 'wide']", "['wide', 'narrow']"] {
+            let text = format!(
+                "inputs = {{ narrow = 'f32[lane=1]', wide = 'f32[lane=4096]' }}\n\
+                 stages.f = {{ kind = 'own.py', from = {from} }}\noutputs.y = 'f'"
+            );
+            let source = format!("@stage\ndef f(a: {first}, b: {second}, y: Write(f32['lane'])): pass");
+            let program =
+                Program { text, includes: [("own.py".into(), source)].into(), ..Program::default() };
+            assert!(retune_stages::build(&program).is_err(), "{first} and {second} from {from}");
+        }
+    }
 }
