@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use retune_compiler::{Bounds, Layout, Machines, NodeId, TaskId};
-use retune_graph::{Graph, Position};
+use retune_compiler::{Bounds, Compiled, Layout, Machines, NodeId, TaskId};
+use retune_graph::{Graph, Position, Program};
 use retune_stages::random::Case;
 
 use crate::toy::{parse, propose, sonar};
@@ -77,4 +77,39 @@ fn no_frame_is_home_to_two_units_even_if_firings_do_not_divide_it() {
         }
     }
     assert!(pieces > 10);
+}
+
+/// The stages `first` and `second`, with frames of 64 positions. Each is a piece that goes to the holders.
+fn held_apart(first: &str, second: &str, span: u64) -> Compiled {
+    let text = format!(
+        "frame = 64\ninputs.x = 'f32'\nstages.first = {{ {first} }}\nstages.second = {{ {second} }}\noutputs.y = 'second'"
+    );
+    let graph = Arc::new(retune_stages::build(&Program { text, ..Program::default() }).unwrap());
+    let pieces = ["first", "second"].map(|stage| format!("{{ stages = ['{stage}'], span = {span} }}"));
+    parse(&graph, &format!("pieces = [{}]", pieces.join(", "))).unwrap()
+}
+
+/// The dealer goes only a span beyond the input, so a unit with a later home would never run.
+#[test]
+fn a_stream_that_a_delay_has_put_ahead_is_at_home_within_its_unit() {
+    let delayed = "kind = 'copy', from = { stream = 'x', delay = 6400 }";
+    for span in [16, 64, 256] {
+        let plan = held_apart(delayed, "kind = 'copy', from = 'first'", span);
+        for number in [0, 1, 50, 5000] {
+            let (positions, home) = (plan.positions(1, number).unwrap(), plan.home_frame(unit(1, number)));
+            assert!(
+                (positions.start.0 / 64..positions.end.0.div_ceil(64)).contains(&home),
+                "{number}: {home}"
+            );
+        }
+    }
+}
+
+/// One node would do them all in turn, while the others had nothing to do.
+#[test]
+fn the_first_units_behind_a_delay_are_not_all_at_home_in_the_first_frame() {
+    let echo = "kind = 'add', from = ['x', { stream = 'x', delay = 6400 }]";
+    let plan = held_apart(echo, "kind = 'copy', from = 'first'", 64);
+    let homes = Vec::from_iter((0..90).map(|number| plan.home_frame(unit(0, number))));
+    assert!(homes.is_sorted_by(|a, b| a < b), "{homes:?}");
 }
