@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use retune_graph::{Graph, Slice, StageId};
+use retune_graph::{Graph, Slice, StageId, with_stack_for_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::{Crew, NodeId, Piece, Plan, PlanError, Shard, Team};
@@ -48,7 +48,7 @@ impl Plan {
         let file = if text.trim_start().starts_with('{') {
             serde_json::from_str::<PlanFile>(text).map_err(|error| error.to_string())
         } else {
-            toml::from_str(text).map_err(|error| error.to_string())
+            with_stack_for_toml(|| toml::from_str(text)).map_err(|error| error.to_string())
         };
         let file = file.map_err(|error| PlanError(format!("this is not a plan: {error}")))?;
         Ok(Plan {

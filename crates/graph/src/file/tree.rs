@@ -12,6 +12,10 @@ use crate::{Diagnostic, Span, suggest};
 const MOST_ENTRIES: usize = 16_384;
 /// Larger data belongs in `.npy` files, since this text travels to every node.
 pub const MOST_TEXT_BYTES: usize = 1 << 20;
+/// Sections and lists within each other. A listed table of eight axes needs a dozen.
+const MAX_DEPTH: usize = 32;
+/// The parser allows 80 parts in a key and 80 inline tables in each other. The two multiply, and its tree is dropped by recursion.
+const PARSER_STACK_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Value {
@@ -39,18 +43,25 @@ pub(crate) struct Entry {
     pub value: Value,
 }
 
+/// Runs `parse` on a stack that is deep enough for any TOML. It must not return the parser's own tree.
+pub fn with_stack_for_toml<T>(parse: impl FnOnce() -> T) -> T {
+    stacker::grow(PARSER_STACK_BYTES, parse)
+}
+
 pub(crate) fn parse(text: &str) -> Result<Section, Diagnostic> {
     if text.len() > MOST_TEXT_BYTES {
         return Err(
             Diagnostic::new("the program is longer than 1 MiB").help("keep large tables in .npy files")
         );
     }
-    let table = DeTable::parse(text).map_err(|error| {
-        Diagnostic::new("this is not valid TOML")
-            .at(error.span().unwrap_or_default(), error.message())
-            .help("each line is a `[heading]` or `key = value`, with names and expressions in quotes")
-    })?;
-    section(table.into_inner())
+    with_stack_for_toml(|| {
+        let table = DeTable::parse(text).map_err(|error| {
+            Diagnostic::new("this is not valid TOML")
+                .at(error.span().unwrap_or_default(), error.message())
+                .help("each line is a `[heading]` or `key = value`, with names and expressions in quotes")
+        })?;
+        section(table.into_inner(), 0)
+    })
 }
 
 /// A section with one entry, which the file does not spell out.
@@ -59,9 +70,9 @@ pub(crate) fn implied(key: &str, text: &str) -> Section {
     Section([Entry { key: key.into(), span: Span::default(), value }].into())
 }
 
-fn section(table: DeTable<'_>) -> Result<Section, Diagnostic> {
+fn section(table: DeTable<'_>, depth: usize) -> Result<Section, Diagnostic> {
     let entries = table.into_iter().map(|(key, value)| {
-        Ok(Entry { span: key.span(), key: key.into_inner().into_owned(), value: convert(value)? })
+        Ok(Entry { span: key.span(), key: key.into_inner().into_owned(), value: convert(value, depth + 1)? })
     });
     let mut entries = entries.collect::<Result<Vec<_>, Diagnostic>>()?;
     entries.sort_by_key(|entry| entry.span.start);
@@ -73,8 +84,12 @@ fn section(table: DeTable<'_>) -> Result<Section, Diagnostic> {
     Ok(Section(entries.into()))
 }
 
-fn convert(value: Spanned<DeValue<'_>>) -> Result<Value, Diagnostic> {
+fn convert(value: Spanned<DeValue<'_>>, depth: usize) -> Result<Value, Diagnostic> {
     let span = value.span();
+    if depth > MAX_DEPTH {
+        let help = format!("put at most {MAX_DEPTH} sections and lists within each other");
+        return Err(Diagnostic::new("this is nested too deeply").at(span, "").help(help));
+    }
     let data = match value.into_inner() {
         DeValue::String(text) => Some(Data::Text(text.into())),
         DeValue::Integer(whole) => {
@@ -82,8 +97,10 @@ fn convert(value: Spanned<DeValue<'_>>) -> Result<Value, Diagnostic> {
         }
         DeValue::Float(real) => real.as_str().parse().ok().map(Number::Real).map(Data::Number),
         DeValue::Boolean(flag) => Some(Data::Flag(flag)),
-        DeValue::Array(list) => Some(Data::List(list.into_iter().map(convert).collect::<Result<_, _>>()?)),
-        DeValue::Table(table) => Some(Data::Section(section(table)?)),
+        DeValue::Array(list) => {
+            Some(Data::List(list.into_iter().map(|item| convert(item, depth + 1)).collect::<Result<_, _>>()?))
+        }
+        DeValue::Table(table) => Some(Data::Section(section(table, depth)?)),
         DeValue::Datetime(_) => None,
     };
     let unusable = || Diagnostic::new("a program has no use for this value").at(span.clone(), "");
