@@ -6,6 +6,8 @@ use crate::ir::{Access, Array, ArrayId, Body, Builder, Home, Label, Reg, Scalar,
 /// More than this would not stay in registers anyway.
 const MAX_VARIABLES: usize = 32;
 const MAX_UNROLLED_WORK: f64 = 768.0;
+/// Assignments are no work, but they take room.
+const MAX_UNROLLED_STEPS: f64 = 8192.0;
 const MAX_UNROLLED_TURNS: i128 = 256;
 
 /// Where the accesses to one array go.
@@ -32,7 +34,7 @@ pub fn fits_variables(body: &Body, array: ArrayId) -> bool {
 
 /// The same body, with each loop of known length written out. `None` if it is too long to gain from that.
 pub fn unrolled(body: &Body) -> Option<Body> {
-    if body.work(&body.steps) > MAX_UNROLLED_WORK {
+    if body.work(&body.steps) > MAX_UNROLLED_WORK || body.length(&body.steps) > MAX_UNROLLED_STEPS {
         return None;
     }
     let mut builder = Builder::default();

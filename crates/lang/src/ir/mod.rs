@@ -237,6 +237,19 @@ pub fn for_each_step_mut(steps: &mut [Step], visit: &mut impl FnMut(&mut Step)) 
 }
 
 impl Body {
+    /// How many steps these are once each loop of known length is written out.
+    pub fn length(&self, steps: &[Step]) -> f64 {
+        let within = |step: &Step| match step {
+            Step::If { then, otherwise, .. } => self.length(then) + self.length(otherwise),
+            Step::Repeat { count, body, .. } => {
+                self[*count].constant.map_or(1, |turns| (turns as i64).max(1)) as f64 * self.length(body)
+            }
+            Step::Scope(_, body) => self.length(body),
+            _ => 0.0,
+        };
+        steps.iter().map(|step| 1.0 + within(step)).sum()
+    }
+
     /// A rough count of the machine instructions that these steps take.
     pub fn work(&self, steps: &[Step]) -> f64 {
         const TURNS_IF_UNKNOWN: f64 = 16.0;

@@ -19,7 +19,7 @@ pub struct Inlinable {
     /// Without those axes.
     pub ports: Signature,
     pub form: Form,
-    /// Roughly the instructions for one firing of one lane.
+    /// Roughly the instructions for one firing of one lane, or its size if that is greater.
     pub work: f64,
 }
 
@@ -69,7 +69,7 @@ impl Inlinable {
                     (Form::Moves(Some(moves).filter(|_| moved <= MAX_MOVED_NUMBERS)?), moved as f64 / 4.0)
                 }
                 Formula::Arithmetic(calculation) => {
-                    let work = calculation.terms.len().saturating_sub(moved).max(1);
+                    let work = calculation.terms.len().saturating_sub(moved).max(calculation.results.len());
                     (Form::Arithmetic(calculation), work as f64)
                 }
             },
@@ -88,7 +88,15 @@ fn unroll(written: &Written, token: &Shape) -> Option<(Form, f64)> {
     let is_fit =
         (0..body.arrays.len()).all(|id| stays_in_memory(id) || !has_computed_index(&body, ArrayId(id)));
     // Its loads and stores, which `work` counts, will mostly disappear.
-    is_fit.then(|| {
-        (Form::Written(body, short.map(|axis| axis.name.clone()).collect()), work / 2.0 * copies as f64)
-    })
+    let work = (work / 2.0).max(size(&body)) * copies as f64;
+    is_fit.then(|| (Form::Written(body, short.map(|axis| axis.name.clone()).collect()), work))
+}
+
+/// What it takes to compile one copy of a body, in the units of its work. Each number on a port becomes a variable
+/// whether it is used or not, and steps that cost nothing to run must still be compiled.
+fn size(body: &Body) -> f64 {
+    let on_ports = body.arrays.iter().filter(|array| !matches!(array.home, Home::Local | Home::Constant(_)));
+    let numbers: usize = on_ports.map(|array| array.elements() * array.ty.parts()).sum();
+    let others = (body.vars.len() + body.arrays.len()) as f64 + body.length(&body.steps);
+    (numbers as f64).max(others / 4.0)
 }
