@@ -3,13 +3,15 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::file::{FromValue, Parameters, Section, Value};
+use crate::file::{Allowance, FromValue, Parameters, Section, Value};
 use crate::{Diagnostic, Elem, Interval, Signal, Span, nearest, suggest};
 
 pub struct Site<'a> {
     pub name: &'a str,
     pub kind: &'a str,
     pub reads: &'a [Signal],
+    /// Shared by all stages of the program. A kind counts here whatever can be far larger than its arguments.
+    pub allowance: &'a Allowance,
     pub(crate) kind_span: Span,
     pub(crate) read_spans: Vec<Span>,
     pub(crate) arguments: &'a Section,

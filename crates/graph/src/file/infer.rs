@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Library;
 use super::convert::initial_elements;
 use super::outline::{Outline, ReadOutline, StageOutline};
 use super::tables::{self, Contents, Listed};
+use super::{Allowance, Library, Value};
 use crate::ancestry::Ancestry;
 use crate::builder::{check_definition, unknown_stream, unreached};
 use crate::{Definition, Diagnostic, Edge, Interval, Program, Signal, Site};
@@ -18,6 +18,11 @@ const EXACT_ROUNDS: usize = 3;
 /// By now doubling has crossed any type, and all feedback is taken to fill its own.
 const DOUBLING_ROUNDS: usize = 70;
 const ROUNDS: usize = 80;
+
+/// Roughly what a graph keeps for each read, write and table of a stage.
+const PORT_BYTES: usize = 512;
+/// And the most for each item of a list among its arguments.
+const ITEM_BYTES: usize = 48;
 
 pub(crate) struct Defined {
     pub definition: Definition,
@@ -34,6 +39,7 @@ struct Inference<'a> {
     /// For each read of each stage, the stage that writes it.
     writers: Vec<Vec<Option<usize>>>,
     listed: Listed,
+    allowance: Allowance,
     /// By stage and read.
     guesses: BTreeMap<(usize, usize), Signal>,
 }
@@ -49,8 +55,15 @@ pub(crate) fn define_all(
     let writers: Vec<Vec<_>> =
         outline.stages.iter().map(|stage| stage.reads.iter().map(writer).collect()).collect();
     let order = order(outline, &writers)?;
-    let mut inference =
-        Inference { program, outline, library, writers, listed: Listed::default(), guesses: BTreeMap::new() };
+    let mut inference = Inference {
+        program,
+        outline,
+        library,
+        writers,
+        listed: Listed::default(),
+        allowance: Allowance::default(),
+        guesses: BTreeMap::new(),
+    };
     let mut round = 0;
     loop {
         round += 1;
@@ -137,6 +150,7 @@ fn order(outline: &Outline, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>
 
 impl<'a> Inference<'a> {
     fn round(&mut self, order: &[usize]) -> Result<(Vec<Defined>, Signals), Diagnostic> {
+        self.allowance.release_memory();
         let inputs = self.outline.inputs.iter().map(|input| (input.name.clone(), input.token.clone().into()));
         let mut signals: Signals = inputs.collect();
         let mut defined: Vec<Option<Defined>> = self.outline.stages.iter().map(|_| None).collect();
@@ -207,6 +221,7 @@ impl<'a> Inference<'a> {
             name: &stage.name,
             kind: &stage.kind,
             reads,
+            allowance: &self.allowance,
             kind_span: stage.kind_span.clone(),
             read_spans: stage.reads.iter().map(|read| read.span.clone()).collect(),
             arguments: &stage.arguments,
@@ -227,7 +242,19 @@ impl<'a> Inference<'a> {
             definition.tables.iter().map(|port| tables::choose(&site, port, self.program, &mut self.listed));
         let tables = tables.collect::<Result<_, _>>()?;
         site.reject_unasked()?;
+        self.allowance.keep(self.bytes_kept(stage, &definition, &edges));
+        self.allowance.check().map_err(|error| error.at(stage.span.clone(), ""))?;
         Ok(Defined { definition, edges, tables })
+    }
+
+    /// What is not bounded by the length of the stage's own text: its ports, and the parameters that it names.
+    fn bytes_kept(&self, stage: &StageOutline, definition: &Definition, edges: &[Edge]) -> usize {
+        let arguments = stage.arguments.entries().iter().map(|entry| &entry.value);
+        let lists =
+            arguments.filter(|value| value.text().is_some()).map(|it| self.outline.parameters.resolve(it));
+        let items: usize = lists.map(Value::leaves).sum();
+        let ports = edges.len() + definition.writes.len() + definition.tables.len();
+        ports * PORT_BYTES + items * ITEM_BYTES + edges.iter().map(|edge| edge.initial.len()).sum::<usize>()
     }
 
     /// Corrects the guesses by what came of them, and returns a read whose guess was wrong.

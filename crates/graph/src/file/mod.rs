@@ -1,5 +1,6 @@
 //! The program file, as docs/programs.md describes it. Nothing here touches a disk.
 
+mod allowance;
 mod convert;
 mod expression;
 mod infer;
@@ -8,6 +9,7 @@ mod parameters;
 mod tables;
 mod tree;
 
+pub use allowance::Allowance;
 pub use convert::{FromValue, MAX_COUNT};
 pub use expression::Number;
 pub use outline::COUNT;

@@ -124,6 +124,11 @@ impl Value {
         self.list().unwrap_or(std::slice::from_ref(self))
     }
 
+    /// How many values other than lists it has, at any depth.
+    pub(crate) fn leaves(&self) -> usize {
+        self.list().map_or(1, |list| list.iter().map(Value::leaves).sum())
+    }
+
     pub(crate) fn section(&self, example: &str) -> Result<&Section, Diagnostic> {
         if let Data::Section(section) = &self.data {
             Ok(section)

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use retune_graph::{Firing, Shape, TokensMut};
 use ruff_python_ast::{Expr, ExprListComp};
@@ -17,6 +18,9 @@ use crate::ir::{Array, Body, Home, Scalar, Step, Type};
 
 /// Every node checks the file, so all that it computes ahead may take this many of the interpreter's polls: about 0.2 s.
 pub const MAX_POLLS: usize = 256;
+const TIME_PER_POLL: Duration = Duration::from_micros(800);
+/// For the copy of the body that is interpreted.
+const TIME_PER_REGISTER: Duration = Duration::from_nanos(10);
 const MAX_ELEMENTS: usize = 1 << 18;
 
 impl Checker<'_> {
@@ -79,6 +83,7 @@ impl Checker<'_> {
         let dims = shape.axes.iter().map(|axis| axis.len).collect();
         let bytes = self.compute_ahead(ty, dims, |this, view| this.fill_from_source(view, default))?;
         self.frame = frame;
+        self.allowance.keep(bytes.len());
         Ok(bytes.into())
     }
 
@@ -128,6 +133,8 @@ impl Checker<'_> {
             &[],
             Firing { index: 0, reads: &[], writes, state: None, tables: &[], abandoned },
         );
+        let used = (self.polls_left - polls.get()) as u32;
+        self.allowance.spend(TIME_PER_POLL * used + TIME_PER_REGISTER * body.regs.len() as u32);
         self.polls_left = polls.get();
         match outcome {
             Err(fault) => Err(self.error(format!("computing this failed: {fault}"), "correct the function")),

@@ -1,5 +1,7 @@
 //! Arrays: indexing with its checks, lists, and `zeros`.
 
+use std::rc::Rc;
+
 use super::names::Value;
 use super::numbers::Number;
 use super::{Checked, Checker};
@@ -13,13 +15,16 @@ const MOST_LOCAL_ELEMENTS: usize = 1 << 18;
 #[derive(Clone, Debug, PartialEq)]
 pub struct View {
     /// What messages call it.
-    pub name: String,
+    pub name: Rc<str>,
     pub array: ArrayId,
     pub index: Vec<Reg>,
 }
 
 impl Checker<'_> {
     pub(super) fn new_array(&mut self, name: &str, array: Array) -> View {
+        if let Home::Constant(contents) = &array.home {
+            self.allowance.keep(contents.len());
+        }
         View { name: name.into(), array: self.b.array(array), index: vec![] }
     }
 

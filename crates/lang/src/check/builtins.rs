@@ -58,7 +58,7 @@ impl Checker<'_> {
             ("len", [Value::Array(view)]) => self.whole(self.dims(view)[0] as i128)?,
             ("len", [Value::Tuple(items)]) => self.whole(items.len() as i128)?,
             ("zeros", [shape, Value::Type(ty)]) => {
-                let lens = if let Value::Tuple(lens) = shape { lens.clone() } else { vec![shape.clone()] };
+                let lens = if let Value::Tuple(lens) = shape { lens.to_vec() } else { vec![shape.clone()] };
                 let dims = lens.into_iter().map(|len| self.count(len)).collect::<Checked<_>>()?;
                 return self.zeros(dims, *ty).map(Value::Array);
             }

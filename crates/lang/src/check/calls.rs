@@ -8,7 +8,7 @@ use super::module::stage_decorator;
 use super::names::{Frame, Value, Variable};
 use super::numbers::Number;
 use super::statements::Flow;
-use super::{Checked, Checker};
+use super::{Checked, Checker, TIME_PER_SOURCE_BYTE};
 use crate::ir::{Label, Step, Type};
 
 const MOST_CALL_DEPTH: usize = 32;
@@ -179,6 +179,7 @@ impl<'a> Checker<'a> {
         arguments: &[Argument<'_>],
         into: Vec<Variable>,
     ) -> Checked<(Vec<Step>, Vec<Vec<Number>>)> {
+        self.allowance.spend(TIME_PER_SOURCE_BYTE * def.range.len().into());
         let mut frame = Frame::for_body(&def.body, arguments.iter().map(|argument| argument.0));
         frame.returns = Returns { label: Some(self.b.label()), into, seen: vec![] };
         self.within(def, frame, |this| {
@@ -211,7 +212,7 @@ impl<'a> Checker<'a> {
         let numbers = match result.map(|result| self.value(result)).transpose()? {
             None | Some(Value::Nothing) => vec![],
             Some(Value::Tuple(items)) => {
-                items.into_iter().map(|item| self.number(item)).collect::<Checked<_>>()?
+                items.iter().map(|item| self.number(item.clone())).collect::<Checked<_>>()?
             }
             Some(value) => vec![self.number(value)?],
         };

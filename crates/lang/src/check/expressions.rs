@@ -6,7 +6,7 @@ use super::arrays::View;
 use super::builtins::builtin_name;
 use super::names::Value;
 use super::numbers::Number;
-use super::{Checked, Checker};
+use super::{Checked, Checker, MOST_EXPRESSIONS};
 use crate::ir::{Operator, Reg, Scalar, Step, Type};
 
 impl Checker<'_> {
@@ -64,9 +64,7 @@ impl Checker<'_> {
             Expr::Subscript(subscript) => return self.subscript(subscript),
             Expr::StringLiteral(text) => return Ok(Value::Text(text.value.to_str().into())),
             Expr::NoneLiteral(_) => return Ok(Value::Nothing),
-            Expr::Tuple(tuple) => {
-                return tuple.iter().map(|item| self.value(item)).collect::<Checked<_>>().map(Value::Tuple);
-            }
+            Expr::Tuple(tuple) => return self.tuple(&tuple.elts),
             Expr::ListComp(list) => return self.comprehension(list).map(Value::Array),
             Expr::List(list) => {
                 let items = list.iter().map(|item| self.operand(item)).collect::<Checked<Vec<_>>>()?;
@@ -74,6 +72,21 @@ impl Checker<'_> {
             }
             _ => return Err(self.error("this has no value", "`...` belongs among the axes of a port")),
         }))
+    }
+
+    /// Tuples of tuples can double with each line, so one may be no larger than if it were written out.
+    fn tuple(&mut self, expressions: &[Expr]) -> Checked<Value> {
+        let (mut items, mut size) = (vec![], 0);
+        for expression in expressions {
+            let item = self.value(expression)?;
+            size += item.size();
+            if size > MOST_EXPRESSIONS {
+                let help = format!("keep it under {MOST_EXPRESSIONS} items, those of inner tuples included");
+                return Err(self.error("this tuple is too large", help));
+            }
+            items.push(item);
+        }
+        Ok(Value::Tuple(items.into()))
     }
 
     fn logic(&mut self, symbol: BoolOp, operands: &[Expr]) -> Checked<Number> {
@@ -170,7 +183,7 @@ impl Checker<'_> {
             return Err(self.error("only an array takes an index", help));
         };
         if let Expr::Name(name) = &*subscript.value {
-            view.name = name.id.to_string();
+            view.name = name.id.as_str().into();
         }
         items(&subscript.slice).iter().try_fold(view, |view, index| {
             let number = self.operand(index)?;

@@ -18,8 +18,9 @@ mod subset;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use retune_graph::{Definition, Diagnostic, Site};
+use retune_graph::{Allowance, Definition, Diagnostic, Site};
 use ruff_python_ast::StmtFunctionDef;
 use ruff_text_size::{Ranged, TextRange};
 
@@ -32,8 +33,14 @@ const MOST_EXPRESSIONS: usize = 20_000;
 const MOST_REGISTERS: usize = 100_000;
 /// Compiling takes about 10 kB and 40 µs for each variable and each loop, and cannot be interrupted.
 const MAX_VARIABLES_TIMES_LOOPS: usize = 1 << 15;
+/// Each open block keeps a copy of the names.
+const MAX_NAMES_TIMES_DEPTH: usize = 1 << 17;
 const MOST_NESTING: usize = 100;
 const STACK_BYTES: usize = 128 << 20;
+
+/// Estimates for the program's [`Allowance`], which limits all stages together.
+const TIME_PER_SOURCE_BYTE: Duration = Duration::from_nanos(30);
+const TIME_PER_EXPRESSION: Duration = Duration::from_nanos(500);
 
 type Checked<T> = Result<T, Diagnostic>;
 
@@ -43,9 +50,10 @@ pub fn define(site: &Site<'_>, file: &str, function: Option<&str>) -> Result<Def
     if text.len() > MOST_SOURCE_BYTES {
         return Err(site.error(format!("`{file}` is too long"), "put long lists of numbers in tables"));
     }
+    site.allowance.spend(TIME_PER_SOURCE_BYTE * text.len() as u32);
     stacker::grow(STACK_BYTES, || {
         let module = subset::parse(text).map_err(|error| error.in_file(file, text))?;
-        let mut checker = Checker::new(file, text);
+        let mut checker = Checker::new(file, text, site.allowance);
         checker.module(&module).map_err(|error| error.in_file(file, text))?;
         let function = checker.entry(site, function)?;
         checker.stage(site, function)
@@ -55,6 +63,9 @@ pub fn define(site: &Site<'_>, file: &str, function: Option<&str>) -> Result<Def
 struct Checker<'a> {
     file: &'a str,
     text: &'a str,
+    /// Where each line ends.
+    line_ends: Vec<usize>,
+    allowance: &'a Allowance,
     b: Builder,
     functions: BTreeMap<&'a str, &'a StmtFunctionDef>,
     globals: BTreeMap<String, Value>,
@@ -78,12 +89,14 @@ struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    fn new(file: &'a str, text: &'a str) -> Checker<'a> {
+    fn new(file: &'a str, text: &'a str, allowance: &'a Allowance) -> Checker<'a> {
         let mut b = Builder::default();
         let fuel = b.var(crate::ir::Scalar::I64);
         Checker {
             file,
             text,
+            line_ends: text.match_indices('\n').map(|(at, _)| at).collect(),
+            allowance,
             b,
             functions: BTreeMap::new(),
             globals: BTreeMap::new(),
@@ -111,10 +124,15 @@ impl<'a> Checker<'a> {
         if self.expressions > MOST_EXPRESSIONS
             || self.b.body.regs.len() > MOST_REGISTERS
             || self.b.body.vars.len() * self.loops > MAX_VARIABLES_TIMES_LOOPS
+            || self.frame.bindings.len() * self.b.depth() > MAX_NAMES_TIMES_DEPTH
         {
             let help = "every call is compiled afresh, so use loops and tables, or several stages";
             return Err(self.error("this stage is too large", help));
         }
+        self.allowance.spend(TIME_PER_EXPRESSION);
+        self.allowance
+            .check()
+            .map_err(|error| error.at(self.here.into(), "").in_file(self.file, self.text))?;
         let checked = check(self);
         self.here = outer;
         checked
@@ -136,9 +154,9 @@ impl<'a> Checker<'a> {
     /// Faults at run time unless `ok`.
     fn require(&mut self, ok: Reg, complaint: &str, shown: Option<Reg>) {
         if self.b.known(ok) != Some(1) {
-            let before = self.text.bytes().take(self.here.start().into());
-            let line = before.filter(|&byte| byte == b'\n').count() + 1;
+            let line = self.line_ends.partition_point(|&end| end < self.here.start().into()) + 1;
             let complaint: Arc<str> = format!("{}, line {line}: {complaint}", self.file).into();
+            self.allowance.keep(complaint.len());
             self.b.push(Step::Check { ok, complaint, shown });
         }
     }

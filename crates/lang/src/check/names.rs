@@ -1,6 +1,7 @@
 //! What names stand for, and how that changes along the paths of a function.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use retune_graph::suggest;
 use ruff_python_ast::visitor::{Visitor, walk_expr};
@@ -12,14 +13,22 @@ use super::numbers::Number;
 use super::{Checked, Checker, builtins};
 use crate::ir::{Label, Step, Type, Var};
 
+/// It is cloned wherever a name is used, so all that can be large is shared.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value {
     Number(Number),
     Array(View),
-    Tuple(Vec<Value>),
+    Tuple(Rc<[Value]>),
     Type(Type),
-    Text(String),
+    Text(Rc<str>),
     Nothing,
+}
+
+impl Value {
+    /// Itself and all the values within it, as often as each appears.
+    pub fn size(&self) -> usize {
+        1 + if let Value::Tuple(items) = self { items.iter().map(Value::size).sum() } else { 0 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -6,7 +6,7 @@ use ruff_python_ast::{Expr, ExprCall, ParameterWithDefault};
 use super::builtins::builtin_name;
 use super::expressions::items;
 use super::names::{Binding, Value};
-use super::{Checked, Checker, subset};
+use super::{Checked, Checker, TIME_PER_SOURCE_BYTE, subset};
 use crate::ir::{Scalar, Type};
 
 const MOST_ELEMENTS: usize = 1 << 30;
@@ -182,6 +182,7 @@ impl Checker<'_> {
 
     /// A count in quotes. Python would not know the stage's arguments and axes where it is written.
     fn quoted(&mut self, text: &str, axes: &Axes) -> Checked<usize> {
+        self.allowance.spend(TIME_PER_SOURCE_BYTE * text.len() as u32);
         let bindings = self.frame.bindings.clone();
         for axis in &axes.named {
             let len = Binding::Known(Value::Number(self.whole(axis.len as i128)?));

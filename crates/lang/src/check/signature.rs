@@ -15,6 +15,9 @@ use super::{Checked, Checker};
 use crate::ir::{Array, Home, Scalar, Type};
 use crate::written::Written;
 
+/// No token has as many.
+const MAX_INDEPENDENT_AXES: usize = 64;
+
 struct Declared<'a> {
     port: Port<'a>,
     ty: Type,
@@ -48,6 +51,7 @@ impl<'a> Checker<'a> {
         let state = self.bind_ports(&declared, &lanes)?;
         self.fill_fuel();
         self.stage_body(def)?;
+        self.allowance.keep(self.b.body.bytes());
 
         let independent: Vec<String> = lanes.iter().map(|axis| axis.name.clone()).collect();
         let count = lanes.iter().map(|axis| axis.len).product();
@@ -99,13 +103,16 @@ impl<'a> Checker<'a> {
                             list.iter().map(|name| self.value(name)).collect::<Checked<_>>()?
                         }
                         other => match self.value(other)? {
-                            Value::Tuple(names) => names,
+                            Value::Tuple(names) => names.to_vec(),
                             name => vec![name],
                         },
                     };
+                    if names.len() > MAX_INDEPENDENT_AXES {
+                        return Err(malformed);
+                    }
                     for name in names {
                         let Value::Text(name) = name else { return Err(malformed) };
-                        independent.push(name);
+                        independent.push(name.to_string());
                     }
                 }
                 other => {

@@ -72,9 +72,10 @@ impl Checker<'_> {
                 self.expect_element_type(&view, declared)?;
                 self.store(&view, self.number(value)?)
             }
-            (Expr::Tuple(targets), Value::Tuple(values)) if targets.len() == values.len() => {
-                targets.iter().zip(values).try_for_each(|(target, value)| self.assign(target, value, None))
-            }
+            (Expr::Tuple(targets), Value::Tuple(values)) if targets.len() == values.len() => targets
+                .iter()
+                .zip(values.iter().cloned())
+                .try_for_each(|(target, value)| self.assign(target, value, None)),
             (Expr::Tuple(targets), _) => {
                 Err(self.error(format!("expected {} values", targets.len()), "match the two sides"))
             }

@@ -237,6 +237,16 @@ pub fn for_each_step_mut(steps: &mut [Step], visit: &mut impl FnMut(&mut Step)) 
 }
 
 impl Body {
+    /// Roughly its memory, apart from the contents of constants and the text of complaints.
+    pub fn bytes(&self) -> usize {
+        let mut steps = 0;
+        for_each_step(&self.steps, &mut |_| steps += 1);
+        let lists =
+            self.regs.capacity() * size_of::<Register>() + self.arrays.capacity() * size_of::<Array>();
+        // A step has a list of arguments or indices as well.
+        lists + steps * (size_of::<Step>() + 32)
+    }
+
     /// How many steps these are once each loop of known length is written out.
     pub fn length(&self, steps: &[Step]) -> f64 {
         let within = |step: &Step| match step {

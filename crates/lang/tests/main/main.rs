@@ -4,4 +4,5 @@ mod errors;
 mod fuzz;
 mod generator;
 mod language;
+mod limits;
 mod rig;
