@@ -38,7 +38,7 @@ No span makes that smaller, so the switch was refused for memory.
   mostly in one frame and now in the next, so every fifth frame got two units. All units of a piece now lie alike. The filter is gone, and there are 40 seeds in place of 8.
   The added seeds then showed four more causes, each of 510 to 630 ms. An old plan's task of 250 ms was just too long to go ahead of the new plan's. A far longer one held up
   the new plan's short tasks for the same output. Nodes forecast the old plan's last frames as if they cost nothing. And the new plan's first tasks took turns meant for a lagging reader.
-  Of 160 seeds one still fails: seed 131 stalls for 608 ms as its first switch is proposed, under a dealt plan whose frames take 650 ms. We did not trace it.
+  Of 160 seeds one still fails: seed 131 stalls for 608 ms as its first switch is proposed, under a dealt plan whose frames take 650 ms. It was [traced and cured later](bugs/C10-home-beyond-the-unit.md).
 - **Rare outputs behind a backlog** had been allowed one core's time for every frame between them. Seeds 10000000644 and 10000001389 do need
   an allowance. In the first, outputs are 36 frames apart, and a chain of state takes 23 ms over each frame, so they come 0.8 s apart with or without a switch.
   There is nothing to refuse, since the old plan has the same gaps. The rule now excuses only the time in which some node really worked on those frames.

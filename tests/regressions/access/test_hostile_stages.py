@@ -46,7 +46,6 @@ def s(a: Read(f32["lane"]), b: Read(f32[...]), y: Write(f32[...])):
 """
 
 
-@pytest.mark.open_bug("A5")
 def test_a_stage_cannot_read_beyond_its_tokens(tmp_path):
     """`lane` has length 1 in a read that names it, and 4096 in a later read with `...`. The stage only ever copies from
     `narrow`, which is all sevens, so its output can hold nothing else."""
@@ -104,7 +103,6 @@ def add_a_guest_with_two_writes(bed, *, narrow_lanes):
     )
 
 
-@pytest.mark.open_bug("A5")
 def test_a_guest_cannot_write_beyond_its_tokens(bed):
     """The same mismatch, with a write: `w` has one lane, and the loop has 256. The host only copies its input."""
     add_a_guest_with_two_writes(bed, narrow_lanes=1)
@@ -138,7 +136,6 @@ def submit_nested_tuples(bed, *, depth):
         assert max(peaks.values()) <= 256, f"a file of {len(tuples + COPIES)} bytes took these peaks in MiB: {peaks}"
 
 
-@pytest.mark.open_bug("D5")
 def test_a_short_file_of_constants_cannot_exhaust_memory(bed):
     """Each line doubles the memory that checking takes, in every node, controller and client. Ten more would need 400 GB."""
     submit_nested_tuples(bed, depth=19)

@@ -36,7 +36,6 @@ def submit_nested_tables(bed, *, depth):
     assert call.value.status_code == 400
 
 
-@pytest.mark.open_bug("D6")
 def test_a_deeply_nested_program_is_refused_and_the_controller_lives(bed):
     """The TOML parser allows 80 parts in a key and 80 inline tables in each other, and the two multiply."""
     submit_nested_tables(bed, depth=40)

@@ -56,7 +56,6 @@ def weight(x):
     return x * 100
 
 
-@pytest.mark.open_bug("A13")
 def test_two_functions_of_one_name_are_kept_apart_or_refused(tmp_path, monkeypatch):
     """A stage calls its own `weight`, and `smooth` from another module, which calls that module's `weight`."""
     (tmp_path / "shapes.py").write_text("def weight(x):\n    return x * 2\ndef smooth(x):\n    return weight(x) + 1\n")
@@ -73,7 +72,6 @@ def test_two_functions_of_one_name_are_kept_apart_or_refused(tmp_path, monkeypat
         pass
 
 
-@pytest.mark.open_bug("A13")
 def test_a_stage_takes_a_local_constant_as_it_is_when_the_stage_is_used():
     """As it does a global one."""
     gain = 2
@@ -105,7 +103,6 @@ out = "add"
 
 
 @pytest.mark.parametrize("step", ["save", "change"])
-@pytest.mark.open_bug("A13")
 def test_a_program_keeps_its_first_input(tmp_path, step):
     """The first input is the clock: positions, the frame, `set_table(at=...)` and all times count its tokens."""
     (tmp_path / "old.toml").write_text(TWO_INPUTS)
@@ -122,7 +119,6 @@ def test_a_program_keeps_its_first_input(tmp_path, step):
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.open_bug("A13")
 def test_a_float_that_is_too_large_for_the_token_is_refused():
     """ "An array of another type is converted if that loses nothing but a float's precision, and is refused otherwise." """
     program = retune.Program()

@@ -41,7 +41,6 @@ def delay_then_filter(delay, taps):
     )
 
 
-@pytest.mark.open_bug("C10", timing=True)
 def test_the_output_of_a_delayed_stream_reaches_its_end(bed):
     bed.start(3)
     run_to_the_end(bed, delay_then_filter(2000, taps=129), noise(5000, 16), frame=64)
@@ -52,7 +51,6 @@ def test_control_the_output_of_a_stream_with_a_short_delay_reaches_its_end(bed):
     run_to_the_end(bed, delay_then_filter(64, taps=129), noise(5000, 16), frame=64)
 
 
-@pytest.mark.open_bug("C10")
 def test_a_delay_longer_than_the_backlog_needs_no_disk_and_gives_output(bed):
     bed.start(3, disk="32MiB")
     run_to_the_end(bed, delay_then_filter(100_000, taps=513), noise(120_000, 256), frame=256)

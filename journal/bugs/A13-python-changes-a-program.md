@@ -1,0 +1,37 @@
+# A13: Python silently changed a program
+
+## Status
+
+Fixed.
+
+## How it showed, and the causes
+
+- **Inputs swapped** when a program was saved or changed, if the first was a table and a later one was not. TOML puts plain values before tables. The first input is the clock.
+- **Two functions of one name became one.** A stage's functions all go into one file, where they were kept by name.
+- **A local constant was stale.** The copy of the scope that the decorator took hid the closure.
+- **1e300 became `inf`** in an `f32` stream, with only NumPy's warning.
+
+The second had siblings, which the new tests showed. One module's own `abs` replaced the built-in that another module meant. After `log = np.log10`,
+a stage still took the natural logarithm. And a function that was wrapped with `functools.wraps` lost its wrapper.
+
+## Fix
+
+- If one input is written as a table, all are.
+- Each name that a stage's functions use has one meaning in all of them, or `ProgramError` asks for another name. A built-in's name may not stand for
+  something else that is not the author's own function or constant. A wrapped function is refused.
+- The closure goes before the decorator's scope.
+- A conversion that overflows raises `ValueError`. Infinities and NaNs that were given stay as they are.
+
+A default of a helper's parameter, as in `def f(v, k=K)`, takes `K` as it is when the stage is used, like any other constant. Python would keep the older value.
+
+## Tests
+
+`tests/python/test_faithful_programs.py`, of whose twelve cases eleven failed before; the other is a control. `tests/regressions/clients/test_python_edges.py` has the order of inputs.
+
+## Cost
+
+Stages with such clashes are refused, and not kept apart by renaming.
+
+## What was tried and failed
+
+Nothing.
