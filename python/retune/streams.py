@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 from datetime import timedelta
 from types import TracebackType
@@ -121,12 +122,17 @@ class Consumer:
     """Iterates over an output as arrays, in order and once, until the stream ends. It waits out any outage.
 
     Asking for an array confirms those before it, and the cluster may then forget them. So if your loop fails,
-    the subscription still has the array that it was working on.
+    the subscription still has the array that it was working on. After Ctrl-C, simply go on with the same consumer.
     """
+
+    # CPython raises a signal's exception only around a call, or as a loop goes round. So wherever tokens change
+    # hands below, there is no call between taking them and recording that they were taken.
 
     def __init__(self, native: _native.Consumer) -> None:
         self._native = native
-        self._first = self._position = native.position()
+        self._first = self._fetched = native.position()
+        self._ready: deque[tuple[int, Array]] = deque()
+        """The arrays that have been fetched and not yet given, each with the number of its first token."""
         self.missed: list[range] = []
         """The tokens that a best-effort subscription has skipped so far. You may clear it."""
         self.token = token_of(native.token())
@@ -135,41 +141,54 @@ class Consumer:
     @property
     def position(self) -> int:
         """The number of the next token."""
-        return self._position
+        return self._ready[0][0] if self._ready else self._fetched
 
     def __iter__(self) -> Consumer:
         return self
 
     def __next__(self) -> Array:
-        self._native.confirm(self.position)
+        if not self._ready and not self._fetch():
+            raise StopIteration
+        _, array = self._ready[0]
+        del self._ready[0]
+        return array
+
+    def _fetch(self) -> bool:
+        """Confirms all that was fetched before, and adds an array to `_ready`. Returns false at the end."""
         try:
-            data = self._native.next()
+            first, end, data = self._native.next(self._fetched)
         except StageFault:
             # If only a guest's output has ended, the program goes on, and this must not hold its input back.
             if self._native.is_at_end():
                 self._native.commit()
             raise
-        self._position = self._native.position()
-        if missed := self._native.missed():
-            self.missed.append(range(*missed))
+        missed = [range(self._fetched, first)] if self._fetched < first else []
+        ready = [] if data is None else [(first, as_stream(data, self.token))]
+        self.missed += missed
+        self._ready += ready
+        self._fetched = end
         if data is None:
             self._native.commit()
-            raise StopIteration
-        return as_stream(data, self.token)
+        return data is not None
 
     def all(self, *, allow_empty: bool = False) -> Array:
         """All the rest of the stream, once it has ended. It is confirmed as it arrives.
+
+        If it raises, the consumer keeps what had arrived, and gives that first when it is next asked.
 
         Args:
             allow_empty: Whether to return an empty array, and not raise `ClusterError`, if the whole stream
                 had been read before this consumer was opened.
         """
-        rest = np.concatenate([as_stream(bytearray(), self.token), *self])
-        if 0 < self._first == self.position and not allow_empty:
+        while self._fetch():
+            pass
+        if 0 < self._first == self._fetched and not allow_empty:
             raise ClusterError(
                 f"the stream has ended, and its {self._first} tokens were read before; "
                 "use allow_empty=True to accept an empty array"
             )
+        rest = np.concatenate([as_stream(bytearray(), self.token), *(array for _, array in self._ready)])
+        self._ready = deque()
         return rest
 
     def commit(self) -> None:

@@ -94,7 +94,7 @@ impl Client {
         let slice = Slice(ranges.into_iter().map(|(axis, (start, end))| (axis, start..end)).collect());
         let options =
             ConsumerOptions { subscription, slice, from, best_effort, ..ConsumerOptions::default() };
-        wait(py, self.0.consumer(output, options)).map(Consumer)
+        wait(py, self.0.consumer(output, options)).map(Consumer::new)
     }
 
     /// With a client for the run that they belong to.

@@ -1,40 +1,56 @@
 //! Reading an output.
 
 use pyo3::prelude::*;
+use retune_client::Delivery;
 
 use crate::arrays::{Owned, Token, token};
 use crate::waiting::wait;
 
 #[pyclass]
-pub struct Consumer(pub retune_client::Consumer);
+pub struct Consumer {
+    consumer: retune_client::Consumer,
+    /// The last tokens that were given out. A signal's exception may have dropped them on their way to the caller.
+    last: Option<Delivery>,
+}
+
+impl Consumer {
+    pub fn new(consumer: retune_client::Consumer) -> Consumer {
+        Consumer { consumer, last: None }
+    }
+}
 
 #[pymethods]
 impl Consumer {
     fn token(&self) -> Token {
-        token(self.0.shape())
+        token(self.consumer.shape())
     }
 
     fn position(&self) -> u64 {
-        self.0.position()
+        self.consumer.position()
     }
 
-    fn next(&mut self, py: Python<'_>) -> PyResult<Option<Owned>> {
-        Ok(wait(py, self.0.next())?.map(|delivery| Owned(delivery.bytes)))
+    /// Confirms the tokens before `position`, and gives the next with their range. At the end of the stream it gives
+    /// none. It answers the same until it is asked for a later position, so a call may be repeated.
+    fn next(&mut self, py: Python<'_>, position: u64) -> PyResult<(u64, u64, Option<Owned>)> {
+        self.consumer.confirm(position);
+        self.last.take_if(|last| last.first < position);
+        if self.last.is_none() {
+            self.last = wait(py, self.consumer.next())?;
+        }
+        let end = self.consumer.position();
+        let last = self.last.as_ref();
+        Ok((last.map_or(end, |last| last.first), end, last.map(|last| Owned(last.bytes.clone()))))
     }
 
     fn is_at_end(&self) -> bool {
-        self.0.is_at_end()
-    }
-
-    fn missed(&self) -> Option<(u64, u64)> {
-        self.0.missed().map(|tokens| (tokens.start, tokens.end))
+        self.consumer.is_at_end()
     }
 
     fn confirm(&mut self, index: u64) {
-        self.0.confirm(index);
+        self.consumer.confirm(index);
     }
 
     fn commit(&mut self, py: Python<'_>) -> PyResult<()> {
-        wait(py, self.0.commit())
+        wait(py, self.consumer.commit())
     }
 }

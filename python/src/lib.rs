@@ -13,6 +13,7 @@ mod waiting;
 #[pyo3::pymodule]
 mod _native {
     use std::ffi::OsString;
+    use std::sync::atomic::Ordering;
 
     use pyo3::prelude::*;
 
@@ -34,9 +35,17 @@ mod _native {
         antennas: usize,
         first: u64,
         samples: usize,
-    ) -> (crate::arrays::Owned, f64) {
+    ) -> PyResult<(crate::arrays::Owned, f64)> {
+        /// Ctrl-C is noticed between pieces of about this size.
+        const PIECE_BYTES: usize = 1 << 20;
         let (sky, mut bytes) = (retune_formats::Sky::new(seed, antennas), vec![0; samples * antennas * 2]);
-        py.detach(|| sky.fill(first, 0..antennas, &mut bytes));
-        (crate::arrays::Owned(bytes.into()), sky.pulse_direction)
+        let piece = PIECE_BYTES.div_ceil(antennas * 2);
+        crate::waiting::compute(py, |unwanted| {
+            let pieces = bytes.chunks_mut(piece * antennas * 2).zip((first..).step_by(piece));
+            for (bytes, first) in pieces.take_while(|_| !unwanted.load(Ordering::Relaxed)) {
+                sky.fill(first, 0..antennas, bytes);
+            }
+        })?;
+        Ok((crate::arrays::Owned(bytes.into()), sky.pulse_direction))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use pyo3::prelude::*;
@@ -17,6 +17,18 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(threads).enable_all().build().expect("threads for the client")
 });
 
+/// Refuses a child that was forked after the runtime had been used. It has none of the runtime's threads, may have
+/// locks that they held, and would number its requests just as its parent does.
+fn expect_first_process() -> PyResult<()> {
+    static FIRST: OnceLock<u32> = OnceLock::new();
+    if *FIRST.get_or_init(std::process::id) == std::process::id() {
+        return Ok(());
+    }
+    let problem = "this process was forked from one that had connected to a cluster, so it cannot reach any; start it \
+                   with multiprocessing.get_context(\"spawn\"), or fork before connecting";
+    Err(crate::errors::cluster(retune_client::Error::Rejected(problem.into())))
+}
+
 /// Python runs signal handlers on the main thread alone, so no other takes the interpreter's lock to look for them.
 /// None may: a daemon thread can outlive the interpreter, and asking for the lock then crashes the process.
 fn signals() -> PyResult<()> {
@@ -28,6 +40,7 @@ pub fn wait<T: Send>(
     py: Python<'_>,
     future: impl Future<Output = retune_client::Result<T>> + Send,
 ) -> PyResult<T> {
+    expect_first_process()?;
     py.detach(|| {
         RUNTIME.block_on(async {
             let mut future = std::pin::pin!(future);

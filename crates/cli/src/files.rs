@@ -14,6 +14,8 @@ use crate::log::note;
 use crate::overwrite::{claim, expect_extension, is_recomputable, is_same_file, mark_recomputable};
 use crate::program::assignment;
 
+pub const PARTIAL_SAMPLE_NOTE: &str = "note: a file begins inside a sample, and that sample is left out";
+
 #[derive(clap::Args)]
 pub struct FileArgs {
     /// The .npy or .dada file of an input; each input needs one
@@ -60,6 +62,9 @@ impl FileArgs {
                     bail!(help = format!("add --input {name}=FILE.npy"), "the input `{name}` has no file")
                 }
             });
+        }
+        if files.inputs.iter().any(Reader::begins_inside_sample) {
+            note!("{PARTIAL_SAMPLE_NOTE}");
         }
         if self.count.is_some() && !files.inputs.iter().any(|input| matches!(input, Reader::Count(_))) {
             bail!(help = "leave out --count", "the program runs for as long as its input files last");

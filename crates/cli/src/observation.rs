@@ -20,6 +20,18 @@ impl ObservationArgs {
         Ok(())
     }
 
+    /// For a format that can do without times and frequencies.
+    pub fn observation_if_stated(&self, client: &Client) -> Result<Option<Observation>> {
+        let stated = client.stated().into_diagnostic()?;
+        if self.start.is_some() || (stated.sample_rate.is_some() && stated.frequency.is_some()) {
+            return self.observation(client).map(Some);
+        }
+        note!(
+            "note: no times or frequencies are sent, since they need the parameters `sample_rate` and `frequency`"
+        );
+        Ok(None)
+    }
+
     pub fn observation(&self, client: &Client) -> Result<Observation> {
         let stated = client.stated().into_diagnostic()?;
         let start = self.start.or(stated.start).unwrap_or_else(|| {

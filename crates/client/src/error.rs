@@ -46,6 +46,14 @@ pub enum Error {
         "the first {tokens} of these samples were given to an earlier feed, so this would append them again"
     )]
     PartlyFed { tokens: u64 },
+    #[error(
+        "these files begin inside a sample, so appending them would lose it, and make all later ones a sample early"
+    )]
+    BeginsInsideSample,
+    #[error(
+        "another file was interrupted at sample {at}, and zeros follow it, so it is not known where this one begins"
+    )]
+    UnknownStart { at: u64 },
     #[error(transparent)]
     Failed(#[from] Failure),
 }

@@ -6,12 +6,20 @@
 use std::sync::Arc;
 
 use retune_formats::history::{Folder, History, Version};
-use retune_graph::{Graph, TableId};
+use retune_graph::{Graph, Position, TableId};
 use retune_protocol::Failure;
 use retune_protocol::view::{TableEntry, View};
 
 use crate::submit::FROM_THE_PROGRAM;
 use crate::{Client, Error, Result};
+
+/// What [`Client::save_history`] found.
+pub struct SavedHistory {
+    /// The versions whose contents are nowhere to be found.
+    pub lost: Vec<Version>,
+    /// Whether the stream has ended, and no table can change any more in a way that bears on it.
+    pub is_final: bool,
+}
 
 impl Client {
     /// Every version that has been committed.
@@ -20,8 +28,8 @@ impl Client {
         Ok(history(&graph, &view))
     }
 
-    /// Brings a folder up to date. Returns the versions whose contents are nowhere to be found.
-    pub async fn save_history(&self, folder: &Folder) -> Result<Vec<Version>> {
+    /// Brings a folder up to date.
+    pub async fn save_history(&self, folder: &Folder) -> Result<SavedHistory> {
         let (graph, view) = self.fresh_view().await?;
         let client = self.for_run(view.run_id().expect("the view has a run"));
         let mut history = history(&graph, &view);
@@ -60,7 +68,7 @@ impl Client {
             }
         }
         folder.write_history(&history)?;
-        Ok(lost)
+        Ok(SavedHistory { lost, is_final: is_final(&graph, &view) })
     }
 
     /// A view that is no older than this call, and the graph of its run.
@@ -69,6 +77,17 @@ impl Client {
         let view = self.view();
         if view.run_id() == Some(run) { Ok((graph, view)) } else { Err(Failure::Stopped.into()) }
     }
+}
+
+/// An input's end is known as soon as one of its slices is closed, while the others may be far behind.
+fn is_final(graph: &Graph, view: &View) -> bool {
+    let ends = Vec::from_iter((0..graph.inputs.len()).map(|input| view.input_end(input)));
+    if ends.contains(&u64::MAX) {
+        return false;
+    }
+    let [ingested, whole] = [view.marks.ingested, Position(1 << 56)].map(|it| graph.front(it, &ends));
+    let is_fixed = view.run.as_ref().is_some_and(|run| run.lead.is_none());
+    ingested.firings == whole.firings && (is_fixed || view.marks.horizon >= graph.tables_needed(&whole))
 }
 
 fn history(graph: &Graph, view: &View) -> History {

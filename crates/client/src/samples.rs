@@ -69,6 +69,11 @@ impl Samples {
         reader.observation()
     }
 
+    /// Whether a part of a sample comes before the first token, and is left out.
+    pub fn begins_inside_sample(&self) -> bool {
+        matches!(&self.origin, Origin::File { reader, .. } if reader.begins_inside_sample())
+    }
+
     /// How many there are, if they end.
     pub(crate) fn tokens(&self) -> Option<u64> {
         match &self.origin {

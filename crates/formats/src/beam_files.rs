@@ -87,7 +87,7 @@ impl FileSet {
         else {
             let elems = Vec::from_iter(elems.iter().map(|elem| elem.name())).join(" or ");
             return Err(unfit(format!(
-                "{name} holds {elems}, with all the channels of the band and perhaps the axes `beam` and `pol` or \
+                "{name} holds {elems}, with all the channels of a `channelize` in their own order, and perhaps the axes `beam` and `pol` or \
                  `stokes` before them, and this output is {shape}; write a .npy file"
             )));
         };

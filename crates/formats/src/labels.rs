@@ -1,7 +1,9 @@
 //! When each token of a stream was, and at what frequency each of its channels is.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
-use retune_graph::{Graph, Shape, StreamId};
+use retune_graph::{Graph, Read, Stage, StreamId, Stride};
 
 use crate::Observation;
 
@@ -28,17 +30,14 @@ pub struct Band {
 
 impl Labels {
     pub fn new(graph: &Graph, stream: StreamId, observation: Observation) -> Labels {
-        let rate = graph[stream].rate;
-        let step = rate.per as f64 / rate.count as f64;
-        // A filter's window reaches past the step, which moves the middle of what a token has seen by half as much.
-        let origin = origin(graph, stream);
-        let reach = (graph.position_of(stream, 0).0 + 1) as f64 - origin - step;
+        let Reach { start, end, .. } =
+            reaches(graph)[stream.0].unwrap_or(Reach::at(graph.life(stream).from.0 as f64));
         let band = channelized(graph, stream).map(|(channels, positions)| Band {
             channels,
             width: observation.sample_rate / positions as f64,
             middle: observation.frequency,
         });
-        Labels { observation, first: origin + reach / 2.0, step, band }
+        Labels { observation, first: (start + end) / 2.0, step: step(graph, stream), band }
     }
 
     /// When a token's interval begins.
@@ -51,7 +50,7 @@ impl Labels {
         self.step / self.observation.sample_rate
     }
 
-    /// `None` unless the stream has all the channels of a channelizer.
+    /// `None` unless the stream has all the channels of a channelizer, in their own order.
     pub fn band(&self) -> Option<Band> {
         self.band
     }
@@ -73,28 +72,90 @@ impl Band {
     }
 }
 
-/// The position from which a stream's tokens count: zero, or for a guest, that of the first token that it taps.
-fn origin(graph: &Graph, stream: StreamId) -> f64 {
-    let life = graph.life(stream);
-    let Some((_, tapped, first)) = life.guest.and_then(|guest| graph.taps(guest).next()) else {
-        return life.from.0 as f64;
-    };
-    origin(graph, tapped) + first as f64 * graph[tapped].rate.per as f64 / graph[tapped].rate.count as f64
+/// The positions from one token of a stream to the next.
+fn step(graph: &Graph, stream: StreamId) -> f64 {
+    graph[stream].rate.per as f64 / graph[stream].rate.count as f64
+}
+
+/// Which samples a stream's tokens are made from, in positions. With a step of `s`, token `k` is made from
+/// `k·s + start .. (k + 1)·s + end`. So a filter's window makes `end` later, and a delay makes both earlier.
+#[derive(Clone, Copy)]
+struct Reach {
+    start: f64,
+    end: f64,
+    /// How many positions bear on one token. Repeating a token makes the step shorter, but not this.
+    width: f64,
+}
+
+impl Reach {
+    fn at(origin: f64) -> Reach {
+        Reach { start: origin, end: origin, width: 0.0 }
+    }
+
+    /// Of the firings that see such tokens through `read`.
+    fn through(self, graph: &Graph, read: &Read) -> Reach {
+        let (passed, peek) = match read.stride {
+            Stride::Even => (0, read.peek),
+            Stride::After(first) => (first, read.peek),
+            // The steps of a long fold see each of its tokens once between them.
+            Stride::Last | Stride::Parts(_) => (0, read.pop),
+        };
+        let step = step(graph, read.stream);
+        let shift = (passed as f64 - read.delay as f64) * step;
+        let end = self.end + shift + (peek - read.pop) as f64 * step;
+        Reach { start: self.start + shift, end, width: self.width + (peek - 1) as f64 * step }
+    }
+
+    /// Of a stage, if that of any stream which it reads is `known`.
+    fn of(graph: &Graph, stage: &Stage, known: &[Option<Reach>]) -> Option<Reach> {
+        let reads = stage.reads.iter().filter_map(|read| Some(known[read.stream.0]?.through(graph, read)));
+        let reads: Vec<Reach> = reads.collect();
+        // An average of the past, such as a baseline to divide by, does not change when the other read's tokens were.
+        let is_background =
+            |it: &Reach| reads.iter().any(|other| other.width < it.width && it.end < other.end);
+        reads.iter().copied().filter(|it| !is_background(it)).reduce(|a, b| Reach {
+            start: a.start.min(b.start),
+            end: a.end.max(b.end),
+            width: a.width.max(b.width),
+        })
+    }
+}
+
+/// Of each stream. What comes back round a loop does not count, just as a stage's state does not.
+fn reaches(graph: &Graph) -> Vec<Option<Reach>> {
+    let mut known = vec![None; graph.streams.len()];
+    graph.inputs.iter().for_each(|input| known[input.stream.0] = Some(Reach::at(0.0)));
+    for group in graph.stages.chunk_by(|a, b| a.on_loop.is_some() && a.on_loop == b.on_loop) {
+        let mut left = Vec::from_iter(group);
+        while let Some((index, reach)) =
+            left.iter().enumerate().find_map(|(index, stage)| Some((index, Reach::of(graph, stage, &known)?)))
+        {
+            left.remove(index).writes.iter().for_each(|write| known[write.stream.0] = Some(reach));
+        }
+    }
+    known
 }
 
 /// Follows a stream's channels back to where they are made, and returns their number and the positions in a spectrum.
 /// That is one position for each channel if the samples are complex, and two if they are real.
 fn channelized(graph: &Graph, stream: StreamId) -> Option<(usize, u64)> {
-    let channels = |shape: &Shape| shape.axis(CHANNEL).map(|axis| shape.axes[axis].len);
-    let before = |&stream: &StreamId| {
-        let reads = graph[graph.writer(stream)?].reads.iter();
-        let reads = reads.filter(|read| channels(&graph[read.stream].shape).is_some());
-        reads.min_by_key(|read| read.delay).map(|read| read.stream)
-    };
-    // Only a loop could make the path longer than this.
-    let origin = &graph[std::iter::successors(Some(stream), before).take(graph.streams.len()).last()?];
-    let count = channels(&graph[stream].shape).filter(|&count| channels(&origin.shape) == Some(count))?;
-    let is_whole_band =
-        origin.rate.count == 1 && [1, 2].map(|each| each * count as u64).contains(&origin.rate.per);
-    is_whole_band.then_some((count, origin.rate.per))
+    let channels = |stream: StreamId| Some(graph[stream].shape.axes[graph[stream].shape.axis(CHANNEL)?].len);
+    let count = channels(stream)?;
+    let (mut seen, mut unvisited, mut rates) = (BTreeSet::from([stream]), vec![stream], Vec::new());
+    while let Some(stream) = unvisited.pop() {
+        // An input with channels, such as a mask, has no frequencies of its own.
+        let Some(stage) = graph.writer(stream).map(|stage| &graph[stage]) else { continue };
+        if stage.op.is_channelizer() {
+            rates.push(graph[stream].rate);
+        } else if stage.independent.iter().any(|axis| axis == CHANNEL) {
+            let reads = stage.reads.iter().map(|read| read.stream);
+            unvisited.extend(reads.filter(|&read| channels(read).is_some() && seen.insert(read)));
+        } else {
+            // It may have put one channel in another's place.
+            return None;
+        }
+    }
+    let rate = *rates.first().filter(|&first| rates.iter().all(|rate| rate == first))?;
+    let is_whole_band = rate.count == 1 && [1, 2].map(|each| each * count as u64).contains(&rate.per);
+    is_whole_band.then_some((count, rate.per))
 }

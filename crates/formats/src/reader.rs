@@ -42,6 +42,11 @@ impl Reader {
         }
     }
 
+    /// Whether a part of a sample comes before the first token, and is left out.
+    pub fn begins_inside_sample(&self) -> bool {
+        matches!(self, Reader::Dada(reader) if reader.begins_inside_sample())
+    }
+
     pub fn read(&self, tokens: Range<u64>) -> Result<Bytes, Error> {
         let token_bytes = match self {
             Reader::Npy(reader) => return reader.read(tokens),

@@ -15,6 +15,11 @@ pub trait Op: Any + Debug + Send + Sync {
     /// A rough guess at the seconds that one whole firing takes on one core, alone in its best kernel.
     fn seconds(&self) -> f64;
 
+    /// Whether it divides a band into the axis `channel`, in FFT order. Only such channels have frequencies.
+    fn is_channelizer(&self) -> bool {
+        false
+    }
+
     /// A faster way to the same bits for `chain`, whose first stage is this one. It may cover any prefix.
     fn recipe(&self, _chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
         None

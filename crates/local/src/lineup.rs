@@ -53,13 +53,15 @@ struct Saved {
 impl Lineup {
     /// Lays a cluster out in `dir`, or extends the one that is there, and writes its files. Starts nothing.
     pub fn create(dir: &Path, wish: &Wish) -> Result<Lineup> {
-        let logs = dir.join("logs");
-        fs::create_dir_all(&logs).map_err(at(&logs))?;
+        fs::create_dir_all(dir).map_err(at(dir))?;
         let _turn = take_turn(dir)?;
         let mut lineup = match Lineup::open(dir) {
             Err(Error::NoCluster(_)) => Lineup::with(dir, Saved::new(dir, wish)?)?,
             other => other?,
         };
+        lineup.check_cluster_file()?;
+        let logs = dir.join("logs");
+        fs::create_dir_all(&logs).map_err(at(&logs))?;
         let saved = &mut lineup.saved;
         if wish.etcd && saved.etcd.is_empty() {
             return Err(Error::NotEtcd(dir.into()));
@@ -182,6 +184,20 @@ impl Lineup {
         format!("http://{}", self.address(port))
     }
 
+    fn controller_addresses(&self) -> Vec<String> {
+        self.saved.controllers.iter().map(|&(port, _)| self.address(port).to_string()).collect()
+    }
+
+    /// Refuses the file of another cluster, which our nodes would join.
+    fn check_cluster_file(&self) -> Result<()> {
+        let (path, ours) = (self.cluster_file(), self.controller_addresses());
+        if path.exists() && !ClusterFile::read(&path)?.controllers.iter().all(|it| ours.contains(it)) {
+            let reason = "it names the controllers of another cluster; give --dir a folder of its own".into();
+            return Err(Error::File { path, reason });
+        }
+        Ok(())
+    }
+
     fn save(&self) -> Result<()> {
         let (path, draft) = (self.dir.join("layout.toml"), self.dir.join("layout.draft"));
         let text = toml::to_string(&self.saved).expect("a lineup is plain data");
@@ -189,8 +205,7 @@ impl Lineup {
         file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&draft))?;
         fs::rename(draft, &path).map_err(at(&path))?;
         if !self.cluster_file().exists() {
-            let controllers = self.saved.controllers.iter().map(|&(port, _)| self.address(port).to_string());
-            ClusterFile::named(controllers.collect()).write(&self.cluster_file())?;
+            ClusterFile::named(self.controller_addresses()).write(&self.cluster_file())?;
         }
         File::open(&self.dir).and_then(|dir| dir.sync_all()).map_err(at(&self.dir))
     }

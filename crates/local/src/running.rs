@@ -61,7 +61,11 @@ pub fn find(processes: &[Process]) -> Vec<(usize, Running)> {
         let line = fs::read(entry.path().join("cmdline")).ok()?;
         let mut words = line.split(|&byte| byte == 0);
         words.find(|word| matches!(*word, b"--dir" | b"--data-dir"))?;
-        Some((*by_dir.get(words.next()?)?, running))
+        let index: usize = *by_dir.get(words.next()?)?;
+        // Another program, such as a backup, may name the folder too. Only ours listens at this address.
+        let address = processes[index].address.to_string();
+        let is_ours = words.any(|word| word.strip_prefix(b"http://").unwrap_or(word) == address.as_bytes());
+        is_ours.then_some((index, running))
     };
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(identify).collect()
 }

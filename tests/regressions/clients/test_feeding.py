@@ -1,7 +1,6 @@
 """`retune feed` puts each sample of a file at its own position, and under its own antenna."""
 
 import numpy as np
-import pytest
 
 from edge_tools import chain, launch, mark, stored, voltages
 from testbed import eventually, require
@@ -38,7 +37,6 @@ def rejoin(bed, has_begun):
     assert np.array_equal(found, SAMPLES[200_000:300_000]), f"antennas 4..8 are 102,400 samples late: {is_shifted}"
 
 
-@pytest.mark.open_bug("A3")
 def test_a_late_feed_skips_the_part_of_its_file_that_was_filled(bed):
     """ "To rejoin, open the source again. It begins at the live position. `feed` skips that far into its file." """
     rejoin(bed, has_begun=False)
@@ -48,7 +46,6 @@ def test_control_an_interrupted_feed_skips_the_part_of_its_file_that_was_filled(
     rejoin(bed, has_begun=True)
 
 
-@pytest.mark.open_bug("A3")
 def test_a_feed_that_was_away_between_two_files_stays_in_step(bed):
     """Each half of the array feeds first.npy and then second.npy. The right half is filled between the two."""
     cluster = bed.start(3)
@@ -78,7 +75,6 @@ def write_dada(path, data, offset):
     path.write_bytes(header.encode().ljust(4096, b"\0") + data)
 
 
-@pytest.mark.open_bug("A14")
 def test_a_dada_file_that_begins_inside_a_sample_does_not_swap_antennas(bed):
     """A recorder cuts files every 1,000,004 bytes, and a sample has 16. Only the second file is fed.
     It may be refused, or begin at its first whole sample."""
@@ -91,3 +87,87 @@ def test_a_dada_file_that_begins_inside_a_sample_does_not_swap_antennas(bed):
     if fed.returncode == 0:
         found, whole = stored(bed, "antennas", 0, 1000), SAMPLES[cut // 16 + 1 :][:1000]
         assert np.array_equal(found, whole), f"antenna 0 has those of antenna 2: {np.array_equal(found[1:, 0], whole[:-1, 2])}"
+
+
+def test_a_dada_file_that_begins_inside_a_sample_is_not_appended_a_sample_early(bed):
+    bed.start(2).submit(chain(bed))
+    cut, paths = 1_000_004, [bed.folder / "first.dada", bed.folder / "second.dada"]
+    for index, path in enumerate(paths):
+        write_dada(path, SAMPLES.tobytes()[index * cut :][:cut], index * cut)
+    require(bed.run("feed", "antennas", "--from", paths[0]).returncode == 0, "the first file to be fed")
+
+    assert "inside a sample" in bed.run("feed", "antennas", "--from", paths[1]).stderr
+
+    assert bed.run("feed", "antennas", "--from", *paths, "--at", "0").returncode == 0
+    assert np.array_equal(stored(bed, "antennas", 0, 125_000), SAMPLES[:125_000])
+
+
+def fill_the_right_half(bed, until):
+    """The left half has all its samples afterwards."""
+    with bed.cluster.source("antennas", range(0, 4)) as left:
+        left.send(SAMPLES[:until, :4])
+        left.flush()
+        bed.cluster.fill("antennas", range(4, 8))
+        require(eventually(lambda: mark(bed, "ingested") >= until, 60), "the zeros to keep up")
+        # Opening the slice ends the fill.
+        require(bed.cluster.source("antennas", range(4, 8)).position == until, "the zeros to end there")
+        left.send(SAMPLES[until:, :4])
+
+
+def save_in_files(bed, *cuts):
+    for index, samples in enumerate(np.split(SAMPLES, cuts)):
+        np.save(bed.folder / f"{index}.npy", samples)
+
+
+def is_in_step(bed, since):
+    return np.array_equal(stored(bed, "antennas", since, len(SAMPLES)), SAMPLES[since:])
+
+
+def test_files_that_lie_wholly_among_the_zeros_still_take_their_turns(bed):
+    bed.start(2).submit(chain(bed))
+    save_in_files(bed, 10_001, 50_000, 90_000)
+    require(feed(bed, "0.npy", "4..8").returncode == 0, "the first file to be fed")
+    fill_the_right_half(bed, 102_400)
+
+    said = [feed(bed, f"{index}.npy", "4..8").stderr for index in (1, 2, 3)]
+
+    assert mark(bed, "sources")[0]["acknowledged"] == len(SAMPLES) and is_in_step(bed, 102_400), said
+    assert "12400 of them" in said[2] and "--again" in feed(bed, "1.npy", "4..8").stderr
+
+
+def test_at_places_a_file_across_the_zeros(bed):
+    bed.start(2).submit(chain(bed))
+    save_in_files(bed, 50_000)
+    fill_the_right_half(bed, 102_400)
+
+    fed = feed(bed, "1.npy", "4..8", "--at", "50000")
+
+    assert fed.returncode == 0 and is_in_step(bed, 102_400), fed.stderr
+
+
+def test_at_adds_the_rest_of_a_file_that_grew_while_its_source_was_filled(bed):
+    bed.start(2).submit(chain(bed))
+    save_in_files(bed, 50_000)
+    require(feed(bed, "0.npy", "4..8").returncode == 0, "the first part to be fed")
+    fill_the_right_half(bed, 102_400)
+    np.save(bed.folder / "0.npy", SAMPLES)
+    assert feed(bed, "1.npy", "4..8", "--at", "0").returncode, "other samples were taken for those of the first part"
+
+    fed = feed(bed, "0.npy", "4..8", "--at", "0")
+
+    assert fed.returncode == 0 and is_in_step(bed, 102_400), fed.stderr
+
+
+def test_a_new_file_after_an_interrupted_one_and_zeros_is_refused(bed):
+    bed.start(2).submit(chain(bed))
+    save_in_files(bed, 200_000)
+    words = ["--from", bed.folder / "0.npy", "--slice", "antenna=4..8", "--rate", "20kB/s"]
+    right = launch(bed, "right", "feed", "antennas", *words)
+    require(eventually(lambda: any(it["acknowledged"] for it in mark(bed, "sources")), 60), "a first frame")
+    right.kill()
+    fill_the_right_half(bed, 204_800)
+
+    assert "interrupted" in feed(bed, "1.npy", "4..8").stderr
+
+    assert [feed(bed, f"{index}.npy", "4..8").returncode for index in (0, 1)] == [0, 0]
+    assert is_in_step(bed, 204_800)

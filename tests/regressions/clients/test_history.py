@@ -5,13 +5,14 @@ import time
 import numpy as np
 import pytest
 
+import retune
 from edge_tools import ANTENNAS, CHANNELS, chain, launch, voltages
 from testbed import Call, require
 
 SAMPLES = voltages(600_000)
 
 
-@pytest.mark.parametrize("is_early", [pytest.param(True, marks=pytest.mark.open_bug("B18")), False], ids=["one_slice_closes_early", "control"])
+@pytest.mark.parametrize("is_early", [True, False], ids=["one_slice_closes_early", "control"])
 def test_a_followed_history_replays_the_run(bed, is_early):
     """Two slices are fed. One may be closed while the other is still far behind, and the gains change after that."""
     cluster = bed.start(2)
@@ -38,3 +39,34 @@ def test_a_followed_history_replays_the_run(bed, is_early):
     later = bed.run("tables", "--save", bed.folder / "history")
     assert replay.returncode == 0, f"{replay.stderr}\nSaving it again says: {later.stderr}"
     assert np.array_equal(np.load(bed.folder / "again.npy"), reader.result())
+
+
+UNEVEN = """
+frame = 64
+[inputs]
+x = "f32"
+slow = "f32"
+[stages.decimate]
+from = "x"
+by = 7
+[stages.add]
+from = ["decimate", "slow"]
+[stages.gain]
+from = "add"
+[outputs]
+out = "gain"
+"""
+
+
+@pytest.mark.parametrize("lengths", [(7003, 3000), (7003, 100), (0, 0)])
+@pytest.mark.parametrize("fixed_tables", [False, True])
+def test_a_follower_ends_though_the_inputs_end_in_different_places(bed, lengths, fixed_tables):
+    (bed.folder / "uneven.toml").write_text(UNEVEN)
+    cluster = bed.start(2)
+    cluster.submit(retune.Program.load(bed.folder / "uneven.toml"), fixed_tables=fixed_tables)
+    follower = launch(bed, "follower", "tables", "--save", bed.folder / "history", "--follow")
+
+    for name, length in zip(["x", "slow"], lengths):
+        cluster.feed(name, np.ones(length, np.float32), close=True)
+
+    assert follower.wait(60) == 0

@@ -8,7 +8,6 @@ from edge_tools import CHANNELS, START, chain, dada_header
 from testbed import free_port, require
 
 
-@pytest.mark.open_bug("A12")
 def test_channels_in_another_order_do_not_get_the_frequencies_of_the_old_one(bed):
     """`select` puts the channels in order of frequency, as np.fft.fftshift does. The input is one tone.
     "Channels have frequencies if the output has all those of a `channelize`, in their own order." """
@@ -26,7 +25,6 @@ def test_channels_in_another_order_do_not_get_the_frequencies_of_the_old_one(bed
     assert frequencies is None or frequencies[peak("shifted")] == hertz
 
 
-@pytest.mark.open_bug("A12")
 def test_a_dump_of_two_polarisations_has_the_true_bandwidth(bed):
     """The band is 1 MHz wide and has not been divided into channels."""
     path = bed.folder / "dual.toml"
@@ -43,7 +41,7 @@ def test_a_dump_of_two_polarisations_has_the_true_bandwidth(bed):
     assert (float(header["BW"]), int(header["NCHAN"])) == (1.0, 1)
 
 
-@pytest.mark.parametrize("delay", [0, pytest.param(3 * CHANNELS, marks=pytest.mark.open_bug("A12"))], ids=["control", "delayed"])
+@pytest.mark.parametrize("delay", [0, 3 * CHANNELS], ids=["control", "delayed"])
 def test_a_pulse_is_labelled_with_its_own_time(bed, delay):
     """ "To make a filter start at the first sample, delay its read", and a token's interval "is centred on the
     samples that the token was made from". The input is one impulse, at each of several times."""
@@ -61,7 +59,6 @@ def test_a_pulse_is_labelled_with_its_own_time(bed, delay):
     assert abs(np.mean(errors)) < 2, f"pulses are labelled {np.mean(errors):.0f} samples late"
 
 
-@pytest.mark.open_bug("F5")
 def test_any_output_can_be_sent_as_spead(bed):
     """ "Any output can be sent." This program says nothing of the sky."""
     cluster = bed.start(2)
@@ -71,3 +68,63 @@ def test_any_output_can_be_sent_as_spead(bed):
     read = bed.run("read", "out", "--to", f"spead://127.0.0.1:{free_port()}")
 
     assert read.returncode == 0, read.stderr
+
+
+def plain_program(bed):
+    text = f'frame = 64\n[parameters]\nsample_rate = 1e6\nfrequency = 1e8\nstart = "{START}"\n[inputs]\nx = "f32"\n'
+    (bed.folder / "plain.toml").write_text(text + '[stages.copy]\nfrom = "x"\n[outputs]\nsame = "copy"\n')
+    return retune.Program.load(bed.folder / "plain.toml")
+
+
+def first_sample(labels):
+    return (labels.start - np.datetime64(START[:-1])) / np.timedelta64(1, "us")
+
+
+def with_an_echo(stage, x, program):
+    mix = stage("add", x, program.stream("fainter").delayed(100))
+    stage("scale", mix, name="fainter", by=0.5)
+    return mix
+
+
+FIRST_SAMPLES = {
+    "delay line": (lambda stage, x, _: stage("copy", x.delayed(5000)), -5000),
+    "filter": (lambda stage, x, _: stage("fir", x, taps=9), 4),
+    "centred filter": (lambda stage, x, _: stage("fir", x.delayed(4), taps=9), 0),
+    "two paths": (lambda stage, x, _: stage("add", x, x.delayed(10)), -5),
+    "stacked and back": (lambda stage, x, _: stage("unstack", stage("stack", x, axis="row=8")), 0),
+    "long delayed sum": (lambda stage, x, _: stage("sum", x.delayed(30), over=100_000), -30),
+    "baseline": (lambda stage, x, _: stage("subtract", x, stage("repeat", stage("mean", x, over=50).delayed(1), times=50)), 0),
+    "echo": (with_an_echo, 0),
+}
+
+
+@pytest.mark.parametrize("case", FIRST_SAMPLES)
+def test_the_first_token_is_centred_on_the_samples_that_it_is_made_from(bed, case):
+    program, (build, sample) = plain_program(bed), FIRST_SAMPLES[case]
+    program.output("y", build(program.stage, program.stream("x"), program))
+
+    assert first_sample(program.labels("y")) == sample
+
+
+def test_only_the_channels_of_a_channelizer_have_frequencies(bed):
+    program = chain(bed)
+    stage, beams = program.stage, program.stream("detect")
+    backwards = stage("select", beams, axis="channel", indices=np.arange(CHANNELS)[::-1])
+    program.output("stacked", stage("stack", program.stream("antennas"), axis=f"channel={CHANNELS}"))
+    program.output("half_backwards", stage("join", beams, backwards, axis="beam"))
+    program.output("turned", stage("transpose", stage("mean", beams, over=10_000), axes=["channel", "beam"]))
+
+    assert [program.labels(it).frequencies for it in ["stacked", "half_backwards"]] == [None, None]
+    assert np.array_equal(program.labels("turned").frequencies, program.labels("beams").frequencies)
+
+
+def test_a_guest_has_the_labels_of_its_host_from_where_it_begins(bed):
+    cluster = bed.start(2)
+    cluster.submit(chain(bed))
+    tap = retune.Program()
+    tap.output("beams", tap.stage("copy", tap.input("detect", f"f32[beam=4, channel={CHANNELS}]")))
+    for name, guest in [("tap", tap), ("twin", chain(bed))]:
+        cluster.add(guest, name, at=100 * 1024)
+
+        host, labels = cluster.labels("beams"), cluster.labels(f"{name}.beams")
+        assert labels.start == host.times(100) and np.array_equal(labels.frequencies, host.frequencies)

@@ -1,5 +1,6 @@
 """A log that cannot be written stops nobody. A full disk under the log gives the same error as a pipe with no reader."""
 
+import contextlib
 import os
 import resource
 import signal
@@ -8,7 +9,7 @@ import subprocess
 import pytest
 
 from edge_tools import chain, launch
-from testbed import RETUNE, eventually, require
+from testbed import RETUNE, Call, eventually, require
 
 
 def start_with_a_log_pipe(bed, name):
@@ -84,3 +85,34 @@ def test_privileged_a_local_cluster_outlives_a_full_disk(bed, logs):
 
     require("has started" in done.stdout, f"a run, not {done.stderr}")
     assert done.stdout.splitlines()[-1] == "processes stopped: 4"
+
+
+def test_a_controller_goes_on_while_nobody_reads_its_log(bed):
+    """The pipe is full, as when `tee` is stopped or its disk hangs. A node dies, which the controller logs."""
+    start_with_a_log_pipe(bed, "controller")
+    pipe = os.open(bed.folder / "controller.log", os.O_WRONLY | os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(pipe, b"\n")
+
+    bed.signal(["n2"], signal.SIGKILL)
+
+    is_noticed = Call(eventually, lambda: bed.nodes_that_are("down") == ["n2"], 60)
+    assert is_noticed.ends_within(90) and is_noticed.value, is_noticed.error
+
+
+def test_commands_succeed_with_nowhere_to_say_so(bed):
+    """They would name the run and the dump, and note that nothing is added and that the start is unknown."""
+    bed.start(2)
+    chain(bed)
+    commands = [
+        ["submit", bed.folder / "chain.toml", "-D", "start=unknown"],
+        ["feed", "antennas", "--sky", "1", "--until", "50000"],
+        ["feed", "antennas", "--sky", "1", "--until", "50000", "--close"],
+        ["dump", "--from", "0", "--to", "1000", "-o", bed.folder / "burst.dada"],
+        ["read", "beams", "--to", bed.folder / "beam{beam}.fil"],
+    ]
+    with open("/dev/full", "w") as full:
+        codes = [launch(bed, words[0], *words, stdout=full, stderr=full).wait(60) for words in commands]
+
+    assert codes == [0] * len(commands)

@@ -6,6 +6,7 @@ use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{Error, Feed as Feeding, FeedPosition, Samples, SourceOptions};
 
 use crate::cluster::ClusterArgs;
+use crate::files::PARTIAL_SAMPLE_NOTE;
 use crate::log::note;
 use crate::progress::{byte_counter, explaining_stalls, waiting};
 use crate::slice::SliceArgs;
@@ -15,6 +16,10 @@ const ALREADY_FED_HELP: &str =
     "add --again if that is meant; to end the stream, leave out --from and give only --close";
 const PARTLY_FED_HELP: &str =
     "to add only what is new, give --at with the sample where that feed began; to append it all, add --again";
+const INSIDE_SAMPLE_HELP: &str =
+    "name the file before them too, and give --at with the sample where that one begins";
+const UNKNOWN_START_HELP: &str =
+    "repeat the feed that was interrupted first, or give --at with the sample where this file begins";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("samples"))]
@@ -69,7 +74,7 @@ impl Feed {
                 (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
             };
             let samples = samples.into_diagnostic()?;
-            let headers = samples.observation();
+            let (headers, is_cut) = (samples.observation(), samples.begins_inside_sample());
             let source = waiting(&client, client.source(&self.input, options)).await;
             let source = source.into_diagnostic()?;
             if let Some(filled) = source.filled().last().filter(|filled| filled.end == source.position()) {
@@ -84,9 +89,18 @@ impl Feed {
             let feeding = match Feeding::begin(source, samples, position).await {
                 Err(error @ Error::AlreadyFed) => bail!(help = ALREADY_FED_HELP, "{error}"),
                 Err(error @ Error::PartlyFed { .. }) => bail!(help = PARTLY_FED_HELP, "{error}"),
+                Err(error @ Error::BeginsInsideSample) => bail!(help = INSIDE_SAMPLE_HELP, "{error}"),
+                Err(error @ Error::UnknownStart { .. }) => bail!(help = UNKNOWN_START_HELP, "{error}"),
                 feeding => feeding.into_diagnostic()?,
             };
-            if feeding.bytes_left() == Some(0) {
+            if is_cut {
+                note!("{PARTIAL_SAMPLE_NOTE}");
+            }
+            if let filled @ 1.. = feeding.tokens_filled() {
+                let start = feeding.start();
+                note!("note: these samples begin at token {start}, and zeros have taken the place of {filled} of them");
+            }
+            if feeding.bytes_left() == Some(0) && feeding.tokens_filled() == 0 {
                 note!("note: the stream has all these samples already, so nothing is added");
             }
             if let Some(headers) = headers {

@@ -98,7 +98,8 @@ impl Read {
             let (output, force) = (&self.output, self.force);
             let recording = match (spead, kind) {
                 (Some(spead), _) => {
-                    Recording::to_spead(&client, output, options, spead, observation()?, force).await
+                    let observation = self.observation.observation_if_stated(&client)?;
+                    Recording::to_spead(&client, output, options, spead, observation, force).await
                 }
                 (None, Some(kind)) => {
                     let format = Format::Beams(kind, observation()?);

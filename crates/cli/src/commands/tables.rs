@@ -47,12 +47,8 @@ impl Tables {
 async fn save(client: &Client, folder: &Folder, follow: bool) -> Result<()> {
     let mut has_begun = false;
     let lost = loop {
-        let attempt = async {
-            let is_last = !follow || client.status().await?.state == "ended";
-            Ok((is_last, client.save_history(folder).await?))
-        };
-        match attempt.await {
-            Ok((true, lost)) => break lost,
+        match client.save_history(folder).await {
+            Ok(saved) if saved.is_final || !follow => break saved.lost,
             Ok(_) => has_begun = true,
             Err(Error::Unreachable { .. }) if has_begun => {}
             Err(error) => return Err(error).into_diagnostic(),

@@ -9,16 +9,36 @@ const MAX_FILES: usize = 16;
 pub(crate) struct FeedLog {
     /// The digests of the files that were begun, oldest first. Each begins with its length and a colon.
     files: Vec<String>,
-    /// If the feed of the newest file has not finished, the token of the stream at which that file begins.
-    unfinished: Option<u64>,
+    newest: Newest,
+}
+
+/// Where the newest file lies, in tokens of the stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Newest {
+    Unfinished {
+        start: u64,
+    },
+    /// The end may lie among zeros, if those stood in for the source while the file was due.
+    Finished {
+        end: u64,
+    },
+    /// There is none, or something else was sent after a part of it.
+    #[default]
+    Unknown,
 }
 
 impl FeedLog {
     /// A note that some other kind of source wrote gives an empty log.
     pub fn parse(note: &str) -> FeedLog {
         let Some(list) = note.strip_prefix("files ") else { return FeedLog::default() };
-        let (files, start) = list.split_once(" at ").unwrap_or((list, ""));
-        FeedLog { files: files.split_whitespace().map(Into::into).collect(), unfinished: start.parse().ok() }
+        let split =
+            |word| list.split_once(word).and_then(|(files, token)| Some((files, token.parse().ok()?)));
+        let (files, newest) = match (split(" at "), split(" to ")) {
+            (Some((files, start)), _) => (files, Newest::Unfinished { start }),
+            (_, Some((files, end))) => (files, Newest::Finished { end }),
+            _ => (list, Newest::Unknown),
+        };
+        FeedLog { files: files.split_whitespace().map(Into::into).collect(), newest }
     }
 
     pub fn contains(&self, digest: &str) -> bool {
@@ -33,12 +53,26 @@ impl FeedLog {
     }
 
     pub fn has_unfinished(&self) -> bool {
-        self.unfinished.is_some()
+        matches!(self.newest, Newest::Unfinished { .. })
     }
 
     /// Where this file begins, if it is the one whose feed has not finished.
     pub fn unfinished_start(&self, digest: &str) -> Option<u64> {
-        self.unfinished.filter(|_| self.files.last().is_some_and(|file| file == digest))
+        let Newest::Unfinished { start } = self.newest else { return None };
+        self.files.last().is_some_and(|file| file == digest).then_some(start)
+    }
+
+    /// Where the newest file ends, or will once it is finished.
+    pub fn end(&self) -> Option<u64> {
+        match self.newest {
+            Newest::Unfinished { start } => Some(start.saturating_add(self.files().last()?.0)),
+            Newest::Finished { end } => Some(end),
+            Newest::Unknown => None,
+        }
+    }
+
+    pub fn finished_end(&self) -> Option<u64> {
+        self.end().filter(|_| !self.has_unfinished())
     }
 
     /// The log once this file has begun. A full log keeps its first file, since a script that is run again
@@ -49,12 +83,19 @@ impl FeedLog {
             files.drain(1..=files.len() + 1 - MAX_FILES);
         }
         files.push(digest.into());
-        FeedLog { files, unfinished: Some(start) }
+        FeedLog { files, newest: Newest::Unfinished { start } }
     }
 
-    /// The log once no file can be resumed.
+    /// The log once all of the newest file is in the stream.
     pub fn finished(&self) -> FeedLog {
-        FeedLog { files: self.files.clone(), unfinished: None }
+        let newest = self.end().map_or(Newest::Unknown, |end| Newest::Finished { end });
+        FeedLog { files: self.files.clone(), newest }
+    }
+
+    /// The log once something else is sent, after which no file can be resumed.
+    pub fn abandoned(&self) -> FeedLog {
+        let newest = if self.has_unfinished() { Newest::Unknown } else { self.newest };
+        FeedLog { files: self.files.clone(), newest }
     }
 }
 
@@ -63,7 +104,11 @@ impl fmt::Display for FeedLog {
         if !self.files.is_empty() {
             write!(f, "files {}", self.files.join(" "))?;
         }
-        self.unfinished.map_or(Ok(()), |start| write!(f, " at {start}"))
+        match self.newest {
+            Newest::Unfinished { start } => write!(f, " at {start}"),
+            Newest::Finished { end } => write!(f, " to {end}"),
+            Newest::Unknown => Ok(()),
+        }
     }
 }
 
@@ -78,7 +123,7 @@ mod tests {
         assert!(log.to_string().len() < 512);
         assert!([0].into_iter().chain(85..100).all(|file| log.contains(&digest(file))));
         assert_eq!([98, 99].map(|file| log.unfinished_start(&digest(file))), [None, Some(u64::MAX)]);
-        for log in [log.finished(), log, FeedLog::default()] {
+        for log in [log.finished(), log.abandoned(), log, FeedLog::default()] {
             assert_eq!(FeedLog::parse(&log.to_string()), log);
         }
     }

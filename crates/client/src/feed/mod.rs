@@ -3,12 +3,17 @@
 //! Before the first new token of a file, the source's note says which file it is and where in the stream it
 //! begins. After the last, the note says that it is finished. So a file that finds itself unfinished goes on, one
 //! that finds itself finished is refused, and any other is appended.
+//!
+//! Zeros that stood in for the source take the place of its samples, and move none. So a file is appended to what
+//! the source itself has sent, and as much of it is left out as the zeros cover.
 
 mod log;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use retune_graph::overlap;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
@@ -18,7 +23,7 @@ use crate::{Error, Result, Samples, Source};
 /// Where in the stream a feed puts its samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum FeedPosition {
-    /// At the end, or where their interrupted feed left off. A file that was fed before is refused.
+    /// After what was sent before, or where their interrupted feed left off. A file that was fed before is refused.
     #[default]
     Append,
     /// The same, but a file that was fed before is appended once more.
@@ -36,14 +41,17 @@ pub struct Feed {
     /// The token before which `log` must be written, if it has yet to be. A feed that adds nothing, or is
     /// refused for contradicting the stream, must leave an interrupted feed's note alone.
     log_due: Option<u64>,
+    /// The token that follows those which the slice was given before. Only zeros lie beyond it.
+    sent_before: u64,
 }
 
 impl Feed {
     pub async fn begin(mut source: Source, samples: Samples, position: FeedPosition) -> Result<Feed> {
         let (extent, found) = (source.position(), FeedLog::parse(source.note()));
         let at = if let FeedPosition::At(at) = position { Some(at) } else { None };
+        let sent_before = end_of_samples(extent, source.filled(), &found);
         let (start, log) = match samples.digest()? {
-            None => (0, found.finished()),
+            None => (0, found.abandoned()),
             Some(digest) => match found.unfinished_start(&digest).filter(|&start| start <= extent) {
                 Some(start) if at.is_none_or(|at| at == start) => (start, found.clone()),
                 _ if position == FeedPosition::Append && found.contains(&digest) => {
@@ -53,13 +61,18 @@ impl Feed {
                     if position == FeedPosition::Append {
                         check_not_grown(&samples, &found)?;
                     }
-                    (at.unwrap_or(extent), found.with_begun(&digest, at.unwrap_or(extent)))
+                    if at.is_none() {
+                        check_appendable(&samples, &found, sent_before, extent)?;
+                    }
+                    let start = at.unwrap_or(sent_before);
+                    (start, found.with_begun(&digest, start))
                 }
             },
         };
-        source.seek(at.unwrap_or(extent))?;
+        let first = at.map_or(Ok(extent), |at| first_to_send(at, &samples, source.filled(), &found))?;
+        source.seek(first)?;
         let log_due = (log != found).then_some(extent);
-        Ok(Feed { source, samples: samples.into(), start, log, log_due })
+        Ok(Feed { source, samples: samples.into(), start, log, log_due, sent_before })
     }
 
     /// The token of the stream that is the first of the samples.
@@ -67,14 +80,23 @@ impl Feed {
         self.start
     }
 
+    /// How many of the samples are left out, because the stream has zeros in their place.
+    pub fn tokens_filled(&self) -> u64 {
+        let tokens = self.start..self.end();
+        let filled = self.source.filled().iter().filter_map(|filled| overlap(filled, &tokens));
+        filled.map(|tokens| tokens.end - tokens.start).sum()
+    }
+
+    fn end(&self) -> u64 {
+        self.samples.tokens().map_or(u64::MAX, |tokens| self.start + tokens)
+    }
+
     pub fn bytes_left(&self) -> Option<u64> {
         self.samples.tokens().map(|_| self.tokens_left() * self.source.shape().bytes() as u64)
     }
 
     fn tokens_left(&self) -> u64 {
-        self.samples
-            .tokens()
-            .map_or(u64::MAX, |tokens| (self.start + tokens).saturating_sub(self.source.position()))
+        self.end().saturating_sub(self.source.position())
     }
 
     /// Returns once everything is acknowledged. `rate` is in bytes a second, and `sent` is told of each piece.
@@ -101,10 +123,45 @@ impl Feed {
         // A closing feed keeps its note, so that running it again adds nothing.
         match self.log_due {
             _ if close => self.source.close().await,
-            Some(_) => self.source.flush().await,
-            None => self.source.mark(&self.log.finished().to_string()).await,
+            // A file that ends among the zeros adds nothing, but the next one must still begin after it.
+            Some(_) if self.end() <= self.sent_before => self.source.flush().await,
+            _ => self.source.mark(&self.log.finished().to_string()).await,
         }
     }
+}
+
+/// Where the samples that a slice was given end, in a stream of `extent` tokens of which those in `filled` are zeros.
+fn end_of_samples(extent: u64, filled: &[Range<u64>], log: &FeedLog) -> u64 {
+    let zeros_from =
+        filled.iter().rfold(extent, |end, zeros| if zeros.end == end { zeros.start } else { end });
+    log.finished_end().unwrap_or(0).clamp(zeros_from, extent)
+}
+
+/// For samples that begin at token `at`. Those that the stream has are sent again, to be compared. But zeros cannot
+/// be sent, so they are skipped if nothing before them needs comparing. Otherwise the cluster refuses the feed.
+fn first_to_send(at: u64, samples: &Samples, filled: &[Range<u64>], log: &FeedLog) -> Result<u64> {
+    let mut first = at;
+    if let Some((tokens, digest)) = log.files().last()
+        && filled.last().is_some_and(|zeros| zeros.end > at)
+        && log.finished_end() == at.checked_add(tokens)
+        && samples.tokens() >= Some(tokens)
+        && samples.digest_of_first(tokens)? == digest
+    {
+        // They begin with the file that was fed last, and in the same place.
+        first += tokens;
+    }
+    Ok(filled.iter().fold(first, |first, zeros| if zeros.contains(&first) { zeros.end } else { first }))
+}
+
+/// Refuses a new file whose first token may not belong at `start`.
+fn check_appendable(samples: &Samples, log: &FeedLog, start: u64, extent: u64) -> Result<()> {
+    if start < extent && log.has_unfinished() && log.end() > Some(start) {
+        return Err(Error::UnknownStart { at: start });
+    }
+    if start > 0 && samples.begins_inside_sample() {
+        return Err(Error::BeginsInsideSample);
+    }
+    Ok(())
 }
 
 /// Refuses samples that begin with the whole of a file that was fed before, as one does that has grown since.

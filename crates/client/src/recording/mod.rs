@@ -80,14 +80,14 @@ impl Recording {
         output: &str,
         options: ConsumerOptions,
         spead: SpeadOptions,
-        observation: Observation,
+        observation: Option<Observation>,
         force: bool,
     ) -> Result<Recording> {
         let (run, graph) = client.run().await?;
         let client = &client.for_run(run);
         let (index, whole) = find_output(&graph, output)?;
         check_slice(whole, &options.slice)?;
-        let labels = Labels::new(&graph, graph.outputs[index].stream, observation);
+        let labels = observation.map(|it| Labels::new(&graph, graph.outputs[index].stream, it));
         let packetizer = Packetizer::new(output, whole, &options.slice, labels, spead.packet_bytes);
         let sender =
             spawn_blocking(move || Sender::connect(packetizer, spead)).await.expect("connecting panicked");

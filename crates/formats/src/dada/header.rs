@@ -9,6 +9,7 @@ use std::str::FromStr;
 use retune_graph::{Elem, Shape};
 
 use crate::beam_files::Spectra;
+use crate::labels::CHANNEL;
 use crate::observation::mjd;
 use crate::{Observation, Problem, Timestamp};
 
@@ -85,7 +86,8 @@ fn encoding(elem: Elem) -> Result<(i64, u64), Problem> {
     Ok((nbit, 1 + u64::from(elem.is_complex())))
 }
 
-/// The header of `count` tokens from number `first` on. The first axis is written as NPOL, which all readers know.
+/// The header of `count` tokens from number `first` on. A last axis `channel` is written as NCHAN, and
+/// all others as NPOL, which all readers know.
 pub(super) fn encode(
     shape: &Shape,
     observation: &Observation,
@@ -93,8 +95,9 @@ pub(super) fn encode(
     count: u64,
 ) -> Result<Vec<u8>, Problem> {
     let (nbit, ndim) = encoding(shape.elem)?;
-    let (npol, token_bytes) = (shape.axes.first().map_or(1, |axis| axis.len), shape.bytes() as u64);
-    let (nchan, megahertz) = (shape.elements() / npol, observation.sample_rate / 1e6);
+    let nchan = shape.axes.last().filter(|axis| axis.name == CHANNEL).map_or(1, |axis| axis.len);
+    let (npol, token_bytes) = (shape.elements() / nchan, shape.bytes() as u64);
+    let megahertz = observation.sample_rate / 1e6;
     let lines = [
         ("SOURCE", "unset".into()),
         ("FREQ", (observation.frequency / 1e6).to_string()),

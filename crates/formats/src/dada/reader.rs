@@ -33,7 +33,7 @@ struct Segment {
 }
 
 impl Reader {
-    /// The files may be in any order, and may overlap. A last sample that is cut short is left out.
+    /// The files may be in any order, and may overlap. A first or last sample that is not whole is left out.
     pub fn open(paths: &[impl AsRef<Path>], shape: &Shape) -> Result<Reader, Error> {
         let mut segments = Vec::new();
         for path in paths.iter().map(AsRef::as_ref) {
@@ -63,9 +63,18 @@ impl Reader {
         Ok(Reader { segments, token_bytes: shape.bytes() as u64 })
     }
 
+    /// From the first whole sample on. A recorder may cut its files anywhere, and `OBS_OFFSET` counts from a sample's start.
     fn bytes(&self) -> Range<u64> {
         let ends = self.segments.first().zip(self.segments.last());
-        ends.map_or(0..0, |(first, last)| first.bytes.start..last.bytes.end)
+        ends.map_or(0..0, |(first, last)| {
+            let start = first.bytes.start.next_multiple_of(self.token_bytes);
+            start..last.bytes.end.max(start)
+        })
+    }
+
+    /// Whether the first file begins with the rest of a sample that began in an earlier one.
+    pub fn begins_inside_sample(&self) -> bool {
+        self.segments.first().is_some_and(|first| !first.bytes.start.is_multiple_of(self.token_bytes))
     }
 
     pub fn tokens(&self) -> u64 {

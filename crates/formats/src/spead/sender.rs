@@ -32,7 +32,7 @@ const WORD_BYTES: usize = 8;
 /// Cuts the tokens of one slice of an output into packets.
 #[derive(Debug)]
 pub struct Packetizer {
-    labels: Labels,
+    labels: Option<Labels>,
     token_bytes: usize,
     packet_bytes: usize,
     /// The items that never change: the descriptors, and the frequencies.
@@ -42,15 +42,25 @@ pub struct Packetizer {
 }
 
 impl Packetizer {
-    pub fn new(name: &str, whole: &Shape, slice: &Slice, labels: Labels, packet_bytes: usize) -> Packetizer {
+    /// With no `labels`, heaps have no times and no frequencies.
+    pub fn new(
+        name: &str,
+        whole: &Shape,
+        slice: &Slice,
+        labels: Option<Labels>,
+        packet_bytes: usize,
+    ) -> Packetizer {
         assert!(packet_bytes >= MIN_PACKET_BYTES);
         let (shape, scalar) = (whole.sliced(slice), |elem| Shape::new(elem, &[]));
         let mut constants = vec![
             descriptor(TOKEN, "token", "the number of this token in its stream", &scalar(Elem::U64)),
-            descriptor(UTC, "utc", "when this token begins, in nanoseconds of Unix time", &scalar(Elem::I64)),
             descriptor(DATA, "data", &format!("a token of `{name}`: {shape}"), &shape),
         ];
-        if let Some(band) = labels.band() {
+        if labels.is_some() {
+            let meaning = "when this token begins, in nanoseconds of Unix time";
+            constants.insert(1, descriptor(UTC, "utc", meaning, &scalar(Elem::I64)));
+        }
+        if let Some(band) = labels.and_then(|labels| labels.band()) {
             let channels: Range<usize> = slice.0.get(CHANNEL).cloned().unwrap_or(0..band.channels);
             let shape = Shape::new(Elem::F64, &[(CHANNEL, channels.len())]);
             constants.push(descriptor(
@@ -76,11 +86,12 @@ impl Packetizer {
         has_descriptors: bool,
         send: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (number, utc) =
-            (index.to_le_bytes(), (self.labels.time(index).as_nanosecond() as i64).to_le_bytes());
+        let number = index.to_le_bytes();
+        let utc = self.labels.map(|labels| (labels.time(index).as_nanosecond() as i64).to_le_bytes());
         let constants =
             self.constants.iter().filter(|_| has_descriptors).map(|(id, value)| (*id, &value[..]));
-        let items = Vec::from_iter(constants.chain([(TOKEN, &number[..]), (UTC, &utc[..]), (DATA, bytes)]));
+        let utc = utc.as_ref().map(|utc| (UTC, &utc[..]));
+        let items = Vec::from_iter(constants.chain([(TOKEN, &number[..])]).chain(utc).chain([(DATA, bytes)]));
         self.heap_number = index + 2;
         heap(index + 1, &[], &items, self.packet_bytes, send)
     }

@@ -134,6 +134,10 @@ impl Op for Channelize {
         Ok(())
     }
 
+    fn is_channelizer(&self) -> bool {
+        true
+    }
+
     fn seconds(&self) -> f64 {
         (self.antennas * self.pols) as f64 * self.channels as f64 * 2e-9
     }

@@ -1,0 +1,19 @@
+# B19: `--force` overwrote a file that a `read` was writing
+
+**Status.** Fixed.
+
+**How it showed.** `dump -o beam1.dada --force` replaced the second file of a running recording.
+
+**Cause.** Only the first beam's file was locked. Other commands looked at the lock once, and wrote later without it.
+
+**Fix.** There is one `overwrite::Lock`. `read` takes it for every file. `run`, `reference`, `plan --save` and `demo --picture`
+take it before they decide that a file may be written, and keep it while they write. `dump` takes it again for its rename. A lock
+on a file that has been replaced meanwhile does not count.
+
+**Tests.** `test_no_flag_overwrites_any_file_that_a_read_is_writing` in `tests/regressions/clients/test_recordings.py`, and a unit
+test in `formats/src/overwrite.rs`.
+
+**Cost.** `dump --force` no longer replaces a file that it may not open for writing. On a file system with no locks, nothing is
+locked, as before.
+
+**What was tried and failed.** Nothing.

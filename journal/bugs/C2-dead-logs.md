@@ -1,0 +1,22 @@
+# C2: a log that could not be written killed controllers, nodes and gateways
+
+**Status.** Fixed.
+
+**How it showed.** The first line after a log's disk was full, or its pipe closed, panicked a controller and aborted a node. A
+gateway exited when it could not print its counts. A pipe that was merely not read froze the controller. `submit`, `feed`, `dump`
+and `read` panicked if they could not print a note.
+
+**Cause.** `tracing` reports a failed write with `eprintln!`, which panics, as does `println!`. All of them wrote on the thread
+that does the work.
+
+**Fix.** `cli/src/log.rs` gives standard error, and a gateway's standard output, a thread and a queue of 1 MiB. Errors are
+ignored, and lines that find the queue full are dropped. Clippy denies `println!` and `eprintln!` in that crate. SIGXFSZ no longer
+ends a process, and `up` starts one whose log cannot be opened. One line is deliberately no log: a best-effort `read` that cannot
+say which tokens it missed stops, since its output would otherwise have a silent gap.
+
+**Tests.** `tests/regressions/clients/test_logging.py`, and unit tests in `cli/src/log.rs`.
+
+**Cost.** A process that is killed may lose the lines of its last moment. One that ends while its log is stuck waits five seconds
+for it. Lines that were dropped are not counted.
+
+**What was tried and failed.** Nothing.
