@@ -77,7 +77,8 @@ fn recover(
     if let Some(path) = &found.set_aside {
         let path = path.display();
         tracing::warn!(
-            "the store was unreadable and has been moved to {path}; delete that once no copies are single"
+            "the store was unreadable and has been moved to {path}; it may have the last copy of some input, so keep \
+             it until the output of all that was acknowledged so far has been read"
         );
     }
     if found.damaged {

@@ -26,6 +26,8 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Gives the pages back to the file system, if it can take them.
     fn discard(&self, extent: Extent);
+    /// Cuts off all from this page on, if it can.
+    fn truncate(&self, end: u64);
     fn is_in_memory(&self) -> bool;
     /// Writes zeros to pages past the end, so that later writes to them are quick.
     fn warm(&self, extent: Extent) -> io::Result<()> {
@@ -110,6 +112,10 @@ impl Disk for File {
     fn discard(&self, extent: Extent) {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         let _ = fallocate(self, punch, offset(extent.start), offset(extent.end - extent.start));
+    }
+
+    fn truncate(&self, end: u64) {
+        let _ = self.set_len(offset(end));
     }
 
     fn is_in_memory(&self) -> bool {

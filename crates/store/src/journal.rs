@@ -98,7 +98,7 @@ impl Head {
 
     /// Fails if the journal lies in more extents than a page can list.
     pub fn seal_head(&self) -> Result<Sealed> {
-        self.seal_at(0, self).ok_or(Error::Full)
+        self.seal_at(0, self).ok_or(Error::OverAllowance)
     }
 
     /// One group of leaves, the first of which has the index `group`.
@@ -133,12 +133,14 @@ impl Head {
         Ok(heads)
     }
 
-    /// The leaves that can be read, in order.
-    pub fn read_leaves(&self, disk: &dyn Disk, retry: &mut Retry) -> Result<Vec<Leaf>> {
-        let mut leaves = Vec::new();
+    /// The leaves that can be read, in order. `None` if every one is spoilt, even those that should be blank.
+    pub fn read_leaves(&self, disk: &dyn Disk, retry: &mut Retry) -> Result<Option<Vec<Leaf>>> {
+        let mut leaves: Option<Vec<Leaf>> = None;
         for index in 1..self.capacity() {
             let fits = |leaf: &Leaf| leaf.nonce == self.nonce && leaf.index == index;
-            leaves.extend(retry.read_if_intact(|| either_copy(disk, &self.pages_of(index), fits))?.flatten());
+            if let Some(leaf) = retry.read_if_intact(|| either_copy(disk, &self.pages_of(index), fits))? {
+                leaves.get_or_insert_default().extend(leaf);
+            }
         }
         Ok(leaves)
     }

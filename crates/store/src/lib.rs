@@ -9,6 +9,7 @@
 //!    a group is begun only after the one before it was synced, so only the last one has to be read back.
 //! 3. After a failure or a restart the journal's tail is in doubt, so a new journal is begun.
 //! 4. An I/O error says nothing about the bytes. Opening retries, and then fails without changing the file.
+//!    A wrong checksum counts as such an error too, unless the disk can be shown to read well at that moment.
 //!
 //! ```
 //! use retune_store::{Record, Store, checksum};
@@ -21,6 +22,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod canary;
 mod disk;
 mod huge_pages;
 mod journal;
@@ -70,7 +72,9 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the disk allowance is used up, or the file system is full")]
+    #[error("the disk allowance is used up")]
+    OverAllowance,
+    #[error("the file system is full")]
     Full,
     #[error("there is no such record")]
     Missing,

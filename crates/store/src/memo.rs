@@ -24,7 +24,7 @@ impl Memo {
 
     /// `None` if nothing was ever saved.
     pub fn load(&self) -> Result<Option<Vec<u8>>> {
-        Retry::new(&std::thread::sleep).read(|| self.read())
+        Retry::brief(&std::thread::sleep, None).read(|| self.read())
     }
 
     fn read(&self) -> Result<Option<Vec<u8>>> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use crate::canary::Canary;
 use crate::disk::Disk;
 use crate::journal::{Entry, FIRST_EXTENT, Head, Leaf};
 use crate::payload::Place;
@@ -31,9 +32,9 @@ pub struct Recovered {
 pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     let end = disk.pages()?;
     let inside = |extents: &[Extent]| extents.iter().all(|extent| extent.end <= end);
-    let wait = |delay| disk.wait(delay);
-    let retry = &mut Retry::new(&wait);
-    let heads = read_heads(disk, retry)?;
+    let (wait, canary) = (|delay| disk.wait(delay), Canary::new(disk, end));
+    let retry = &mut Retry::patient(&wait, Some(&canary));
+    let heads = read_heads(disk, end, &canary, retry)?;
     // A journal's pages are synced before its head is written, so no power cut leaves them past the end.
     let truncated = heads.iter().any(|head| !inside(&head.extents));
     let Some((head, leaves)) = newest_journal(disk, heads, retry)? else {
@@ -41,7 +42,9 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     };
     let unproven = leaves.last().map_or(0, |leaf| leaf.group).max(head.first_group);
     let has_holes = leaves.iter().filter(|leaf| leaf.index < unproven).count() as u64 != unproven - 1;
+    let lost_leaves = has_holes || truncated;
 
+    let retry = if lost_leaves { retry } else { &mut Retry::brief(&wait, Some(&canary)) };
     let mut is_intact = |place: &Place| -> Result<bool> {
         Ok(inside(&place.extents) && retry.read_if_intact(|| place.read(disk))?.is_some())
     };
@@ -66,7 +69,6 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     let listed = places.len();
     places.retain(|_, place| inside(&place.extents));
     // A lost leaf may have freed records whose pages now hold something else.
-    let lost_leaves = has_holes || truncated;
     if lost_leaves {
         for (label, place) in std::mem::take(&mut places) {
             if is_intact(&place)? {
@@ -79,21 +81,21 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
 }
 
 /// A file that has outgrown its first extent once had a head, so finding none is retried like a wrong checksum.
-fn read_heads(disk: &dyn Disk, retry: &mut Retry) -> Result<Vec<Head>> {
+fn read_heads(disk: &dyn Disk, end: u64, canary: &Canary, retry: &mut Retry) -> Result<Vec<Head>> {
     let heads = Head::read_all(disk, retry)?;
-    if !heads.is_empty() || disk.pages()? <= FIRST_EXTENT.end {
+    if !heads.is_empty() || end <= FIRST_EXTENT.end {
         return Ok(heads);
     }
     let wait = |delay| disk.wait(delay);
     let read = || Some(Head::read_all(disk, retry)?).filter(|heads| !heads.is_empty()).ok_or(Error::Corrupt);
-    Ok(Retry::new(&wait).read_if_intact(read)?.unwrap_or_default())
+    Ok(Retry::brief(&wait, Some(canary)).read_if_intact(read)?.unwrap_or_default())
 }
 
 /// A journal counts once its opening list is whole, or a later leaf shows that it once was.
 fn newest_journal(disk: &dyn Disk, heads: Vec<Head>, retry: &mut Retry) -> Result<Option<(Head, Vec<Leaf>)>> {
     let mut best_effort = None;
     for head in heads {
-        let leaves = head.read_leaves(disk, retry)?;
+        let Some(leaves) = head.read_leaves(disk, retry)? else { return Ok(None) };
         let went_on = leaves.last().is_some_and(|leaf| leaf.index >= head.first_group);
         if went_on || leaves.len() as u64 + 1 == head.first_group {
             return Ok(Some((head, leaves)));

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use retune_buffer::{Buffer, PAGE};
 
+use crate::canary::Pattern;
 use crate::disk::{self, Disk, Writes};
 use crate::journal::{Entry, FIRST_EXTENT, Head, PAGES_PER_LEAF, deal};
 use crate::lock::{Lock, sync_folder};
@@ -19,6 +20,8 @@ use crate::{Error, Label, MAX_LABEL, Record, Result};
 const PAGES_IN_USE_PER_LEAF: u64 = 512;
 /// How many extents that a write failed on are avoided, in case the fault lies in that part of the disk.
 const SHUNNED: usize = 64;
+/// A probe writes and reads so many pages at a time.
+const PROBE_PAGES: u64 = 256;
 
 /// The writing half of a store. Every call blocks.
 pub struct Store {
@@ -29,6 +32,8 @@ pub struct Store {
     next_leaf: Option<u64>,
     /// Records that were freed since the last sync, and their pages, which the journal on disk still claims.
     freed: Vec<(Label, Vec<Extent>)>,
+    /// Whether a later leaf shows that the last records were synced. Until then they could pass for torn ones.
+    is_proven: bool,
     shunned: VecDeque<Extent>,
     live_pages: u64,
     /// The end of the highest page written since the last [`Store::shrink`].
@@ -69,6 +74,7 @@ impl Store {
         let live: Vec<_> = places.values().flat_map(|place| place.extents.clone()).collect();
         let labels = places.iter().map(|(label, place)| (label.clone(), place.len)).collect();
         let store = Store {
+            is_proven: places.is_empty(),
             reader: Reader { disk, places: Arc::new(Mutex::new(places)) },
             live_pages: pages(&live),
             space: Space::around(
@@ -112,9 +118,40 @@ impl Store {
         let extents = places.iter().flat_map(|place| place.extents.clone());
         match result {
             Ok(()) => group.iter().zip(places).for_each(|(record, place)| self.insert(&record.label, place)),
-            Err(Error::Full) => extents.for_each(|extent| self.space.give_back(extent)),
+            Err(Error::Full | Error::OverAllowance) => {
+                extents.for_each(|extent| self.space.give_back(extent))
+            }
             Err(_) => self.shun(extents),
         }
+        result
+    }
+
+    /// Notes in the journal that the last group was synced, as the next write would. From then on its records are
+    /// kept at a restart, even if they cannot be read.
+    pub fn prove(&mut self) -> Result<()> {
+        if self.is_proven { Ok(()) } else { self.write(&[]) }
+    }
+
+    /// Tests the disk: writes to free pages, syncs them and reads them back. No record is changed.
+    ///
+    /// It takes as many as a record of `bytes` would, or fewer if the allowance has no more.
+    pub fn probe(&mut self, bytes: usize) -> Result<()> {
+        self.write(&[])?;
+        let wanted = bytes.div_ceil(PAGE).max(1) as u64;
+        let extents = self.space.take(wanted).or_else(|| self.space.take(1)).unwrap_or_default();
+        let (disk, pattern) = (&*self.reader.disk, Pattern::new(wanted.min(PROBE_PAGES)));
+        let stretches = || {
+            extents.iter().flat_map(|extent| {
+                let starts = extent.clone().step_by(PROBE_PAGES as usize);
+                starts.map(|page| (page, PROBE_PAGES.min(extent.end - page)))
+            })
+        };
+        let written = stretches().try_for_each(|(page, count)| disk.write(page, &[pattern.pages(count)]));
+        let result = match written.and_then(|()| disk.sync()) {
+            Ok(()) => stretches().try_for_each(|(page, count)| pattern.check(disk, page, count)),
+            Err(error) => Err(error.into()),
+        };
+        extents.into_iter().for_each(|extent| self.space.give_back(extent));
         result
     }
 
@@ -162,7 +199,7 @@ impl Store {
             self.commit(&[], &[])?;
         }
         self.shunned.drain(..).for_each(|extent| self.space.give_back(extent));
-        self.take_places(group).ok_or(Error::Full)
+        self.take_places(group).ok_or(Error::OverAllowance)
     }
 
     fn take_places(&mut self, group: &[&Record]) -> Option<Vec<Place>> {
@@ -188,6 +225,9 @@ impl Store {
             || group.iter().zip(places).map(|(new, place)| Entry::Written(new.label.clone(), place.clone()));
         let mut leaves =
             deal(self.freed.iter().map(|(label, _)| Entry::Freed(label.clone())).chain(written()));
+        if leaves.is_empty() && !self.is_proven {
+            leaves.push(Vec::new());
+        }
         if self.next_leaf.is_none_or(|next| next + leaves.len() as u64 > self.head.capacity()) {
             leaves = deal(written());
             self.begin_journal(leaves.len() as u64)?;
@@ -201,6 +241,7 @@ impl Store {
         leaves.iter().for_each(|leaf| leaf.add_to(&mut writes));
         writes.write_and_sync(&*self.reader.disk)?;
         self.synced(first + leaves.len() as u64);
+        self.is_proven = group.is_empty();
         Ok(())
     }
 
@@ -238,13 +279,16 @@ impl Store {
             return Ok(());
         }
         let Some(extents) = self.space.take((wanted.max(2 * capacity) - capacity) * PAGES_PER_LEAF) else {
-            return if needed <= capacity { Ok(()) } else { Err(Error::Full) };
+            return if needed <= capacity { Ok(()) } else { Err(Error::OverAllowance) };
         };
         let result = self.extend_journal(extents.clone());
         if result.is_err() {
             extents.into_iter().for_each(|extent| self.space.give_back(extent));
         }
-        if needed <= capacity && matches!(result, Err(Error::Full)) { Ok(()) } else { result }
+        match result {
+            Err(Error::Full | Error::OverAllowance) if needed <= capacity => Ok(()),
+            result => result,
+        }
     }
 
     /// The pages are written now, so that records can still be freed when the file system is full.

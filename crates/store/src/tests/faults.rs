@@ -1,6 +1,7 @@
 //! Random histories on a frail disk, judged against a map of what was acknowledged.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ struct History {
     synced: BTreeMap<Label, Record>,
     /// Records that may come back: freed ones, and those whose write failed but may have arrived whole.
     ghosts: Vec<Record>,
+    /// Whether its work includes probes and proofs.
+    probes: bool,
 }
 
 impl History {
@@ -29,7 +32,7 @@ impl History {
         let mut random = StdRng::seed_from_u64(seed);
         let (disk, allowance) = (Arc::new(FrailDisk::default()), random.random_range(400_000..3_000_000));
         let (store, _) = Store::on(disk.clone(), allowance).unwrap();
-        History { random, disk, store, allowance, synced: BTreeMap::new(), ghosts: Vec::new() }
+        History { random, disk, store, allowance, synced: BTreeMap::new(), ghosts: Vec::new(), probes: false }
     }
 
     /// A store with a past. Every version of every record counts as a ghost, as lost leaves can revive any.
@@ -70,9 +73,11 @@ impl History {
 
     fn work(&mut self, steps: usize) {
         for _ in 0..steps {
-            match self.random.random_range(0..20) {
+            match self.random.random_range(0..if self.probes { 26 } else { 20 }) {
                 0 => drop(self.store.shrink()),
                 1..6 => self.free(),
+                20..23 => drop(self.store.prove()),
+                23.. => drop(self.store.probe(self.random.random_range(0..200_000))),
                 _ => self.write(),
             }
         }
@@ -141,8 +146,8 @@ impl History {
 
 proptest! {
     #[test]
-    fn power_cuts_crashes_and_failed_syncs_lose_nothing_that_was_synced(seed: u64) {
-        let mut history = History::new(seed);
+    fn power_cuts_crashes_and_failed_syncs_lose_nothing_that_was_synced(seed: u64, probes: bool) {
+        let mut history = History { probes, ..History::new(seed) };
         for _ in 0..12 {
             let steps = history.random.random_range(0..3usize).pow(4);
             history.work(steps);
@@ -225,7 +230,7 @@ fn open_during_bad_reads(duration: Duration, garbles: bool, check: impl Fn(crate
     (0..3).for_each(|group| store.write(&[0, 1].map(|it| record(2 * group + it, 5000, 0))).unwrap());
     let before = disk.state().cache.clone();
     for after in 0.. {
-        disk.state().bad_reads = Some(BadReads { after, duration, garbles, hits: 0 });
+        disk.state().bad_reads = Some(BadReads { after, duration, garbles, pages: 0..u64::MAX, hits: 0 });
         let opened = Store::on(disk.clone(), 1 << 30).map(|(_, found)| found);
         assert!(disk.state().cache == before);
         if disk.state().bad_reads.as_ref().is_some_and(|spell| spell.hits == 0) {
@@ -248,6 +253,68 @@ fn bad_reads_that_pass_while_a_store_opens_lose_nothing() {
 #[test]
 fn read_errors_that_last_keep_a_store_shut() {
     open_during_bad_reads(Duration::MAX, false, |opened| assert!(matches!(opened, Err(Error::Io(_)))));
+}
+
+/// Opens a store of three groups while reads of `pages` have a wrong bit. Opening must not change the file.
+fn open_while_garbled(pages: Range<u64>, duration: Duration, is_proven: bool) -> crate::Result<Found> {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    (0..3).for_each(|group| store.write(&[0, 1].map(|it| record(2 * group + it, 5000, 0))).unwrap());
+    if is_proven {
+        store.prove().unwrap();
+    }
+    let before = disk.state().cache.clone();
+    disk.state().bad_reads = Some(BadReads { after: 0, duration, garbles: true, pages, hits: 0 });
+    let opened = Store::on(disk.clone(), 1 << 30).map(|(_, found)| found);
+    assert!(disk.state().cache == before);
+    opened
+}
+
+#[test]
+fn seconds_of_wrong_checksums_while_a_store_opens_lose_nothing() {
+    let check = |opened: crate::Result<Found>| {
+        let found = opened.unwrap();
+        assert_eq!((found.labels.len(), found.damaged), (6, false));
+    };
+    open_during_bad_reads(Duration::from_secs(9), true, check);
+    for pages in [0..2, 2..4, 4..64, 4..u64::MAX, 64..u64::MAX] {
+        check(open_while_garbled(pages, Duration::from_secs(9), false));
+    }
+}
+
+#[test]
+fn a_disk_that_goes_on_misreading_keeps_a_store_shut() {
+    open_during_bad_reads(Duration::MAX, true, |opened| assert!(matches!(opened, Err(Error::Io(_)))));
+}
+
+#[test]
+fn a_journal_with_no_readable_leaf_is_not_taken_for_an_empty_one() {
+    assert!(open_while_garbled(4..64, Duration::MAX, false).unwrap().damaged);
+}
+
+#[test]
+fn a_proven_group_is_kept_although_it_cannot_be_read() {
+    let kept = |is_proven| open_while_garbled(64..76, Duration::MAX, is_proven).unwrap().labels.len();
+    assert_eq!((kept(false), kept(true)), (4, 6));
+}
+
+#[test]
+fn a_probe_fails_on_a_bad_disk_and_not_for_a_used_allowance() {
+    let (mut store, disk) = on_frail_disk(4 << 20);
+    let kept = record(0, 100_000, 0);
+    store.write(std::slice::from_ref(&kept)).unwrap();
+    disk.state().full_from = Some(256);
+    assert!(store.probe(1).is_ok() && matches!(store.probe(2 << 20), Err(Error::Full)));
+    disk.state().full_from = None;
+    disk.state().calls_left = Some(0);
+    assert!(matches!(store.probe(1), Err(Error::Io(_))));
+    disk.state().calls_left = None;
+    let spell = BadReads { after: 0, duration: Duration::MAX, garbles: true, pages: 0..u64::MAX, hits: 0 };
+    disk.state().bad_reads = Some(spell);
+    assert!(matches!(store.probe(1), Err(Error::Io(_))));
+    disk.state().bad_reads = None;
+    assert!(store.probe(3 << 20).is_ok() && store.probe(8 << 20).is_ok());
+    assert!(matches!(store.write(&[record(1, 8 << 20, 0)]), Err(Error::OverAllowance)));
+    assert!(store.read(&kept.label).unwrap() == kept);
 }
 
 #[test]

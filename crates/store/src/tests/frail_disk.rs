@@ -38,6 +38,8 @@ pub struct BadReads {
     pub duration: Duration,
     /// Whether reads return wrong bytes, or else an error.
     pub garbles: bool,
+    /// Reads that begin at other pages are sound.
+    pub pages: Extent,
     pub hits: u32,
 }
 
@@ -96,7 +98,11 @@ impl Disk for FrailDisk {
         let count = there.len().min(into.len());
         into[..count].copy_from_slice(&there[..count]);
         into[count..].fill(0);
-        match state.bad_reads.as_mut().filter(|spell| !spell.duration.is_zero()) {
+        match state
+            .bad_reads
+            .as_mut()
+            .filter(|spell| !spell.duration.is_zero() && spell.pages.contains(&page))
+        {
             Some(spell) if spell.after > 0 => spell.after -= 1,
             Some(spell) => {
                 spell.hits += 1;
@@ -141,6 +147,13 @@ impl Disk for FrailDisk {
             state.platter[at..at + PAGE].copy_from_slice(&state.cache[at..at + PAGE]);
         }
         Ok(())
+    }
+
+    fn truncate(&self, end: u64) {
+        let state = &mut *self.state();
+        state.cache.truncate(end as usize * PAGE);
+        state.platter.truncate(end as usize * PAGE);
+        state.dirty.retain(|&page| page < end as usize);
     }
 
     fn discard(&self, extent: Extent) {
