@@ -119,6 +119,7 @@ impl Pair {
             node::Effect::Net(Net::Close(link)) if link == self.rogue => self.redial(),
             node::Effect::Write(label, _) => self.node.handle(now, Event::Written(label, Ok(()))),
             node::Effect::Read(label) => self.node.handle(now, Event::Read(label, Err(ReadError::Io))),
+            node::Effect::ProbeDisk { .. } => self.node.handle(now, Event::DiskProbed(Ok(()))),
             node::Effect::Prepare { .. } => self.node.handle(now, Event::Prepared { unreadable: None }),
             _ => {}
         }

@@ -138,8 +138,8 @@ impl Shell {
         match &event {
             Event::Finished { ticket, .. } => self.workers.finished(*ticket),
             Event::Written(_, result) => {
-                if let Some(why) = changed(&mut self.disk_trouble, result.as_ref().err().map(String::as_str))
-                {
+                let why = result.as_ref().err().map(ToString::to_string);
+                if let Some(why) = changed(&mut self.disk_trouble, why.as_deref()) {
                     tracing::warn!("cannot store a block: {why}");
                 }
             }
@@ -154,6 +154,7 @@ impl Shell {
             Effect::Write(label, bytes) => self.writer.send(Change::Write(label, bytes)),
             Effect::Free(label) => self.writer.send(Change::Free(label)),
             Effect::Remember(memo) => self.writer.send(Change::Remember(memo)),
+            Effect::ProbeDisk { bytes } => self.writer.send(Change::Probe(bytes)),
             Effect::Read(label) => self.reads.send(label).expect("the reader outlives the shell"),
             Effect::Prepare { run, shards, tables } => {
                 if std::mem::replace(&mut self.run, run) != run {

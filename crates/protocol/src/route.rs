@@ -164,8 +164,9 @@ impl Router<'_> {
         let view = &self.outlook.view;
         let routes = self.run.snapshot.iter().enumerate().filter_map(|(chunk, stored)| {
             let via = Some(Via::Block(view.snapshot_key(view.marks.floor, chunk)));
-            let nodes =
-                view.marks.snapshot.iter().copied().filter(|&node| view.roster.is_alive(node)).collect();
+            let mut nodes: Nodes =
+                view.marks.snapshot.iter().copied().filter(|&node| view.roster.is_readable(node)).collect();
+            nodes.sort_by_key(|&node| !view.roster.is_alive(node));
             Some(Route { name: stored.overlap(name)?, via, nodes, width: 1, undealt: None })
         });
         let routes: Vec<Route> = routes.collect();

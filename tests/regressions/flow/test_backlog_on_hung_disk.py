@@ -35,7 +35,6 @@ def check(bed, fault):
     )
 
 
-@pytest.mark.open_bug("B2")
 def test_a_backlog_is_worked_off_beside_a_disk_that_hangs(bed):
     check(bed, "hang")
 

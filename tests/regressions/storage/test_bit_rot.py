@@ -42,7 +42,6 @@ def lose_the_partner_of_a_block(bed, *, is_rotten):
     assert reader.is_exact
 
 
-@pytest.mark.open_bug("B9")
 def test_a_rotten_copy_is_found_before_it_is_the_last(bed):
     """Three bytes of one copy change, in a store of under 1 MiB. After 90 s, with no single copy in status, the node
     with the other copy is lost. Needs up to 150 s."""

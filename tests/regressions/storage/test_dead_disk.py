@@ -52,7 +52,6 @@ def lose_a_second_node_once_status_allows(bed, *, process_dies):
     assert reader.is_exact
 
 
-@pytest.mark.open_bug("B2")
 def test_the_copies_on_a_dead_disk_are_restored(bed):
     """A disk dies, and its node sees its writes fail. Twenty seconds later, and once status counts no single copy,
     another node is lost. All the acknowledged input must still be there. Needs up to 120 s."""
@@ -77,7 +76,6 @@ def drain(bed, name, *, has_dead_disk):
     assert done.returncode == 0 or "is down" in done.stderr, done.stderr
 
 
-@pytest.mark.open_bug("B2", timing=True)
 def test_a_node_can_be_drained_beside_a_dead_disk(bed):
     """One disk is dead, and a sound node is drained. Every block has a sound copy, and there is room."""
     drain(bed, "n1", has_dead_disk=True)
@@ -111,7 +109,6 @@ def update_a_table(bed, *, is_full):
     assert has_passed, f"output stopped at token {reader.tokens}, where the table changes: {bed.waiting_for()}"
 
 
-@pytest.mark.open_bug("B2")
 def test_a_table_update_does_not_stop_output_beside_a_full_disk(bed):
     """The file system of one node of four is full, and a table of a stage with state is updated."""
     update_a_table(bed, is_full=True)
@@ -138,13 +135,11 @@ def work_off_a_backlog_with_state(bed, fault, *, has_table):
     assert reader.is_exact
 
 
-@pytest.mark.open_bug("B2")
 def test_state_moves_on_from_a_node_whose_disk_hangs(bed):
     """No output ever comes: the node's worker hangs as it reads a table, and nobody takes over its shard."""
     work_off_a_backlog_with_state(bed, "hung", has_table=True)
 
 
-@pytest.mark.open_bug("B2")
 def test_state_moves_on_from_a_node_whose_disk_is_dead(bed):
     """Output crawls at one frame in two seconds, where sound disks give all 250 in a few."""
     work_off_a_backlog_with_state(bed, "dead", has_table=False)

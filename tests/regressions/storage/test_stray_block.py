@@ -70,7 +70,6 @@ def reopen_a_source(bed, *, sync_hangs):
     assert eventually(lambda: reader.tokens == len(TOKENS), 10) and reader.is_exact
 
 
-@pytest.mark.open_bug("B2")
 def test_a_source_reopens_beside_a_disk_that_hangs(bed):
     """One disk hangs while it syncs the last block of a source that then crashes. Three nodes are sound, and the
     source must be able to go on."""

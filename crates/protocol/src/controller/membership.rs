@@ -78,7 +78,10 @@ impl Controller {
         self.detector.date_report(self.now, node, as_of);
         self.detector.beat(self.now, node, report.silent.clone());
         self.reports.insert(node, report);
-        if !self.view().roster.is_alive(node) && self.detector.readmit(self.now, node) {
+        if !self.view().roster.is_alive(node)
+            && !self.has_failed_disk(node)
+            && self.detector.readmit(self.now, node)
+        {
             let since = self.log.next();
             let member = &mut edit!(self, roster)[node];
             tracing::info!(node = member.profile.name, "marked up");
@@ -113,6 +116,10 @@ impl Controller {
         self.detector.excuse(lull);
         let alive: Vec<NodeId> = self.view().roster.alive().collect();
         for node in self.detector.check(self.now, &alive) {
+            self.mark_down(node);
+        }
+        for node in self.failed_disks() {
+            tracing::warn!(node = self.view().roster.name(node), "its disk has failed");
             self.mark_down(node);
         }
         self.clear_doubts();

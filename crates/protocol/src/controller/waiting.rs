@@ -128,9 +128,13 @@ impl Controller {
                 "unreadable blocks on {names}, which are being read again and fetched from other nodes"
             ));
         }
-        let troubles = view.roster.alive().filter_map(|node| {
-            let why = self.report(node)?.disk_trouble.as_ref()?;
-            Some(format!("the disk of {}: {why}", view.roster.name(node)))
+        let troubles = self.reports.iter().filter_map(|(&node, report)| {
+            let (name, why) = (view.roster.name(node), report.disk_trouble.as_ref()?);
+            if view.roster.is_alive(node) {
+                return Some(format!("the disk of {name}: {why}"));
+            }
+            let is_told = view.roster[node].standing == Standing::Member && !self.is_quiet(node);
+            is_told.then(|| format!("the disk of {name}: {why}; the node stays down until it works again"))
         });
         lines.extend(troubles.take(MOST_MENTIONED));
         lines

@@ -38,6 +38,10 @@ pub enum Effect {
     Read(Label),
     Free(Label),
     Remember(Memo),
+    /// Write so many bytes where no block lies, sync them and read them back. Answer with [`Event::DiskProbed`].
+    ProbeDisk {
+        bytes: usize,
+    },
     /// Build the kernels of these shards, without holding up tasks, and drop all others.
     /// A new `run` needs a new workshop. Answer with [`Event::Prepared`]. Only one is asked for at a time.
     Prepare {
@@ -69,7 +73,8 @@ pub struct Assignment {
 #[derive(Debug)]
 pub enum Event {
     /// Synced, or else why not.
-    Written(Label, Result<(), String>),
+    Written(Label, Result<(), WriteError>),
+    DiskProbed(Result<(), String>),
     Read(Label, Result<Bytes, ReadError>),
     /// With the table that could not be read, if one could not.
     Prepared {
@@ -87,6 +92,16 @@ pub enum Event {
         elapsed: Duration,
         processor: Duration,
     },
+}
+
+/// Why a block could not be written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    #[error("the disk allowance is used up")]
+    OverAllowance,
+    /// An I/O error, or a full file system.
+    #[error("{0}")]
+    Disk(String),
 }
 
 /// Why a block could not be read. Either may pass.

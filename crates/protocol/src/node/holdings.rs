@@ -1,6 +1,7 @@
 //! The blocks that a node has: which are on disk, which are on their way there, and which are also in memory.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -19,7 +20,8 @@ pub(super) struct Holdings {
     writing: BTreeMap<Key, Vec<Writing>>,
     /// Blocks that could not be read. They are still reported, so that nobody concludes that they never existed.
     quarantine: Quarantine,
-    reading: BTreeSet<Label>,
+    /// With whether anybody wants the body. If not, the read only checks the block.
+    reading: BTreeMap<Label, bool>,
     cache: BTreeMap<Key, Bytes>,
     /// These three count whole pages.
     pub cached_bytes: usize,
@@ -85,6 +87,12 @@ impl Holdings {
 
     pub fn quarantine(&self) -> &Quarantine {
         &self.quarantine
+    }
+
+    /// Whether exactly this block is on the disk, readable or not.
+    pub fn has(&self, label: Label) -> bool {
+        let held = self.held.get(&label.key).map(|held| held.item);
+        held.into_iter().chain(self.quarantine.under(label.key)).any(|item| item.label == label)
     }
 
     /// The latest block under `key`, synced or not.
@@ -213,16 +221,31 @@ impl Holdings {
     }
 
     pub fn read(&mut self, label: Label) {
-        if self.reading.insert(label) {
+        self.check(label);
+        self.reading.insert(label, true);
+    }
+
+    /// Reads a block from the disk, even if it is in memory, only to see that it is sound.
+    pub fn check(&mut self, label: Label) {
+        if let Entry::Vacant(entry) = self.reading.entry(label) {
+            entry.insert(false);
             self.out.push_back(Effect::Read(label));
         }
     }
 
+    pub fn is_reading(&self) -> bool {
+        !self.reading.is_empty()
+    }
+
+    pub fn is_only_checking(&self, label: Label) -> bool {
+        self.reading.get(&label) == Some(&false)
+    }
+
     /// Returns whether this brought the block back from quarantine.
     pub fn read_succeeded(&mut self, label: Label, bytes: Bytes) -> bool {
-        self.reading.remove(&label);
+        let is_wanted = self.reading.remove(&label) != Some(false);
         let is_restored = self.quarantine.remove(label).is_some_and(|held| self.keep(held));
-        if self.held.get(&label.key).is_some_and(|held| held.item.label == label) {
+        if is_wanted && self.held.get(&label.key).is_some_and(|held| held.item.label == label) {
             self.cache(label.key, bytes);
         }
         is_restored
@@ -231,9 +254,13 @@ impl Holdings {
     /// Returns whether this put the block in quarantine.
     pub fn read_failed(&mut self, label: Label, error: ReadError) -> bool {
         self.reading.remove(&label);
-        let held = self.take(label);
+        let (body, held) = (self.cache.get(&label.key).cloned(), self.take(label));
         held.into_iter().for_each(|held| self.quarantine.insert(held));
         self.quarantine.failed(label, error);
+        // The body in memory may be the last good one. It is refused only if a later block is on its way.
+        if let Some((held, body)) = held.zip(body) {
+            let _ = self.put(held.item, body, None);
+        }
         held.is_some()
     }
 
@@ -344,6 +371,16 @@ mod tests {
         assert_eq!(holdings.retry_reads(Time::ZERO), [label(&LONG)]);
         assert!(holdings.read_succeeded(label(&LONG), LONG));
         assert_eq!((holdings.body(KEY), freed(&mut holdings)), (Some(LONG), vec![]));
+    }
+
+    #[test]
+    fn a_rotten_block_that_is_still_in_memory_is_written_again() {
+        let mut holdings = Holdings::default();
+        write(&mut holdings, LONG, true);
+        holdings.check(label(&LONG));
+        assert!(holdings.read_failed(label(&LONG), ReadError::Checksum));
+        holdings.written(label(&LONG), true, 0);
+        assert_eq!((holdings.body(KEY), holdings.quarantine.is_empty()), (Some(LONG), true));
     }
 
     #[test]

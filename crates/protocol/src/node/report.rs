@@ -75,7 +75,8 @@ impl Node {
             waiting: self.work.puller.waiting(&self.up),
             longest_task: self.work.longest_task(self.up.now),
             fault: tally.fault.clone(),
-            disk_trouble: self.disk.trouble(self.up.now),
+            disk_trouble: self.disk.trouble(),
+            disk: self.disk.condition(),
             usage: Usage {
                 clock: self.up.now,
                 pieces: tally.pieces.values().cloned().collect(),

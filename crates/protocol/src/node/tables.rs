@@ -183,7 +183,7 @@ fn anyone(up: &mut Uplink) -> Option<NodeId> {
         nodes = up
             .view()
             .roster
-            .alive()
+            .readable()
             .filter(|&node| Some(node) != up.me && !up.peers.is_silent(node))
             .collect();
     }

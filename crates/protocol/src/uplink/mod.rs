@@ -203,7 +203,7 @@ impl Uplink {
         let lull = self.now.saturating_sub(self.next_tick + TICK);
         self.next_tick = self.now + TICK.max(self.peers.tick_interval());
         let roster = &self.outlook.view.roster;
-        for chore in self.peers.tick(self.now, lull, |node| roster.is_alive(node)) {
+        for chore in self.peers.tick(self.now, lull, |node| roster.is_readable(node)) {
             match chore {
                 Chore::Ping(node) => self.ping(node),
                 Chore::HangUp(node) => self.hang_up(Link::Node(node)),

@@ -133,7 +133,7 @@ impl Peers {
     }
 
     /// `lull` is how long this process itself has just been held up, which is nobody else's fault.
-    pub fn tick(&mut self, now: Time, lull: Duration, is_alive: impl Fn(NodeId) -> bool) -> Vec<Chore> {
+    pub fn tick(&mut self, now: Time, lull: Duration, is_needed: impl Fn(NodeId) -> bool) -> Vec<Chore> {
         let (mut chores, patience) = (Vec::new(), self.patience());
         for &node in &self.uneasy {
             let peer = self.peers.get_mut(&node).expect("an uneasy peer is a peer");
@@ -149,7 +149,7 @@ impl Peers {
                 {
                     chores.push(Chore::FellSilent(node));
                 }
-            } else if peer.lost.is_some_and(|redial| now >= redial) && is_alive(node) {
+            } else if peer.lost.is_some_and(|redial| now >= redial) && is_needed(node) {
                 peer.pinged = Some(now);
                 chores.push(Chore::Ping(node));
             }

@@ -136,6 +136,17 @@ impl Roster {
         self.iter().filter(|(_, member)| member.state != State::Down).map(|(node, _)| node)
     }
 
+    /// Whether it may be asked for a block. One that is down for its disk still runs, and may have the last copy.
+    pub fn is_readable(&self, node: NodeId) -> bool {
+        let is_last_resort = |member: &Member| member.is_awaited() && member.standing < Standing::WrittenOff;
+        self.is_alive(node) || self.get(node).is_some_and(is_last_resort)
+    }
+
+    /// The nodes that may be asked for a block: the live ones, and then the last resorts.
+    pub fn readable(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.alive().chain(self.in_doubt().filter(|&node| !self.is_alive(node) && self.is_readable(node)))
+    }
+
     pub fn in_doubt(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node)
     }

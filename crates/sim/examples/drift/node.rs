@@ -247,6 +247,7 @@ impl ModelNode {
             }
             Effect::Write(label, _) => self.writes.push_back(label),
             Effect::Read(label) => self.reads.push_back((label, label.len as f64 * READING)),
+            Effect::ProbeDisk { .. } => self.node.handle(now, Event::DiskProbed(Ok(()))),
             Effect::Free(_) | Effect::Remember(_) => {}
             Effect::Prepare { tables, .. } => {
                 let new = tables.chunks.iter().filter(|(hash, _)| !self.built.chunks.contains_key(*hash));

@@ -14,7 +14,7 @@ use crate::world::{Disk, Host, Image, World};
 
 impl World {
     /// The worst that would come of giving a node this disk instead of its own.
-    fn loss(&self, node: usize, instead: &Image) -> Option<(Loss, Label)> {
+    pub(super) fn loss(&self, node: usize, instead: &Image) -> Option<(Loss, Label)> {
         let lost = self.disks[node].image.missing_from(instead);
         let losses = lost
             .map(|label| (self.observer.loss(node, label, &self.disks, &self.control.records.view), label));
@@ -128,9 +128,8 @@ impl World {
             view.run_id() == Some(label.run) && frame >= view.marks.first_frame && is_restarted
         };
         let is_somewhere = |label: &Label| {
-            let is_sound = |image: &Image| {
-                image.blocks.keys().any(|it| it.key == label.key && !image.rotten.contains(it))
-            };
+            let is_sound =
+                |image: &Image| image.blocks.keys().any(|it| it.key == label.key && image.read(it).is_some());
             self.disks.iter().any(|disk| is_sound(&disk.image))
         };
         !self.mischief.flipped.iter().filter(is_needed).all(is_somewhere)

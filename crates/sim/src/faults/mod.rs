@@ -1,5 +1,6 @@
-//! What can go wrong. Each fault mends itself after a while, so in the end everything is healed.
+//! What can go wrong. Most faults mend themselves after a while. With the others the stream must end all the same.
 
+mod bad_disk;
 mod destroy;
 mod draw;
 mod forget;
@@ -14,6 +15,7 @@ use retune_protocol::Time;
 use retune_protocol::block::Label;
 use retune_protocol::node::ReadError;
 
+pub use self::bad_disk::Defect;
 pub use self::draw::draw;
 pub use self::forget::Absence;
 pub use self::replay::replayed_sender;
@@ -98,6 +100,10 @@ pub enum Fault {
     },
     /// No sync begins.
     StuckDisk(usize, Duration),
+    /// No read ends.
+    StuckReads(usize, Duration),
+    /// For good, under a process that lives on.
+    BadDisk(usize, Defect),
     FlipBits(usize),
     /// Not a fault itself: copies every disk and the control store, for later ones to go back to.
     Backup,
@@ -360,6 +366,8 @@ impl World {
                 }
             }
             Fault::StuckDisk(node, duration) => self.disk(node).stuck_until = self.lasts(duration),
+            Fault::StuckReads(node, duration) => self.disk(node).reads_stuck_until = self.lasts(duration),
+            Fault::BadDisk(node, defect) => self.spoil_disk(node % self.disks.len(), defect)?,
             Fault::FlipBits(node) => self.flip_bits(node % self.disks.len())?,
             Fault::Backup => {
                 self.disks.iter_mut().for_each(|disk| disk.backup = disk.image.clone());

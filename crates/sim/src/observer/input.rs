@@ -172,7 +172,7 @@ fn alike(label: Label, bytes: &[u8], image: &Image, counts_rotten: bool) -> impl
         .take_while(move |(other, _)| (other.run, other.key) == (label.run, label.key))
         .filter(move |(other, theirs)| {
             other.unpack(theirs, 0..other.len).starts_with(bytes)
-                && (counts_rotten || !image.rotten.contains(other))
+                && (counts_rotten || image.read(other).is_some())
         })
         .map(|(&other, _)| other)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use retune_protocol::Time;
 use retune_protocol::block::Label;
-use retune_protocol::node::{self, Memo, ReadError};
+use retune_protocol::node::{self, Memo, ReadError, WriteError};
 
 use super::{Event, Host, World};
 use crate::Scenario;
@@ -16,6 +16,7 @@ pub enum Change {
     Write(Label, Bytes),
     Free(Label),
     Remember(Memo),
+    Probe,
 }
 
 /// What is on the platter.
@@ -24,6 +25,8 @@ pub struct Image {
     pub blocks: BTreeMap<Label, Bytes>,
     /// Blocks with a flipped bit, which the store finds when it reads them.
     pub rotten: BTreeSet<Label>,
+    /// Nothing can be read from it ever again.
+    pub is_lost: bool,
     pub memo: Option<Memo>,
 }
 
@@ -34,7 +37,10 @@ pub struct Disk {
     pub backup: Image,
     pub full_until: Time,
     pub failing_until: Time,
+    /// Every read and write fails.
+    pub is_dead: bool,
     pub stuck_until: Time,
+    pub reads_stuck_until: Time,
     /// How every read fails, and until when. The bytes are not harmed.
     pub failing_reads: Option<(ReadError, Time)>,
     /// The group that is being synced, and those that wait for the next.
@@ -48,7 +54,7 @@ pub struct Disk {
 
 impl Image {
     pub fn read(&self, label: &Label) -> Option<&Bytes> {
-        self.blocks.get(label).filter(|_| !self.rotten.contains(label))
+        self.blocks.get(label).filter(|_| !self.is_lost && !self.rotten.contains(label))
     }
 
     /// A block takes whole pages and a journal entry. A copy that it replaces is let go only after the sync.
@@ -67,7 +73,10 @@ impl Image {
 impl Disk {
     pub fn read(&self, now: Time, label: &Label) -> Result<&Bytes, ReadError> {
         match self.failing_reads {
+            _ if self.is_dead => Err(ReadError::Io),
             Some((error, until)) if now < until => Err(error),
+            // Whoever reads hears of this only once the disk moves again.
+            _ if now < self.reads_stuck_until => Err(ReadError::Io),
             _ if self.image.rotten.contains(label) => Err(ReadError::Checksum),
             _ => self.image.blocks.get(label).ok_or(ReadError::Io),
         }
@@ -102,11 +111,17 @@ impl World {
         for change in std::mem::take(&mut self.disks[node].syncing) {
             match change {
                 Change::Write(label, bytes) => {
-                    let outcome = self.write(node, label, bytes).map_err(String::from);
+                    let outcome = self.write(node, label, bytes);
                     self.post(
                         self.network.listeners[&Host::Node(node)],
                         Input::Node(node::Event::Written(label, outcome)),
                     );
+                }
+                Change::Probe => {
+                    let (outcome, stuck) = (self.probe(node), self.disks[node].reads_stuck_until);
+                    let (pid, event) =
+                        (self.network.listeners[&Host::Node(node)], node::Event::DiskProbed(outcome));
+                    self.agenda.at(stuck.max(self.agenda.now), Event::Post(pid, Input::Node(event)));
                 }
                 Change::Free(label) => self.free(node, label),
                 Change::Remember(memo) => self.disks[node].image.memo = Some(memo),
@@ -115,14 +130,29 @@ impl World {
         self.start_sync(node);
     }
 
-    fn write(&mut self, node: usize, label: Label, bytes: Bytes) -> Result<(), &'static str> {
+    fn probe(&mut self, node: usize) -> Result<(), String> {
+        let (disk, now) = (&self.disks[node], self.agenda.now);
+        let fails = disk.is_dead
+            || now < disk.full_until
+            || disk.failing_reads.is_some_and(|(_, until)| now < until)
+            || (now < disk.failing_until && self.chance.odds(0.7));
+        if fails { Err("the probe failed".into()) } else { Ok(()) }
+    }
+
+    fn write(&mut self, node: usize, label: Label, bytes: Bytes) -> Result<(), WriteError> {
         let (disk, bytes) = (&mut self.disks[node], Bytes::copy_from_slice(&bytes));
-        if self.agenda.now < disk.full_until || !disk.image.has_room_for(label, &self.scenario) {
-            return Err("the disk is full");
+        if disk.is_dead {
+            return Err(WriteError::Disk("the disk is dead".into()));
+        }
+        if self.agenda.now < disk.full_until {
+            return Err(WriteError::Disk("the file system is full".into()));
+        }
+        if !disk.image.has_room_for(label, &self.scenario) {
+            return Err(WriteError::OverAllowance);
         }
         if self.agenda.now < disk.failing_until && self.chance.odds(0.7) {
             disk.ghosts.push((label, bytes));
-            return Err("the sync failed");
+            return Err(WriteError::Disk("the sync failed".into()));
         }
         disk.ghosts.clear();
         disk.store(label, bytes.clone());
