@@ -1,6 +1,7 @@
 //! What one node may use of the machine.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,7 @@ impl Allowance {
         Allowance {
             cores: (cores / nodes).max(1),
             memory_bytes: share(memory() / 3 * 2, 64 * MIB, 32 * GIB),
-            disk_bytes: share(free_disk(dir) / 2, 32 * MIB, 1024 * GIB),
+            disk_bytes: share((free_disk(dir) + taken_by_blocks(dir)) / 2, 32 * MIB, 1024 * GIB),
         }
     }
 }
@@ -43,6 +44,11 @@ fn memory() -> u64 {
         .ancestors()
         .filter_map(limit)
         .fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+}
+
+/// What a node whose folder is `dir` already has is its own to use.
+fn taken_by_blocks(dir: &Path) -> u64 {
+    fs::metadata(dir.join("blocks")).map_or(0, |file| file.blocks() * 512)
 }
 
 fn free_disk(dir: &Path) -> u64 {

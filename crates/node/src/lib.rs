@@ -12,6 +12,7 @@
 //! of their own, because all that is in them is charged to the state machine's memory budget.
 
 mod affinity;
+mod allowance;
 mod cores;
 mod meters;
 mod pool;
@@ -28,6 +29,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use retune_protocol::node::Event;
 
+pub use allowance::lasting_disk_allowance;
 pub use retune_protocol::containment::is_contained;
 pub use settings::{Settings, check_allowance, host_name};
 pub use shell::serve;

@@ -9,17 +9,23 @@ use crate::retry::Retry;
 use crate::seal::{seal, unseal};
 use crate::{Error, Result};
 
-/// The file `memo` in a folder. A power cut leaves its old contents or its new ones.
+/// A small file in a folder. A power cut leaves its old contents or its new ones.
 ///
 /// It holds them twice, so that one flipped bit loses nothing.
 #[derive(Clone, Debug)]
 pub struct Memo {
     dir: PathBuf,
+    name: &'static str,
 }
 
 impl Memo {
+    /// The file `memo`.
     pub fn in_folder(dir: &Path) -> Memo {
-        Memo { dir: dir.into() }
+        Memo::named(dir, "memo")
+    }
+
+    pub fn named(dir: &Path, name: &'static str) -> Memo {
+        Memo { dir: dir.into(), name }
     }
 
     /// `None` if nothing was ever saved.
@@ -28,7 +34,7 @@ impl Memo {
     }
 
     fn read(&self) -> Result<Option<Vec<u8>>> {
-        let bytes = match fs::read(self.dir.join("memo")) {
+        let bytes = match fs::read(self.dir.join(self.name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             other => other?,
         };
@@ -41,11 +47,11 @@ impl Memo {
 
     /// Returns once `bytes` are synced.
     pub fn save(&self, bytes: &[u8]) -> Result<()> {
-        let draft = self.dir.join("memo.new");
+        let draft = self.dir.join(self.name).with_extension("new");
         let mut file = File::create(&draft)?;
         file.write_all(&seal(bytes).repeat(2))?;
         file.sync_all()?;
-        fs::rename(draft, self.dir.join("memo"))?;
+        fs::rename(draft, self.dir.join(self.name))?;
         Ok(sync_folder(&self.dir)?)
     }
 }

@@ -62,7 +62,6 @@ def power_cut_behind_a_backlog(bed, *options):
     assert reader.is_exact
 
 
-@pytest.mark.open_bug("C5")
 def test_privileged_the_stream_goes_on_after_a_power_cut_behind_a_backlog(bed):
     """The reader is away until ingress is held. All nodes restart, with their files intact, and the reader comes."""
     power_cut_behind_a_backlog(bed)

@@ -1,0 +1,35 @@
+//! The disk allowance of a node that was not given one.
+//!
+//! It is worked out from the free space, which the backlog itself takes, here and on any other node of the file
+//! system. But input was admitted in the trust that the allowance stays, so the folder remembers it.
+
+use std::path::Path;
+
+use retune_store::{Lock, Memo};
+
+/// The larger of `bytes` and the most that this function has returned for the folder before.
+pub fn lasting_disk_allowance(dir: &Path, bytes: u64) -> u64 {
+    // Whatever is wrong with the folder is reported when the store is opened.
+    let memo = Memo::named(dir, "allowance");
+    let saved = dir.is_dir().then(|| memo.load().ok().flatten()).flatten();
+    let saved = saved.and_then(|bytes| Some(u64::from_le_bytes(bytes.try_into().ok()?))).unwrap_or(0);
+    if bytes > saved
+        && let Ok(_lock) = Lock::take(dir)
+    {
+        let _ = memo.save(&bytes.to_le_bytes());
+    }
+    bytes.max(saved)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_allowance_may_grow_at_a_restart_but_never_shrinks() {
+        let parent = tempfile::tempdir().unwrap();
+        let allowances =
+            [100, 60, 120, 100].map(|bytes| lasting_disk_allowance(&parent.path().join("n0"), bytes));
+        assert_eq!(allowances, [100, 100, 120, 120]);
+    }
+}

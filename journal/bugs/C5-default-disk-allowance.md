@@ -1,0 +1,16 @@
+# C5: with no `--disk`, a restart shrank the allowance below what the node held
+
+**Status.** Fixed.
+
+**How it showed.** After a power cut behind a backlog, a program with state delivered the backlog and then stopped, because no snapshot could be written.
+
+**Cause.** Half of the free space was taken anew at each start, and the backlog counted as used.
+
+**Fix.** The folder remembers its largest default allowance, in the file `allowance`. A node's own `blocks` also counts as free, for folders that have no such
+file yet. That alone would not do for nodes that share a file system. `--disk` overrides both.
+
+**Tests.** `an_allowance_may_grow_at_a_restart_but_never_shrinks`, and `test_default_disk.py`.
+
+**Cost.** One more file. If other data takes the space later, the allowance does not follow, and the file system may fill up, which counts as a failed disk.
+
+**What was tried and failed.** Nothing.
