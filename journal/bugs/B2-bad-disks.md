@@ -1,0 +1,27 @@
+# B2: a dead, hung or full disk under a live process was never made good
+
+**Status.** Fixed.
+
+**How it showed.** After one disk fault, `status` counted no single copy, and a second loss then lost acknowledged input. `drain` of another node
+never returned. Output stopped at the next table update, or crawled through a backlog at half a frame a second. A restarted source opened again and again.
+
+**Cause.** Trouble with writes only steered the dealer and the choice of savers, and reads were not watched at all. The node answered pings, so it
+stayed in the roster, its partners counted on it, and plans kept it.
+
+**Fix.** The node judges its own disk (`node/disk_health.rs`), and the controller marks it down like a dead node (`controller/failed_disks.rs`).
+Repair, plans, surveys and `drain` then need nothing new. [The manual](../../docs/operations.md#when-a-disk-fails) has the rules.
+
+- A failed read only calls for a probe, so one rotten block takes no node out. A probe is as large as the largest write that failed, or a nearly full file system would pass it.
+- The clock of these timeouts stands still while the process does.
+- The store now tells a used-up allowance from a full file system. The first is how every deep backlog ends, and counts only if it keeps a table out.
+- A node that is down and in doubt is asked for blocks, snapshots and tables as a last resort (`Roster::readable`). Two nodes on one full file system may have the only copies of something.
+
+**Tests.** `disks.rs` in the simulator, which now has seven defects that never heal, and reads that hang. Unit tests in `disk_health.rs`.
+On real processes: `test_dead_disk.py`, `test_table_on_bad_disk.py`, `test_backlog_on_hung_disk.py` and `test_a_source_reopens_beside_a_disk_that_hangs`.
+
+**Cost.** Output may still stand for about 8 s, and for 7 s `status` still counts the disk's copies. A disk that hangs for over 7 s and then recovers now causes
+a repair and two switches. Two failed disks within one repair hold up a restarted source, as two dead nodes do. Peers keep dialling a dead node until its
+copies are restored. A node's report has one more field.
+
+**What was tried and failed.** At first a disk counted as failed until its probation was over. When all disks hung for 20 s, those that recovered last were then
+marked down just after they had begun to work again. A disk whose last probe passed is now kept out, but not taken out.
