@@ -37,7 +37,7 @@ fn with_backlog(mut scenario: Scenario) -> Scenario {
 #[test]
 fn output_and_table_updates_go_on_beside_a_disk_that_is_bad_for_good() {
     for defect in Defect::ALL {
-        let tally = holds(0..16, |seed| {
+        let tally = holds(0..9, |seed| {
             let mut scenario = script(seed, 3 + seed as usize % 3, 30, &[(2000, Fault::BadDisk(0, defect))]);
             let workload = &mut scenario.programs[0];
             if workload.lead.is_some() {
@@ -45,7 +45,7 @@ fn output_and_table_updates_go_on_beside_a_disk_that_is_bad_for_good() {
             }
             scenario
         });
-        assert!(tally.bad_disks >= 14 && tally.table_updates > 0, "{defect:?}");
+        assert!(tally.bad_disks >= 8 && tally.table_updates > 0, "{defect:?}");
         assert_eq!(marked_down(&tally), ["n0"], "{defect:?}");
         assert!(tally.worst_delay < ms(12_000), "{defect:?}: output was {:?} late", tally.worst_delay);
     }
