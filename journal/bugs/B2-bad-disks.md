@@ -14,13 +14,13 @@ Repair, plans, surveys and `drain` then need nothing new. [The manual](../../doc
 - A failed read only calls for a probe, so one rotten block takes no node out. A probe is as large as the largest write that failed, or a nearly full file system would pass it.
 - The clock of these timeouts stands still while the process does.
 - The store now tells a used-up allowance from a full file system. The first is how every deep backlog ends, and counts only if it keeps a table out.
-- A node that is down and in doubt is asked for blocks, snapshots and tables as a last resort (`Roster::readable`). Two nodes on one full file system may have the only copies of something.
+- A node that is down and in doubt is asked for blocks, snapshots and tables, and in surveys, as a last resort (`Roster::readable`). Two nodes on one full file system may have the only copies of something.
 
 **Tests.** `disks.rs` in the simulator, which now has seven defects that never heal, and reads that hang. Unit tests in `disk_health.rs`.
 On real processes: `test_dead_disk.py`, `test_table_on_bad_disk.py`, `test_backlog_on_hung_disk.py` and `test_a_source_reopens_beside_a_disk_that_hangs`.
 
 **Cost.** Output may still stand for about 8 s, and for 7 s `status` still counts the disk's copies. A disk that hangs for over 7 s and then recovers now causes
-a repair and two switches. Two failed disks within one repair hold up a restarted source, as two dead nodes do. Peers keep dialling a dead node until its
+a repair and two switches. Peers keep dialling a dead node until its
 copies are restored. A node's report has one more field.
 
 **What was tried and failed.** At first a disk counted as failed until its probation was over. When all disks hung for 20 s, those that recovered last were then

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use retune_compiler::NodeId;
 
-use crate::block::{Item, Key, Label, Receipt, SourceId};
+use crate::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::inventory::{Condition, Page};
 use crate::settings::RETRY_INTERVAL;
 use crate::uplink::Uplink;
@@ -89,19 +89,22 @@ impl Survey {
         if std::mem::replace(&mut self.roster, roster.changed) != roster.changed {
             self.asked.clear();
         }
-        self.answers.retain(|_, Answer { receipt, .. }| {
-            receipt.roster > roster.changed
-                || (receipt.roster == roster.changed && roster.vouches_for(receipt.holder))
+        // One that is down for its disk still runs. It is asked if it cannot be spared.
+        let can_spare_none = roster.in_doubt().nth(1).is_some();
+        let is_asked = |node| roster.is_alive(node) || (can_spare_none && roster.is_readable(node));
+        self.answers.retain(|&node, Answer { receipt, .. }| {
+            let is_standing = is_asked(node) && receipt.holder == Holder { node, since: roster[node].since };
+            receipt.roster > roster.changed || (receipt.roster == roster.changed && is_standing)
         });
         let mut missing = BTreeSet::new();
-        for (node, member) in
+        for (node, _) in
             roster.iter().filter(|(_, member)| member.state != State::Down || member.is_awaited())
         {
             let is_due = self.asked.get(&node).is_none_or(|&asked| up.now >= asked + RETRY_INTERVAL);
             match self.next_frame(node) {
                 None if self.answers[&node].receipt.roster <= roster.changed => continue,
                 None => up.need_view(Link::Node(node), self.answers[&node].receipt.roster),
-                Some(_) if member.state == State::Down => {}
+                Some(_) if !is_asked(node) => {}
                 Some(_) if !is_due => up.watch(node),
                 Some(from_frame) => {
                     self.asked.insert(node, up.now);

@@ -51,8 +51,10 @@ impl World {
             disk.image.is_lost = true;
             disk.image.blocks.keys().for_each(|&label| self.observer.destroyed(label));
             self.mischief.destroyed.insert(node, usize::MAX);
+            self.mischief.gone.insert(node);
+        } else {
+            self.mischief.unwritable.insert(node);
         }
-        self.mischief.gone.insert(node);
         self.tally.bad_disks += 1;
         Some(())
     }

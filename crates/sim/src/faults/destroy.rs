@@ -24,7 +24,7 @@ impl World {
     /// Two must be left to hold the copies.
     pub(super) fn has_a_node_to_spare(&self) -> bool {
         let draining = self.mischief.draining.values().filter(|&&until| until > self.now()).count();
-        self.disks.len() > 2 + self.mischief.gone.len() + draining
+        self.disks.len() > 2 + self.mischief.gone.len() + self.mischief.unwritable.len() + draining
     }
 
     pub(super) fn crash_node(&mut self, node: usize, has_power: bool, disk: Return, duration: Duration) {

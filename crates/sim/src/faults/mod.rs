@@ -159,6 +159,8 @@ pub struct Mischief {
     /// Nodes that never come back, and those that are being drained, with until when.
     gone: BTreeSet<usize>,
     draining: BTreeMap<usize, Time>,
+    /// Nodes whose disks will never take a write again, but keep what they have.
+    unwritable: BTreeSet<usize>,
     /// Nodes that the operator is to forget: whether it accepts the loss of their blocks, and when they return.
     forgetting: BTreeMap<usize, (bool, Time)>,
     /// By how much each node is slowed, and until when.

@@ -88,6 +88,17 @@ fn the_last_copies_are_read_from_disks_that_are_down_for_being_full() {
 }
 
 #[test]
+fn a_source_restarts_beside_two_disks_that_are_down_for_being_full() {
+    let tally = holds(0..12, |seed| {
+        let away = (0..3).map(|reading| (3000, Fault::StopReading(reading, ms(20_000))));
+        let full = [0, 1].map(|node| (5000, Fault::BadDisk(node, Defect::Full)));
+        let restart = (15_000, Fault::RestartSource { feed: 0, contradicts: true, zombie: None });
+        script(seed, 4, 20, &Vec::from_iter(away.chain(full).chain([restart])))
+    });
+    assert_eq!((marked_down(&tally), tally.forgets), (vec!["n0", "n1"], 0));
+}
+
+#[test]
 fn a_disk_that_works_again_returns_to_service() {
     let spell = ms(12_000);
     let reads = Fault::FailingReads { node: Some(0), error: ReadError::Io, duration: spell };
@@ -124,12 +135,16 @@ fn rot_is_found_and_mended_before_the_other_copy_is_lost() {
     assert_eq!(tally.disks_destroyed, 16);
 }
 
+/// A disk that acknowledges what it cannot read back is left out: with one more fault, that is the loss of two copies.
+const DEFECTS: [Defect; 5] =
+    [Defect::Full, Defect::FailingSyncs, Defect::StuckSyncs, Defect::Dead, Defect::Hung];
+
 #[test]
 fn drawn_faults_beside_a_disk_that_is_bad_for_good() {
     let seeds = std::env::var("SEEDS").map_or(84, |it| it.parse().unwrap());
     let tally = holds(0..seeds, |seed| {
         let mut scenario = Scenario::draw(seed, Some(4 + seed as usize % 3));
-        let fault = Fault::BadDisk(seed as usize / 7, Defect::ALL[seed as usize % 7]);
+        let fault = Fault::BadDisk(seed as usize / 7, DEFECTS[seed as usize % 5]);
         scenario.faults.push((When::After(ms(seed * 997 % 3000)), fault));
         Scenario { is_calm: false, ..scenario }
     });
@@ -141,7 +156,7 @@ fn zz_trace() {
     let Ok(seed) = std::env::var("SEED") else { return };
     let seed: u64 = seed.parse().unwrap();
     let mut scenario = Scenario::draw(seed, Some(4 + seed as usize % 3));
-    let fault = Fault::BadDisk(seed as usize / 7, Defect::ALL[seed as usize % 7]);
+    let fault = Fault::BadDisk(seed as usize / 7, DEFECTS[seed as usize % 5]);
     scenario.faults.push((When::After(ms(seed * 997 % 3000)), fault));
     println!("{:?}", Scenario { is_calm: false, ..scenario }.run(true).err());
 }
