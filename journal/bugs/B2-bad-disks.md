@@ -15,6 +15,7 @@ Repair, plans, surveys and `drain` then need nothing new. [The manual](../../doc
 - The clock of these timeouts stands still while the process does.
 - The store now tells a used-up allowance from a full file system. The first is how every deep backlog ends, and counts only if it keeps a table out.
 - A node that is down and in doubt is asked for blocks, snapshots and tables, and in surveys, as a last resort (`Roster::readable`). Two nodes on one full file system may have the only copies of something.
+- A node whose disk is in trouble answers a fetch from its write queue, so that a restarted source can adopt a block whose sync never ends.
 
 **Tests.** `disks.rs` in the simulator, which now has seven defects that never heal, and reads that hang. Unit tests in `disk_health.rs`.
 On real processes: `test_dead_disk.py`, `test_table_on_bad_disk.py`, `test_backlog_on_hung_disk.py` and `test_a_source_reopens_beside_a_disk_that_hangs`.

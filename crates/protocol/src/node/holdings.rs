@@ -113,6 +113,11 @@ impl Holdings {
         self.writing.values().flatten().map(|write| write.held.item)
     }
 
+    /// The latest block under `key` that waits to be synced, with its body.
+    pub fn unsynced(&self, key: Key) -> Option<(Item, Bytes)> {
+        self.writing.get(&key)?.last().map(|write| (write.held.item, write.bytes.clone()))
+    }
+
     /// Starts to store a block. Returns a label if that, or something later, is synced already.
     pub fn put(&mut self, item: Item, bytes: Bytes, from: Option<Link>) -> Result<Option<Label>, Refusal> {
         let Item { label, settled } = item;

@@ -19,6 +19,11 @@ const MAX_TICK_DELAY: Duration = ms(100);
 impl Node {
     pub(super) fn fetch(&mut self, from: Link, run: RunId, key: Key) {
         let has_room = !self.clients.contains(from) || self.fetches.len() < MAX_FETCHES;
+        // A source must adopt every block that its survey found, even one whose sync will never end.
+        let is_stuck = self.disk.condition() != DiskCondition::Sound && matches!(key, Key::Input { .. });
+        if let Some((item, body)) = self.holdings.unsynced(key).filter(|_| is_stuck && self.is_current(run)) {
+            self.reply_to_fetch(from, Message::Fetched(item), body);
+        }
         if has_room && self.is_current(run) && self.holdings.held.contains_key(&key) {
             self.fetches.insert((key, from));
             self.stirred.insert(key);
@@ -37,13 +42,17 @@ impl Node {
             None => Some((Message::Missing { key }, Bytes::new())),
         };
         if let Some((message, body)) = reply {
-            for (_, link) in self.fetches.extract_if(all, |_| true) {
-                // A client that gets no reply asks again.
-                if self.clients.has_room(link) && !self.closing.contains(&link) {
-                    let body = self.clients.charge(self.up.now, link, body.clone());
-                    self.up.send_with(link, message.clone(), body);
-                }
+            for (_, link) in self.fetches.extract_if(all, |_| true).collect::<Vec<_>>() {
+                self.reply_to_fetch(link, message.clone(), body.clone());
             }
+        }
+    }
+
+    /// A client that gets no reply asks again.
+    fn reply_to_fetch(&mut self, link: Link, message: Message, body: Bytes) {
+        if self.clients.has_room(link) && !self.closing.contains(&link) {
+            let body = self.clients.charge(self.up.now, link, body);
+            self.up.send_with(link, message, body);
         }
     }
 

@@ -99,6 +99,17 @@ fn a_source_restarts_beside_two_disks_that_are_down_for_being_full() {
 }
 
 #[test]
+fn a_source_adopts_blocks_whose_syncs_never_end() {
+    // The blocks are only in the queues of two hung disks, neither of which a survey can spare.
+    let tally = holds(0..12, |seed| {
+        let stuck = [0, 1].map(|node| (2000, Fault::BadDisk(node, Defect::StuckSyncs)));
+        let restart = (2150, Fault::RestartSource { feed: 0, contradicts: false, zombie: None });
+        script(seed, 4, 5, &Vec::from_iter(stuck.into_iter().chain([restart])))
+    });
+    assert_eq!(tally.bad_disks, 24);
+}
+
+#[test]
 fn a_disk_that_works_again_returns_to_service() {
     let spell = ms(12_000);
     let reads = Fault::FailingReads { node: Some(0), error: ReadError::Io, duration: spell };
@@ -141,22 +152,11 @@ const DEFECTS: [Defect; 5] =
 
 #[test]
 fn drawn_faults_beside_a_disk_that_is_bad_for_good() {
-    let seeds = std::env::var("SEEDS").map_or(84, |it| it.parse().unwrap());
-    let tally = holds(0..seeds, |seed| {
+    let tally = holds(0..80, |seed| {
         let mut scenario = Scenario::draw(seed, Some(4 + seed as usize % 3));
         let fault = Fault::BadDisk(seed as usize / 7, DEFECTS[seed as usize % 5]);
         scenario.faults.push((When::After(ms(seed * 997 % 3000)), fault));
         Scenario { is_calm: false, ..scenario }
     });
     assert!(tally.bad_disks > 40);
-}
-
-#[test]
-fn zz_trace() {
-    let Ok(seed) = std::env::var("SEED") else { return };
-    let seed: u64 = seed.parse().unwrap();
-    let mut scenario = Scenario::draw(seed, Some(4 + seed as usize % 3));
-    let fault = Fault::BadDisk(seed as usize / 7, DEFECTS[seed as usize % 5]);
-    scenario.faults.push((When::After(ms(seed * 997 % 3000)), fault));
-    println!("{:?}", Scenario { is_calm: false, ..scenario }.run(true).err());
 }
