@@ -28,7 +28,7 @@ With the last, no node knows of fills. The survey that every restarted source ma
   A returning source does the same, and then closes that fill at the end of what it found. Two commits cover an absence of any length.
 - **Whoever comes next finishes the job.** A filler may die with gaps among its zeros. Any later incarnation writes them before it lets its caller in.
 - **A fill overrules what its survey missed.** A survey may miss one node. A later one may then find a lone block there: the old source's samples inside the fill,
-  or the filler's zeros beyond its end. Adopting either would make the record false, so each fill names the incarnations that opened and closed it, and older blocks on the wrong side are ignored.
+  or the filler's zeros beyond its end. Adopting either would make the record false, so such blocks are [overruled](bugs/A8-overruled-blocks.md), as after any restart of a source.
 - **Fill as little as output needs.** The filler follows the slowest source that is present, not a clock.
 - **Blame only the source.** The stated time runs only while the source trails another and has nothing on its way. One that is waiting for slow nodes, or surveying, says so in its reports.
   A new leader allows three seconds for sources to find it, and a paused one does not count its pause.

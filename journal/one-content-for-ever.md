@@ -38,7 +38,7 @@ repair loop (`node/repair.rs`) covers lost copies, late cuts, restarts and drain
 - **Adoptions are recorded.** Repair must not copy an old incarnation's block behind the back of a survey. But after
   a power cut nobody remembers which blocks were settled, and a rule of "never copy a fenced block" would strand
   an acknowledged one for ever. So each incarnation commits the frame from which it takes over, and anything
-  before that stands.
+  before that stands. It also commits what it found, and [all else is overruled](bugs/A8-overruled-blocks.md).
 - **A flush writes a prefix of a frame**, which a longer block later supersedes. Without it a file whose length is
   not a whole number of frames could not be acknowledged and then continued.
 - **A survey comes in pages** of about 1,000 blocks, cut between frames. As one message it passed the limit of 16 MiB at under a million

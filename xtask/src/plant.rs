@@ -45,6 +45,30 @@ const BUGS: &[Bug] = &[
         broken: "self.out.extend(held.map(|_| Effect::Free(label)));",
     },
     Bug {
+        name: "free a spare copy when one other node has the block",
+        breaks: "TwoCopies",
+        file: "node/partners.rs",
+        sound: "for Item { label, settled } in have {",
+        broken: "for Item { label, settled } in have {
+            if matches!(label.key, Key::Input { frame, .. } if self.up.outlook.candidates(frame).get(2) == self.up.me.as_ref()) {
+                self.holdings.free(label);
+            }",
+    },
+    Bug {
+        name: "vouch for a copy without reading it",
+        breaks: "TwoCopies",
+        file: "node/surplus.rs",
+        sound: "is_read: false,",
+        broken: "is_read: true,",
+    },
+    Bug {
+        name: "overrule no block",
+        breaks: "OneContent",
+        file: "view/adoptions.rs",
+        sound: "ends.fold(tokens.end, u64::min)",
+        broken: "ends.fold(tokens.end, |end, _| end)",
+    },
+    Bug {
         name: "history off by one at a cut",
         breaks: "ExactOutput",
         file: "node/work/running.rs",

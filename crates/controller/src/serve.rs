@@ -6,7 +6,7 @@ use std::panic::resume_unwind;
 use retune_net::{Limits, Listener, Security};
 use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::deals::DealLog;
-use retune_protocol::view::View;
+use retune_protocol::view::{OtherFormat, View, check_format};
 use retune_protocol::{StateMachine, Time};
 use retune_shell::{Event, Links, build};
 use tokio::task::JoinSet;
@@ -20,6 +20,8 @@ pub enum Error {
     Store(#[from] StoreError),
     #[error("cannot read the control store ({0}); was it written by another release of retune?")]
     Unreadable(String),
+    #[error(transparent)]
+    OtherFormat(#[from] OtherFormat),
 }
 
 /// Runs until the store fails. `address` is how people should know this controller.
@@ -37,6 +39,7 @@ pub async fn serve(
     let mut handover = Handover::default();
     loop {
         let records = stand_by(&mut links, &mut store).await?;
+        check_format(&records)?;
         let view = View::from_entries(&records).map_err(|error| Error::Unreadable(error.to_string()))?;
         tracing::info!(version = view.version(), "leading");
         let (pid, seed) = (std::process::id(), rand::random());

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Right;
 use crate::block::SourceId;
 use crate::status::{Decision, Status};
-use crate::view::{Run, RunId, TableEntry};
+use crate::view::{Adopted, Run, RunId, TableEntry};
 
 /// Who made a request, and what they knew. Every copy of the request carries the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,12 +154,11 @@ pub enum Request {
 }
 
 /// What a new incarnation of a source concludes from its survey.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Adoption {
-    /// It writes nothing before this frame.
-    pub from: u64,
-    /// How many tokens it found before the first gap.
-    pub extent: u64,
+    pub found: Adopted,
+    /// The version of the roster under which the nodes answered.
+    pub roster: u64,
     /// The roster's version, if the survey could finish only because nodes are written off in it.
     pub write_offs: Option<u64>,
 }

@@ -1,6 +1,7 @@
 """docs/security.md: "a source cannot stop the run or release output"."""
 
 import re
+import signal
 import struct
 import time
 from pathlib import Path
@@ -73,7 +74,6 @@ def send_other_bytes(bed, *, difference):
     assert is_exact, "acknowledged samples were replaced, and the output is that of the new ones"
 
 
-@pytest.mark.open_bug("A16")
 def test_a_source_cannot_replace_acknowledged_samples(bed):
     """docs/guarantees.md: "A position keeps its content for ever: a source that sends other bytes for it is refused."
     The other bytes differ by CRC-32C's polynomial, and so have the same checksum."""
@@ -82,6 +82,27 @@ def test_a_source_cannot_replace_acknowledged_samples(bed):
 
 def test_control_other_bytes_with_another_checksum_are_refused(bed):
     send_other_bytes(bed, difference=b"\1\1\1\1\1")
+
+
+@pytest.mark.open_bug("A20")
+def test_a_source_cannot_plant_other_samples_beside_acknowledged_ones(bed):
+    """The other bytes go to the node that does not hold the block, with the word that they are on two nodes."""
+    cluster, tokens = bed.start(3, credentials=True), noise(FRAME, LANES)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    cluster.feed("x", tokens)
+    run, holders, forged = cluster.status()["run"]["id"], bed.holders(), bytes(tokens.nbytes)
+    (third,) = set(bed.names) - set(holders)
+
+    link, crc = rogue.Link(bed.nodes()[third]["address"], bed.folder / "feed.toml"), rogue.crc32c(forged)
+    put(link, run, 1, len(forged), forged)
+    label = rogue.encode(int(run, 16), 0, 0, 0, 1, len(forged), crc, crc)
+    link.send(rogue.frame(rogue.encode(rogue.SETTLED, label, 0, 0, 1, 0)))
+
+    bed.signal(holders, signal.SIGSTOP)
+    reader = Reader(cluster, expected=tokens)
+    eventually(lambda: reader.tokens == len(tokens), 6)
+    bed.signal(holders, signal.SIGCONT)
+    assert eventually(lambda: reader.tokens == len(tokens), 15) and reader.is_exact
 
 
 def send_a_packed_block(bed, *, row_bytes):

@@ -3,9 +3,7 @@
 import signal
 import time
 
-import pytest
-
-from testbed import eventually, require
+from testbed import require
 
 
 def drain_and_pause(bed, seconds):
@@ -20,7 +18,6 @@ def drain_and_pause(bed, seconds):
     assert node["state"] == "drained", f"it is {node['state']}, and is dealt {node['share']:.0%} of the input"
 
 
-@pytest.mark.open_bug("B8")
 def test_a_drained_node_stays_drained_after_it_was_out_of_reach(bed):
     drain_and_pause(bed, 5)
 

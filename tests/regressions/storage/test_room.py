@@ -172,7 +172,6 @@ def test_ingress_goes_on_after_one_node_is_lost(bed):
     accumulate_on_the_smallest_disks(bed, 9, lost="n0", from_mebibytes=10.12)
 
 
-@pytest.mark.open_bug("B6")
 def test_ingress_goes_on_after_a_spell_of_slow_syncs(bed):
     """No node is lost. Syncs take 4 s once, so blocks are also sent to spares, which keep them.
     These disks are an eighth larger than the smallest that are accepted."""
@@ -206,7 +205,6 @@ def usage(bed):
     return f"{sum(blocks(bed).values())} copies of {frames} blocks fill the disks to {sorted(percentages)} %"
 
 
-@pytest.mark.open_bug("B6")
 def test_a_rolling_restart_gets_through_behind_a_backlog(bed):
     """Each of ten nodes is drained and restarted in turn, as the manual says. Two copies of the backlog would fill
     two thirds of the disks. Needs up to 150 s."""
@@ -242,7 +240,6 @@ def lose_a_node_behind_a_full_backlog(bed, *, paused):
     assert is_repaired, f"{bed.cluster.status()['single_copies']} blocks stay single; before the loss, {before}"
 
 
-@pytest.mark.open_bug("B6")
 def test_lost_copies_are_restored_after_other_nodes_have_paused(bed):
     """Five nodes pause in turn and come back, and the backlog then grows as far as it is let. Then ONE node is
     lost. Its copies must be restored. Needs up to 150 s."""
@@ -284,7 +281,6 @@ def refill_after_a_backlog_is_dropped(bed, *, amplitude):
     )
 
 
-@pytest.mark.open_bug("B11")
 def test_room_that_freed_input_had_saved_is_not_offered_again(bed):
     """A backlog that packs well is dropped at once, and one that does not pack takes its place. ONE node is lost."""
     refill_after_a_backlog_is_dropped(bed, amplitude=2)

@@ -40,7 +40,6 @@ def return_with_a_stray(bed, *, is_rewritten):
     assert eventually(lambda: is_all_clear(bed), 5)
 
 
-@pytest.mark.open_bug("A8")
 def test_a_node_that_returns_with_an_overruled_block_catches_up(bed):
     """A machine with a source and a node crashes. The source is opened elsewhere and has nothing to send just now.
     The node returns with a block that never had a second copy. It must catch up, and drains must return."""

@@ -224,7 +224,7 @@ impl Controller {
         let is_unacknowledged =
             gaps.first().is_some_and(|gap| gap.start >= self.acknowledged(running, source));
         let is_open_ended = gaps.last().is_some_and(|gap| gap.end == OPEN_END);
-        if !(entry.is_absent && is_unacknowledged && is_open_ended && fills.extend(gaps, incarnation)) {
+        if !(entry.is_absent && is_unacknowledged && is_open_ended && fills.extend(gaps)) {
             return Err(
                 "only the tokens of an absent source that were never acknowledged can be filled".into()
             );
@@ -242,7 +242,7 @@ impl Controller {
         if is_full(self) {
             return Err(format!("the input that is still held has {MAX_FILLS} fills already"));
         }
-        edit!(self, sources)[source].fills.extend(gaps, incarnation);
+        edit!(self, sources)[source].fills.extend(gaps);
         DONE
     }
 
@@ -251,7 +251,7 @@ impl Controller {
         if at < self.acknowledged(self.current(Some(run))?, source) {
             return Err("a source cannot rejoin among zeros that were acknowledged".into());
         }
-        edit!(self, sources)[source].fills.close(at, incarnation);
+        edit!(self, sources)[source].fills.close(at);
         DONE
     }
 }

@@ -30,7 +30,7 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
             let is_known = view.sources.iter().any(|old| old.input == *input && old.range == *range);
             sources(if is_known { 0 } else { SourceEntry::BASE_BYTES })
         }
-        Adopt { .. } => sources(SourceEntry::ADOPTION_BYTES),
+        Adopt { adoption, .. } => sources(SourceEntry::adoption_bytes(&adoption.found)),
         Fill { gaps, .. } => sources(gaps.len() * Fills::ENTRY_BYTES),
         Mark { source, note, .. } => {
             sources(note.len().saturating_sub(view.sources.get(*source).map_or(0, |old| old.note.len())))

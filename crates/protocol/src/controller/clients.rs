@@ -139,8 +139,10 @@ impl Controller {
         (entry.incarnation, entry.last_mark, entry.is_absent) = (entry.incarnation + 1, 0, is_filler);
         self.flow.absences.excuse(self.now, source);
         // Now, so that the adoption which follows finds room in the view as soon as input has been freed.
-        let first_frame = self.view().marks.first_frame;
-        edit!(self, sources).iter_mut().for_each(|entry| entry.trim_adoptions(first_frame));
+        let (first_frame, graph) = (self.view().marks.first_frame, self.current(Some(run))?.graph.clone());
+        for entry in edit!(self, sources) {
+            entry.adoptions.forget_before(frame_tokens(&graph, entry.input, first_frame).start);
+        }
         Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
     }
 
@@ -189,10 +191,17 @@ impl Controller {
         incarnation: u32,
         adoption: Adoption,
     ) -> Outcome {
-        let Adoption { from, extent, write_offs } = adoption;
-        self.source(run, source, incarnation)?;
-        // A node that was written off may have returned since, with blocks that the survey did not see.
-        if write_offs.is_some_and(|version| version != self.view().roster.changed) {
+        let Adoption { found, roster: surveyed, write_offs } = adoption;
+        let (entry, roster, extent) =
+            (self.source(run, source, incarnation)?, &self.view().roster, found.extent);
+        if entry.is_decided() {
+            return DONE;
+        }
+        // A node that has returned since may have settled blocks that the survey did not see. One that returns
+        // later learns what is overruled from the very view that lets it in.
+        let has_returned =
+            entry.adoptions.latest().is_some() && roster.0.iter().any(|it| it.since > surveyed);
+        if has_returned || write_offs.is_some_and(|version| version != roster.changed) {
             return Ok(Some(Reply::SurveyAgain));
         }
         // Outputs of these tokens may have been delivered, so they must not be given other bytes.
@@ -206,10 +215,7 @@ impl Controller {
         if write_offs.is_some() {
             self.expel_written_off();
         }
-        let adoptions = &mut edit!(self, sources)[source].adoptions;
-        // An earlier adoption from a later frame rules out nothing that this one does not.
-        adoptions.retain(|&(_, earlier)| earlier < from);
-        adoptions.push((incarnation, from));
+        edit!(self, sources)[source].adoptions.push(incarnation, found);
         DONE
     }
 

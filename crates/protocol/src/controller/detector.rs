@@ -260,7 +260,7 @@ impl FailureDetector {
     }
 
     /// Self-doubt also covers closed links, because nodes hang up on a controller that is slow to answer.
-    fn is_overdue(&self, now: Time, node: NodeId) -> bool {
+    pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
         now > self.nodes[&node].deadline + if self.doubts_itself(now) { self.grace } else { Duration::ZERO }
     }
 

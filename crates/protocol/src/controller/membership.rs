@@ -85,7 +85,8 @@ impl Controller {
             let since = self.log.next();
             let member = &mut edit!(self, roster)[node];
             tracing::info!(node = member.profile.name, "marked up");
-            (member.state, member.since, member.standing) = (State::Up, since, Standing::Member);
+            member.state = if std::mem::take(&mut member.was_drained) { State::Drained } else { State::Up };
+            (member.since, member.standing) = (since, Standing::Member);
         }
     }
 
@@ -129,7 +130,8 @@ impl Controller {
         let doubt = self.doubt();
         let member = &mut edit!(self, roster)[node];
         tracing::warn!(node = member.profile.name, "marked down");
-        member.doubt = if member.state == State::Drained { member.doubt } else { doubt };
+        member.was_drained = member.state == State::Drained;
+        member.doubt = if member.was_drained { member.doubt } else { doubt };
         member.state = State::Down;
     }
 
@@ -141,11 +143,17 @@ impl Controller {
             .all(|node| self.report(node).is_some_and(|report| report.repaired >= version))
     }
 
-    /// How many of the tables in force, and of the snapshot at the floor, are not on two of `nodes`.
-    pub(super) fn scarce(&self, nodes: impl Iterator<Item = NodeId> + Clone) -> u64 {
+    /// How many of the tables in force, and of the snapshot at the floor, are not on two of `nodes` that
+    /// together are enough.
+    pub(super) fn scarce(
+        &self,
+        nodes: impl Iterator<Item = NodeId> + Clone,
+        is_enough: impl Fn(NodeId, NodeId) -> bool,
+    ) -> u64 {
         let view = self.view();
         let is_scarce = |has: &dyn Fn(&NodeReport) -> bool| {
-            nodes.clone().filter_map(|node| self.report(node)).filter(|report| has(report)).nth(1).is_none()
+            let mut holders = nodes.clone().filter(|&node| self.report(node).is_some_and(has));
+            holders.next().is_none_or(|first| !holders.any(|node| is_enough(first, node)))
         };
         let in_force = view.tables.iter().filter(|entry| entry.from.is_some() && !entry.expired);
         let tables =
@@ -215,6 +223,14 @@ impl Controller {
         }
     }
 
+    pub(super) fn undo_drain(&mut self, node: NodeId) {
+        let member = &mut edit!(self, roster)[node];
+        member.was_drained = false;
+        if member.state != State::Down {
+            member.state = State::Up;
+        }
+    }
+
     /// Returns whether the node is drained by now.
     pub(super) fn drain(&mut self, node: NodeId) -> Result<bool, String> {
         let view = self.view();
@@ -233,11 +249,18 @@ impl Controller {
                 let has_work = view.plans.basis.contains(&node)
                     || (view.plans.log.len() > 1 && self.flow.is_moving())
                     || self.report(node).is_some_and(|report| report.usage.queue > 0);
-                let is_needed = has_work || self.scarce(view.roster.serving()) > 0;
+                let is_needed = has_work || self.scarce(view.roster.serving(), |_, _| true) > 0;
                 if is_needed || !self.is_repaired(view.roster.changed) {
                     return Ok(false);
                 }
-                State::Drained
+                // Every block is now on a node in service. But one that got it as a copy may have reported before
+                // that, so all are asked once more, under a new roster, whether their blocks are on two such nodes.
+                if self.handed_over != view.roster.changed {
+                    self.handed_over = self.log.next();
+                    State::Draining
+                } else {
+                    State::Drained
+                }
             }
         };
         edit!(self, roster)[node].state = next;

@@ -47,14 +47,25 @@ impl Controller {
         let nodes = members.map(|(node, member)| {
             self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0), last_loss)
         });
-        let nodes: Vec<NodeStatus> = nodes.collect();
+        let mut nodes: Vec<NodeStatus> = nodes.collect();
+        // The last two nodes are never marked down, so the one that is left still counts on the other's copies.
+        let mut left = view.roster.alive().filter(|&node| !self.detector.is_overdue(self.now, node));
+        if let (Some(last), None) = (left.next(), left.next())
+            && let Some(node) = nodes.iter_mut().find(|node| node.name == view.roster.name(last))
+        {
+            node.single_copies = node.single_copies.max(node.blocks);
+        }
         let figures = run.map(|run| self.run_status(run));
+        let is_apart = |a, b| {
+            !view.roster.share_a_host(a, b)
+                || view.roster.serving().all(|node| view.roster.share_a_host(a, node))
+        };
         Status {
             confirmed: false,
             epoch: view.plans.log.last().map_or(0, |entry| entry.epoch),
             state: self.state().into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
-                + self.scarce(view.roster.alive()),
+                + self.scarce(view.roster.alive(), is_apart),
             stale_nodes: nodes.iter().filter(|node| node.stale).count(),
             unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
             waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| self.waiting_for(run, it)),

@@ -109,10 +109,8 @@ impl Controller {
         if view.roster.serving().filter(|&node| !self.is_quiet(node)).count() < 2 {
             lines.push("a second node, because input is acknowledged only on two".into());
         }
-        let is_surveying = view
-            .sources
-            .iter()
-            .any(|source| source.adoptions.last().is_some_and(|last| last.0 != source.incarnation));
+        let is_surveying =
+            view.sources.iter().any(|source| source.adoptions.latest().is_some() && !source.is_decided());
         if let away = self.away(Standing::Forgotten)
             && is_surveying
             && !away.is_empty()

@@ -55,7 +55,8 @@ impl Node {
         let items = items.chain(self.holdings.writing()).chain(self.holdings.quarantine().items());
         let blocks = items.filter(|item| item.label.run == run.id).filter_map(|item| {
             let Key::Input { frame, source } = item.label.key else { return None };
-            let tokens = block_name(&run.graph, view.sources.get(source)?, frame, item.label.len).tokens;
+            let len = Some(self.up.outlook.standing_bytes(item)).filter(|&len| len > 0)?;
+            let tokens = block_name(&run.graph, view.sources.get(source)?, frame, len).tokens;
             (tokens.end > *question.known.get(source)?).then_some((source, tokens))
         });
         let held = stretches(blocks);

@@ -37,7 +37,7 @@ pub(super) struct Held {
     pub item: Item,
     /// Another node that has it.
     pub partner: Option<Holder>,
-    /// The version of our roster when it was synced.
+    /// The version of our roster when it was synced, or when the first block was that it has replaced.
     pub arrived: u64,
     /// Of the form in which it rests, which may be packed.
     body_len: usize,
@@ -59,6 +59,28 @@ struct Writing {
     bytes: Bytes,
     /// Who is owed a receipt.
     owed: Vec<Link>,
+    /// The block that is being read in order to compare the two. The write begins only if they agree.
+    awaits: Option<Binding>,
+}
+
+/// An earlier block, and how many of its bytes any later one must repeat.
+#[derive(Clone, Copy)]
+struct Binding {
+    label: Label,
+    len: usize,
+}
+
+impl Binding {
+    /// Goes by lengths and checksums, which is all there is of a block that cannot be read.
+    fn may_allow(self, label: Label, body: &Bytes) -> bool {
+        label.len >= self.len
+            && (self.len < self.label.len || self.label.describes(&label.unpack(body, 0..self.len)))
+    }
+
+    /// Goes by the bytes, since others with the same checksum are easy to make.
+    fn allows(self, own_body: &Bytes, label: Label, body: &Bytes) -> bool {
+        label.len >= self.len && self.label.unpack(own_body, 0..self.len) == label.unpack(body, 0..self.len)
+    }
 }
 
 impl Holdings {
@@ -101,10 +123,15 @@ impl Holdings {
         writing.map(|write| &write.held).or(self.held.get(&key)).map(|held| held.item)
     }
 
+    /// The latest block under `key`, and any that cannot be read.
+    pub fn all_under(&self, key: Key) -> impl Iterator<Item = Item> {
+        self.latest(key).into_iter().chain(self.quarantine.under(key))
+    }
+
     /// How much disk would be in use with this block. `None` if it needs no more, as it is here already or
     /// replaces an unreadable copy.
     pub fn bytes_with(&self, label: Label) -> Option<u64> {
-        let mut known = self.latest(label.key).into_iter().chain(self.quarantine.under(label.key));
+        let mut known = self.all_under(label.key);
         let total = self.held_bytes + self.writing_bytes as u64 + self.footprint.on_disk(label.len);
         known.all(|old| label.supersedes(&old.label)).then_some(total)
     }
@@ -115,41 +142,81 @@ impl Holdings {
 
     /// The latest block under `key` that waits to be synced, with its body.
     pub fn unsynced(&self, key: Key) -> Option<(Item, Bytes)> {
-        self.writing.get(&key)?.last().map(|write| (write.held.item, write.bytes.clone()))
+        self.writing
+            .get(&key)?
+            .iter()
+            .rfind(|write| write.awaits.is_none())
+            .map(|write| (write.held.item, write.bytes.clone()))
+    }
+
+    /// [`Self::put_over`], for a block of which no part can be overruled.
+    pub fn put(&mut self, item: Item, bytes: Bytes, from: Option<Link>) -> Result<Option<Label>, Refusal> {
+        self.put_over(item, bytes, from, |old| old.label.len)
     }
 
     /// Starts to store a block. Returns a label if that, or something later, is synced already.
-    pub fn put(&mut self, item: Item, bytes: Bytes, from: Option<Link>) -> Result<Option<Label>, Refusal> {
+    /// It must repeat as many bytes of an earlier incarnation's block as are `standing`.
+    pub fn put_over(
+        &mut self,
+        item: Item,
+        bytes: Bytes,
+        from: Option<Link>,
+        standing: impl Fn(Item) -> usize,
+    ) -> Result<Option<Label>, Refusal> {
         let Item { label, settled } = item;
         // A write from the last run may still be under way, and says nothing of this one.
         if self.latest(label.key).is_some_and(|old| old.label.run != label.run) {
             return Err(Refusal::NotNow);
         }
-        for old in self.latest(label.key).into_iter().chain(self.quarantine.under(label.key)) {
-            let is_fixed = old.settled == old.label.len || old.label.incarnation == label.incarnation;
-            let begins_alike =
-                || old.label.len <= label.len && old.label.describes(&label.unpack(&bytes, 0..old.label.len));
-            if old.label != label
-                && !old.label.supersedes(&label)
-                && (label.len < old.settled || (is_fixed && !begins_alike()))
-            {
-                return Err(Refusal::Different);
-            }
+        let binding = |old: Item| {
+            let len = if old.label.incarnation == label.incarnation { old.label.len } else { standing(old) };
+            let binds =
+                len > 0 && old.label.run == label.run && old.label != label && !old.label.supersedes(&label);
+            binds.then_some(Binding { label: old.label, len })
+        };
+        if !self.all_under(label.key).filter_map(binding).all(|old| old.may_allow(label, &bytes)) {
+            return Err(Refusal::Different);
         }
-        if let Some(held) = self.held.get(&label.key).filter(|held| !label.supersedes(&held.item.label)) {
-            return Ok(Some(held.item.label));
+        let held = self.held.get(&label.key).map(|held| held.item);
+        if let Some(held) = held.filter(|held| !label.supersedes(&held.label)) {
+            return Ok(Some(held.label));
         }
-        let writes = self.writing.entry(label.key).or_default();
-        match writes.iter_mut().find(|write| !label.supersedes(&write.held.item.label)) {
-            Some(write) => write.owed.extend(from),
-            None => {
-                self.writing_bytes += self.footprint.in_memory(bytes.len());
-                self.out.push_back(Effect::Write(label, bytes.clone()));
-                let held = Held::new(Item { label, settled: settled.min(label.len) }, bytes.len());
-                writes.push(Writing { held, bytes, owed: from.into_iter().collect() });
-            }
+        let mut writes = self.writing.get_mut(&label.key).into_iter().flatten();
+        if let Some(write) = writes.find(|write| !label.supersedes(&write.held.item.label)) {
+            write.owed.extend(from);
+            return Ok(None);
         }
+        let cached = self.cache.get(&label.key);
+        let writes = self.writing.get(&label.key).into_iter().flatten();
+        let mut in_memory = writes.map(|write| (write.held.item, &write.bytes)).chain(held.zip(cached));
+        if !in_memory.all(|(old, body)| binding(old).is_none_or(|old| old.allows(body, label, &bytes))) {
+            return Err(Refusal::Different);
+        }
+        let awaits = held.filter(|_| cached.is_none()).and_then(binding);
+        match awaits {
+            Some(old) => self.read(old.label),
+            None => self.out.push_back(Effect::Write(label, bytes.clone())),
+        }
+        self.writing_bytes += self.footprint.in_memory(bytes.len());
+        let held = Held::new(Item { label, settled: settled.min(label.len) }, bytes.len());
+        let write = Writing { held, bytes, owed: from.into_iter().collect(), awaits };
+        self.writing.entry(label.key).or_default().push(write);
         Ok(None)
+    }
+
+    /// Begins the writes that waited for `old` to be read, which gave `body` unless it failed.
+    /// Returns those that differ from it instead, each with who is owed word of that.
+    pub fn resume_writes(&mut self, old: Label, body: Option<&Bytes>) -> Vec<(Label, Vec<Link>)> {
+        let mut different = Vec::new();
+        for write in self.writing.get_mut(&old.key).into_iter().flatten() {
+            let Some(binding) = write.awaits.take_if(|it| it.label == old) else { continue };
+            let label = write.held.item.label;
+            match body.is_none_or(|body| binding.allows(body, label, &write.bytes)) {
+                true => self.out.push_back(Effect::Write(label, write.bytes.clone())),
+                false => different.push(label),
+            }
+        }
+        different.into_iter().map(|label| (label, self.written(label, false, 0))).collect()
     }
 
     /// Returns who is owed word of how the write went.
@@ -171,7 +238,7 @@ impl Holdings {
     /// Returns false if something later is held already.
     fn keep(&mut self, mut new: Held) -> bool {
         let label = new.item.label;
-        if let Some(old) = self.held.get(&label.key).map(|old| old.item) {
+        if let Some(&Held { item: old, arrived, .. }) = self.held.get(&label.key) {
             if old.label == label {
                 return false;
             }
@@ -180,6 +247,7 @@ impl Holdings {
                 return false;
             }
             new.item.settled = new.item.settled.max(old.settled.min(label.len));
+            new.arrived = new.arrived.min(arrived);
             self.free(old.label);
         }
         self.held_bytes += self.footprint.on_disk(new.body_len);
@@ -207,6 +275,12 @@ impl Holdings {
         self.held_bytes -= self.footprint.on_disk(body_len);
         self.unpacked_bytes -= self.footprint.on_disk(label.len);
         self.held.remove(&label.key)
+    }
+
+    /// Our block, if `label` is the same or a later one.
+    pub fn covered_by(&self, label: Label) -> Option<&Held> {
+        let is_covered = |ours: Label| ours == label || (ours.run == label.run && label.supersedes(&ours));
+        self.held.get(&label.key).filter(|held| is_covered(held.item.label))
     }
 
     /// The record of exactly this block, synced or not.
@@ -405,6 +479,40 @@ mod tests {
         assert_eq!(refusal, Err(Refusal::Different));
         write(&mut holdings, LONG, true);
         assert_eq!(freed(&mut holdings), [label(&SHORT)]);
+    }
+
+    /// Has the checksum of `bytes`, since the two differ by the polynomial of CRC-32C.
+    fn forged(bytes: &[u8]) -> Vec<u8> {
+        let difference = [0xf1, 0x76, 0xec, 0x05, 0x01].into_iter().chain(std::iter::repeat(0));
+        bytes.iter().zip(difference).map(|(byte, bits)| byte ^ bits).collect()
+    }
+
+    #[test]
+    fn other_bytes_with_the_same_checksum_replace_no_block_in_memory_or_on_disk() {
+        let other = Bytes::from([forged(&LONG), b" and more".into()].concat());
+        let (item, from) = (Item { label: label(&other), settled: 0 }, Link::Caller(1));
+        assert!(label(&LONG).describes(&other[..LONG.len()]));
+
+        let mut holdings = Holdings::default();
+        holdings.put(Item { label: label(&LONG), settled: 0 }, LONG, None).unwrap();
+        assert_eq!(holdings.put(item, other.clone(), None), Err(Refusal::Different));
+        holdings.written(label(&LONG), true, 0);
+        assert_eq!(holdings.put(item, other.clone(), None), Err(Refusal::Different));
+
+        holdings.uncache(KEY);
+        holdings.out.clear();
+        assert_eq!(holdings.put(item, other, Some(from)), Ok(None));
+        assert_eq!(holdings.resume_writes(label(&LONG), Some(&LONG)), [(item.label, vec![from])]);
+        assert!(holdings.writing_bytes == 0 && matches!(holdings.out.make_contiguous(), [Effect::Read(_)]));
+    }
+
+    #[test]
+    fn a_longer_block_is_written_once_the_one_on_disk_has_been_read() {
+        let mut holdings = Holdings::default();
+        holdings.recover(vec![(label(&SHORT), SHORT.len())]);
+        assert_eq!(holdings.put(Item { label: label(&LONG), settled: 0 }, LONG, None), Ok(None));
+        assert_eq!(holdings.resume_writes(label(&SHORT), Some(&SHORT)), []);
+        assert!(matches!(holdings.out.make_contiguous(), [Effect::Read(_), Effect::Write(..)]));
     }
 
     #[test]

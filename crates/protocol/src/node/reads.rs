@@ -6,7 +6,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 use super::{Effect, Node, ReadError};
-use crate::block::{Hash, Key, Label};
+use crate::block::{Hash, Key, Label, Refusal};
 use crate::limits::MAX_FETCHES;
 use crate::machine::ms;
 use crate::report::DiskCondition;
@@ -59,8 +59,14 @@ impl Node {
     pub(super) fn was_read(&mut self, label: Label, result: Result<Bytes, ReadError>) {
         self.disk.read_ended(result.is_ok() || !self.holdings.has(label));
         let is_news = result.is_err() || !self.holdings.is_only_checking(label);
+        for (label, links) in self.holdings.resume_writes(label, result.as_ref().ok()) {
+            links
+                .into_iter()
+                .for_each(|link| self.up.send(link, Message::Refused { label, why: Refusal::Different }));
+        }
         match result {
             Ok(bytes) => {
+                self.keeper.read_succeeded(label);
                 if self.holdings.read_succeeded(label, bytes) {
                     tracing::info!(key = ?label.key, "a block is readable again");
                     self.repair.worry(label.key, self.up.now);

@@ -1,4 +1,4 @@
-//! Keeps every input block on two of its frame's candidates.
+//! Keeps every input block on two of its frame's candidates, on different hosts if they allow.
 //!
 //! This one loop restores copies after a loss, finds out what is settled after a restart or a source's death,
 //! hands over blocks that were placed by an old view, and empties a draining node.
@@ -15,6 +15,7 @@ use crate::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::machine::ms;
 use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
 use crate::uplink::Uplink;
+use crate::view::State;
 use crate::{Link, Message, Nodes, Time};
 
 /// How long a new block's source has to say that it is settled.
@@ -55,8 +56,46 @@ fn frame(key: Key) -> Option<u64> {
     if let Key::Input { frame, .. } = key { Some(frame) } else { None }
 }
 
+/// What a partner's copy is worth, from least to most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    Nothing,
+    /// The partner is being drained.
+    Passing,
+    /// Readers would not look for it there, or it shares our host although it need not.
+    Misplaced,
+    Safe,
+}
+
+fn worth(up: &Uplink, partner: Option<Holder>, candidates: &[NodeId]) -> Worth {
+    match partner.filter(|&partner| up.view().roster.vouches_for(partner)) {
+        None => Worth::Nothing,
+        Some(Holder { node, .. }) if !up.view().roster.serves(node) => Worth::Passing,
+        Some(Holder { node, .. }) if candidates.contains(&node) && !is_too_near(up, node, candidates) => {
+            Worth::Safe
+        }
+        Some(_) => Worth::Misplaced,
+    }
+}
+
+/// Whether we are a candidate and `node` would fail together with us, although some other candidate would not.
+fn is_too_near(up: &Uplink, node: NodeId, candidates: &[NodeId]) -> bool {
+    let is_near = |node| up.me.is_some_and(|me| up.view().roster.share_a_host(me, node));
+    is_near(node)
+        && up.me.is_some_and(|me| candidates.contains(&me))
+        && !candidates.iter().all(|&it| is_near(it))
+}
+
 fn is_safe(up: &Uplink, held: &Held, candidates: &[NodeId]) -> bool {
-    held.live_partner(up).is_some_and(|partner| candidates.contains(&partner))
+    worth(up, held.partner, candidates) == Worth::Safe
+}
+
+/// Whether a copy on `partner` settles ours. A survey relies on a second copy of every settled block, so it must be
+/// on a node in service, or else on one whose drain has to wait for this block.
+fn can_settle(up: &Uplink, held: &Held, partner: NodeId) -> bool {
+    let roster = &up.view().roster;
+    let is_awaited = roster[partner].state == State::Draining && held.arrived < roster[partner].changed;
+    up.me.is_some_and(|me| roster.serves(me)) && (roster.serves(partner) || is_awaited)
 }
 
 /// Whether nobody can compute from the block until it is repaired.
@@ -120,21 +159,23 @@ impl Repair {
         }
     }
 
-    /// Notes that `partner` has our block `label`: the very same, which settles it, or a later one.
+    /// Notes that `partner` has our block `label`: the very same, which may settle it, or a later one.
     pub fn partner(
         &mut self,
         up: &Uplink,
         holdings: &mut Holdings,
         label: Label,
         partner: Holder,
-        is_same: bool,
+        settles: bool,
     ) {
         let (Some(frame), Some(held)) = (frame(label.key), holdings.record(label)) else { return };
         let candidates = up.outlook.candidates(frame);
-        if is_same {
+        if settles && up.outlook.standing_bytes(held.item) == label.len {
             held.item.settled = label.len;
         }
-        if !is_safe(up, held, &candidates) {
+        // The newest word wins. Whoever comes to rely on us is then our partner too, in place of one that may have
+        // freed its copy without telling us.
+        if worth(up, Some(partner), &candidates) >= worth(up, held.partner, &candidates) {
             held.partner = Some(partner);
         }
         if holdings.held.get(&label.key).is_some_and(|held| is_safe(up, held, &candidates)) {
@@ -144,37 +185,26 @@ impl Repair {
         }
     }
 
-    /// Takes in what another node says it has. Returns the keys that this settled.
-    pub fn learn(
-        &mut self,
-        up: &mut Uplink,
-        holdings: &mut Holdings,
-        from: Link,
-        theirs: &[Label],
-        receipt: Receipt,
-    ) -> Vec<Key> {
-        let roster = &up.view().roster;
-        if receipt.roster > roster.changed {
-            up.need_view(from, receipt.roster);
-            return Vec::new();
-        }
-        if !roster.vouches_for(receipt.holder) || Some(receipt.holder.node) == up.me {
-            return Vec::new();
-        }
-        let mut settled = Vec::new();
-        for label in theirs {
-            let Some(ours) = holdings.held.get(&label.key).map(|held| held.item.label) else { continue };
-            if ours == *label || (ours.run == label.run && label.supersedes(&ours)) {
-                self.partner(up, holdings, ours, receipt.holder, ours == *label);
-                settled.extend((ours == *label).then_some(label.key));
-            }
-        }
-        settled
+    /// Takes in that `partner` says that it has `label`. Returns whether this settles our block.
+    pub fn learn(&mut self, up: &Uplink, holdings: &mut Holdings, label: Label, partner: Holder) -> bool {
+        let Some(held) = holdings.covered_by(label) else { return false };
+        let (ours, is_whole) = (held.item.label, up.outlook.standing_bytes(held.item) == held.item.label.len);
+        let settles = ours == label && is_whole && can_settle(up, held, partner.node);
+        self.partner(up, holdings, ours, partner, settles);
+        settles
     }
 
     /// These blocks now wait only for the word of the other candidates, one of which may have them.
-    pub fn lacks(&mut self, now: Time, node: NodeId, keys: &[Key]) {
+    pub fn lacks(&mut self, now: Time, holdings: &mut Holdings, node: NodeId, keys: &[Key]) {
         for &key in keys {
+            if holdings
+                .held
+                .get_mut(&key)
+                .and_then(|held| held.partner.take_if(|it| it.node == node))
+                .is_some()
+            {
+                self.worry(key, now + COMPARE_DELAY);
+            }
             if let Some(worry) = self.worries.get_mut(&key).filter(|worry| !worry.lacking.contains(&node)) {
                 worry.lacking.push(node);
                 self.due.remove(&(worry.due, key));
@@ -198,15 +228,25 @@ impl Repair {
     fn destination(&self, up: &Uplink, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
         let is_willing = |node: &NodeId| self.shunned_until.get(node).is_none_or(|&until| up.now >= until);
         let mut willing = lacking.iter().copied().filter(is_willing);
-        match held.live_partner(up) {
+        let candidates = up.outlook.candidates(frame);
+        let apart = willing.clone().find(|&node| !is_too_near(up, node, &candidates));
+        let is_candidate = |node: Option<NodeId>| node.is_some_and(|node| candidates.contains(&node));
+        let chosen = match held.live_partner(up) {
+            // Only the host is wrong, which another copy on this one would not mend.
+            partner if is_candidate(partner) => apart,
             // Two holders that both hand over choose different candidates.
-            Some(partner) => willing.take(1 + usize::from(Some(partner) < up.me)).last(),
-            // A second copy in the wrong place is far better than none.
-            None => willing.next().or_else(|| {
-                let mut anywhere = up.view().placements.order(&up.view().roster, frame);
-                anywhere.find(|&node| Some(node) != up.me && is_willing(&node) && !up.peers.is_silent(node))
-            }),
-        }
+            Some(partner) if !is_candidate(up.me) => {
+                willing.take(1 + usize::from(Some(partner) < up.me)).last()
+            }
+            _ => apart.or(willing.next()),
+        };
+        // A second copy in the wrong place is far better than none, or than one that holds up a drain.
+        chosen.or_else(|| {
+            let mut anywhere = up.view().placements.order(&up.view().roster, frame);
+            let is_fit =
+                |node: &NodeId| Some(*node) != up.me && is_willing(node) && !up.peers.is_silent(*node);
+            (worth(up, held.partner, &candidates) <= Worth::Passing).then(|| anywhere.find(is_fit))?
+        })
     }
 
     pub fn lost(&mut self, node: NodeId) {
@@ -285,7 +325,8 @@ impl Repair {
         }
     }
 
-    /// Returns the newest roster under which all older blocks are safe, and the blocks that have no partner.
+    /// Returns the newest roster under which all older blocks are safe, and how many have no partner or only one
+    /// that is too near.
     pub fn report(&mut self, up: &Uplink, holdings: &Holdings) -> (u64, u64) {
         let roster = up.view().roster.changed;
         let worried = || self.worries.keys().filter_map(|key| holdings.held.get(key));
@@ -298,7 +339,122 @@ impl Repair {
             self.repaired = roster;
         }
         let is_overdue = |held: &&Held| held.item.settled > 0 || held.arrived < roster;
-        let singles = worried().filter(is_overdue).filter(|held| held.live_partner(up).is_none()).count();
+        let is_single = |held: &&Held| {
+            let candidates =
+                up.outlook.candidates(frame(held.item.label.key).expect("only input is worried about"));
+            held.live_partner(up).is_none_or(|partner| is_too_near(up, partner, &candidates))
+        };
+        let singles = worried().filter(is_overdue).filter(is_single).count();
         (self.repaired, (singles + unreadable) as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::view::{Member, Profile, RunId};
+
+    const KEY: Key = Key::Input { frame: 0, source: 0 };
+
+    /// Node 0 of a cluster with a node on each of `hosts`, in which the first three are every frame's candidates.
+    struct Holder0 {
+        up: Uplink,
+        holdings: Holdings,
+        repair: Repair,
+    }
+
+    impl Holder0 {
+        fn new(hosts: &[&str]) -> Holder0 {
+            let mut up = Uplink::new(|_| Err(String::new()), 0);
+            let member =
+                |host: &&str| Member::new(Profile { host: host.to_string(), ..Profile::default() }, 0, 1);
+            up.outlook.view.roster.edit(1).0 = hosts.iter().map(member).collect();
+            up.me = Some(NodeId(0));
+            Holder0 { up, holdings: Holdings::default(), repair: Repair::default() }
+        }
+
+        fn store(&mut self, bytes: &'static [u8]) -> Label {
+            let label = Label::new(RunId(1), KEY, 1, bytes);
+            self.holdings.put(Item { label, settled: 0 }, Bytes::from_static(bytes), None).unwrap();
+            self.holdings.written(label, true, self.up.view().roster.changed);
+            self.repair.expect(Time::ZERO, KEY);
+            label
+        }
+
+        /// Returns whether this settled the block.
+        fn hear_of_copy(&mut self, node: u32, label: Label) -> bool {
+            self.repair.learn(&self.up, &mut self.holdings, label, Holder { node: NodeId(node), since: 1 })
+        }
+
+        fn set_state(&mut self, node: u32, state: State) {
+            let version = self.up.view().roster.changed + 1;
+            let member = &mut self.up.outlook.view.roster.edit(version)[NodeId(node)];
+            (member.state, member.changed) = (state, version);
+            self.repair.review(&self.up, &self.holdings, 0..1);
+        }
+
+        fn report(&mut self) -> (u64, u64) {
+            self.repair.report(&self.up, &self.holdings)
+        }
+    }
+
+    #[test]
+    fn flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has() {
+        for state in [State::Down, State::Draining] {
+            let mut node = Holder0::new(&["a", "b", "c"]);
+            let flushed = node.store(b"sam");
+            assert!(node.hear_of_copy(1, flushed));
+            node.set_state(1, state);
+            let longer = node.store(b"samples");
+            assert_eq!(node.report().0, 0, "{state:?}");
+            node.hear_of_copy(2, longer);
+            assert_eq!(node.report(), (2, 0));
+        }
+    }
+
+    #[test]
+    fn a_block_on_one_host_is_single_and_is_copied_to_another_if_there_is_one() {
+        let mut node = Holder0::new(&["a", "a", "a", "b"]);
+        let label = node.store(b"samples");
+        node.hear_of_copy(1, label);
+        assert_eq!(node.report(), (1, 1));
+        let (held, lacking) = (&node.holdings.held[&KEY], [2, 3].map(NodeId));
+        assert_eq!(node.repair.destination(&node.up, held, 0, &lacking), Some(NodeId(3)));
+
+        node.set_state(3, State::Down);
+        assert_eq!(node.report(), (2, 0));
+    }
+
+    #[test]
+    fn a_draining_node_settles_only_the_blocks_that_its_drain_waits_for() {
+        let mut node = Holder0::new(&["a", "b", "c"]);
+        let label = node.store(b"samples");
+        node.set_state(1, State::Draining);
+        assert!(node.hear_of_copy(1, label));
+
+        let mut node = Holder0::new(&["a", "b", "c"]);
+        node.set_state(1, State::Draining);
+        let label = node.store(b"samples");
+        assert!(!node.hear_of_copy(1, label));
+    }
+
+    #[test]
+    fn a_draining_partner_is_replaced_from_beyond_the_candidates_if_they_are_full() {
+        let mut node = Holder0::new(&["a", "b", "c", "d", "e"]);
+        let (label, full) = (node.store(b"samples"), [2, 3].map(NodeId));
+        node.hear_of_copy(1, label);
+        node.set_state(1, State::Draining);
+        full.iter().for_each(|&it| node.repair.refused(Time::ZERO, it, KEY));
+        assert_eq!(node.repair.destination(&node.up, &node.holdings.held[&KEY], 0, &full), Some(NodeId(4)));
+    }
+
+    #[test]
+    fn a_node_that_is_marked_down_settles_nothing() {
+        let mut node = Holder0::new(&["a", "b", "c"]);
+        let label = node.store(b"samples");
+        node.set_state(0, State::Down);
+        assert!(!node.hear_of_copy(1, label));
     }
 }

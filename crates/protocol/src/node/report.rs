@@ -69,6 +69,7 @@ impl Node {
             single_copies,
             unreadable_copies: self.holdings.quarantine().items().count() as u64,
             saved_bytes: self.holdings.saved_bytes(),
+            first_frame: view.marks.first_frame,
             stored_bytes: self.holdings.held_bytes,
             memory_bytes: (in_use + self.kernels.resident_bytes) as u64,
             silent: self.up.peers.accused(self.up.now),

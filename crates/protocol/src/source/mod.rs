@@ -294,7 +294,7 @@ impl Client for Source {
             },
             (Message::Fetched(item), Phase::Writing(writer)) => {
                 if let Key::Input { frame, .. } = item.label.key {
-                    writer.fetched(frame, item.label, body);
+                    writer.fetched(&self.up.outlook, frame, item, body);
                 }
             }
             _ => {}

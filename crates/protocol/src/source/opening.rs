@@ -66,14 +66,16 @@ impl Source {
     fn survey(&mut self) -> Result<(), Failure> {
         let (up, Phase::Surveying(id, survey)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
         let Identity { run, source, incarnation, .. } = *id;
-        let is_first = up.view().sources[source].adoptions.is_empty();
+        let is_first = up.view().sources[source].adoptions.latest().is_none();
         let found =
             if is_first { Some(Default::default()) } else { survey.advance(up, run, source, incarnation) };
         // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
         let is_current = up.view().marks.first_frame >= survey.first_frame;
-        let Some(Conclusion { findings, write_offs }) = found.filter(|_| is_current) else { return Ok(()) };
-        let (writer, from) = Writer::new(id.clone(), findings, up.view())?;
-        let adoption = Adoption { from, extent: writer.extent, write_offs };
+        let Some(Conclusion { findings, roster, write_offs }) = found.filter(|_| is_current) else {
+            return Ok(());
+        };
+        let (writer, found) = Writer::new(id.clone(), findings, up.view())?;
+        let adoption = Adoption { found, roster, write_offs };
         let request = up.request(Request::Adopt { run, source, incarnation, adoption });
         self.phase = Phase::Adopting(request, Box::new(writer));
         Ok(())

@@ -12,6 +12,7 @@ use retune_compiler::NodeId;
 
 use crate::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::inventory::{Condition, Page};
+use crate::outlook::Outlook;
 use crate::settings::RETRY_INTERVAL;
 use crate::uplink::Uplink;
 use crate::view::{RunId, Standing, State};
@@ -39,6 +40,8 @@ struct Answer {
 #[derive(Clone)]
 pub(super) struct Finding {
     pub label: Label,
+    /// How many of its bytes have not been overruled. Only those count as found.
+    pub len: usize,
     pub nodes: Vec<NodeId>,
     /// How many of them surely have it synced. A settled block counts for two.
     pub copies: usize,
@@ -48,6 +51,8 @@ pub(super) struct Finding {
 pub(super) struct Conclusion {
     /// By frame.
     pub findings: BTreeMap<u64, Finding>,
+    /// The version of the roster under which the nodes answered.
+    pub roster: u64,
     /// The roster's version, if too few nodes answered and the others are written off in it.
     pub write_offs: Option<u64>,
 }
@@ -117,13 +122,24 @@ impl Survey {
         let are_absent = missing.iter().all(|&node| !roster.is_alive(node) || up.peers.is_silent(node));
         let can_spare = are_absent && missing.union(&roster.in_doubt().collect()).count() == 1;
         let are_written_off = missing.iter().all(|&node| roster[node].standing == Standing::WrittenOff);
-        let lone = (can_spare || are_written_off).then(|| self.lone_damaged())?;
+        let lone = (can_spare || are_written_off).then(|| {
+            self.drop_overruled(&up.outlook);
+            self.lone_damaged()
+        })?;
         // The absent node could have the other copy of a damaged block.
         let is_complete = missing.is_empty() || (can_spare && lone.is_empty());
         (is_complete || are_written_off).then(|| Conclusion {
-            findings: self.findings(&lone),
+            findings: self.findings(&up.outlook, &lone),
+            roster: roster.changed,
             write_offs: (!is_complete).then_some(roster.changed),
         })
+    }
+
+    /// A node frees them by itself, but only once it has heard of the adoption that overruled them.
+    fn drop_overruled(&mut self, outlook: &Outlook) {
+        for answer in self.answers.values_mut() {
+            answer.items.retain(|&(item, _)| outlook.standing_bytes(item) > 0);
+        }
     }
 
     /// The damaged blocks of which nothing shows that they were ever on two nodes.
@@ -147,18 +163,19 @@ impl Survey {
         damaged().filter(is_lone).map(|item| item.label).collect()
     }
 
-    fn findings(&self, lone: &BTreeSet<Label>) -> BTreeMap<u64, Finding> {
+    fn findings(&self, outlook: &Outlook, lone: &BTreeSet<Label>) -> BTreeMap<u64, Finding> {
         let mut findings: BTreeMap<u64, Finding> = BTreeMap::new();
         for (&node, Answer { items, .. }) in &self.answers {
             let items = items.iter().filter(|(item, _)| !lone.contains(&item.label));
-            for &(Item { label, settled }, condition) in items {
+            for &(item @ Item { label, settled }, condition) in items {
                 let Key::Input { frame, .. } = label.key else { continue };
-                let new = || Finding { label, nodes: Vec::new(), copies: 0 };
+                let new = || Finding { label, len: 0, nodes: Vec::new(), copies: 0 };
                 let finding = findings.entry(frame).or_insert_with(new);
                 if label.supersedes(&finding.label) {
                     *finding = new();
                 }
                 if label == finding.label {
+                    finding.len = finding.len.max(outlook.standing_bytes(item));
                     finding.nodes.push(node);
                     finding.copies +=
                         if settled == label.len { 2 } else { usize::from(condition == Condition::Synced) };

@@ -4,7 +4,7 @@
 
 use retune_rights::limits::*;
 
-use super::{Fills, Placements, Profile, SourceEntry, Subscription, TableEntry, View};
+use super::{Adopted, Fills, Placements, Profile, SourceEntry, Subscription, TableEntry, View};
 use crate::bounds::{Checked, at_most, check_packed_run, encoded_bytes};
 
 /// The most that one encoded number takes.
@@ -13,19 +13,23 @@ const NUMBER: usize = 10;
 impl Profile {
     /// Of the whole member: its boot, its state, and the versions and position that date it.
     pub(crate) fn max_bytes(&self) -> usize {
-        encoded_bytes(self) + 5 * NUMBER + 3
+        encoded_bytes(self) + 5 * NUMBER + 4
     }
 }
 
 impl SourceEntry {
     /// Without a note, adoptions or fills.
     pub(crate) const BASE_BYTES: usize = 6 * NUMBER + 3;
-    pub(crate) const ADOPTION_BYTES: usize = 12;
+
+    /// What the record of one more adoption takes.
+    pub(crate) fn adoption_bytes(adopted: &Adopted) -> usize {
+        encoded_bytes(&(u32::MAX, adopted))
+    }
 
     pub(crate) fn max_bytes(&self) -> usize {
         Self::BASE_BYTES
             + self.note.len()
-            + Self::ADOPTION_BYTES * self.adoptions.len()
+            + encoded_bytes(&self.adoptions)
             + Fills::ENTRY_BYTES * self.fills.count()
     }
 }

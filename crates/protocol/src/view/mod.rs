@@ -2,10 +2,12 @@
 //!
 //! An old view can waste time but cannot make an answer wrong.
 
+mod adoptions;
 mod amendments;
 mod budget;
 mod delta;
 mod fills;
+mod format;
 mod ledger;
 mod lineage;
 mod placement;
@@ -23,8 +25,10 @@ use serde::{Deserialize, Serialize};
 use crate::Time;
 use crate::block::Key;
 
+pub use adoptions::*;
 pub use amendments::*;
 pub use fills::*;
+pub use format::*;
 pub use ledger::*;
 pub use lineage::*;
 pub use placement::*;
@@ -106,7 +110,8 @@ macro_rules! sections {
         impl Update {
             /// Keys and values for the control store.
             pub fn entries(&self) -> Vec<(String, Vec<u8>)> {
-                let mut entries = Vec::new();
+                // The first commit of every term changes the lineage.
+                let mut entries = Vec::from_iter(self.lineage.is_some().then(format::entry));
                 $(if let Some(section) = &self.$name {
                     let value = postcard::to_stdvec(section).expect("a section always encodes");
                     entries.push((stringify!($name).to_owned(), value));

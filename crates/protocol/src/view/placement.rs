@@ -158,7 +158,12 @@ impl Placements {
         let is_willing =
             |&node: &NodeId| roster.serves(node) && self.of(frame).is_none_or(|it| it.includes(node));
         let mut chosen: Nodes = dealt.iter().copied().filter(is_willing).take(CANDIDATES).collect();
-        if chosen.len() == CANDIDATES {
+        if let [first, second, third] = &mut chosen[..] {
+            // The dealer passes over nodes that are slow just now, but a copy on another host is worth the wait.
+            if roster.share_a_host(*first, *second) && roster.share_a_host(*first, *third) {
+                let mut nearby = self.order(roster, frame).take(TURNS);
+                *third = nearby.find(|&node| !roster.share_a_host(*first, node)).unwrap_or(*third);
+            }
             return chosen;
         }
         let host = |node| roster.get(node).map(|member| &member.profile.host);
@@ -182,6 +187,16 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::view::{Member, Profile};
+
+    #[test]
+    fn a_frame_that_was_dealt_to_one_host_has_a_candidate_on_another() {
+        let member = |host: &str| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, 1);
+        let roster = Roster(["a", "a", "a", "b"].map(member).into());
+        let shares = (0..4).map(|node| (NodeId(node), 1000));
+        let placements = Placements(vec![Placement::new(0, shares.collect(), None)]);
+        assert_eq!(placements.candidates(&roster, 5, &[0, 1, 2].map(NodeId))[..], [0, 1, 3].map(NodeId));
+    }
 
     #[test]
     fn equal_nodes_come_round_evenly_and_change_partners() {

@@ -41,6 +41,8 @@ pub struct Member {
     pub since: u64,
     pub doubt: Option<Doubt>,
     pub standing: Standing,
+    /// Whether it was drained when it went down. Unless it has been restarted, it then comes back drained.
+    pub was_drained: bool,
     /// The version in which any of the above last changed.
     pub changed: u64,
 }
@@ -78,6 +80,7 @@ impl Member {
             since,
             doubt: None,
             standing: Standing::Member,
+            was_drained: false,
             changed: since,
         }
     }
@@ -159,6 +162,10 @@ impl Roster {
     /// Whether this holder's word still stands.
     pub fn vouches_for(&self, holder: Holder) -> bool {
         self.is_alive(holder.node) && self.get(holder.node).is_some_and(|member| member.since == holder.since)
+    }
+
+    pub fn share_a_host(&self, a: NodeId, b: NodeId) -> bool {
+        self.get(a).zip(self.get(b)).is_some_and(|(a, b)| a.profile.host == b.profile.host)
     }
 
     /// Dates the members that differ from those of `old`.

@@ -3,7 +3,7 @@
 use retune_protocol::Time;
 use retune_protocol::node::ReadError;
 
-use crate::world::{Image, World};
+use crate::world::World;
 
 /// Later than any simulation ends.
 const NEVER: Time = Time::from_secs(1 << 30);
@@ -36,7 +36,8 @@ impl World {
     /// `None` if the disk has the last copy of something that the defect would put out of reach.
     pub(super) fn spoil_disk(&mut self, node: usize, defect: Defect) -> Option<()> {
         let is_readable = matches!(defect, Defect::Full | Defect::FailingSyncs | Defect::StuckSyncs);
-        (is_readable || self.loss(node, &Image::default()).is_none()).then_some(())?;
+        let mut labels = self.disks[node].image.blocks.keys();
+        (is_readable || labels.all(|&label| self.may_destroy(node, label))).then_some(())?;
         let disk = &mut self.disks[node];
         match defect {
             Defect::Full => disk.full_until = NEVER,

@@ -13,12 +13,18 @@ use crate::process::Errand;
 use crate::world::{Disk, Host, Image, World};
 
 impl World {
-    /// The worst that would come of giving a node this disk instead of its own.
-    pub(super) fn loss(&self, node: usize, instead: &Image) -> Option<(Loss, Label)> {
-        let lost = self.disks[node].image.missing_from(instead);
-        let losses = lost
-            .map(|label| (self.observer.loss(node, label, &self.disks, &self.control.records.view), label));
-        losses.max().filter(|&(loss, _)| loss > Loss::Nothing)
+    /// What would go with one copy, if every other that is being freed went too.
+    fn loss(&self, node: usize, label: Label) -> Loss {
+        let going = |other: usize, copy| self.disks[other].is_freeing(copy);
+        self.observer.loss(node, label, &self.disks, &self.control.records.view, going)
+    }
+
+    /// Whether a fault may destroy a copy. If a third is being freed, to destroy both others would be two losses.
+    pub(super) fn may_destroy(&self, node: usize, label: Label) -> bool {
+        let going = |other: usize, copy| {
+            self.disks[other].is_freeing(copy) || self.observer.is_releasing(self.now(), other, copy)
+        };
+        self.observer.loss(node, label, &self.disks, &self.control.records.view, going) == Loss::Nothing
     }
 
     /// Two must be left to hold the copies.
@@ -31,7 +37,9 @@ impl World {
         let Some(&pid) = self.network.listeners.get(&Host::Node(node)) else { return };
         self.kill(pid, has_power);
         let instead = if disk == Return::Stale { self.disks[node].backup.clone() } else { Image::default() };
-        if disk != Return::Intact && self.loss(node, &instead).is_none() {
+        if disk != Return::Intact
+            && self.disks[node].image.missing_from(&instead).all(|label| self.may_destroy(node, label))
+        {
             self.note(format_args!("FAULT n{node} loses its disk"));
             self.disks[node].image.missing_from(&instead).for_each(|label| self.observer.destroyed(label));
             self.disks[node].image = instead;
@@ -51,7 +59,7 @@ impl World {
             // Tables and snapshots come last, and are few.
             let start = if self.chance.odds(0.3) { labels.len().saturating_sub(3) } else { 0 };
             let label = self.chance.pick(labels.get(start..).filter(|rest| !rest.is_empty())?);
-            if self.observer.loss(node, label, &self.disks, &self.control.records.view) == Loss::Nothing {
+            if self.may_destroy(node, label) {
                 self.note(format_args!("FAULT n{node} has a flipped bit in {label:?}"));
                 self.disks[node].image.rotten.insert(label);
                 self.observer.destroyed(label);
@@ -172,7 +180,7 @@ impl World {
     pub fn check_free(&mut self, node: usize, label: Label) {
         if !matches!(label.key, Key::Input { .. })
             && self.mischief.rolled_back.is_none()
-            && self.observer.loss(node, label, &self.disks, &self.control.records.view) == Loss::Certain
+            && self.loss(node, label) == Loss::Certain
         {
             self.observer
                 .violate(Promise::TwoCopies, format!("n{node} freed the last copy of {:?}", label.key));
@@ -180,7 +188,8 @@ impl World {
     }
 
     fn must_be_dispensable(&mut self, node: usize, claim: &str) {
-        if let Some((Loss::Certain, label)) = self.loss(node, &Image::default()) {
+        let mut labels = self.disks[node].image.blocks.keys().copied();
+        if let Some(label) = labels.find(|&label| self.loss(node, label) == Loss::Certain) {
             self.observer.violate(
                 Promise::TwoCopies,
                 format!("n{node} has the last copy of {:?}, though {claim}", label.key),

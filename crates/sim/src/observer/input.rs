@@ -8,10 +8,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use retune_graph::{Name, Part, Position};
-use retune_protocol::block::{Key, Label};
+use retune_protocol::Time;
+use retune_protocol::block::{Item, Key, Label};
+use retune_protocol::frames::standing_bytes;
+use retune_protocol::node::RELEASE_TIMEOUT;
 use retune_protocol::view::{RunId, View};
 
 use super::{Observer, Promise, Record, end_of};
+use crate::Tally;
 use crate::world::{Disk, Image};
 
 const ZEROS: u8 = u8::MAX;
@@ -39,6 +43,13 @@ pub enum Loss {
     /// Bytes that have been on two nodes, so that someone may be about to rely on them.
     Perhaps,
     Certain,
+}
+
+/// A node's request to free a copy beyond the second.
+pub struct Release {
+    asked: Time,
+    /// Whether a fault has destroyed a copy of the block since, which the node cannot be expected to know.
+    is_overtaken: bool,
 }
 
 impl Fed {
@@ -214,6 +225,28 @@ impl Observer {
     pub fn destroyed(&mut self, label: Label) {
         let newest = self.destroyed.entry((label.run, label.key)).or_default();
         *newest = label.incarnation.max(*newest);
+        let releases =
+            self.releases.iter_mut().filter(|((it, _), _)| (it.run, it.key) == (label.run, label.key));
+        releases.for_each(|(_, release)| release.is_overtaken = true);
+    }
+
+    pub fn releasing(&mut self, now: Time, node: usize, label: Label) {
+        self.releases.insert((label, node), Release { asked: now, is_overtaken: false });
+    }
+
+    /// Whether the node may be about to free this copy, with the agreement of two others.
+    pub fn is_releasing(&self, now: Time, node: usize, label: Label) -> bool {
+        self.releases.get(&(label, node)).is_some_and(|release| now <= release.asked + RELEASE_TIMEOUT)
+    }
+
+    /// Whether the control store says that a later source went on without this block. It is then no copy, even if
+    /// that source has sent the same bytes. That no survey misses acknowledged input is checked as each one ends.
+    fn is_overruled(&self, label: Label, view: &View) -> bool {
+        let Key::Input { source, .. } = label.key else { return false };
+        let entry = view.sources.get(source).filter(|_| view.run_id() == Some(label.run));
+        entry.is_some_and(|entry| {
+            standing_bytes(&self.run(label.run).graph, entry, Item { label, settled: 0 }) == 0
+        })
     }
 
     fn history(&self, label: Label) -> &[(usize, Bytes)] {
@@ -317,9 +350,23 @@ impl Observer {
     }
 
     /// A node may not by its own choice leave needed input with fewer than two copies.
-    pub fn freed(&mut self, node: usize, label: Label, bytes: &[u8], disks: &[Disk]) {
+    pub fn freed(
+        &mut self,
+        node: usize,
+        label: Label,
+        bytes: &[u8],
+        disks: &[Disk],
+        view: &View,
+        tally: &mut Tally,
+    ) {
+        let release = self.releases.remove(&(label, node));
+        if self.is_overruled(label, view) {
+            tally.overruled_freed += 1;
+            return;
+        }
         let record = self.run(label.run);
         let Some((feed, tokens)) = record.needed(label) else { return };
+        tally.surplus_freed += u64::from(release.is_some());
         let bytes = &bytes[..(tokens.end - tokens.start) as usize * record.token_bytes(feed)];
         let copies = |counts_rotten| -> BTreeSet<usize> {
             let nodes = self.history(label).iter().map(|&(node, _)| node);
@@ -329,7 +376,8 @@ impl Observer {
         };
         let (believed, holders) = (copies(true), copies(false));
         // A node that has a longer block in its place cannot know that this has rotted since.
-        let is_short = holders.is_empty() || (holders.len() < 2 && !believed.contains(&node));
+        let is_excused = believed.contains(&node) || release.is_some_and(|release| release.is_overtaken);
+        let is_short = holders.is_empty() || (holders.len() < 2 && !is_excused);
         if is_short && record.is_accepted(feed, tokens.clone(), bytes) {
             let what = format!(
                 "n{node} freed tokens {tokens:?} of source {feed}, which are needed and now only on {holders:?}"
@@ -339,7 +387,15 @@ impl Observer {
     }
 
     /// What would be lost if `node` no longer had this block. `view` is the control store's.
-    pub fn loss(&self, node: usize, label: Label, disks: &[Disk], view: &View) -> Loss {
+    /// Other nodes' copies do not count if they are `going`.
+    pub fn loss(
+        &self,
+        node: usize,
+        label: Label,
+        disks: &[Disk],
+        view: &View,
+        going: impl Fn(usize, Label) -> bool,
+    ) -> Loss {
         let (Some(ours), history, record) =
             (disks[node].image.read(&label), self.history(label), self.run(label.run))
         else {
@@ -348,7 +404,10 @@ impl Observer {
         let ours = label.unpack(ours, 0..label.len);
         let others = || history.iter().map(|&(other, _)| other).filter(|&other| other != node);
         let copies = |bytes: &[u8]| -> Vec<Label> {
-            let labels = |&other: &usize| alike(label, bytes, &disks[other].image, false).collect::<Vec<_>>();
+            let labels = |&other: &usize| {
+                let stays = |&copy: &Label| !going(other, copy) && !self.is_overruled(copy, view);
+                alike(label, bytes, &disks[other].image, false).filter(stays).collect::<Vec<_>>()
+            };
             others().collect::<BTreeSet<_>>().iter().flat_map(labels).collect()
         };
         let is_last = |bytes: &[u8]| ours.starts_with(bytes) && copies(bytes).is_empty();

@@ -82,6 +82,14 @@ impl Disk {
         }
     }
 
+    /// Whether the node has let go of the block, which only waits for the disk.
+    pub fn is_freeing(&self, label: Label) -> bool {
+        self.syncing
+            .iter()
+            .chain(&self.waiting)
+            .any(|change| matches!(*change, Change::Free(it) if it == label))
+    }
+
     fn store(&mut self, label: Label, bytes: Bytes) {
         self.image.rotten.remove(&label);
         self.image.blocks.insert(label, bytes);
@@ -167,7 +175,8 @@ impl World {
         if !disk.image.rotten.remove(&label) {
             disk.ghosts.push((label, bytes.clone()));
         }
-        self.observer.freed(node, label, &label.unpack(&bytes, 0..label.len), &self.disks);
+        let (bytes, view) = (label.unpack(&bytes, 0..label.len), &self.control.records.view);
+        self.observer.freed(node, label, &bytes, &self.disks, view, &mut self.tally);
     }
 
     /// Any of the unreported writes may have reached the disk, and any of the last frees may not.
