@@ -175,13 +175,5 @@ pub(crate) fn held_outputs(graph: &Graph, subscriptions: &[String]) -> Result<Ve
 }
 
 fn entry(table: usize, bytes: &[u8], origin: String) -> TableEntry {
-    TableEntry {
-        update: rand::random(),
-        table,
-        hash: blake3::hash(bytes).into(),
-        bytes: bytes.len(),
-        origin,
-        from: None,
-        expired: false,
-    }
+    TableEntry::new(rand::random(), table, bytes, origin)
 }

@@ -30,6 +30,10 @@ impl Security {
         Security { plain_bulk: false, ..self }
     }
 
+    pub fn has_credentials(&self) -> bool {
+        self.tls.is_some()
+    }
+
     /// What peers will let this process do.
     pub fn right(&self) -> Right {
         self.tls.as_ref().map_or(Right::Member, |tls| tls.right)

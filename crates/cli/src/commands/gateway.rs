@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use retune_client::find_input;
-use retune_client::gateway::{self, GatewayOptions, Monitor, Role};
+use retune_client::gateway::{self, GatewayOptions, Monitor, Role, Subnet};
 use retune_formats::spead::Counts;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -33,6 +33,9 @@ pub struct Gateway {
     /// The address of the interface on which to join a multicast group [default: as the system routes it]
     #[arg(long, value_name = "IP")]
     interface: Option<Ipv4Addr>,
+    /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [default: from anywhere]
+    #[arg(long, value_name = "SUBNET", value_delimiter = ',')]
+    senders: Vec<Subnet>,
     /// The input that is told which samples arrived
     #[arg(long, value_name = "INPUT", default_value = "arrived")]
     flags: String,
@@ -86,8 +89,9 @@ impl Gateway {
                 longest_gap: self.longest_gap.unwrap_or(usual_gap),
                 buffer_bytes: self.buffer as usize,
                 close: self.close,
+                senders: self.senders,
             };
-            let socket = gateway::bind(self.listen, self.interface).into_diagnostic()?;
+            let socket = gateway::bind(&client, self.listen, self.interface).into_diagnostic()?;
             let address = socket.local_addr().into_diagnostic()?;
             let open = gateway::Gateway::open(&client, &self.input, socket, options);
             let gateway = waiting(&client, open).await.into_diagnostic()?;

@@ -18,9 +18,10 @@ mod pool;
 mod shared;
 mod socket;
 mod standby;
+mod subnet;
 
 use std::convert::Infallible;
-use std::net::UdpSocket;
+use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ use self::pool::{PEER_TIMEOUT, Pool};
 use self::shared::SharedPool;
 pub use self::socket::bind;
 use self::standby::{Observation, PROBE_INTERVAL, SILENCE_TIMEOUT, STALL_TIMEOUT, Standby};
+pub use self::subnet::Subnet;
 use crate::client::unexpected;
 use crate::{Client, Error, Failure, Result, Source, SourceOptions, find_input};
 
@@ -64,6 +66,8 @@ pub struct GatewayOptions {
     pub buffer_bytes: usize,
     /// Whether the stream ends when the senders say that it stops.
     pub close: bool,
+    /// Packets are taken only from these, or from anywhere if there are none.
+    pub senders: Vec<Subnet>,
 }
 
 /// What a gateway is doing.
@@ -166,7 +170,13 @@ impl Gateway {
             }
         };
         let (Role::Active { first, .. } | Role::Standby { first }) = role;
-        let (settled, monitor) = listener::start(socket, post.settings.clone(), first, post.close);
+        // Another process may join a multicast group on another interface, and then its packets come to us too.
+        let has_credentials = client.access.security.has_credentials();
+        let admits = move |sender: IpAddr| {
+            (has_credentials || sender.to_canonical().is_loopback())
+                && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
+        };
+        let (settled, monitor) = listener::start(socket, admits, post.settings.clone(), first, post.close);
         let mut pool = Pool::new(first, &post.settings, unacknowledged_bytes);
         pool.is_active = supplies.is_some();
         Ok(Gateway { post, pool, settled, monitor, role, supplies })

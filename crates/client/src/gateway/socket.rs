@@ -8,12 +8,13 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use retune_buffer::Buffer;
+use retune_net::SetupError;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
 use socket2::{Domain, Socket, Type};
 
-use crate::{Error, Result};
+use crate::{Client, Error, Result};
 
 /// The system gives no more than its `net.core.rmem_max`.
 const SOCKET_BYTES: usize = 256 << 20;
@@ -44,7 +45,12 @@ impl Batch {
 }
 
 /// A multicast group is joined on the interface with the given address, or on the one that the system routes it to.
-pub fn bind(address: SocketAddr, interface: Option<Ipv4Addr>) -> Result<UdpSocket> {
+/// Without credentials, `client` may listen only on loopback.
+pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -> Result<UdpSocket> {
+    let local = interface.filter(|_| address.ip().is_multicast()).map_or(address.ip(), IpAddr::V4);
+    if !client.access.security.has_credentials() && !local.to_canonical().is_loopback() {
+        return Err(SetupError::Exposed(address).into());
+    }
     let bind = || {
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_recv_buffer_size(SOCKET_BYTES)?;

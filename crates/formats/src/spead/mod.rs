@@ -40,6 +40,8 @@ pub struct Counts {
     pub supplied_samples: u64,
     pub packets: u64,
     pub malformed_packets: u64,
+    /// From addresses that may not send.
+    pub foreign_packets: u64,
     /// Those that were used. The rest of the counts are of heaps that were not.
     pub heaps: u64,
     pub repeated: u64,
@@ -81,6 +83,12 @@ impl Receiver {
 
     pub fn counts(&self) -> &Counts {
         &self.counts
+    }
+
+    /// For a packet that is dropped because of who sent it.
+    pub fn count_foreign(&mut self) {
+        self.counts.packets += 1;
+        self.counts.foreign_packets += 1;
     }
 
     pub fn receive(&mut self, now: Duration, sender: SocketAddr, bytes: &[u8]) {

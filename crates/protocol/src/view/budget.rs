@@ -42,7 +42,7 @@ impl Subscription {
 
 impl TableEntry {
     pub(crate) fn max_bytes(&self) -> usize {
-        8 * NUMBER + self.origin.len()
+        8 * NUMBER + self.origin.len() + size_of_val(self.chunk_hashes.as_slice())
     }
 }
 

@@ -14,6 +14,7 @@ mod placement;
 mod program;
 mod roster;
 mod run;
+mod table_hash;
 
 use std::ops::Deref;
 use std::sync::Arc;

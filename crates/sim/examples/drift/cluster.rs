@@ -236,14 +236,8 @@ impl<'a> Cluster<'a> {
 
     fn submit(&mut self) {
         self.until(|cluster| cluster.operator.outlook().view.roster.0.len() == cluster.nodes.len());
-        let tables = self.graph.tables.iter().enumerate().map(|(table, contents)| TableEntry {
-            update: table as u64,
-            table,
-            hash: [table as u8; 32],
-            bytes: contents.shape.bytes(),
-            origin: String::new(),
-            from: None,
-            expired: false,
+        let tables = self.graph.tables.iter().enumerate().map(|(table, contents)| {
+            TableEntry::new(table as u64, table, &zeros(contents.shape.bytes()), String::new())
         });
         let (tables, id, allowed): (Vec<_>, _, _) = (tables.collect(), RUN, &self.scenario.cluster);
         let (program, lead) = (self.program.clone(), Some(Duration::from_secs_f64(allowed.lead)));

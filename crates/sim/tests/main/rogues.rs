@@ -52,3 +52,19 @@ fn a_client_that_reads_nothing_is_sent_only_its_share() {
 fn a_source_that_claims_to_be_far_ahead_is_not_believed() {
     holds_despite(Abuse::FalseClaims, None);
 }
+
+#[test]
+fn a_node_takes_no_table_that_does_not_match_its_hash() {
+    let tally = holds(0..24, |seed| {
+        let mut scenario = Scenario::without_faults(seed, Some(3), true);
+        scenario.programs.truncate(1);
+        let workload = &mut scenario.programs[0];
+        workload.lengthen(150, Duration::from_millis(20));
+        if workload.lead.is_some() {
+            workload.table_updates = vec![Duration::from_millis(500); 4];
+        }
+        scenario.faults.push((When::After(Duration::from_millis(100)), Fault::Rogue(Abuse::FalseTables)));
+        scenario
+    });
+    assert!(tally.rogue_messages > 0 && tally.table_updates > 0, "the rogue never struck");
+}
