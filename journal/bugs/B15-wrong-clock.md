@@ -3,6 +3,7 @@
 ## Status
 
 Fixed. A digitiser that is the only one heard for a whole minute, and that nobody has contradicted, is still believed: it cannot be told from the last survivor after an outage.
+Nor is there any defence if a slice has only that one digitiser, the array has three slices at most, and another is silent for a second: that one follows the wrong clock. This was read, not staged.
 
 ## How it showed
 

@@ -205,11 +205,13 @@ impl Gateway {
                     return Ok(());
                 }
                 pool.change(|pool| pool.is_active = true);
+                let mut has_opened = false;
                 let term = async {
                     let supplies = match supplies.take() {
                         Some(supplies) => supplies,
                         None => post.open_supplies().await?,
                     };
+                    has_opened = true;
                     let role = supplies.role(floor(), post.settings.stretch);
                     let announce = async {
                         if is_taking_over {
@@ -221,7 +223,7 @@ impl Gateway {
                     tokio::join!(post.serve(supplies, &pool, &monitor), announce).0
                 };
                 match term.await {
-                    Err(error) if is_deposed(&error) => standby.deposed(),
+                    Err(error) if is_deposed(&error) => standby.deposed(has_opened),
                     // The controller may be back long before the buffer is full.
                     Err(error) if is_unanswered(&error) => {}
                     outcome => return outcome,

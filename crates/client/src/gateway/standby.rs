@@ -18,6 +18,9 @@ pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_DOUBLINGS: u32 = 5;
 /// The doubling is forgotten after standing by for this long.
 const CALM_PERIOD: Duration = Duration::from_secs(30);
+/// A standby that hears more than the active gateway may be unable to reach the nodes. After each takeover in a row
+/// that never got as far as writing, it leaves a gateway that makes progress alone for longer.
+const BACKOFF_SECONDS: [u64; 5] = [0, 1, 4, 16, 64];
 
 /// What one probe of the controller showed, beside what the standby has itself.
 #[derive(Clone, Copy)]
@@ -37,6 +40,7 @@ pub(super) struct Observation {
 pub(super) struct Standby {
     wait: Duration,
     doublings: u32,
+    failed_takeovers: usize,
     acknowledged: u64,
     /// For how long the acknowledged position has stood still, and how much of that with nothing else to blame.
     stalled: Duration,
@@ -52,7 +56,10 @@ impl Standby {
         Standby { wait, ..Standby::default() }
     }
 
-    pub fn deposed(&mut self) {
+    /// `had_opened` says whether it had got as far as opening its sources.
+    pub fn deposed(&mut self, had_opened: bool) {
+        self.failed_takeovers =
+            if had_opened { 0 } else { (self.failed_takeovers + 1).min(BACKOFF_SECONDS.len() - 1) };
         self.doublings = (self.doublings + 1).min(MAX_DOUBLINGS);
         (self.stalled, self.blamed, self.deaf, self.watched) = Default::default();
     }
@@ -72,9 +79,10 @@ impl Standby {
         count(&mut self.stalled, is_stalled);
         count(&mut self.blamed, is_stalled && seen.can_store && seen.has_real_samples);
         count(&mut self.deaf, seen.comparison.hears_alone);
-        seen.comparison.is_far_ahead
+        let hears_more =
+            seen.comparison.is_far_ahead || (seen.has_real_samples && self.deaf >= STALL_TIMEOUT + self.wait);
+        (hears_more && self.watched.as_secs() >= BACKOFF_SECONDS[self.failed_takeovers])
             || (seen.is_active_silent && self.stalled >= MIN_STALL)
-            || (seen.has_real_samples && self.deaf >= STALL_TIMEOUT + self.wait)
             || self.blamed >= (STALL_TIMEOUT + self.wait) * (1 << self.doublings)
     }
 }
@@ -126,6 +134,17 @@ mod tests {
     }
 
     #[test]
+    fn one_that_hears_more_but_cannot_reach_the_nodes_backs_off() {
+        let comparison = Comparison { is_far_ahead: true, ..Comparison::default() };
+        let seen = |acknowledged| Observation { acknowledged, comparison, ..STALLED };
+        let mut standby = Standby::new(Duration::from_millis(200));
+        for (had_opened, expected) in [(false, 1000), (false, 4000), (true, 50)] {
+            standby.deposed(had_opened);
+            assert_eq!(milliseconds_until_takeover(&mut standby, seen), Some(expected));
+        }
+    }
+
+    #[test]
     fn the_time_for_which_nodes_hung_is_not_held_against_the_active_gateway() {
         let seen = |step| Observation { can_store: !(8..=20).contains(&step), ..STALLED };
         assert_eq!(
@@ -137,7 +156,7 @@ mod tests {
     #[test]
     fn a_deposed_gateway_waits_longer_and_a_pause_of_its_own_does_not_count() {
         let mut standby = Standby::new(Duration::from_millis(200));
-        standby.deposed();
+        standby.deposed(true);
         assert!(!standby.should_take_over(Duration::from_secs(10), STALLED));
         assert_eq!(milliseconds_until_takeover(&mut standby, |_| STALLED), Some(1100));
     }
