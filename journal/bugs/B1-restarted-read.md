@@ -16,6 +16,8 @@ begins with the spectrum that was written to it, is refused, even with `--force`
 **Tests.** `tests/regressions/clients/test_recordings.py`: the four original cases; a recording in each format that is killed
 again and again, with a slow controller, and must equal one that never was; a refused read in each format; a replaced beam; a tail
 after `unsubscribe`; a provenance with no count.
+Also a first beam that is missing, and a provenance that cannot be read, each with `--force`.
+The test of kills was also run once with 400 lives for each format, and passed.
 
 **Cost.** For beams, two more syncs (the provenance and its folder) and a read of each file's first spectrum, five times a second.
 The provenance has a new table `[synced]`. One without it goes on from its subscription's confirmation, or is refused and left as

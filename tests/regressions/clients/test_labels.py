@@ -106,6 +106,17 @@ def test_the_first_token_is_centred_on_the_samples_that_it_is_made_from(bed, cas
     assert first_sample(program.labels("y")) == sample
 
 
+@pytest.mark.parametrize("up, down", [(3, 4), (160, 147), (5, 1)])
+def test_a_resampled_pulse_is_labelled_to_within_half_a_sample(bed, up, down):
+    program = plain_program(bed)
+    program.output("y", program.stage("resample", program.stream("x"), up=up, down=down))
+    pulse = program.run(x=np.exp(-(((np.arange(20_000) - 9000) / 50) ** 2)).astype(np.float32))["y"]
+
+    middles = first_sample(program.labels("y")) + (np.arange(len(pulse)) + 0.5) * down / up
+
+    assert abs(np.average(middles, weights=pulse) - 9000.5) < 0.5
+
+
 def test_only_the_channels_of_a_channelizer_have_frequencies(bed):
     program = chain(bed)
     stage, beams = program.stage, program.stream("detect")

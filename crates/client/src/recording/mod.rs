@@ -138,13 +138,12 @@ impl Recording {
         };
 
         let locks = target.paths().into_iter().map(Lock::take).collect::<std::result::Result<Vec<_>, _>>()?;
-        let of_this_run = |consumer: Consumer| match consumer.run().to_string() == run {
-            true => Ok(consumer),
-            false => Err(Failure::Stopped),
-        };
         let is_ours = |found: &Provenance| found.run == run && found.output == output && found.slice == slice;
-        let is_replaced = |found: &Provenance| is_ours(found) && !target.matches(found.fingerprint.as_ref());
-        let found = Provenance::read(path).filter(|found| !locks[0].is_file_empty() && !is_replaced(found));
+        let found = match Provenance::read(path)? {
+            _ if locks.iter().all(Lock::is_file_empty) => None,
+            Some(found) if is_ours(&found) && !target.matches(found.fingerprint.as_ref())? => None,
+            found => found,
+        };
         let (consumer, sink, mut provenance) = match found {
             Some(found) if is_ours(&found) => {
                 // Recordings by earlier releases have no count, but what they confirmed was synced.
@@ -157,7 +156,7 @@ impl Recording {
                 });
                 let tokens = target.resume_point(&locks, found.first, &synced)?;
                 options.from = Some(found.first + tokens);
-                let consumer = of_this_run(client.consumer(output, options).await?)?;
+                let consumer = client.consumer(output, options).await?;
                 (consumer, target.resume(&locks, found.first, tokens)?, found)
             }
             _ => {
@@ -167,7 +166,7 @@ impl Recording {
                         _ => Error::FileExists(occupied.into()),
                     });
                 }
-                let consumer = of_this_run(open_afresh(client, output, options, force).await?)?;
+                let consumer = open_afresh(client, output, options, force).await?;
                 let first = consumer.position();
                 // In this order, no crash leaves a provenance that describes other contents.
                 target.paths().into_iter().try_for_each(Provenance::remove)?;

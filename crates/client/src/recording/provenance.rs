@@ -1,6 +1,7 @@
 //! A file knows how many tokens it has, but not of which stream or from where. That is kept in a hidden
 //! file beside it, its *provenance*, by which a later recording can tell that it should go on.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
 use retune_formats::durable::replace_through;
@@ -54,8 +55,14 @@ impl Fingerprint {
 }
 
 impl Provenance {
-    pub fn read(path: &Path) -> Option<Provenance> {
-        toml::from_str(&std::fs::read_to_string(provenance_path(path)).ok()?).ok()
+    /// A file that cannot be read is an error: with `force`, a recording that has no provenance starts afresh.
+    pub fn read(path: &Path) -> Result<Option<Provenance>> {
+        let path = provenance_path(path);
+        match std::fs::read(&path) {
+            Ok(bytes) => Ok(toml::from_slice(&bytes).ok()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(retune_formats::Error { path, problem: error.into() }.into()),
+        }
     }
 
     /// Brings the list up to date with the cluster's, which forgets its oldest entries in the end. An open fill

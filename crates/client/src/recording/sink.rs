@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use retune_formats::overwrite::{Lock, holds_data};
-use retune_formats::{beam_files, npy};
+use retune_formats::{Problem, beam_files, npy};
 use retune_graph::Shape;
 use tokio::task::spawn_blocking;
 
@@ -40,12 +40,16 @@ impl Target {
     }
 
     /// Whether the file's tokens, if it has any, are those that a recording wrote.
-    pub fn matches(&self, fingerprint: Option<&Fingerprint>) -> bool {
-        match self {
-            Target::Npy(path, shape) => npy::Writer::peek(path, shape, fingerprint.map_or(1, |it| it.bytes))
-                .is_ok_and(|start| start.is_empty() || Some(&Fingerprint::of(&start)) == fingerprint),
-            // `resume_point` checks these, so that not even `force` starts them all afresh for the sake of one.
-            Target::Beams(_) => true,
+    pub fn matches(&self, fingerprint: Option<&Fingerprint>) -> Result<bool> {
+        // `resume_point` checks beams, so that not even `force` starts them all afresh for the sake of one.
+        let Target::Npy(path, shape) = self else { return Ok(true) };
+        match npy::Writer::peek(path, shape, fingerprint.map_or(1, |it| it.bytes)) {
+            Ok(start) => Ok(start.is_empty() || Some(&Fingerprint::of(&start)) == fingerprint),
+            // A disk that fails says nothing of what is in the file.
+            Err(error) if matches!(&error.problem, Problem::Io(it) if it.raw_os_error().is_some()) => {
+                Err(error.into())
+            }
+            Err(_) => Ok(false),
         }
     }
 
