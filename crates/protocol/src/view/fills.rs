@@ -28,7 +28,7 @@ impl Fills {
 
     /// The last may end at [`OPEN_END`].
     pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0.iter().cloned().filter(|tokens| !tokens.is_empty())
+        self.0.iter().filter(|tokens| !tokens.is_empty()).cloned()
     }
 
     /// Where the last one ends, or zero. Every token before that has its content decided.
