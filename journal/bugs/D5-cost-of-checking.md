@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed. The limits are for each program, so every guest has an allowance of its own.
+Fixed. The limits are for each program, so every guest has an allowance of its own. They are not tied to a node's `--memory`:
+`retune check` of 16,000 small written stages, which is accepted, peaks at 159 MiB.
 
 ## How it showed
 
@@ -15,15 +16,20 @@ Values were copied whole wherever a name was used, and nothing counted their ite
 There were siblings, because every limit was for one file or one stage. A long message was copied into each `assert`. Each of 16,384 stages could have its own copy of
 a computed list of 2 MiB, or of a list among the parameters, and read a file of 256 KiB again.
 
+An attack on the first fix found three more, with `retune check`. A file of open brackets took 575 MiB of stack in Python's parser. An axis with a name of 200 kB, which 9,000 later
+streams copied, aborted it at 6 GB. And a program of long dotted keys took 528 MiB in the TOML parser.
+
 ## Fix
 
 - Tuples, strings and the names of arrays are shared. A tuple has at most 20,000 items, with those of inner ones.
 - All stages of a program draw on one `Allowance` (`graph/src/file/allowance.rs`) of 64 MiB and 20 s. It counts ports, lists among the arguments, checked bodies, constants,
   defaults of tables and messages; and source that is read, expressions, and what is computed ahead. These are estimates from the text alone, so all processes agree.
+- The depth of a file is bounded from its tokens, and a program's sections are counted, before either is parsed. The names of ports and axes have at most 64 letters.
 
 ## Tests
 
-Five in `lang/tests/main/limits.rs`, each of which failed before, and the case on a cluster in `tests/regressions/access/test_hostile_stages.py`.
+Eight in `lang/tests/main/limits.rs`, and the case on a cluster in `tests/regressions/access/test_hostile_stages.py`.
+The first five were seen to fail before the fix. The other three are small forms of the attacks above.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use retune_graph::{Graph, Slice, StageId, with_stack_for_toml};
+use retune_graph::{Graph, Slice, StageId, parse_untrusted_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::{Crew, NodeId, Piece, Plan, PlanError, Shard, Team};
@@ -48,7 +48,8 @@ impl Plan {
         let file = if text.trim_start().starts_with('{') {
             serde_json::from_str::<PlanFile>(text).map_err(|error| error.to_string())
         } else {
-            with_stack_for_toml(|| toml::from_str(text)).map_err(|error| error.to_string())
+            parse_untrusted_toml(text, |text| toml::from_str(text).map_err(|error| error.to_string()))
+                .unwrap_or_else(|error| Err(error.to_string()))
         };
         let file = file.map_err(|error| PlanError(format!("this is not a plan: {error}")))?;
         Ok(Plan {

@@ -16,7 +16,7 @@ pub use outline::COUNT;
 pub use parameters::Parameters;
 pub use tables::Contents;
 pub(crate) use tree::Section;
-pub use tree::{MOST_TEXT_BYTES, Value, with_stack_for_toml};
+pub use tree::{MOST_TEXT_BYTES, Value, parse_untrusted_toml};
 
 use crate::{Builder, Definition, Diagnostic, Graph, Program, Site, Span};
 use outline::Outline;

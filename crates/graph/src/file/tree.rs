@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
+use toml_parser::parser::{Event, EventKind, RecursionGuard, parse_document};
 
 use super::Number;
 use crate::{Diagnostic, Span, suggest};
@@ -16,6 +17,9 @@ pub const MOST_TEXT_BYTES: usize = 1 << 20;
 const MAX_DEPTH: usize = 32;
 /// The parser allows 80 parts in a key and 80 inline tables in each other. The two multiply, and its tree is dropped by recursion.
 const PARSER_STACK_BYTES: usize = 32 << 20;
+const PARSER_MAX_DEPTH: u32 = 80;
+/// The parser takes a kilobyte for each, and two bytes of text can make one.
+const MAX_SECTIONS: usize = 1 << 17;
 
 #[derive(Clone, Debug)]
 pub struct Value {
@@ -43,9 +47,30 @@ pub(crate) struct Entry {
     pub value: Value,
 }
 
-/// Runs `parse` on a stack that is deep enough for any TOML. It must not return the parser's own tree.
-pub fn with_stack_for_toml<T>(parse: impl FnOnce() -> T) -> T {
-    stacker::grow(PARSER_STACK_BYTES, parse)
+/// Runs `parse` on a stranger's TOML, unless its tree would be too large. The stack is deep enough for any tree,
+/// so `parse` must not return the parser's own.
+pub fn parse_untrusted_toml<T>(text: &str, parse: impl FnOnce(&str) -> T) -> Result<T, Diagnostic> {
+    stacker::grow(PARSER_STACK_BYTES, || {
+        if count_sections(text) > MAX_SECTIONS {
+            let message =
+                format!("this has more than {MAX_SECTIONS} headings, inline tables and dots in keys");
+            return Err(Diagnostic::new(message).help("put keys under headings, or use fewer stages"));
+        }
+        Ok(parse(text))
+    })
+}
+
+/// The most sections that the parser could make of a text. It counts them without building any.
+fn count_sections(text: &str) -> usize {
+    use EventKind::{ArrayTableOpen, InlineTableOpen, KeySep, StdTableOpen};
+    let mut count = 0;
+    let mut tally = |event: Event| {
+        count +=
+            usize::from(matches!(event.kind(), StdTableOpen | ArrayTableOpen | InlineTableOpen | KeySep));
+    };
+    let tokens = toml_parser::Source::new(text).lex().into_vec();
+    parse_document(&tokens, &mut RecursionGuard::new(&mut tally, PARSER_MAX_DEPTH), &mut ());
+    count
 }
 
 pub(crate) fn parse(text: &str) -> Result<Section, Diagnostic> {
@@ -54,14 +79,14 @@ pub(crate) fn parse(text: &str) -> Result<Section, Diagnostic> {
             Diagnostic::new("the program is longer than 1 MiB").help("keep large tables in .npy files")
         );
     }
-    with_stack_for_toml(|| {
+    parse_untrusted_toml(text, |text| {
         let table = DeTable::parse(text).map_err(|error| {
             Diagnostic::new("this is not valid TOML")
                 .at(error.span().unwrap_or_default(), error.message())
                 .help("each line is a `[heading]` or `key = value`, with names and expressions in quotes")
         })?;
         section(table.into_inner(), 0)
-    })
+    })?
 }
 
 /// A section with one entry, which the file does not spell out.

@@ -6,7 +6,7 @@ use super::arrays::View;
 use super::builtins::builtin_name;
 use super::names::Value;
 use super::numbers::Number;
-use super::{Checked, Checker, MOST_EXPRESSIONS};
+use super::{Checked, Checker, MOST_EXPRESSIONS, TIME_PER_ITEM};
 use crate::ir::{Operator, Reg, Scalar, Step, Type};
 
 impl Checker<'_> {
@@ -86,6 +86,7 @@ impl Checker<'_> {
             }
             items.push(item);
         }
+        self.allowance.spend(TIME_PER_ITEM * size as u32);
         Ok(Value::Tuple(items.into()))
     }
 

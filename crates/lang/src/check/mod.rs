@@ -41,6 +41,8 @@ const STACK_BYTES: usize = 128 << 20;
 /// Estimates for the program's [`Allowance`], which limits all stages together.
 const TIME_PER_SOURCE_BYTE: Duration = Duration::from_nanos(30);
 const TIME_PER_EXPRESSION: Duration = Duration::from_nanos(500);
+/// To copy or compare a name's value, for each item of it.
+const TIME_PER_ITEM: Duration = Duration::from_micros(1);
 
 type Checked<T> = Result<T, Diagnostic>;
 
@@ -145,6 +147,7 @@ impl<'a> Checker<'a> {
                 self.error("this is nested too deeply", "use a table in place of a long `elif` chain")
             );
         }
+        self.allowance.spend(TIME_PER_ITEM.saturating_mul(self.frame.size().try_into().unwrap_or(u32::MAX)));
         self.b.open();
         let checked = check(self);
         let steps = self.b.close();

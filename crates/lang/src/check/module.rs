@@ -5,7 +5,7 @@ use ruff_python_ast::{Expr, ModModule, Stmt, StmtFunctionDef};
 
 use super::builtins::builtin_name;
 use super::names::{Binding, Frame, Value};
-use super::{Checked, Checker};
+use super::{Checked, Checker, TIME_PER_ITEM};
 use crate::ir::Home;
 
 /// Imports are there for editors and for Python itself. A stage has every built-in without them.
@@ -72,6 +72,7 @@ impl<'a> Checker<'a> {
     }
 
     fn is_constant(&self, value: &Value) -> bool {
+        self.allowance.spend(TIME_PER_ITEM);
         match value {
             Value::Number(number) => number.parts().all(|reg| self.b.body[reg].constant.is_some()),
             Value::Array(view) => {

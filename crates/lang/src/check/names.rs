@@ -71,6 +71,11 @@ impl Frame {
         Frame { assignments, ..Frame::default() }
     }
 
+    /// The items of all its bindings, which are copied and compared at each branch and loop.
+    pub fn size(&self) -> usize {
+        self.bindings.values().map(|it| if let Binding::Known(value) = it { value.size() } else { 1 }).sum()
+    }
+
     /// A loop's body may have run before, so what it assigns to is no longer known.
     pub fn enter_loop(&mut self, statement: &Stmt) {
         for name in assignments(std::slice::from_ref(statement)).keys() {

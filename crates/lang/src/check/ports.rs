@@ -10,6 +10,8 @@ use super::{Checked, Checker, TIME_PER_SOURCE_BYTE, subset};
 use crate::ir::{Scalar, Type};
 
 const MOST_ELEMENTS: usize = 1 << 30;
+/// As in a program file. Each stream after the stage has its own copy of an axis's name.
+const MAX_NAME_BYTES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
@@ -62,6 +64,11 @@ impl Checker<'_> {
         axes: &mut Axes,
     ) -> Checked<(Type, Shape)> {
         let (ty, entries) = self.entries(port)?;
+        let is_long = |entry: &Entry| matches!(entry, Entry::Named(name, _) if name.len() > MAX_NAME_BYTES);
+        if port.name.len() > MAX_NAME_BYTES || entries.iter().any(is_long) {
+            let help = format!("give ports and axes names of up to {MAX_NAME_BYTES} letters");
+            return Err(self.error("this name is too long", help));
+        }
         let elem = ty.elem().or((port.role == Role::State && ty.scalar == Scalar::Bool).then_some(Elem::U8));
         let elem = elem.ok_or_else(|| self.error(format!("tokens cannot be {ty}"), "use `u8`"))?;
         let given = read.map(|read| &site.reads[read].shape);

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use retune_graph::Diagnostic;
+use ruff_python_ast::token::TokenKind;
 use ruff_python_ast::visitor::{Visitor, walk_expr, walk_stmt};
 use ruff_python_ast::{CmpOp, Expr, ModModule, Operator, Stmt};
-use ruff_text_size::Ranged;
+use ruff_python_parser::Mode;
+use ruff_text_size::{Ranged, TextRange, TextSize};
 
 use super::{Checked, MOST_NESTING, error_at};
 
@@ -15,7 +17,50 @@ type Refusal = Option<(&'static str, &'static str)>;
 const USE_A_LOOP: &str = "write a `for` loop over the elements";
 const SEE_GUIDE: &str = "docs/written-stages.md lists what a stage may use";
 
+/// The parser takes about 2 kB of stack for each level, and has no limit of its own.
+const MAX_PARSER_DEPTH: usize = 4096;
+const TOO_DEEP: (&str, &str) = ("nesting this deep", "name some of the parts");
+
+/// Whether the parser could recur too deeply. It goes at most one level down for each token of the expressions that are open.
+fn is_too_deep(text: &str) -> bool {
+    use TokenKind::*;
+    let mut lexer = ruff_python_parser::lexer::lex(text, Mode::Module);
+    // The token that closes each open bracket, and the depth just within it.
+    let (mut open, mut depth) = (Vec::<(TokenKind, usize)>::new(), 0);
+    while depth <= MAX_PARSER_DEPTH {
+        let token = lexer.next_token();
+        let (closer, within) = open.last().copied().unwrap_or((EndOfFile, 0));
+        depth += usize::from(!matches!(token, String | Comment | NonLogicalNewline | Dedent));
+        match token {
+            EndOfFile => return false,
+            Lpar => open.push((Rpar, depth)),
+            Lsqb => open.push((Rsqb, depth)),
+            Lbrace => open.push((Rbrace, depth)),
+            // A comma does not end these. No stage may use them, so they need never close.
+            Lambda | Yield => open.push((EndOfFile, depth)),
+            For => open.push((In, depth)),
+            Comma | Semi | Newline => depth = within,
+            _ if token == closer => (depth, _) = (within, open.pop()),
+            _ => {}
+        }
+    }
+    true
+}
+
+/// Points at the line on which the text becomes too deep to parse.
+fn check_depth(text: &str) -> Checked<()> {
+    if !is_too_deep(text) {
+        return Ok(());
+    }
+    let starts: Vec<usize> = text.match_indices('\n').map(|(at, _)| at + 1).collect();
+    let sound_lines = starts.partition_point(|&end| !is_too_deep(&text[..end]));
+    let start = sound_lines.checked_sub(1).map_or(0, |line| starts[line]);
+    let place = TextRange::empty(TextSize::new(start as u32));
+    Err(error_at(&place, format!("a stage cannot use {}", TOO_DEEP.0), TOO_DEEP.1))
+}
+
 pub fn parse(text: &str) -> Checked<ModModule> {
+    check_depth(text)?;
     let parsed = ruff_python_parser::parse_module(text);
     let parsed =
         parsed.map_err(|e| error_at(&e.location, e.error.to_string(), "this is not valid Python"))?;
@@ -26,6 +71,7 @@ pub fn parse(text: &str) -> Checked<ModModule> {
 
 /// An expression that was written within a string.
 pub fn parse_quoted(text: &str) -> Checked<Expr> {
+    check_depth(text)?;
     let parsed = ruff_python_parser::parse_expression(text.trim());
     let parsed = parsed.map_err(|error| Diagnostic::new(error.error.to_string()))?.into_expr();
     let mut inspector = Inspector::default();
@@ -41,7 +87,7 @@ struct Inspector {
 
 impl Inspector {
     fn inspect(&mut self, node: &impl Ranged, refusal: Refusal, walk: impl FnOnce(&mut Self)) {
-        let too_deep = (self.depth > MOST_NESTING).then_some(("nesting this deep", "name some of the parts"));
+        let too_deep = (self.depth > MOST_NESTING).then_some(TOO_DEEP);
         match refusal.or(too_deep) {
             _ if self.error.is_some() => {}
             Some((what, help)) => {

@@ -104,3 +104,27 @@ fn a_loop_does_not_take_in_many_firings_of_a_stage_that_is_large_but_does_little
         assert_eq!(most_firings(&source), Some(1), "{source}");
     }
 }
+
+#[test]
+fn a_program_of_very_many_sections_is_refused_before_they_are_built() {
+    let key = ["a"; 20].join(".");
+    let keys: String = (0..7000).map(|n| format!("k{n}.{key} = 1\n")).collect();
+    assert_refused(build(&keys, &["kind = 'copy'"], ""), "dots in keys");
+}
+
+/// The parser would take 2 kB of stack for each level before it found the mistake.
+#[test]
+fn deep_source_is_refused_before_it_is_parsed() {
+    for opening in ["(", "[1,", "(]", "f'{", "-", "not ", "--lambda a,b:", "(yield 1,"] {
+        assert_refused(written(1, &format!("A = {}\n{COPIES}", opening.repeat(15_000))), "nesting this deep");
+    }
+    let long = format!("A = [{}]\n{COPIES}{}", "-1, ".repeat(5000), "    y[0] += (x[0])\n".repeat(1000));
+    assert!(written(1, &long).is_ok());
+}
+
+#[test]
+fn an_axis_cannot_have_a_long_name_for_every_later_stream_to_copy() {
+    let source = |len| format!("@stage\ndef f(x: Read(f32), y: Write(f32['{}=2'])): pass", "a".repeat(len));
+    assert!(written(1, &source(64)).is_ok());
+    assert_refused(written(1, &source(65)), "too long");
+}
