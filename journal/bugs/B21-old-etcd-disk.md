@@ -15,6 +15,7 @@ If a guard does not answer, the member waits for it, or for a person to create `
 
 **Tests.** `tests/regressions/outside/test_old_etcd_disk.py`, and unit tests of the rule. The original started etcd bare, and made its copy while two members
 were down. It now starts them with `retune etcd`, and copies the disk of a paused member, since a restart with another away now waits.
+With bare etcd put in its place, the majority forms without the update's holder, and a member that is started on an old disk under a leader panics (G11).
 
 **Cost.** Availability: a member that restarts while another is out of reach no longer restores the majority by itself. Every restart is a rejoin of some
 seconds, in which the other two must stay up. Each member has one more port, without credentials, on which it tells how far its log goes.
