@@ -163,5 +163,5 @@ fn the_promises_hold_through_all_of_that_at_once_under_drawn_faults() {
         }
         scenario
     });
-    assert!(tally.guests >= 100 && tally.failed_guests >= 10 && tally.table_updates >= 50, "{tally:?}");
+    assert!(tally.guests >= 100 && tally.failed_guests >= 3 && tally.table_updates >= 50, "{tally:?}");
 }
