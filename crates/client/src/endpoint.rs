@@ -23,10 +23,5 @@ fn find<'a>(graph: &'a Graph, all: &[Endpoint], what: &str, name: &str) -> Resul
 
 /// Fails unless the slice is a part of such a token.
 pub fn check_slice(shape: &Shape, slice: &Slice) -> Result<()> {
-    for (axis, range) in &slice.0 {
-        if range.is_empty() || shape.axis(axis).is_none_or(|axis| range.end > shape.axes[axis].len) {
-            return Err(Error::Invalid(format!("{axis}={range:?} is no part of {shape}")));
-        }
-    }
-    Ok(())
+    shape.check_slice(slice).map_err(Error::Invalid)
 }

@@ -119,6 +119,16 @@ impl Shape {
         self.region(&Slice::default())
     }
 
+    /// Refuses a slice that names an axis which this shape lacks, is empty, or reaches beyond a token.
+    pub fn check_slice(&self, slice: &Slice) -> Result<(), String> {
+        for (axis, range) in &slice.0 {
+            if range.is_empty() || self.axis(axis).is_none_or(|axis| range.end > self.axes[axis].len) {
+                return Err(format!("{axis}={range:?} is no part of {self}"));
+            }
+        }
+        Ok(())
+    }
+
     /// The part of a token that `slice` selects. Axes that this shape lacks are ignored.
     pub fn region(&self, slice: &Slice) -> Region {
         Region(self.axes.iter().map(|axis| slice.0.get(&axis.name).cloned().unwrap_or(0..axis.len)).collect())

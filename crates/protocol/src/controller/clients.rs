@@ -257,7 +257,9 @@ impl Controller {
         is_best_effort: bool,
     ) -> Outcome {
         let run = self.current(Some(run))?;
-        run.graph.outputs.get(output).ok_or("no such output")?;
+        let stream = run.graph.outputs.get(output).ok_or("no such output")?.stream;
+        // The cost model goes by the slices, also after their readers have gone.
+        run.graph[stream].shape.check_slice(&slice)?;
         let oldest = run.graph.output_before(&run.floor, output);
         let old = self.view().subscriptions.iter().position(|old| old.name == name && old.output == output);
         let confirmed = old.map_or(oldest, |old| self.view().subscriptions[old].confirmed);
