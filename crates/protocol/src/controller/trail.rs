@@ -7,8 +7,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
+use crate::machine::ms;
 use crate::settings::{IDLE_TIMEOUT, THROUGHPUT_WINDOW};
 use crate::view::Marks;
+
+/// A shorter gap in the input is ordinary jitter.
+const MIN_PAUSE: Duration = ms(250);
 
 #[derive(Default)]
 pub(super) struct Trail {
@@ -17,6 +21,8 @@ pub(super) struct Trail {
     spell_began: Option<Time>,
     /// The lead from before this spell, or from the last leader. It holds until the spell has a pace of its own.
     inherited: u64,
+    /// Whether this leader has seen the stream come to rest before.
+    has_rested: bool,
 }
 
 impl Trail {
@@ -26,7 +32,9 @@ impl Trail {
             Some(&(_, last)) if marks.ingested.0 <= last => return,
             Some(&(then, _)) if now >= then + IDLE_TIMEOUT => {
                 // Halving keeps one fast spell from putting updates off for ever, if only short ones follow it.
-                self.inherited /= 2;
+                if std::mem::replace(&mut self.has_rested, true) {
+                    self.inherited /= 2;
+                }
                 (self.inherited, self.spell_began) = (self.ahead(lead), Some(now));
             }
             Some(_) => _ = self.spell_began.get_or_insert(now),
@@ -52,13 +60,26 @@ impl Trail {
     /// The lead in positions. It builds up as the stream keeps moving, so that a short burst does not push
     /// updates far off, and it outlasts a pause.
     pub fn ahead(&self, lead: Duration) -> u64 {
-        let (Some(&(now, position)), Some(began)) = (self.steps.back(), self.spell_began) else { return 0 };
+        let (Some(&(now, position)), Some(began)) = (self.steps.back(), self.spell_began) else {
+            return self.inherited;
+        };
         let (then, earlier) = self.before(pace_over(lead).min(now - began)).unwrap_or((now, position));
         let (moved, time) = (position - earlier, now - then);
-        if time * 2 <= lead {
-            return self.inherited.max(2 * moved);
-        }
-        (moved as f64 * lead.div_duration_f64(time)) as u64
+        let at_pace = |moved: u64, time: Duration| match time * 2 <= lead {
+            true => self.inherited.max(2 * moved),
+            false => (moved as f64 * lead.div_duration_f64(time)) as u64,
+        };
+        // A pause that was too short to end the spell says nothing of the pace either.
+        let unbroken = self.pause_since(then).map(|(paused, jump)| at_pace(moved - jump, time - paused));
+        at_pace(moved, time).max(unbroken.unwrap_or(0))
+    }
+
+    /// The time and the positions of the one step since `then` that took far longer than any other, if there is one.
+    fn pause_since(&self, then: Time) -> Option<(Duration, u64)> {
+        let steps = self.steps.range(self.steps.partition_point(|&(time, _)| time < then)..);
+        let lengths = steps.clone().zip(steps.skip(1)).map(|(from, to)| (to.0 - from.0, to.1 - from.1));
+        let longest = lengths.clone().max().filter(|&(time, _)| time >= MIN_PAUSE)?;
+        (lengths.filter(|&(time, _)| time * 2 > longest.0).count() == 1).then_some(longest)
     }
 }
 
@@ -72,7 +93,6 @@ mod tests {
     use retune_graph::Position;
 
     use super::*;
-    use crate::machine::ms;
 
     const LEAD: Duration = ms(5000);
     const KEEP: Duration = ms(3000);
@@ -117,6 +137,33 @@ mod tests {
             let leads = follow(trail, 0, steady(25_000..40_000).map(|(time, at)| (time, at - skipped)));
             assert!(leads.iter().all(|lead| lead.abs_diff(5000) <= 1), "{leads:?}");
         }
+    }
+
+    #[test]
+    fn the_lead_outlasts_a_pause_that_is_too_short_to_be_a_rest() {
+        for pause in [500, 2000, 2900] {
+            let trail = &mut Trail::default();
+            follow(trail, 0, steady(0..20_000));
+            let leads = follow(trail, 0, steady(20_000..40_000).map(|(time, at)| (time + pause, at)));
+            assert!(leads.iter().all(|lead| lead.abs_diff(5000) <= 1), "{leads:?}");
+        }
+    }
+
+    #[test]
+    fn a_leader_that_takes_over_in_a_pause_keeps_the_lead() {
+        for first_readings in [&[(0, 10_000)][..], &[(0, 10_000), (50, 10_050)]] {
+            let trail = &mut Trail::default();
+            follow(trail, 15_000, first_readings.iter().copied());
+            let leads = follow(trail, 15_000, steady(10_100..30_000));
+            assert!(leads.iter().all(|lead| lead.abs_diff(5000) <= 1), "{leads:?}");
+        }
+    }
+
+    #[test]
+    fn regular_gaps_are_part_of_the_pace() {
+        let bursts = steady(0..30_000).filter(|(time, _)| time % 1000 < 200);
+        let positions = bursts.zip(0..).map(|((time, _), step)| (time, 250 * step));
+        assert_eq!(follow(&mut Trail::default(), 0, positions).last(), Some(&5000));
     }
 
     #[test]
