@@ -31,6 +31,8 @@ pub struct Answer {
     /// The node's tokens beyond those that are known, whether they are synced, being written or unreadable.
     /// If there are very many stretches, the later ones are joined across their gaps.
     pub held: Vec<(SourceId, Range<u64>)>,
+    /// Those of them that it knows to be synced on two nodes. If there are very many, the later ones are left out.
+    pub settled: Vec<(SourceId, Range<u64>)>,
     /// The sources that have lately told the node that they are waiting for the cluster.
     pub waiting: Vec<SourceId>,
 }

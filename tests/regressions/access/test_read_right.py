@@ -23,7 +23,6 @@ def subscribe_and_then_switch(bed, *, lanes):
     assert switch.returncode == 0, f"the capacity went from {run['capacity']:.3g} to {capacity:.3g} B/s; {refusal}"
 
 
-@pytest.mark.open_bug("D8")
 def test_a_slice_beyond_the_token_does_not_spoil_the_cost_model(bed):
     """A caller with only `read` leaves a best-effort subscription to lanes 0..2**63 of 16, and goes. An operator can
     still move a light load to one node."""

@@ -35,7 +35,6 @@ def assert_that_output_outlasts_the_controller(bed, pause):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("F4", timing=True)
 def test_output_outlasts_a_controller_that_dies_after_a_pause(bed):
     assert_that_output_outlasts_the_controller(bed, pause=2.7)
 

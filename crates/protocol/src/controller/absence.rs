@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Controller;
+use super::flow::Flow;
 use super::log::edit;
 use super::requests::{DONE, Outcome};
 use crate::Time;
@@ -38,7 +39,7 @@ pub(super) struct Absences {
     excused_until: BTreeMap<SourceId, Time>,
     /// When each was last known to be waiting for the cluster.
     waited: BTreeMap<SourceId, Time>,
-    /// How many tokens of each the nodes have shown.
+    /// How many tokens of each the nodes have shown, be it only on one of them.
     stored: BTreeMap<SourceId, u64>,
     /// No time before this is held against any source.
     grace_ends: Time,
@@ -76,10 +77,10 @@ impl Absences {
 }
 
 impl Controller {
-    /// How many frames so many tokens of a source fill, counting one that they only begin.
-    fn frames_reached(&self, run: &Running, source: SourceId, tokens: u64) -> u64 {
+    /// How many frames a source has had acknowledged, counting one that it has begun.
+    fn frames_reached(&self, run: &Running, source: SourceId) -> u64 {
         let input = self.view().sources[source].input;
-        let tokens = tokens.min(run.bounds.ends[input]);
+        let tokens = self.acknowledged(run, source).min(run.bounds.ends[input]);
         let begun = tokens.checked_sub(1).map_or(0, |last| frame_of(&run.graph, input, last) + 1);
         begun.max(frame_of(&run.graph, input, tokens))
     }
@@ -97,7 +98,7 @@ impl Controller {
         if self.view().sources.iter().all(|entry| !entry.is_absent) {
             return 0;
         }
-        let reached = |source| self.frames_reached(run, source, self.acknowledged(run, source));
+        let reached = |source| self.frames_reached(run, source);
         let unfinished = self.present_sources().filter(|&source| !self.is_finished(run, source));
         unfinished.map(reached).min().or_else(|| self.present_sources().map(reached).max()).unwrap_or(0)
     }
@@ -127,18 +128,23 @@ impl Controller {
         }
     }
 
-    /// Excuses the sources for which the awaited census speaks, once it is conclusive. Returns when it was asked for.
+    /// Takes in the awaited census, once it is conclusive. Returns when it was asked for.
     fn learn_from_census(&mut self, interval: Duration) -> Option<Time> {
         let (now, asked, run) = (self.now, self.flow.absences.asked?, self.log.draft.run.as_ref()?);
         let census = self.census(asked).filter(|census| census.is_conclusive())?;
         let findings = Vec::from_iter(self.present_sources().map(|source| {
-            let known = self.stored_tokens(run, source);
-            (source, known, census.extent(source, known), census.is_waiting(source))
+            let known = self.acknowledged(run, source);
+            let extents = [known, census.settled_extent(source, known), census.extent(source, known)];
+            (source, extents, census.is_waiting(source))
         }));
-        let absences = &mut self.flow.absences;
-        for (source, known, stored, is_waiting) in findings {
-            absences.stored.insert(source, stored);
-            if stored > known || now > asked + LATE_CENSUS_BEATS * interval {
+        let Flow { absences, acknowledged, .. } = &mut self.flow;
+        for (source, [known, settled, stored], is_waiting) in findings {
+            // The source may never say so itself, and output must not wait for that.
+            acknowledged.insert(source, settled);
+            let most = absences.stored.entry(source).or_default();
+            let has_advanced = stored > known.max(*most);
+            *most = stored.max(*most);
+            if has_advanced || now > asked + LATE_CENSUS_BEATS * interval {
                 absences.excuse(now, source);
             }
             if is_waiting {
@@ -149,41 +155,33 @@ impl Controller {
         Some(asked)
     }
 
-    /// By the source's own word or by that of the nodes.
-    fn stored_tokens(&self, run: &Running, source: SourceId) -> u64 {
-        self.acknowledged(run, source).max(self.flow.absences.stored.get(&source).copied().unwrap_or(0))
-    }
-
     /// Excuses all other sources.
     fn suspects(&mut self) -> Vec<Suspect> {
-        let (Some(run), Some(settings)) = (&self.log.draft.run, self.log.draft.view.run.as_ref()) else {
-            return Vec::new();
-        };
-        let reached = |source| self.frames_reached(run, source, self.acknowledged(run, source));
+        let (view, Some(run)) = (&self.log.draft.view, &self.log.draft.run) else { return Vec::new() };
+        let reached = |source| self.frames_reached(run, source);
         let furthest = self.present_sources().map(reached).max().unwrap_or(0);
         let unfinished = self.present_sources().filter(|&source| !self.is_finished(run, source));
-        let sources = Vec::from_iter(
-            unfinished
-                .map(|source| (source, self.frames_reached(run, source, self.stored_tokens(run, source)))),
-        );
+        let mut sources = Vec::from_iter(unfinished.map(|source| (reached(source), source)));
+        sources.sort_unstable();
+
+        let (absences, mut suspects) = (&mut self.flow.absences, Vec::new());
         // A source holds up nobody while one that is no further waits for the cluster. It may even be waiting for that
         // one, as a gateway's flags wait for their samples.
-        let waits =
-            Vec::from_iter(sources.iter().filter_map(|&(source, _)| {
-                Some((reached(source), *self.flow.absences.waited.get(&source)?))
-            }));
-        let absences = &mut self.flow.absences;
-        let mut suspects = Vec::new();
-        for (source, stored) in sources {
-            let fill_after = settings.fill_after.get(self.log.draft.view.sources[source].input);
-            let Some(&Some(timeout)) = fill_after.filter(|_| stored < furthest) else {
-                absences.excuse(self.now, source);
-                continue;
-            };
-            let held_up = waits.iter().filter(|&&(reached, _)| reached <= stored).map(|&(_, time)| time);
-            let excuses = held_up.chain(absences.excused_until.get(&source).copied());
-            let away_since = excuses.fold(absences.grace_ends, Time::max);
-            suspects.push(Suspect { source, away_since, timeout: timeout.max(MIN_ABSENCE) });
+        let mut held_up_until = absences.grace_ends;
+        for level in sources.chunk_by(|a, b| a.0 == b.0) {
+            let waits = level.iter().filter_map(|(_, source)| absences.waited.get(source).copied());
+            held_up_until = waits.fold(held_up_until, Time::max);
+            for &(frames, source) in level {
+                let fill_after =
+                    view.run.as_ref().and_then(|run| *run.fill_after.get(view.sources[source].input)?);
+                let Some(timeout) = fill_after.filter(|_| frames < furthest) else {
+                    absences.excuse(self.now, source);
+                    continue;
+                };
+                let away_since =
+                    absences.excused_until.get(&source).map_or(held_up_until, |&it| it.max(held_up_until));
+                suspects.push(Suspect { source, away_since, timeout: timeout.max(MIN_ABSENCE) });
+            }
         }
         suspects
     }

@@ -49,8 +49,32 @@ pub(super) struct Census {
     /// The nodes that may hold input and have not answered, and when each was last asked.
     missing: BTreeMap<NodeId, Option<Time>>,
     in_doubt: BTreeSet<NodeId>,
-    held: BTreeMap<SourceId, Vec<(Range<u64>, NodeId)>>,
+    held: Stretches,
+    settled: Stretches,
     waiting: BTreeSet<SourceId>,
+}
+
+/// Tokens of each source, and the nodes that have shown them.
+#[derive(Default)]
+struct Stretches(BTreeMap<SourceId, Vec<(Range<u64>, NodeId)>>);
+
+impl Stretches {
+    fn add(&mut self, node: NodeId, stretches: Vec<(SourceId, Range<u64>)>) {
+        for (source, tokens) in stretches {
+            self.0.entry(source).or_default().push((tokens, node));
+        }
+    }
+
+    fn of(&self, source: SourceId) -> &[(Range<u64>, NodeId)] {
+        self.0.get(&source).map_or(&[], Vec::as_slice)
+    }
+
+    /// The first token from `from` on that no node has shown.
+    fn first_gap(&self, source: SourceId, from: u64) -> u64 {
+        let mut stretches = Vec::from_iter(self.of(source).iter().map(|(tokens, _)| tokens));
+        stretches.sort_by_key(|tokens| tokens.start);
+        stretches.iter().fold(from, |end, it| if it.start <= end { end.max(it.end) } else { end })
+    }
 }
 
 impl Census {
@@ -63,16 +87,16 @@ impl Census {
             roster: roster_version,
             missing: asked.map(|(node, _)| (node, None)).collect(),
             in_doubt: counted.filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node).collect(),
-            held: BTreeMap::new(),
+            held: Stretches::default(),
+            settled: Stretches::default(),
             waiting: BTreeSet::new(),
         }
     }
 
     fn record(&mut self, node: NodeId, answer: Answer) {
         if answer.began == self.question.began && self.missing.remove(&node).is_some() {
-            for (source, tokens) in answer.held {
-                self.held.entry(source).or_default().push((tokens, node));
-            }
+            self.held.add(node, answer.held);
+            self.settled.add(node, answer.settled);
             self.waiting.extend(answer.waiting);
         }
     }
@@ -94,16 +118,17 @@ impl Census {
 
     /// The first token from `known` on that no node has shown. No later one can have been acknowledged.
     pub fn extent(&self, source: SourceId, known: u64) -> u64 {
-        let mut stretches = Vec::from_iter(self.held.get(&source).into_iter().flatten().map(|it| &it.0));
-        stretches.sort_by_key(|tokens| tokens.start);
-        stretches
-            .iter()
-            .fold(known, |end, tokens| if tokens.start <= end { end.max(tokens.end) } else { end })
+        self.held.first_gap(source, known)
+    }
+
+    /// The same for what is surely on two nodes, which is as good as acknowledged.
+    pub fn settled_extent(&self, source: SourceId, known: u64) -> u64 {
+        self.settled.first_gap(source, known)
     }
 
     /// The nodes that have shown this token, which must not be one that was known to be acknowledged.
     pub fn holders(&self, source: SourceId, token: u64) -> BTreeSet<NodeId> {
-        let stretches = self.held.get(&source).into_iter().flatten();
+        let stretches = self.held.of(source).iter();
         stretches.filter(|(tokens, _)| tokens.contains(&token)).map(|&(_, node)| node).collect()
     }
 
@@ -129,9 +154,8 @@ impl Controller {
     /// and perhaps a little that is about to be. `None` until the nodes have said.
     pub(super) fn stored_since(&mut self, since: Time) -> Option<Vec<u64>> {
         let run = self.log.draft.run.as_ref()?;
-        let known = self.acknowledged_inputs(run);
-        if known == run.bounds.ends {
-            return Some(known);
+        if self.knows_all_input(run) {
+            return Some(self.acknowledged_inputs(run));
         }
         self.want_census(since);
         let (run, census) = (self.running(), self.census(since).filter(|it| it.is_conclusive())?);
@@ -161,10 +185,14 @@ impl Controller {
         Ok(Some(Reply::Stored { tokens }))
     }
 
+    /// Whether no source has been opened yet, or all have got to the end.
+    fn knows_all_input(&self, run: &Running) -> bool {
+        self.view().sources.is_empty() || self.acknowledged_inputs(run) == run.bounds.ends
+    }
+
     /// Whether [`Self::stored_since`] is still true when the draft is committed. If not, has the nodes sealed.
     pub(super) fn seal_input(&mut self, since: Time) -> bool {
-        let run = self.running();
-        let is_sealed = self.acknowledged_inputs(run) == run.bounds.ends
+        let is_sealed = self.knows_all_input(self.running())
             || self.census(since).is_some_and(|it| it.question.sealed_until >= self.log.next());
         self.flow.censuses.is_seal_wanted |= !is_sealed;
         is_sealed
@@ -288,7 +316,7 @@ mod tests {
         let mut census = answered_by(&four_nodes(), &[]);
         let answers = [(5, vec![(0, 20..30), (0, 50..60)]), (5, vec![(0, 10..25)]), (4, vec![(0, 30..50)])];
         for (node, (began, held)) in (0..).zip(answers) {
-            census.record(NodeId(node), Answer { began: ms(began), held, waiting: Vec::new() });
+            census.record(NodeId(node), Answer { began: ms(began), held, ..Answer::default() });
         }
         assert_eq!([5, 10, 35].map(|known| census.extent(0, known)), [5, 30, 35]);
         assert_eq!([22, 25, 30].map(|token| census.holders(0, token).len()), [2, 1, 0]);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Node;
 use super::holdings::keys;
-use crate::block::{Key, SourceId};
+use crate::block::{Key, Label, SourceId};
 use crate::census::{Answer, Question};
 use crate::frames::{block_name, frame_of};
 use crate::machine::ms;
@@ -51,21 +51,27 @@ impl Node {
         let known = view.sources.iter().zip(&question.known);
         let first_frame = known.map(|(entry, &known)| frame_of(&run.graph, entry.input, known)).min();
         let synced = self.holdings.held.range(keys(first_frame.unwrap_or(u64::MAX)..u64::MAX));
-        let items = synced.map(|(_, held)| held.item);
-        let items = items.chain(self.holdings.writing()).chain(self.holdings.quarantine().items());
-        let blocks = items.filter(|item| item.label.run == run.id).filter_map(|item| {
-            let Key::Input { frame, source } = item.label.key else { return None };
-            let len = Some(self.up.outlook.standing_bytes(item)).filter(|&len| len > 0)?;
+        let synced = synced.map(|(_, held)| held.item);
+        let all = synced.clone().chain(self.holdings.writing()).chain(self.holdings.quarantine().items());
+        let unknown_tokens = |label: Label, len| {
+            let Key::Input { frame, source } = label.key else { return None };
             let tokens = block_name(&run.graph, view.sources.get(source)?, frame, len).tokens;
-            (tokens.end > *question.known.get(source)?).then_some((source, tokens))
-        });
-        let held = stretches(blocks);
+            let is_news = !tokens.is_empty() && tokens.end > *question.known.get(source)?;
+            (is_news && label.run == run.id).then_some((source, tokens))
+        };
+        let standing = |item| self.up.outlook.standing_bytes(item);
+        let held = stretches(all.filter_map(|item| unknown_tokens(item.label, standing(item))));
+        let settled = synced.filter_map(|item| unknown_tokens(item.label, item.settled.min(standing(item))));
+        let settled = stretches(settled.take(MAX_STRETCHES));
 
         let (now, respondent) = (self.up.now, &mut self.respondent);
         respondent.sealed_until = respondent.sealed_until.max(question.sealed_until);
         respondent.waiting.retain(|_, heard| now < *heard + WAITING_TIMEOUT);
         let waiting = respondent.waiting.keys().copied().collect();
-        self.up.send(Link::Controller, Message::Counted(Answer { began: question.began, held, waiting }));
+        self.up.send(
+            Link::Controller,
+            Message::Counted(Answer { began: question.began, held, settled, waiting }),
+        );
     }
 }
 

@@ -62,6 +62,17 @@ fn a_source_that_only_the_leader_does_not_hear_is_not_absent() {
 }
 
 #[test]
+fn output_goes_on_with_what_the_nodes_have_of_a_source_that_is_neither_heard_nor_filled() {
+    // With live tables, output stops soon after the last input that the leader knows of.
+    let fits = |it: &Scenario| it.programs[0].feeds.len() > 1 && it.programs[0].lead.is_some();
+    let scenarios = (0..).map(|seed| Scenario::without_faults(seed, Some(5), true)).filter(fits);
+    let scenarios = Vec::from_iter(scenarios.take(8));
+    let faults = [(4000, cut_from_leader(15_000))];
+    let tally = holds(0..8, |index| with(scenarios[index as usize].clone(), Some(ms(1000)), &faults));
+    assert!(tally.fillers == 0 && tally.worst_delay < ms(5000));
+}
+
+#[test]
 fn a_source_that_finds_a_new_leader_late_is_not_absent() {
     let late = (0..20).map(|step| (4000 + 100 * step, cut_from_leader(4000)));
     assert_eq!(unheard(&Vec::from_iter([(4000, Fault::Depose)].into_iter().chain(late))).fillers, 0);
