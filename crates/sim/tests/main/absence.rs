@@ -88,6 +88,21 @@ fn a_source_that_waits_for_the_nodes_is_not_absent_although_the_leader_does_not_
 }
 
 #[test]
+fn a_source_that_reaches_only_one_node_and_no_leader_is_not_absent() {
+    let cuts = (1..5).map(|node| (5000, Fault::CutLink(Target::Source(0), Target::Node(node), ms(4000))));
+    assert_eq!(unheard(&Vec::from_iter(cuts.chain([(4000, cut_from_leader(8000))]))).fillers, 0);
+}
+
+#[test]
+fn a_source_is_not_absent_while_one_that_is_no_further_waits_for_the_cluster() {
+    let faults = [
+        (4000, Fault::Firewall(Target::Source(0), ms(6000))),
+        (5000, Fault::Pause(Target::Source(1), ms(3000))),
+    ];
+    assert_eq!(unheard(&faults).fillers, 0);
+}
+
+#[test]
 fn a_source_that_dies_unheard_is_filled_although_a_node_is_lost() {
     let crash =
         Fault::Crash { target: Target::Node(0), has_power: true, disk: Return::Never, duration: ms(0) };
