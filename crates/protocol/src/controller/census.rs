@@ -29,8 +29,10 @@ use crate::{Link, Message, Time};
 
 /// An operator's request waits this long for the nodes, which outlasts a change of leader, and is then refused.
 const CENSUS_TIMEOUT: Duration = ms(10_000);
-/// A seal outlasts so many commits of other things, which may come while the nodes answer.
-const SEALED_VERSIONS: u64 = 2;
+/// A seal outlasts so many commits of other things, which may come while the nodes answer. Each time that this proves
+/// too few, it is doubled.
+const MIN_SEALED_VERSIONS: u64 = 2;
+const MAX_SEALED_VERSIONS: u64 = 64;
 
 /// The newest census, and whether somebody needs another.
 #[derive(Default)]
@@ -40,6 +42,8 @@ pub(super) struct Censuses {
     is_seal_wanted: bool,
     /// The last version for which any census has sealed the nodes.
     sealed_until: u64,
+    /// How many versions the last seal was for, while a stop still waits.
+    sealed_versions: u64,
 }
 
 pub(super) struct Census {
@@ -220,27 +224,35 @@ impl Controller {
         let is_free = censuses.newest.as_ref().is_none_or(|it| it.has_heard_the_living(&view.roster));
         let (is_wanted, seals) =
             (std::mem::take(&mut censuses.is_wanted), std::mem::take(&mut censuses.is_seal_wanted));
-        if let Some(run) = self.log.draft.run.as_ref().filter(|_| is_free && (is_wanted || seals)) {
-            let census = Census::new(self.question(run, seals), &view.roster, view.roster.changed);
-            let censuses = &mut self.flow.censuses;
-            censuses.sealed_until = censuses.sealed_until.max(census.question.sealed_until);
-            censuses.newest = Some(census);
+        if is_free && (is_wanted || seals) && self.log.draft.run.is_some() {
+            self.begin_census(seals);
         }
-        // Only commits lift a seal, and a stream that is held up by one moves no mark.
-        if self.log.next() <= self.flow.censuses.sealed_until && !self.is_stopping() {
-            edit!(self, marks);
+        if !self.is_stopping() {
+            self.flow.censuses.sealed_versions = 0;
+            // Only commits lift a seal, and a stream that is held up by one moves no mark.
+            if self.log.next() <= self.flow.censuses.sealed_until {
+                edit!(self, marks);
+            }
         }
         self.ask_nodes();
     }
 
-    fn question(&self, run: &Running, seals: bool) -> Question {
-        Question {
+    fn begin_census(&mut self, seals: bool) {
+        let censuses = &mut self.flow.censuses;
+        if seals {
+            censuses.sealed_versions =
+                (2 * censuses.sealed_versions).clamp(MIN_SEALED_VERSIONS, MAX_SEALED_VERSIONS);
+            censuses.sealed_until = censuses.sealed_until.max(self.log.next() + censuses.sealed_versions);
+        }
+        let (view, run) = (self.view(), self.running());
+        let question = Question {
             began: self.now,
             run: run.id,
-            version: self.view().routing().max(self.term_began),
-            known: (0..self.view().sources.len()).map(|source| self.acknowledged(run, source)).collect(),
-            sealed_until: if seals { self.log.next() + SEALED_VERSIONS } else { 0 },
-        }
+            version: view.routing().max(self.term_began),
+            known: (0..view.sources.len()).map(|source| self.acknowledged(run, source)).collect(),
+            sealed_until: self.flow.censuses.sealed_until,
+        };
+        self.flow.censuses.newest = Some(Census::new(question, &view.roster, view.roster.changed));
     }
 
     fn ask_nodes(&mut self) {

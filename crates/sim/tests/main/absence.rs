@@ -48,6 +48,8 @@ fn unheard(faults: &[(u64, Fault)]) -> Tally {
     holds(0..24, |seed| {
         let mut scenario = with(Scenario::without_faults(seed, Some(5), true), Some(ms(1000)), faults);
         (scenario.programs[0].lead, scenario.programs[0].table_updates) = (None, Vec::new());
+        // So a source that is held up soon has nothing new to show the nodes.
+        scenario.programs[0].feeds.iter_mut().for_each(|feed| feed.buffered_frames = 4);
         scenario
     })
 }
