@@ -28,6 +28,7 @@ takes no more word of the block from the node that leaves, and a node that hears
   Then it must be left on one. Faults do not destroy both other copies of a block while a third is being freed.
 - `crates/sim/tests/main/copies.rs` frees copies behind a backlog: after pauses, beside copies that rot, and under drawn faults.
 - Two bugs of `cargo xtask plant` break that check: to free a copy on one other node's word, and to vouch for a copy without reading it.
+  Planted by hand, they broke it in 11 and in 4 seeds of 12.
 - Real processes: the tests of paused nodes, of a rolling restart and of slow syncs in `storage/test_room.py`.
 
 ## Cost
