@@ -19,8 +19,18 @@ two guests.
 A resampled pulse must be labelled to within half an input sample.
 
 **Cost.** An output behind a written stage that is not `independent` along `channel` has no frequencies, so it cannot be written
-as `.fil` or `.dada`, even if the stage moves nothing. Labels still do not know which token `decimate` or `split` picks from those
-that it reads, nor what stages before the `channelize` do to the band. A recording whose times have changed is refused when it is
+as `.fil` or `.dada`, even if the stage moves nothing. So has one with `multiply` or a written stage
+before its `channelize`, even if that only blanks samples. A recording whose times have changed is refused when it is
 resumed, and left as it is.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** Two holes were found, and are mended.
+- Labels did not know which tokens a stage uses of those that it reads. With samples whose values are their own times, `decimate` by
+  5,000 was labelled 2,482 samples late, `split` by 1.5, a `fir` shorter than its step by 6.5, and `resample` by up to 0.4. These
+  stages now say what each write is made from (`Lineage`), and ten such programs must be right to a hundredth of a sample.
+- A `conjugate`, `multiply` or `real` before the `channelize` moves the band, but its channels kept the input's frequencies. They now
+  have none, unless every earlier stage is of a kind that cannot move it.
+
+A stage that reads streams of different times has no one true time, so there the rule of `docs/formats.md` is a convention. So it is for
+a written stage, or a `select` from a `stack`, which count as made from all that they read.

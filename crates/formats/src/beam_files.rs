@@ -87,8 +87,8 @@ impl FileSet {
         else {
             let elems = Vec::from_iter(elems.iter().map(|elem| elem.name())).join(" or ");
             return Err(unfit(format!(
-                "{name} holds {elems}, with all the channels of a `channelize` in their own order, and perhaps the axes `beam` and `pol` or \
-                 `stokes` before them, and this output is {shape}; write a .npy file"
+                "{name} holds {elems}, with all the channels of a `channelize` in their own order, of a band that no earlier \
+                 stage can have moved, and perhaps the axes `beam` and `pol` or `stokes` before them, and this output is {shape}; write a .npy file"
             )));
         };
         let taken = &region[region.len() - 1];

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use jiff::Timestamp;
-use retune_graph::{Graph, Read, Stage, StreamId, Stride};
+use retune_graph::{Graph, Lineage, Read, Stage, StreamId, Stride};
 
 use crate::Observation;
 
@@ -50,7 +50,8 @@ impl Labels {
         self.step / self.observation.sample_rate
     }
 
-    /// `None` unless the stream has all the channels of a channelizer, in their own order.
+    /// `None` unless the stream has all the channels of a channelizer, in their own order, and nothing before
+    /// that can have moved the band.
     pub fn band(&self) -> Option<Band> {
         self.band
     }
@@ -92,27 +93,33 @@ impl Reach {
         Reach { start: origin, end: origin, width: 0.0 }
     }
 
-    /// Of the firings that see such tokens through `read`.
-    fn through(self, graph: &Graph, read: &Read) -> Reach {
+    /// Of what is made from such tokens, seen through `read`. See [`Lineage::made_from`].
+    fn through(self, graph: &Graph, read: &Read, made_from: Option<(f64, f64)>) -> Reach {
         let (passed, peek) = match read.stride {
             Stride::Even => (0, read.peek),
             Stride::After(first) => (first, read.peek),
             // The steps of a long fold see each of its tokens once between them.
             Stride::Last | Stride::Parts(_) => (0, read.pop),
         };
-        let step = step(graph, read.stream);
-        let shift = (passed as f64 - read.delay as f64) * step;
-        let end = self.end + shift + (peek - read.pop) as f64 * step;
-        Reach { start: self.start + shift, end, width: self.width + (peek - 1) as f64 * step }
+        let (step, pop) = (step(graph, read.stream), read.pop as f64);
+        let (first, end) = made_from.map_or((0.0, peek as f64), |(first, end)| (first * pop, end * pop));
+        let shift = passed as f64 - read.delay as f64;
+        Reach {
+            start: self.start + (shift + first) * step,
+            end: self.end + (shift + end - pop) * step,
+            width: self.width + (end - first - 1.0) * step,
+        }
     }
 
-    /// Of a stage, if that of any stream which it reads is `known`.
-    fn of(graph: &Graph, stage: &Stage, known: &[Option<Reach>]) -> Option<Reach> {
-        let reads = stage.reads.iter().filter_map(|read| Some(known[read.stream.0]?.through(graph, read)));
-        let reads: Vec<Reach> = reads.collect();
+    /// Of a write of a stage, if that of any stream which it reads is `known`.
+    fn of(graph: &Graph, stage: &Stage, lineage: Lineage, known: &[Option<Reach>]) -> Option<Reach> {
+        let through = |read: &Read| Some(known[read.stream.0]?.through(graph, read, lineage.made_from));
+        let reads: Vec<Reach> = stage.reads.iter().filter_map(through).collect();
         // An average of the past, such as a baseline to divide by, does not change when the other read's tokens were.
-        let is_background =
-            |it: &Reach| reads.iter().any(|other| other.width < it.width && it.end < other.end);
+        let is_background = |it: &Reach| {
+            lineage.made_from.is_none()
+                && reads.iter().any(|other| other.width < it.width && it.end < other.end)
+        };
         reads.iter().copied().filter(|it| !is_background(it)).reduce(|a, b| Reach {
             start: a.start.min(b.start),
             end: a.end.max(b.end),
@@ -127,10 +134,15 @@ fn reaches(graph: &Graph) -> Vec<Option<Reach>> {
     graph.inputs.iter().for_each(|input| known[input.stream.0] = Some(Reach::at(0.0)));
     for group in graph.stages.chunk_by(|a, b| a.on_loop.is_some() && a.on_loop == b.on_loop) {
         let mut left = Vec::from_iter(group);
-        while let Some((index, reach)) =
-            left.iter().enumerate().find_map(|(index, stage)| Some((index, Reach::of(graph, stage, &known)?)))
+        while let Some(index) =
+            left.iter().position(|stage| stage.reads.iter().any(|read| known[read.stream.0].is_some()))
         {
-            left.remove(index).writes.iter().for_each(|write| known[write.stream.0] = Some(reach));
+            let stage = left.remove(index);
+            let reaches =
+                stage.writes.iter().map(|it| (it.stream, Reach::of(graph, stage, it.lineage, &known)));
+            for (stream, reach) in Vec::from_iter(reaches) {
+                known[stream.0] = reach;
+            }
         }
     }
     known
@@ -146,6 +158,9 @@ fn channelized(graph: &Graph, stream: StreamId) -> Option<(usize, u64)> {
         // An input with channels, such as a mask, has no frequencies of its own.
         let Some(stage) = graph.writer(stream).map(|stage| &graph[stage]) else { continue };
         if stage.op.is_channelizer() {
+            if !has_the_inputs_band(graph, stage.reads.first()?.stream) {
+                return None;
+            }
             rates.push(graph[stream].rate);
         } else if stage.independent.iter().any(|axis| axis == CHANNEL) {
             let reads = stage.reads.iter().map(|read| read.stream);
@@ -158,4 +173,23 @@ fn channelized(graph: &Graph, stream: StreamId) -> Option<(usize, u64)> {
     let rate = *rates.first().filter(|&first| rates.iter().all(|rate| rate == first))?;
     let is_whole_band = rate.count == 1 && [1, 2].map(|each| each * count as u64).contains(&rate.per);
     is_whole_band.then_some((count, rate.per))
+}
+
+/// Whether no stage between the inputs and these samples can have shifted or mirrored their band.
+fn has_the_inputs_band(graph: &Graph, samples: StreamId) -> bool {
+    let (is_complex, rate) = (graph[samples].shape.elem.is_complex(), graph[samples].rate);
+    let (mut seen, mut unvisited) = (BTreeSet::from([samples]), vec![samples]);
+    while let Some(stream) = unvisited.pop() {
+        // The middle of a complex band is at zero, but that of a real one is at a quarter of its rate.
+        if graph[stream].shape.elem.is_complex() != is_complex || (!is_complex && graph[stream].rate != rate)
+        {
+            return false;
+        }
+        let Some(stage) = graph.writer(stream).map(|stage| &graph[stage]) else { continue };
+        if !stage.writes.iter().all(|write| write.lineage.keeps_frequencies) {
+            return false;
+        }
+        unvisited.extend(stage.reads.iter().map(|read| read.stream).filter(|&read| seen.insert(read)));
+    }
+    true
 }

@@ -1,5 +1,6 @@
 //! What a kind of stage makes of its arguments and its reads: all that a graph needs to know of one stage.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{Fold, Interval, Op, Shape, Stride};
@@ -44,6 +45,17 @@ pub struct WritePort {
     pub name: Option<String>,
     pub push: u64,
     pub signal: Signal,
+    pub lineage: Lineage,
+}
+
+/// How a written stream is related to what its stage reads. Only the times and frequencies in labels depend on it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lineage {
+    /// The start and end of the part of each read that a firing's tokens are made from, if the stage says so. They count
+    /// from the first token that it sees, and one unit is all that it pops.
+    pub made_from: Option<(f64, f64)>,
+    /// Whether a tone in a read is sure to have the same frequency here.
+    pub keeps_frequencies: bool,
 }
 
 /// Makes a table's contents. It is called only where they are needed, since they may be large.
@@ -80,7 +92,7 @@ impl Definition {
 
     /// Declares the next write. Given only a shape, it may hold any value of its type.
     pub fn write(mut self, push: u64, signal: impl Into<Signal>) -> Definition {
-        self.writes.push(WritePort { name: None, push, signal: signal.into() });
+        self.writes.push(WritePort { name: None, push, signal: signal.into(), lineage: Lineage::default() });
         self
     }
 
@@ -93,6 +105,19 @@ impl Definition {
     /// Promises that the integers of the last write stay within `bounds`.
     pub fn bounded(mut self, bounds: Interval) -> Definition {
         self.writes.last_mut().expect("a write to bound").signal.bounds = bounds;
+        self
+    }
+
+    /// Says that the last write is made from only these `tokens` of those that a firing sees, if it pops `pop`.
+    pub fn made_from(mut self, tokens: Range<f64>, pop: usize) -> Definition {
+        let part = (tokens.start / pop as f64, tokens.end / pop as f64);
+        self.writes.last_mut().expect("a write to describe").lineage.made_from = Some(part);
+        self
+    }
+
+    /// See [`Lineage::keeps_frequencies`].
+    pub fn keeping_frequencies(mut self) -> Definition {
+        self.writes.iter_mut().for_each(|write| write.lineage.keeps_frequencies = true);
         self
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Builder, Life, Name, Op, Parts, Shape};
+use crate::{Builder, Life, Lineage, Name, Op, Parts, Shape};
 
 macro_rules! index {
     ($id:ident, $item:ident, $field:ident) => {
@@ -148,6 +148,7 @@ pub enum Stride {
 pub struct Write {
     pub stream: StreamId,
     pub push: u64,
+    pub lineage: Lineage,
 }
 
 /// Only a table's shape belongs to the graph. Its contents are input.

@@ -52,6 +52,31 @@ const KINDS: &[(&str, Kind)] = &[
     ("scramble", random::scramble),
 ];
 
+/// These only move, filter or add up samples, so they may come before a `channelize` whose channels have frequencies.
+/// Others may not: `conjugate` mirrors the band, `multiply` can shift it, and a written stage can do anything.
+const KEEP_FREQUENCIES: &[&str] = &[
+    "accumulate",
+    "add",
+    "cast",
+    "clamp",
+    "copy",
+    "decimate",
+    "fir",
+    "gain",
+    "join",
+    "mean",
+    "repeat",
+    "resample",
+    "reshape",
+    "scale",
+    "select",
+    "smooth",
+    "split",
+    "subtract",
+    "sum",
+    "transpose",
+];
+
 /// The graph of a program. It reads no file, so every process that is sent the program builds the same.
 pub fn build(program: &Program) -> Result<Graph, Diagnostic> {
     Ok(program.check(&define)?.graph)
@@ -65,7 +90,8 @@ pub fn kinds() -> impl Iterator<Item = &'static str> {
 /// Defines one stage, of any kind.
 pub fn define(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     if let Some((_, kind)) = KINDS.iter().find(|(name, _)| *name == site.kind) {
-        return kind(site);
+        return kind(site)
+            .map(|it| if KEEP_FREQUENCIES.contains(&site.kind) { it.keeping_frequencies() } else { it });
     }
     if let Some(file) = written_in(site.kind) {
         return retune_lang::define(site, file, site.kind.split_once(':').map(|(_, function)| function));

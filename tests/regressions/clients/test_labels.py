@@ -117,6 +117,56 @@ def test_a_resampled_pulse_is_labelled_to_within_half_a_sample(bed, up, down):
     assert abs(np.average(middles, weights=pulse) - 9000.5) < 0.5
 
 
+PICKS = {
+    "first of eight": lambda stage, x: stage("decimate", x, by=8),
+    "last of eight": lambda stage, x: stage("decimate", x, by=8, phase=7),
+    "one of many": lambda stage, x: stage("decimate", x, by=5000, phase=17),
+    "first way": lambda stage, x: stage("split", x, ways=4)[0],
+    "last way": lambda stage, x: stage("split", x, lengths=[3, 1])[1],
+    "dealt and gathered": lambda stage, x: stage("join", (ways := stage("split", x, lengths=[5, 1]))[0], ways[1], lengths=[5, 1]),
+    "short filter": lambda stage, x: stage("fir", x, taps=3, decimate=16),
+    "up": lambda stage, x: stage("resample", x, up=5, down=1),
+    "up a little": lambda stage, x: stage("resample", x, up=160, down=147),
+    "down": lambda stage, x: stage("resample", x, up=3, down=4),
+}
+
+
+@pytest.mark.parametrize("case", PICKS)
+def test_a_token_that_holds_the_time_is_labelled_with_it(bed, case):
+    """Each sample's value is the time of its own middle."""
+    program = plain_program(bed)
+    program.output("y", PICKS[case](program.stage, program.stream("x")))
+    labels, times = program.labels("y"), program.run(x=np.arange(20_000, dtype=np.float32) + 0.5)["y"]
+
+    edges = (labels.times(range(len(times) + 1)) - np.datetime64(START[:-1])) / np.timedelta64(1, "us")
+
+    assert abs(np.mean((edges[:-1] + edges[1:]) / 2 - times)) < 0.01
+
+
+BEFORE_A_CHANNELIZER = {
+    "mirrored": (lambda stage, x: stage("conjugate", x, overflow="saturate"), False),
+    "mixed": (lambda stage, x: stage("multiply", x, x, overflow="saturate"), False),
+    "made real": (lambda stage, x: stage("real", x), False),
+    "delayed": (lambda stage, x: stage("copy", x.delayed(3)), True),
+    "some antennas": (lambda stage, x: stage("select", x, axis="antenna", stop=4), True),
+    "half the band": (lambda stage, x: stage("decimate", x, by=2), True),
+}
+
+
+@pytest.mark.parametrize("case", BEFORE_A_CHANNELIZER)
+def test_a_band_that_may_have_been_moved_has_no_frequencies(bed, case):
+    program, (build, is_kept) = chain(bed), BEFORE_A_CHANNELIZER[case]
+    spectra = program.stage("channelize", build(program.stage, program.stream("antennas")), name="again", channels=64, taps=4)
+    program.output("power", program.stage("power", spectra))
+    tone = 8 * np.exp(2j * np.pi * 5 / CHANNELS * np.arange(20_000))
+    samples = np.stack([tone.real, tone.imag], axis=-1).round().astype(np.int8)[:, None].repeat(8, axis=1)
+    peak = program.run(antennas=samples)["power"].sum(axis=(0, 1)).argmax()
+
+    frequencies = program.labels("power").frequencies
+
+    assert frequencies[peak] == 300e6 + 5 / CHANNELS * 1e6 if is_kept else frequencies is None
+
+
 def test_only_the_channels_of_a_channelizer_have_frequencies(bed):
     program = chain(bed)
     stage, beams = program.stage, program.stream("detect")

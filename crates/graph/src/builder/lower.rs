@@ -93,7 +93,11 @@ fn helper(whole: &Declared, role: &str, definition: Definition, edge: &mut Edge)
 
 pub(super) fn copy(shape: &Shape) -> Definition {
     let axes = shape.axes.iter().map(|axis| &axis.name);
-    Definition::new(CopyToken { bytes: shape.bytes() }).read(1, 1).write(1, shape.clone()).independent(axes)
+    Definition::new(CopyToken { bytes: shape.bytes() })
+        .read(1, 1)
+        .write(1, shape.clone())
+        .independent(axes)
+        .keeping_frequencies()
 }
 
 #[derive(Debug)]

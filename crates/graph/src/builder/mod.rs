@@ -231,6 +231,7 @@ fn add_stage(graph: &mut Graph, declared: &Declared) -> Result<(), Diagnostic> {
     let writes = definition.stream_names(name).zip(&definition.writes).map(|(name, port)| Write {
         stream: add_stream(graph, name, &port.signal.shape, Writer::Stage(id)),
         push: port.push,
+        lineage: port.lineage,
     });
     let writes = writes.collect();
     let state = definition.state.as_ref();

@@ -1,6 +1,7 @@
 //! `resample`, a polyphase rational resampler, and `fir`, which is the same with nothing put in between tokens.
 
 use std::f64::consts::PI;
+use std::ops::Range;
 
 use num_integer::Integer;
 use retune_graph::{Definition, Diagnostic, Elem, Interval, Shape, Site};
@@ -35,6 +36,13 @@ impl Filter {
         (self.taps - 1) / self.up * self.up
     }
 
+    /// The tokens under the taps, from a firing's first result to its last. They may lie between whole tokens.
+    fn under_taps(&self) -> Range<f64> {
+        let first = self.lead() as f64 - (self.taps - 1) as f64;
+        let last = ((self.up - 1) * self.down + self.lead()) as f64;
+        first / self.up as f64..last / self.up as f64 + 1.0
+    }
+
     fn define(self, site: &Site<'_>) -> Result<Definition, Diagnostic> {
         let [read] = site.expect_reads()?;
         let typing = Typing::new(site, read.shape.elem)?;
@@ -61,6 +69,7 @@ impl Filter {
         let tap = names.find(|name| read.shape.axis(name).is_none()).expect("the axes are few");
         let definition = definition
             .read(self.down as u64, peek as u64)
+            .made_from(self.under_taps(), self.down)
             .table("coefficients", Shape::new(elem, &[(&tap, self.taps)]));
         Ok(if elem.is_float() {
             definition.default_contents(move || self.low_pass(elem))

@@ -68,7 +68,8 @@ pub(crate) fn decimate(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     }
     let moves = vec![Move { from: (0, phase), ..FIRST_UNIT }];
     let fold = Picking { shape: read.shape.clone(), phase: phase as u64 };
-    Ok(define(site, Along::Time(vec![by]), moves, &[(by, by)]).write(1, read.clone()).folding(fold))
+    let definition = define(site, Along::Time(vec![by]), moves, &[(by, by)]);
+    Ok(definition.write(1, read.clone()).made_from(phase as f64..(phase + 1) as f64, by).folding(fold))
 }
 
 pub(crate) fn repeat(site: &Site<'_>) -> Result<Definition, Diagnostic> {
@@ -159,7 +160,11 @@ pub(crate) fn split(site: &Site<'_>) -> Result<Definition, Diagnostic> {
         }
         None => {
             let definition = define(site, Along::Time(vec![total]), moves, &[(total, total)]);
-            lens.iter().fold(definition, |definition, &len| definition.write(len as u64, read.clone()))
+            starts(&lens).fold(definition, |definition, (_, start, len)| {
+                definition
+                    .write(len as u64, read.clone())
+                    .made_from(start as f64..(start + len) as f64, total)
+            })
         }
     })
 }
@@ -213,9 +218,12 @@ pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     }
     // Tokens side by side along a new first axis lie just as they do when they follow each other in time.
     let push = if name.is_some() { 1 } else { total };
+    let is_in_time = name.is_none();
     result.shape.axes.splice(..0, name.map(|name| Axis { name, len: ways }));
     let reads: Vec<_> = lens.iter().map(|&len| (len, len)).collect();
-    Ok(define(site, Along::Time(taken), moves, &reads).write(push as u64, result))
+    let definition = define(site, Along::Time(taken), moves, &reads).write(push as u64, result);
+    // Each read gives tokens of its own, so labels must not take one for the background of another.
+    Ok(if is_in_time { definition.made_from(0.0..1.0, 1) } else { definition })
 }
 
 impl Bulk for Movement {
