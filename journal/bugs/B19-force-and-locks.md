@@ -17,3 +17,9 @@ test in `formats/src/overwrite.rs`.
 locked, as before.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** `dump`, `run`, `plan --save` and `read`, each with `--force`, were aimed at a file of a new and of a resumed recording, by its name, a hard
+link and a symbolic link. All were refused.
+
+The fix had broken named pipes: the lock opened one for reading too, so `plan --save` ended before its reader came, and the plan was
+lost. The lock now opens only a plain file for reading, which `a_lock_is_no_reader_of_a_pipe` checks.

@@ -55,7 +55,9 @@ impl Lock {
     pub fn take(path: &Path) -> Result<Lock, Error> {
         on_file(path, || {
             let is_created = !path.is_symlink() && !path.exists();
-            let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            // To read a named pipe would make us its reader, and what is written would be lost before the real one came.
+            let is_plain = path.is_file() || !path.exists();
+            let file = File::options().read(is_plain).write(true).create(true).truncate(false).open(path)?;
             // Any number of commands may write to a device. Some network file systems have no locks, which is no
             // reason to refuse them.
             let is_taken = file.metadata()?.is_file()
@@ -72,7 +74,7 @@ impl Lock {
         &self.path
     }
 
-    /// Open for reading and writing. A writer of many files uses this, so that each costs one descriptor.
+    /// Open for writing, and a plain file for reading too. A writer of many files uses this, so that each costs one descriptor.
     pub(crate) fn file(&self) -> Arc<File> {
         self.file.clone()
     }
@@ -103,6 +105,9 @@ fn is_named(file: &File, path: &Path) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::os::fd::AsRawFd;
+
     use super::*;
 
     #[test]
@@ -121,5 +126,13 @@ mod tests {
         drop(lock);
         drop(Lock::take(&path).unwrap());
         assert_eq!(std::fs::read(&path).unwrap(), b"samples");
+    }
+
+    #[test]
+    fn a_lock_is_no_reader_of_a_pipe() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let _lock = Lock::take(format!("/dev/fd/{}", writer.as_raw_fd()).as_ref()).unwrap();
+        drop(reader);
+        assert_eq!(writer.write(b"plan").unwrap_err().kind(), ErrorKind::BrokenPipe);
     }
 }
