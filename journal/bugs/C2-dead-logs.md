@@ -17,6 +17,10 @@ say which tokens it missed stops, since its output would otherwise have a silent
 **Tests.** `tests/regressions/clients/test_logging.py`, and unit tests in `cli/src/log.rs`.
 
 **Cost.** A process that is killed may lose the lines of its last moment. One that ends while its log is stuck waits five seconds
-for it. Lines that were dropped are not counted.
+for it. Lines that were dropped are not counted. The command depends on `console` directly, as its progress bars did already.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** A terminal that was stopped, as by Ctrl-S, stopped `read` for good as it drew its progress bar. The bars of commands that talk to a cluster now go
+through the log's queue: `test_samples_flow_while_the_terminal_is_stopped`. That a best-effort `read` stops when it cannot name what it missed
+is right, since every token must be delivered or named.

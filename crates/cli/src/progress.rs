@@ -1,14 +1,18 @@
 //! What a person sees while a command waits for the cluster. Progress appears only on a terminal.
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressStyle};
+use console::Term;
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use retune_client::Client;
 
-use crate::log::note;
+use crate::log::{STDERR, note};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+const DRAWS_PER_SECOND: u8 = 20;
 
 /// Counts bytes, out of `total` if that is known.
 pub fn byte_counter(total: Option<u64>) -> ProgressBar {
@@ -71,5 +75,28 @@ pub async fn explaining_stalls<T>(client: &Client, bar: &ProgressBar, work: impl
 }
 
 fn styled(bar: ProgressBar, template: &str) -> ProgressBar {
+    let terminal = Term::read_write_pair(io::stdin(), Queued);
+    bar.set_draw_target(ProgressDrawTarget::term(terminal, DRAWS_PER_SECOND));
     bar.with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+}
+
+/// Standard error, through the log's queue. Ctrl-S or a stalled `ssh` stops a terminal, and must not stop the samples.
+#[derive(Debug)]
+struct Queued;
+
+impl Write for Queued {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        (&*STDERR).write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// By this a bar learns whether there is a terminal, and how wide.
+impl AsRawFd for Queued {
+    fn as_raw_fd(&self) -> RawFd {
+        io::stderr().as_raw_fd()
+    }
 }

@@ -5,10 +5,12 @@ import os
 import resource
 import signal
 import subprocess
+import termios
 
+import numpy as np
 import pytest
 
-from edge_tools import chain, launch
+from edge_tools import chain, launch, voltages
 from testbed import RETUNE, Call, eventually, require
 
 
@@ -99,6 +101,23 @@ def test_a_controller_goes_on_while_nobody_reads_its_log(bed):
 
     is_noticed = Call(eventually, lambda: bed.nodes_that_are("down") == ["n2"], 60)
     assert is_noticed.ends_within(90) and is_noticed.value, is_noticed.error
+
+
+def test_samples_flow_while_the_terminal_is_stopped(bed):
+    """As after Ctrl-S, or when `ssh` stalls. Both commands would draw a bar there."""
+    bed.start(2).submit(chain(bed))
+    samples, (_, terminal) = voltages(200_000), os.openpty()
+    np.save(bed.folder / "in.npy", samples)
+    termios.tcflow(terminal, termios.TCOOFF)
+    commands = [
+        ["feed", "antennas", "--from", bed.folder / "in.npy", "--close"],
+        ["read", "beams", "--to", bed.folder / "out.npy"],
+    ]
+
+    running = [launch(bed, words[0], *words, stderr=terminal, env=os.environ | {"TERM": "xterm"}) for words in commands]
+
+    assert [process.wait(60) for process in running] == [0, 0]
+    assert np.array_equal(np.load(bed.folder / "out.npy"), chain(bed).run(antennas=samples)["beams"])
 
 
 def test_commands_succeed_with_nowhere_to_say_so(bed):

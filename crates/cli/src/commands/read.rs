@@ -13,7 +13,7 @@ use retune_formats::has_extension;
 use retune_formats::spead::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES};
 
 use crate::cluster::ClusterArgs;
-use crate::log::note;
+use crate::log::{self, note};
 use crate::observation::ObservationArgs;
 use crate::overwrite::expect_extension;
 use crate::progress::{byte_counter, explaining};
@@ -123,7 +123,11 @@ impl Read {
                     // This line is no log. It is part of the output, which without it would have a silent gap.
                     RecordingEvent::Missed(tokens) => {
                         let line = format!("missed tokens {tokens:?} of `{}`\n", self.output);
-                        let written = bar.suspend(|| std::io::stderr().write_all(line.as_bytes()));
+                        let written = bar.suspend(|| {
+                            // The bar is cleared through the queue, which this line must not overtake.
+                            log::flush();
+                            std::io::stderr().write_all(line.as_bytes())
+                        });
                         written.map_err(|reason| Error::Write { path: "standard error".into(), reason })?
                     }
                 }
