@@ -15,3 +15,6 @@ it fails, keeps the whole draft and says where that is, since the cluster may ha
 **Cost.** The draft of a dump that was killed stays until somebody deletes it. The next dump of that name used to overwrite it.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** Eight dumps of different antennas waited for the same samples with one name, six times. Each time exactly one succeeded, and every other
+named a draft with its own samples.

@@ -15,3 +15,6 @@ with `--at` feeds it.
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** Three files that were cut inside samples were fed as the error advises: the first, the first two, and the last two with `--at`. The stream
+equalled the recording.

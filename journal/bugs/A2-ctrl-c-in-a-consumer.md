@@ -18,3 +18,5 @@ in the consumer, so a later call or loop gets what had arrived.
 confirms it, as before.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** A best-effort consumer took 795 interruptions while it changed between a loop, `all()` and `commit()`. Nothing was lost or repeated.

@@ -18,3 +18,6 @@ is the file that was fed last. `feed` says how many samples it left out.
 
 **What was tried and failed.** At first `--at` skipped everything up to the last zeros. Then the samples before them were no
 longer compared, so a wrong `--at` passed.
+
+**Attacks.** Ten files of random lengths were fed in turn, with fills that ended at random before, in or beyond the next file. In four such runs
+every sample was a zero or in its own place.

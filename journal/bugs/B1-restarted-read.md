@@ -24,3 +24,7 @@ The provenance has a new table `[synced]`. One without it goes on from its subsc
 it is. A file that was cut short is no longer made whole from output that the cluster happens to hold.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** Recordings in all three formats were made by the binary of a789985, both killed and finished. This release refuses that one's
+control store, so their run cannot go on, and the rule for a provenance with no count is not reached that way. In a new run the same
+command was refused, and changed no file. The repeated kills also passed on two cores.

@@ -15,3 +15,6 @@ table. No update can then change the output.
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** The follower could now wait for ever, so it was tried with a lead of 20 s, a guest that begins beyond the end, a guest that was removed,
+and a slice that is never closed. It ended each time.

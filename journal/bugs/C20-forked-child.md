@@ -15,3 +15,6 @@ its parent's.
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** A child was forked with a connection, a source and a consumer open. Seven calls on them and on a new `Cluster` raised `ClusterError` at
+once, `Program.run` and `Sky.samples` worked, and the child ended cleanly. The parent's stream went on, and was exact.

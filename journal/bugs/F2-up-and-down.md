@@ -15,3 +15,5 @@ writes anything.
 **Cost.** `down` no longer ends a node that somebody started by hand in one of its folders, at another address.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** `down` might now miss its own processes. With `--etcd` it ended all eight, also those that a789985 had started, and a second `up` started none.

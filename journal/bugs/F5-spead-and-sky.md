@@ -14,3 +14,5 @@
 **Cost.** Each call of `Sky.samples` starts a thread.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** A sky of several pieces, with an odd length, has the same bytes as that of a789985. One of no samples is empty, and one of no antennas is refused.
