@@ -28,3 +28,8 @@ A fill of flags takes one more survey, and the controller's process reads the sa
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+A gateway was killed or left running, with nodes paused or not, while its samples, its flags or both were filled in either order. It came back 0 to 1 s later. That was done 54 times, about half of them
+with `fill_after` as well. Every flag agreed with its samples, and the other slice lost nothing.

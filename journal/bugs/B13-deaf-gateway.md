@@ -27,3 +27,7 @@ That of B22.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Four random runs with deaf, half deaf and lossy gateways stored every heap that any had been sent. For a deaf gateway whose standby cannot reach the nodes, see [B22](B22-gateways-pool-samples.md).

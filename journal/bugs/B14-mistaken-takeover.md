@@ -30,3 +30,8 @@ That of B22. A gateway that is cut off from the nodes is replaced later if heart
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+The same random runs as for [B13](B13-deaf-gateway.md), which pause gateways, nodes and the controller, lost nothing. Nor did a takeover that was overtaken half way ([C12](C12-exit-in-a-takeover.md)).
+A gateway that stays paused for over 10 s is [B24](B24-silent-standby.md).

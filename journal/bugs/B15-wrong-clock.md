@@ -3,7 +3,7 @@
 ## Status
 
 Fixed. A digitiser that is the only one heard for a whole minute, and that nobody has contradicted, is still believed: it cannot be told from the last survivor after an outage.
-Nor is there any defence if a slice has only that one digitiser, the array has three slices at most, and another is silent for a second: that one follows the wrong clock. This was read, not staged.
+Only a trusted time of day could do that: never to believe it would lose the samples of that survivor.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ With other slices to follow, it waits for a second.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+A wrong clock that is alone in its slice misled the gateway of another slice: [B25](B25-a-neighbours-wrong-clock.md).

@@ -27,3 +27,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+The active gateway was killed just before the wrap. Another was started after it, without `--origin`, and took over in turn. Every sample was stored in its place.

@@ -3,7 +3,7 @@
 ## Status
 
 Fixed. It was listed as G4. Zeros still take the place of a standby's samples if that standby is silent for seconds, or if both gateways
-lose so much that the buffer fills: see Cost.
+lose so much that the buffer fills. Those are [B24](B24-silent-standby.md) and [B26](B26-crowded-buffer.md). The fix also caused [C27](C27-pooling-needs-a-controller.md).
 
 ## How it showed
 
@@ -27,7 +27,7 @@ Two other ways were weighed on paper. Takeovers alone cannot join a position of 
 
 ## Tests
 
-`tests/regressions/clients/test_gateway_pooling.py` has five cases, which all failed before. `gateway/pool.rs` has unit tests of each rule.
+`tests/regressions/clients/test_gateway_pooling.py` begins with five cases, which all failed before. `gateway/pool.rs` has unit tests of each rule.
 
 Sixteen random runs of 35 s were also made, with two or three gateways and one or two slices. Gateways lost a tenth of their heaps, half their antennas or everything; they were paused for up to 1.5 s,
 stopped and restarted; nodes and the controller were paused. Every heap that had been sent to any gateway was stored.
@@ -43,3 +43,22 @@ stopped and restarted; nodes and the controller were paused. Every heap that had
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Three broke it, and were mended:
+
+- Gateways of two inputs: [A21](A21-gateways-of-two-inputs.md).
+- One missed heap while the controller was paused made the buffer overflow, and cost every antenna its samples. The buffer never counted as crowded, since the digitisers' clock was read only when a frame was taken.
+  It is now read at each batch of packets. The tests are `test_waiting_for_a_standbys_samples_...` and `a_buffer_from_which_nothing_is_taken_...`.
+- If the nodes hung for 10 s, the active gateway stopped waiting for samples that a standby's notice had no room to list. That time no longer counts. The test is `a_long_outage_of_the_nodes_...` in `gateway/pool.rs`.
+
+These lost nothing:
+
+- The controller was killed before heaps were missed, and started again three seconds later. This is now a test.
+- At 100 MB/s each gateway missed another 1% of the heaps. They changed places seven times in four seconds, and the controller used 0.16 s of a core. Higher rates were not run.
+- A standby that could reach no node supplied two antennas for 12 s, and also 0.4 s of all eight, for which it tried to take over once.
+- With such a standby and a deaf active gateway, ingress waited for the 12 s until that heard again.
+- Four more random runs.
+
+By reading: a forged notice can put in wrong samples or hold up a slice, and needs the right `feed`, which can do both anyway.

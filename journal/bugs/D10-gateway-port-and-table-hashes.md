@@ -34,3 +34,8 @@ The test of the stranger was seen to fail before the fix with `--senders` left o
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+With no credentials, a gateway refused `[::]`, `[::ffff:0.0.0.0]`, the broadcast address, multicast groups of both families, `--interface 0.0.0.0`, and `0.0.0.0` with `--senders`.
+The check of chunks was only read, for a forged entry that splits the same tree into other chunks. None passes, since a chaining value depends on its chunk's offset and length.

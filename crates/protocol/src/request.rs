@@ -69,7 +69,7 @@ pub enum Request {
     Status,
     Why,
     /// How the sources of exactly this range are getting on, in every input. It is cheap enough to ask often.
-    /// With a `notice`, which replaces the caller's last, the reply has those of the other callers of this range.
+    /// With a `notice`, which replaces the caller's last, the reply has the others of this range and its inputs.
     Probe {
         range: Range<usize>,
         notice: Option<Notice>,
@@ -173,8 +173,10 @@ pub struct Probe {
 }
 
 /// What a gateway tells the others of its slice. The leader keeps it only in memory.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Notice {
+    /// Those of its samples and its flags. Other inputs may have the same range, and are no business of its.
+    pub inputs: [usize; 2],
     /// Whether it has samples that are not acknowledged. The slice does not count as absent meanwhile.
     pub holds_samples: bool,
     /// Only gateways read this.

@@ -4,9 +4,10 @@ import signal
 import socket
 
 import numpy as np
+import pytest
 
-from edge_tools import ANTENNAS, HEAP, Digitisers, Gateway, chain, heap, mark, stored
-from testbed import eventually, require
+from edge_tools import ANTENNAS, CHANNELS, HEAP, Digitisers, Gateway, chain, heap, mark, stored
+from testbed import Reader, eventually, require
 
 PATIENCE = 60
 
@@ -28,6 +29,12 @@ def to_all(*gateways):
 def send_heaps(array, count):
     end = array.sent + (count + 1) * HEAP
     require(eventually(lambda: array.sent >= end, PATIENCE), "the digitisers to go on")
+
+
+def let_only_the_standby_hear_some_heaps(active, standby, array):
+    array.routes = to_all(active, standby) | {3: [standby]}
+    send_heaps(array, 2)
+    array.routes = to_all(active, standby)
 
 
 def assert_all_is_stored(bed, end):
@@ -73,9 +80,7 @@ def test_gateways_that_each_miss_other_antennas_make_whole_samples(bed):
 def test_a_standby_that_is_told_to_stop_first_hands_over_what_only_it_has_heard(bed):
     active, standby, array = start(bed)
 
-    array.routes = to_all(active, standby) | {3: [standby]}
-    send_heaps(array, 2)
-    array.routes = to_all(active, standby)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
     send_heaps(array, 1)
     standby.process.terminate()
 
@@ -122,3 +127,70 @@ def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
     bed.signal(["first"], signal.SIGCONT)
 
     assert_all_is_stored(bed, array.sent)
+
+
+def test_samples_that_are_to_be_pooled_outlast_a_restart_of_the_controller(bed):
+    active, standby, array = start(bed)
+
+    bed.signal(["controller"], signal.SIGKILL)
+    bed.processes["controller"].wait()
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    send_heaps(array, 75)
+    bed.spawn("controller", bed.processes["controller"].args)
+
+    require_losses(active)
+    assert_all_is_stored(bed, array.sent)
+
+
+@pytest.mark.open_bug("B24")
+def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
+    active, standby, array = start(bed)
+
+    bed.signal(["standby"], signal.SIGSTOP)
+    array.routes = to_all(active) | {3: [standby]}
+    send_heaps(array, 2)
+    array.routes = to_all(active)
+    send_heaps(array, 1)
+    end = array.sent
+    eventually(lambda: mark(bed, "ingested") >= end, 20)
+    bed.signal(["standby"], signal.SIGCONT)
+
+    assert_all_is_stored(bed, end)
+
+
+def crowd_the_buffer(bed):
+    """It has room for 256 heaps of each antenna, and fills because a missed heap waits for a paused controller."""
+    active, standby, array = start(bed, "--buffer", "8MiB")
+    bed.signal(["controller"], signal.SIGSTOP)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    send_heaps(array, 300)
+    bed.signal(["controller"], signal.SIGCONT)
+    return array.sent
+
+
+def test_waiting_for_a_standbys_samples_does_not_overflow_the_buffer(bed):
+    end = crowd_the_buffer(bed)
+
+    assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
+    assert np.delete(stored(bed, "arrived", 0, end), 3, axis=1).all(), "antennas that were always heard have zeros"
+
+
+@pytest.mark.open_bug("B26")
+def test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds(bed):
+    assert_all_is_stored(bed, crowd_the_buffer(bed))
+
+
+@pytest.mark.open_bug("C27")
+def test_with_no_controller_output_goes_on_past_a_heap_that_the_active_gateway_missed(bed):
+    active, standby, array = start(bed)
+    reader = Reader(bed.cluster, "beams")
+    has_passed = lambda position: reader.tokens * CHANNELS * 16 >= position
+    require(eventually(lambda: has_passed(50_000), PATIENCE), "output to flow")
+
+    bed.signal(["controller"], signal.SIGSTOP)
+    end = array.sent + 8 * HEAP
+    require(eventually(lambda: has_passed(end), PATIENCE), "output to go on while nothing is missed")
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    end = array.sent + 8 * HEAP
+
+    assert eventually(lambda: has_passed(end), 15), "output has stopped"

@@ -10,6 +10,7 @@
 
 mod active;
 mod backlog;
+mod following;
 mod holdings;
 mod listener;
 mod mend;
@@ -20,32 +21,30 @@ mod socket;
 mod standby;
 mod subnet;
 
-use std::convert::Infallible;
 use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use retune_formats::spead::{Counts, Settings, Settled};
 use retune_graph::{Elem, Graph};
 use retune_protocol::frames::input_width;
 use retune_protocol::request::{Notice, Probe, Reply, Request, SourceProgress};
-use retune_protocol::status::Status;
-use retune_protocol::view::SourceEntry;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::following::follow_others;
 pub use self::listener::Monitor;
 pub(crate) use self::mend::complete_flags;
 use self::note::Note;
 use self::pool::{PEER_TIMEOUT, Pool};
 use self::shared::SharedPool;
 pub use self::socket::bind;
-use self::standby::{Observation, PROBE_INTERVAL, SILENCE_TIMEOUT, STALL_TIMEOUT, Standby};
+use self::standby::{Observation, PROBE_INTERVAL, SILENCE_TIMEOUT, Standby};
 pub use self::subnet::Subnet;
 use crate::client::unexpected;
 use crate::{Client, Error, Failure, Result, Source, SourceOptions, find_input};
 
-const FOLLOW_EVERY: Duration = Duration::from_millis(250);
 /// The sources of a gateway that has been deposed say so within this time.
 const DEPOSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -144,7 +143,7 @@ impl Gateway {
         };
 
         let (role, supplies) = loop {
-            let probe = post.probe(Some(Notice::default())).await?;
+            let probe = post.probe(Some(post.notice(false, Bytes::new()))).await?;
             // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.
             let is_alone = probe
                 .notices
@@ -281,6 +280,10 @@ impl Progress {
 }
 
 impl Post {
+    fn notice(&self, holds_samples: bool, body: Bytes) -> Notice {
+        Notice { inputs: self.inputs.each_ref().map(|(input, _)| *input), holds_samples, body }
+    }
+
     async fn probe(&self, notice: Option<Notice>) -> Result<Probe> {
         probe(&self.client, &self.settings.antennas, notice).await
     }
@@ -415,37 +418,6 @@ impl Supply {
     /// The end of the last token that the cluster has, be it beyond a gap.
     fn reach(&self) -> u64 {
         self.source.strays().last().map_or(self.source.position(), |stray| stray.end)
-    }
-}
-
-/// Output waits for every antenna. So while too few of our digitisers are heard, we go by the other gateways.
-async fn follow_others(client: &Client, input: usize, settings: &Settings, monitor: &Monitor) -> Infallible {
-    let (mut heaps, mut agreed, mut heard_at) = (0, 0, Instant::now());
-    loop {
-        sleep(FOLLOW_EVERY).await;
-        let before = (heaps, agreed);
-        (heaps, agreed) = (monitor.counts().heaps, monitor.hearing().agreed);
-        if heaps != before.0 && agreed != before.1 {
-            heard_at = Instant::now();
-        }
-        let sources = client.view().sources;
-        let is_other = |source: &SourceEntry| {
-            source.input == input && source.range != settings.antennas && Note::parse(&source.note).is_some()
-        };
-        if heard_at.elapsed() > 2 * STALL_TIMEOUT
-            && sources.iter().any(is_other)
-            && let Ok(Status { run: Some(run), .. }) = client.status().await
-        {
-            let others = sources
-                .iter()
-                .zip(run.sources)
-                .filter(|(source, it)| is_other(source) && (it.connected || it.end.is_some()));
-            let mut positions: Vec<u64> = others.map(|(_, status)| status.acknowledged).collect();
-            positions.sort_unstable();
-            // The furthest but one, if there are enough: a single gateway may have been misled.
-            let trusted = positions.len().saturating_sub(if positions.len() > 2 { 2 } else { 1 });
-            monitor.follow(positions.get(trusted).copied().unwrap_or(0));
-        }
     }
 }
 

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use retune_formats::spead::{Hearing, Settings, Settled};
-use retune_protocol::request::{Notice, PostedNotice};
+use retune_protocol::request::PostedNotice;
 use serde::{Deserialize, Serialize};
 
 use super::backlog::{Backlog, Patch};
@@ -47,6 +48,8 @@ pub(super) struct Pool {
 struct Body {
     is_active: bool,
     holdings: Holdings,
+    /// Whether it can tell of no more before the cluster has acknowledged some of those.
+    is_full: bool,
     /// As in [`Hearing`].
     reach: Vec<u64>,
     patches: Vec<Patch>,
@@ -57,6 +60,8 @@ struct Peer {
     /// How old its notice was when we last got it, and when that was.
     silence: Duration,
     received_at: Duration,
+    /// When it was last full. Until then it was the cluster that held it up.
+    full_at: Duration,
 }
 
 /// How a standby compares with the active gateway.
@@ -118,15 +123,16 @@ impl Pool {
         }
     }
 
-    pub fn notice(&self) -> Notice {
+    pub fn notice_body(&self) -> Bytes {
         let holdings = self.holdings();
         let patches = self.active_peer().map_or(Vec::new(), |active| {
             let wanted = holdings.surplus(&active.holdings).take(self.max_patches());
             wanted.filter_map(|(stretch, antenna)| self.backlog.copy(stretch, antenna)).collect()
         });
-        let body = Body { is_active: self.is_active, holdings, reach: self.reach().collect(), patches };
-        let body = postcard::to_stdvec(&body).expect("it is plain data").into();
-        Notice { holds_samples: self.backlog.has_real_samples(), body }
+        let is_full = !self.backlog.has_room() || holdings.end() < self.backlog.end() / self.settings.stretch;
+        let body =
+            Body { is_active: self.is_active, holdings, is_full, reach: self.reach().collect(), patches };
+        postcard::to_stdvec(&body).expect("it is plain data").into()
     }
 
     /// Returns how many samples they supplied. A gateway that is not among them is remembered all the same, since
@@ -146,7 +152,10 @@ impl Pool {
             if self.is_active {
                 supplied += self.backlog.apply(&body.patches);
             }
-            self.peers.insert(notice.author, Peer { body, silence: notice.age, received_at: self.now });
+            let before = self.peers.get(&notice.author).map_or(Duration::ZERO, |peer| peer.full_at);
+            let full_at = if body.is_full { self.now } else { before };
+            self.peers
+                .insert(notice.author, Peer { body, silence: notice.age, received_at: self.now, full_at });
         }
         supplied
     }
@@ -191,7 +200,7 @@ impl Pool {
     /// Whether `peer` holds what `ours` lack, or has yet to settle it. We have waited for that `since` then.
     fn can_add(&self, peer: &Peer, ours: &Holdings, since: Duration) -> bool {
         let Body { holdings, reach, .. } = &peer.body;
-        let may_settle = peer.silence < UNKNOWN_TIMEOUT && self.now - since < PEER_TIMEOUT;
+        let may_settle = peer.silence < UNKNOWN_TIMEOUT && self.now - since.max(peer.full_at) < PEER_TIMEOUT;
         holdings.surplus(ours).next().is_some()
             || (may_settle && ours.lacks(|antenna| holdings.end()..reach[antenna] / self.settings.stretch))
     }
@@ -254,7 +263,7 @@ mod tests {
     }
 
     fn posted(from: &Pool) -> PostedNotice {
-        PostedNotice { author: 1, age: Duration::ZERO, hung_up_for: None, body: from.notice().body }
+        PostedNotice { author: 1, age: Duration::ZERO, hung_up_for: None, body: from.notice_body() }
     }
 
     fn tell(from: &Pool, to: &mut Pool) -> u64 {
@@ -314,6 +323,27 @@ mod tests {
         tell(&standby, &mut active);
         active.read(&[PostedNotice { hung_up_for: Some(RECONNECT_TIMEOUT), ..posted(&standby) }]);
         assert!(active.decided(0).is_some());
+    }
+
+    #[test]
+    fn a_long_outage_of_the_nodes_does_not_cost_samples_for_which_a_notice_has_no_room() {
+        let patchy = [[1, 0], [0, 1]].repeat(MAX_HOLDINGS_BYTES / OVERHEAD_BYTES / 2);
+        let (mut active, mut standby) = (gateway(true, &patchy), gateway(false, &patchy));
+        let position = active.backlog.end();
+        active.receive(Some(piece([0, 1])));
+        standby.receive(Some(piece([1, 1])));
+        standby.hearing.reach = vec![u64::MAX; 2];
+        while active.now < 2 * PEER_TIMEOUT {
+            tell(&standby, &mut active);
+            active.advance(10 * STEP);
+        }
+        assert!(active.decided(position).is_none());
+
+        active.backlog.discard_before(position);
+        standby.backlog.discard_before(position);
+        tell(&active, &mut standby);
+        tell(&standby, &mut active);
+        assert_eq!(*active.decided(position).unwrap().flags, [1, 1]);
     }
 
     #[test]

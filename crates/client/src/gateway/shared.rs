@@ -83,7 +83,8 @@ impl SharedPool {
         probes: mpsc::Sender<Result<Option<Progress>>>,
     ) {
         loop {
-            let progress = post.probe(Some(self.look(Pool::notice))).await.map(|probe| {
+            let notice = self.look(|pool| post.notice(pool.backlog.has_real_samples(), pool.notice_body()));
+            let progress = post.probe(Some(notice)).await.map(|probe| {
                 let progress = post.progress(&probe);
                 self.change(|pool| {
                     pool.backlog.discard_before(progress.map_or(0, |it| it.samples.acknowledged));

@@ -89,8 +89,8 @@ impl Clock {
         sender.concede(self.position);
     }
 
-    /// The position that the senders had passed `wait` ago.
-    pub fn overdue(&mut self, now: Duration) -> u64 {
+    /// Brings `position` and `agreed` up to date.
+    pub fn advance(&mut self, now: Duration) {
         let is_due = self.read_at.is_none_or(|then| now.saturating_sub(then) >= READ_EVERY);
         if let Some(heard_at) = self.heard_at.filter(|&heard_at| is_due && Some(heard_at) >= self.read_at) {
             self.read_at = Some(now);
@@ -101,6 +101,11 @@ impl Clock {
         {
             self.overdue = position;
         }
+    }
+
+    /// The position that the senders had passed `wait` ago.
+    pub fn overdue(&mut self, now: Duration) -> u64 {
+        self.advance(now);
         self.overdue
     }
 

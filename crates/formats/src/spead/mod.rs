@@ -104,15 +104,16 @@ impl Receiver {
         }
         // Other heaps have descriptors, or news for somebody else.
         let Some(samples) = items.bytes(SAMPLES, payload) else { return };
-        self.stops.hear_samples(now, sender);
         let antenna = items.number(FIRST_ANTENNA, payload).unwrap_or(0);
-        match items.counter(TIMESTAMP, payload) {
-            Some(timestamp) => self.window.add(now, timestamp, antenna, samples, &mut self.counts),
-            None => self.counts.misfit(format!("it has no timestamp, which is item {TIMESTAMP:#x}")),
+        let Some(timestamp) = items.counter(TIMESTAMP, payload) else {
+            return self.counts.misfit(format!("it has no timestamp, which is item {TIMESTAMP:#x}"));
+        };
+        if self.window.add(now, timestamp, antenna, samples, &mut self.counts) {
+            self.stops.hear_samples(now, sender);
         }
     }
 
-    pub fn hearing(&self, now: Duration) -> Hearing {
+    pub fn hearing(&mut self, now: Duration) -> Hearing {
         self.window.hearing(now)
     }
 

@@ -30,7 +30,11 @@ impl Stops {
         }
         let is_old = |then: &mut Duration| now.saturating_sub(*then) > self.wait;
         self.stopped -= usize::from(self.senders.entry(sender).or_default().take_if(is_old).is_some());
-        self.stopped_at.take_if(is_old);
+        if self.stopped_at.take_if(is_old).is_some() {
+            // The stream has outlived them. One that was restarted may be back on another port.
+            self.senders.retain(|_, stopped_at| stopped_at.is_none());
+            self.stopped = 0;
+        }
     }
 
     pub fn hear_stop(&mut self, now: Duration, sender: SocketAddr) {

@@ -170,6 +170,7 @@ impl Window {
         }
     }
 
+    /// Returns whether the heap belongs to this stream, whether or not it could be used.
     pub fn add(
         &mut self,
         now: Duration,
@@ -177,16 +178,19 @@ impl Window {
         antenna: u64,
         samples: &[u8],
         counts: &mut Counts,
-    ) {
+    ) -> bool {
         let expected = self.settings.origin.saturating_add(self.clock.position);
         let timestamp = timestamp.unwrap_near(expected, self.settings.longest_gap);
         if timestamp < self.settings.origin {
             counts.late += 1;
-            return;
+            return false;
         }
         let (positions, column) = match self.locate(timestamp, antenna, samples.len()) {
             Ok(place) => place,
-            Err(why) => return counts.misfit(why),
+            Err(why) => {
+                counts.misfit(why);
+                return false;
+            }
         };
         let (digitiser, length) = (column / self.settings.heap_antennas, positions.end - positions.start);
         self.clock.hear(now, digitiser, positions.end, length);
@@ -212,6 +216,7 @@ impl Window {
         } else {
             counts.repeated += 1;
         }
+        true
     }
 
     /// The youngest frame gives way, or else strays from the future could fill the buffer for good.
@@ -246,7 +251,9 @@ impl Window {
         true
     }
 
-    pub fn hearing(&self, now: Duration) -> Hearing {
+    pub fn hearing(&mut self, now: Duration) -> Hearing {
+        // Nothing else reads the clock while no settled frames are taken, which is just when the buffer fills.
+        self.clock.advance(now);
         let Settings { wait, frame, heap_antennas, .. } = self.settings;
         let reach = |used: &Option<(Duration, u64)>| match *used {
             Some((then, _)) if now.saturating_sub(then) < wait + HEARING_TIMEOUT => u64::MAX,

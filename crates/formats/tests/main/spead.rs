@@ -287,6 +287,16 @@ fn a_timestamp_may_wrap_even_in_an_outage() {
 }
 
 #[test]
+fn a_buffer_from_which_nothing_is_taken_is_crowded_before_it_overflows() {
+    let mut array = Array::new(1, 0);
+    while !array.receiver.hearing(array.now()).is_crowded {
+        assert_eq!(array.receiver.counts().overflowed, 0);
+        array.receive(0, &whole_heap(40, &[(0x1600, array.time * HEAP)], &[1; HEAP as usize]));
+        array.time += 1;
+    }
+}
+
+#[test]
 fn a_stop_that_samples_follow_is_forgotten() {
     let mut array = Array::new(3, 0);
     array.run(10, |_| Some(0));
@@ -294,6 +304,32 @@ fn a_stop_that_samples_follow_is_forgotten() {
     array.run(2 * WAIT, |_| Some(0));
     array.run(10_000, |_| None);
     assert!(!array.has_stopped());
+}
+
+#[test]
+fn the_stops_of_digitisers_that_came_back_on_other_ports_do_not_add_up() {
+    let mut array = Array::new(1, 0);
+    for port in [10, 11] {
+        array.receive(port, &whole_heap(40, &[(0x1600, array.time * HEAP)], &[1; HEAP as usize]));
+        array.stop(port);
+        array.run(100, |_| Some(0));
+    }
+    array.run(10_000, |_| None);
+    assert!(!array.has_stopped());
+    array.stop(0);
+    assert!(array.has_stopped());
+}
+
+#[test]
+fn the_end_of_another_stream_does_not_end_ours() {
+    // A heap from before our origin, and one of an antenna that is not ours.
+    for (timestamp, antenna) in [(0, 0), (100 * HEAP, 7)] {
+        let mut array = Array::new(3, 100 * HEAP);
+        array.receive(9, &whole_heap(40, &[(0x1600, timestamp), (0x3101, antenna)], &[1; HEAP as usize]));
+        array.stop(9);
+        array.run(10_000, |_| None);
+        assert!(!array.has_stopped());
+    }
 }
 
 #[test]

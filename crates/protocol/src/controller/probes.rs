@@ -21,10 +21,13 @@ const NOTICE_LIFETIME: Duration = ms(30_000);
 #[derive(Default)]
 pub(super) struct Notices(VecDeque<Posted>);
 
+/// A range of a gateway's two inputs.
+type Slice = (RunId, [usize; 2], Range<usize>);
+
 struct Posted {
     author: u64,
     link: Link,
-    slice: (RunId, Range<usize>),
+    slice: Slice,
     at: Time,
     hung_up_at: Option<Time>,
     body: Bytes,
@@ -37,7 +40,7 @@ impl Notices {
         now: Time,
         author: u64,
         link: Link,
-        slice: (RunId, Range<usize>),
+        slice: Slice,
         body: Bytes,
     ) -> Vec<PostedNotice> {
         self.0.retain(|it| (it.author, &it.slice) != (author, &slice) && now < it.at + NOTICE_LIFETIME);
@@ -93,12 +96,13 @@ impl Controller {
             && view.roster.alive().all(|node| !self.detector.has_missed_a_beat(self.now, node));
         let can_store = are_nodes_sound && sources.iter().all(has_room);
 
-        let Some(Notice { holds_samples, body }) = notice else {
+        let Some(Notice { inputs, holds_samples, body }) = notice else {
             return Ok(Probe { sources, can_store, notices: Vec::new() });
         };
-        let slice = (run.id, range);
+        let slice = (run.id, inputs, range);
         if holds_samples {
-            ids.into_iter().for_each(|source| self.flow.absences.excuse(self.now, source));
+            let its_own = ids.into_iter().zip(&sources).filter(|(_, it)| inputs.contains(&it.input));
+            its_own.for_each(|(source, _)| self.flow.absences.excuse(self.now, source));
         }
         let notices = self.flow.notices.exchange(self.now, pending.origin.client, pending.link, slice, body);
         Ok(Probe { sources, can_store, notices })
@@ -113,8 +117,13 @@ mod tests {
     fn a_gateway_gets_the_last_notice_of_each_other_of_its_slice() {
         let mut notices = Notices::default();
         let post = |notices: &mut Notices, now, author, range, body: &'static str| {
-            let others =
-                notices.exchange(ms(now), author, Link::Caller(author), (RunId(1), range), body.into());
+            let others = notices.exchange(
+                ms(now),
+                author,
+                Link::Caller(author),
+                (RunId(1), [0, 1], range),
+                body.into(),
+            );
             others.into_iter().map(|it| (it.body, it.age, it.hung_up_for)).collect::<Vec<_>>()
         };
         post(&mut notices, 0, 1, 0..4, "old");
