@@ -159,11 +159,11 @@ def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
 
 
 def crowd_the_buffer(bed):
-    """It has room for 256 heaps of each antenna, and fills because a missed heap waits for a paused controller."""
-    active, standby, array = start(bed, "--buffer", "8MiB")
+    """It has room for 512 heaps of each antenna, and fills because a missed heap waits for a paused controller."""
+    active, standby, array = start(bed, "--buffer", "16MiB")
     bed.signal(["controller"], signal.SIGSTOP)
     let_only_the_standby_hear_some_heaps(active, standby, array)
-    send_heaps(array, 300)
+    send_heaps(array, 550)
     bed.signal(["controller"], signal.SIGCONT)
     return array.sent
 
