@@ -189,7 +189,8 @@ impl Window {
             Ok(place) => place,
             Err(why) => {
                 counts.misfit(why);
-                return false;
+                // It may be for another slice that shares our multicast group.
+                return true;
             }
         };
         let (digitiser, length) = (column / self.settings.heap_antennas, positions.end - positions.start);

@@ -321,14 +321,13 @@ fn the_stops_of_digitisers_that_came_back_on_other_ports_do_not_add_up() {
 }
 
 #[test]
-fn the_end_of_another_stream_does_not_end_ours() {
-    // A heap from before our origin, and one of an antenna that is not ours.
-    for (timestamp, antenna) in [(0, 0), (100 * HEAP, 7)] {
+fn the_end_of_an_earlier_stream_does_not_end_ours_and_that_of_another_slice_does() {
+    for (timestamp, antenna, ends) in [(0, 0, false), (100 * HEAP, 7, true)] {
         let mut array = Array::new(3, 100 * HEAP);
         array.receive(9, &whole_heap(40, &[(0x1600, timestamp), (0x3101, antenna)], &[1; HEAP as usize]));
         array.stop(9);
         array.run(10_000, |_| None);
-        assert!(!array.has_stopped());
+        assert_eq!(array.has_stopped(), ends);
     }
 }
 
