@@ -22,8 +22,6 @@ a stage still took the natural logarithm. And a function that was wrapped with `
 - The closure goes before the decorator's scope.
 - A conversion that overflows raises `ValueError`. Infinities and NaNs that were given stay as they are.
 
-A default of a helper's parameter, as in `def f(v, k=K)`, takes `K` as it is when the stage is used, like any other constant. Python would keep the older value.
-
 ## Tests
 
 `tests/python/test_faithful_programs.py`, of whose twelve cases eleven failed before; the other is a control. `tests/regressions/clients/test_python_edges.py` has the order of inputs.
@@ -35,3 +33,14 @@ Stages with such clashes are refused, and not kept apart by renaming.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Three more silent changes were found. All are now refused, and the nine cases that were added to `test_faithful_programs.py` failed before.
+
+- A default, as in `def f(v, k=K)`, took `K` as it was when the stage was used, or a global `K` in place of an enclosing function's. Python keeps the value from the `def`.
+  Each default is now worked out again and compared with that value. The cost is that a helper's default cannot name a local of an enclosing function, unless its body does too.
+- In `def f(v, K=K)` the constant did not travel, so the default took another module's `K`.
+- `np.pi` was the built-in even if `np` was something else.
+
+A name in an annotation still stands for what it is when the stage is used, as the guide says.

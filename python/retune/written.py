@@ -23,6 +23,8 @@ if TYPE_CHECKING:
 BUILT_IN = ("retune", "numpy", "math", "builtins")
 NUMPY_NAMES = ("arcsin", "arccos", "arctan", "arctan2")
 """A stage knows these too, although `retune.language` has them under other names."""
+MODULES = ("retune", "math", "numpy", "np")
+"""The checker takes whatever follows one of these and a dot for a built-in."""
 
 Meaning = Callable[..., Any] | str | None
 """What a name stands for: one of the author's functions, the source of a constant, or what the checker makes of it."""
@@ -93,16 +95,40 @@ def _text(function: Callable[..., Any]) -> tuple[int, str]:
 
 
 def _outer_names(function: Any, text: str, scope: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
-    """The names that a function takes from around it, in its annotations too."""
+    """The names that a function takes from around it, in its annotations and defaults too."""
     cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
     # Only annotations and defaults need `scope`, which is as old as the function. The closure is up to date.
     outer = {**vars(builtins), **scope, **function.__globals__}
     if "<locals>" in function.__qualname__:
         outer |= scope
     outer |= {name: cell.cell_contents for name, cell in cells}
-    for node in ast.walk(ast.parse(text)):
-        if isinstance(node, ast.Name) and node.id in outer and node.id not in function.__code__.co_varnames:
-            yield node.id, outer[node.id]
+    tree = ast.parse(text)
+    _check_defaults(function, tree, outer)
+    # A parameter hides a name only in the body, and not in `gain=gain`.
+    signatures = [node for node in ast.walk(tree) if isinstance(node, ast.arguments)]
+    in_signature = {node for signature in signatures for node in ast.walk(signature)}
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Name) and node.id in outer:
+            if node in in_signature or node.id not in function.__code__.co_varnames:
+                yield node.id, outer[node.id]
+
+
+def _check_defaults(function: Any, tree: ast.Module, outer: dict[str, Any]) -> None:
+    """Python worked the defaults out at the `def`. The checker will do so again, from `outer`."""
+    if not isinstance(definition := tree.body[0], ast.FunctionDef):
+        return
+    sources = [*definition.args.defaults, *filter(None, definition.args.kw_defaults)]
+    kept = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+    for source, value in zip(map(ast.unparse, sources), kept, strict=True):
+        try:
+            is_same = _literal(eval(source, dict(outer))) == _literal(value)
+        except NameError:
+            is_same = False
+        if not is_same:
+            raise ProgramError(
+                f"the default `{source}` of {function.__name__} cannot be worked out as it was at the `def`; "
+                "use a global constant that stays as it is, or pass an argument"
+            )
 
 
 def _meaning(name: str, value: Any) -> Meaning:
@@ -120,7 +146,8 @@ def _meaning(name: str, value: Any) -> Meaning:
     # The decorator has done its work, so its name is free.
     is_built_in = name != "stage" and name in {*language.__all__, *vars(builtins), *NUMPY_NAMES}
     usual = (vars(module)[name] for module in (language, np, math, cmath, builtins) if name in vars(module))
-    if is_built_in and not any(value is known for known in usual):
+    is_other_module = name in MODULES and getattr(value, "__name__", None) not in (*BUILT_IN, "cmath")
+    if is_other_module or (is_built_in and not any(value is known for known in usual)):
         raise ProgramError(f"in a stage `{name}` is built in, so it cannot stand for {value!r}; rename it")
     return None
 

@@ -50,7 +50,6 @@ CLASHES = {
     "a function and a built-in": ("abs", soften("abs(v)"), function("abs", 1) + both("abs(x[0])")),
     "a function and an import": ("floor", soften("floor(v)"), function("floor", 1) + both("floor(x[0])")),
     "a constant and a type": ("f64", soften("f64(v)"), "f64 = i8\n" + both("f64(x[0])")),
-    
 }  # fmt: skip
 
 
@@ -96,6 +95,38 @@ def test_a_stage_takes_a_local_constant_as_it_is_when_the_stage_is_used():
 
     gain = 3
     assert apply(amplify, 1) == 3
+
+
+STALE_DEFAULTS = {
+    "rebound": "K = 1\ndef soften(v, k=K):\n    return k\nK = 2\n",
+    "in a sum": "K = 1\ndef soften(v, k=K + 1):\n    return k\nK = 2\n",
+    "in a loop": "made = []\nfor K in [1, 2]:\n    def soften(v, k=K):\n        return k\n    made += [soften]\nsoften = made[0]\n",
+    "hiding a global": "K = 2\ndef make(K):\n    def soften(v, k=K):\n        return k\n    return soften\nsoften = make(1)\n",
+    "out of reach": "def make(K):\n    def soften(v, k=K):\n        return k\n    return soften\nsoften = make(1)\n",
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("case", STALE_DEFAULTS)
+def test_a_default_that_python_worked_out_from_another_value_is_refused(modules, case):
+    with pytest.raises(retune.ProgramError, match="the default `K"):
+        apply(modules(STALE_DEFAULTS[case], "K = 2\n" + both("K")), 0)
+
+
+def test_a_default_may_name_a_constant_that_is_called_as_its_parameter(modules):
+    library = "K = 1\ndef soften(v, K=K):\n    return K\n"
+    assert apply(modules(library, both("x[0]")), 10) == 11
+
+
+def test_such_a_default_does_not_take_the_constant_of_another_module(modules):
+    library = "K = 1\ndef soften(v, K=K):\n    return K\n"
+    with pytest.raises(retune.ProgramError, match="`K` two values"):
+        apply(modules(library, "K = 2\n" + both("K")), 0)
+
+
+@pytest.mark.parametrize("line", ["import types; np = types.SimpleNamespace(pi=3)", "class np: pi = 3"])
+def test_the_name_of_a_module_that_stands_for_something_else_is_refused(modules, line):
+    with pytest.raises(retune.ProgramError, match="`np` is built in"):
+        apply(modules(soften("0"), f"{line}\n{both('np.pi')}"), 0)
 
 
 @pytest.mark.parametrize("token", ["f32", "cf32"])
