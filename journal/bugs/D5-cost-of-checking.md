@@ -29,7 +29,7 @@ streams copied, aborted it at 6 GB. And a program of long dotted keys took 528 M
 ## Tests
 
 Eight in `lang/tests/main/limits.rs`, and the case on a cluster in `tests/regressions/access/test_hostile_stages.py`.
-The first five were seen to fail before the fix. The other three are small forms of the attacks above.
+Each was seen to fail without its part of the fix.
 
 ## Cost
 
@@ -38,3 +38,14 @@ A very large program that was accepted before may be refused now. Every shipped 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+46 written and 1,903 random repeating patterns of tokens, of 250 kB each, tried to get past the bound on depth through the parser's recovery from errors. None took over 46 MiB or crashed.
+With the limits on depth, sections and names lifted, the last three tests of `limits.rs` fail. The 20 s are counted from the text, and no clock is read.
+
+One attack succeeded. Each parameter that is a word fails as an expression, and a similar name was sought for it among all those above. 4,000 of them took 1.5 s, and 16,000 were stopped after 10 s.
+No name is now sought among more than 256 parameters (`no_similar_name_is_sought_among_very_many_parameters`).
+
+Two limits are still missing. The allowance does not cover compiling: 60 stages of 1,000 `tan` each were checked in 0.7 s, and were still being compiled when they were stopped after 12 s, in 195 MiB.
+And guests' allowances add up, bounded only by the size of a run's amendments; that was read, and not run.

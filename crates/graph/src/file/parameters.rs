@@ -8,6 +8,8 @@ use crate::{Diagnostic, Span, suggest};
 
 /// Every stage may use a parameter, so a long one could cost its length many times over.
 const MOST_BYTES: usize = 4096;
+/// Each parameter that is a word fails as an expression. Seeking a similar name for each takes quadratic time.
+const MAX_NAMES_FOR_SUGGESTIONS: usize = 256;
 
 #[derive(Default)]
 pub struct Parameters(BTreeMap<String, Parameter>);
@@ -103,7 +105,7 @@ impl Parameters {
             None if name == "pi" => Ok(Number::Real(std::f64::consts::PI)),
             None => Err(Diagnostic::new(format!("there is no parameter `{name}`"))
                 .at(span.clone(), "")
-                .help(match self.0.is_empty() {
+                .help(match self.0.is_empty() || self.0.len() > MAX_NAMES_FOR_SUGGESTIONS {
                     true => "write a number, or give it a value under [parameters]".into(),
                     false => suggest(name, self.0.keys().map(String::as_str)),
                 })),

@@ -128,3 +128,18 @@ fn an_axis_cannot_have_a_long_name_for_every_later_stream_to_copy() {
     assert!(written(1, &source(64)).is_ok());
     assert_refused(written(1, &source(65)), "too long");
 }
+
+/// Each parameter that is a word fails as an expression, so the search would be made for each.
+#[test]
+fn no_similar_name_is_sought_among_very_many_parameters() {
+    let help = |count: usize| {
+        let others: String = (0..count).map(|n| format!("gain{n} = 'word'\n")).collect();
+        let text = format!(
+            "frame = 'gains7'\ninputs.x = 'f32'\nstages.s = {{ kind = 'copy', from = 'x' }}\noutputs.y = 's'\n\
+             [parameters]\n{others}"
+        );
+        retune_stages::build(&Program { text, ..Program::default() }).map(drop).unwrap_err().in_one_line()
+    };
+    assert!(help(100).contains("did you mean"));
+    assert!(!help(1000).contains("did you mean"));
+}
