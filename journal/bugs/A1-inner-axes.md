@@ -34,3 +34,7 @@ None in the product. The new test takes about 90 s of one core.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+The telescope's six stages, which `axes.rs` leaves out, ran in the three shipped programs with each of their axes short and long, and matched the reference. `scramble` was not tried again.

@@ -39,3 +39,10 @@ A program of this kind that was accepted before is now refused.
 
 The third check was too strict at first. A state variable may be narrower than its slot, and the unused placeholder of a computed list claimed one element.
 The random programs found both.
+
+## Attacks
+
+The ranges that `jit/bounds.rs` trusts held. 2,484 random index expressions, over all integer types and with 1, 16 and 19 lanes, were compiled and compared with a model in Python,
+at inputs on the edges of each type. Every index in range gave the right element, and each of 3,920 inputs that led outside the array, or to a division by zero, gave a fault.
+
+With the third check switched off, its unit test fails.

@@ -33,3 +33,8 @@ Nodes must agree on homes, so all must have this change.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+69 random chains of delays of up to 9,000 tokens, filters, changes of rate and state ran on three nodes, with 1 to 3,001 tokens of input. Most were asked to switch layout
+a third of the way in. Each reached its end with the reference's bits.

@@ -28,3 +28,8 @@ The stage cannot be split along that axis. Renaming the axis in either place let
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+A generator with state and two independent axes ran on three nodes under `corner-turn` and `unfused`. Its drivers had one axis shorter, one longer, or the two lengths swapped.
+All eight runs matched the reference, and no node died.

@@ -30,3 +30,10 @@ Some graphs become several loops where they were one. The effect on speed was no
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+A `push` or `peek` of 1,000, a local array of 200,000 elements and nested empty loops, each before a long `mean` or `decimate`, compiled and ran in under 60 MiB and 1.3 s.
+
+A stage that really is large still costs much. One with 1,000 branches, each around a `sin`, is accepted and took 252 MiB and 1.3 s. That is bounded by the limits on a stage,
+and not by a node's `--memory`.

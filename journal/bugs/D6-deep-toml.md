@@ -27,3 +27,8 @@ Each parse maps a stack, of which it touches only what it uses.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Programs of 400 to 900 kB, of open lists, inline tables, both in turn, mismatched brackets, dotted keys and headings, and an expression of 400,000 signs,
+were each refused with an error by `retune check` on a stack of 2 MB. A sum of 400,000 terms was worked out.
