@@ -18,7 +18,7 @@ The check is for operators only. Three more things follow from an input with no 
 
 - The check refuses only a removal that takes an input's last output itself. Otherwise nothing could be removed after such a fault.
 - A guest that hangs can be discarded although it is an input's last reader, if any other output goes on.
-- If no output at all is left, the floor stops at the last removal. So the input is kept for another guest, and is not freed unread. `status` says so.
+- If no output at all is left, the floor stops at the last removal. So the input is kept for another guest, and is not freed unread. `status` says so, and a plain `stop` refuses.
 
 ## Tests
 
@@ -27,8 +27,15 @@ On real processes: `tests/regressions/carry/test_failing_guest.py`.
 
 ## Cost
 
-With no output left, the disks fill and ingress stops until a guest is added or the run is stopped. While other outputs go on, an input that has no reader is freed with the rest.
+With no output left, the disks fill and ingress stops until a guest is added or the run is stopped with `--discard-unread`. While other outputs go on, an input that has no reader is freed with the rest.
 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+- **A plain `stop` discarded the input that was kept,** since no output of it was unread. It now refuses, and says how many tokens there are.
+  `test_the_input_is_kept_for_another_guest_if_a_fault_leaves_no_output` failed without that.
+- A guest that hangs was discarded as the last reader of an input, and another took over from the host's end. That held, and is now a test in `tests/python/test_guest_programs.py`.
+- 32 fresh seeds of the scenario, with 18 guests that failed, broke no promise.

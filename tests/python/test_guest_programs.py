@@ -84,19 +84,41 @@ def test_a_guest_that_fails_ends_just_before_its_fault_and_the_program_goes_on(c
     cluster.stop()
 
 
+def wait_until_status_names(cluster, stage_name):
+    deadline = time.monotonic() + 120
+    while not any(stage_name in what for what in cluster.status()["waiting_for"]):
+        assert time.monotonic() < deadline, "the guest's task was never named"
+        time.sleep(0.1)
+
+
 def test_a_guest_that_hangs_is_given_up_when_it_is_discarded(cluster):
     x = samples(5_000)
     cluster.submit(alone(count))
     cluster.add(alone(spin), "stuck", at=0)
     cluster.feed("x", x, close=True)
-    stuck, deadline = cluster.read("stuck.y"), time.monotonic() + 120
-    while not any("stuck.spin" in what for what in cluster.status()["waiting_for"]):
-        assert time.monotonic() < deadline, "the guest's task was never named"
-        time.sleep(0.1)
+    stuck = cluster.read("stuck.y")
+    wait_until_status_names(cluster, "stuck.spin")
 
     assert cluster.remove("stuck", discard_unread=True) == 0
     assert len(stuck.all()) == 0
     np.testing.assert_array_equal(cluster.read("y").all(), x.cumsum(axis=0))
+
+
+def test_a_guest_that_hangs_can_be_discarded_as_the_last_reader_of_an_input(cluster):
+    x = samples(5_000)
+    cluster.submit(alone(count))
+    cluster.add(alone(spin), "stuck", at=0)
+    cluster.remove("y", at=4_000)
+    cluster.feed("x", x)
+    stuck = cluster.read("stuck.y")
+    wait_until_status_names(cluster, "stuck.spin")
+
+    assert cluster.remove("stuck", discard_unread=True) == 0
+    assert len(stuck.all()) == 0
+    np.testing.assert_array_equal(cluster.read("y").all(), x[:4_000].cumsum(axis=0))
+    cluster.add(alone(count), "mended", at=4_000)
+    cluster.source("x").close()
+    np.testing.assert_array_equal(cluster.read("mended.y").all(), x[4_000:].cumsum(axis=0))
 
 
 def test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap(cluster, tmp_path):

@@ -3,6 +3,7 @@
 import time
 
 import numpy as np
+import pytest
 
 import retune
 from testbed import Call, eventually, require
@@ -70,7 +71,8 @@ def test_control_a_failing_guest_that_shares_one_input_spares_the_outputs_of_ano
     outlive_a_guest(bed, inputs=["x", "flags"], guest_reads="flags", removal=None)
 
 
-def test_the_input_is_kept_for_another_guest_if_a_fault_leaves_no_output(bed):
+def lose_the_last_output(bed):
+    """A guest takes over from the host's only output, and fails. All that there is of either output has been read."""
     cluster, data = bed.start(3), np.arange(4 * TOKENS, dtype=np.int32).reshape(-1, 4)
     cluster.submit(program(bed, "host", ["x"], "copy"))
     cluster.add(program(bed, "guest", ["x"], "fragile.py:fragile"), "guest", at=0)
@@ -80,7 +82,20 @@ def test_the_input_is_kept_for_another_guest_if_a_fault_leaves_no_output(bed):
     guest = Call(cluster.read("guest.from_x").all)
     require(guest.ends_within(30) and isinstance(guest.error, retune.StageFault), "the guest to fail")
     assert eventually(lambda: "no output is left" in str(bed.waiting_for()), 30), bed.waiting_for()
+    return cluster, data
+
+
+def test_the_input_is_kept_for_another_guest_if_a_fault_leaves_no_output(bed):
+    cluster, data = lose_the_last_output(bed)
+    with pytest.raises(retune.ClusterError, match="kept for a guest"):
+        cluster.stop()
 
     cluster.add(program(bed, "mended", ["x"], "copy"), "mended", at=FAILS_AT)
     cluster.source("x").close()
     np.testing.assert_array_equal(cluster.read("mended.from_x").all(), data[FAILS_AT:])
+    cluster.stop()
+
+
+def test_input_that_is_kept_for_another_guest_can_be_discarded(bed):
+    cluster, _ = lose_the_last_output(bed)
+    cluster.stop(discard_unread=True)

@@ -12,10 +12,11 @@ use crate::frames::input_position;
 use crate::request::Request;
 
 impl Controller {
-    /// Stops the run, unless that would discard finished output which nobody has confirmed.
+    /// Stops the run, unless that would discard finished output which nobody has confirmed, or input that is kept for a guest.
     pub(super) fn stop_if_all_is_read(&mut self, pending: &mut Pending) -> Outcome {
         let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return self.stop() };
-        if run.has_subscribers(view) && view.holding_subscriptions().next().is_none() {
+        let holds_no_output = run.has_subscribers(view) && view.holding_subscriptions().next().is_none();
+        if holds_no_output && run.graph.last_removal().is_none() {
             return self.stop();
         }
         // A consumer may have confirmed more since its last report.
@@ -69,6 +70,22 @@ impl Controller {
                     "{tokens} tokens of `{}` have not been read by {reader}; {how} first, or discard them with \
                      `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
                     run.graph.outputs[output].name
+                ));
+            }
+        }
+        self.check_no_input_is_kept(stored)
+    }
+
+    /// Refuses if `stored` goes beyond the end of the last output. Nothing has been made of that input yet.
+    fn check_no_input_is_kept(&self, stored: &[u64]) -> Result<(), String> {
+        let graph = &self.running().graph;
+        let Some(last) = graph.last_removal() else { return Ok(()) };
+        for (input, tokens) in stored.iter().enumerate() {
+            if let tokens @ 1.. = tokens.saturating_sub(graph.input_before(input, last)) {
+                return Err(format!(
+                    "no output is left from position {}, and {tokens} tokens of `{}` are kept for a guest; add one \
+                     there, or discard them with `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
+                    last.0, graph.inputs[input].name
                 ));
             }
         }
