@@ -28,3 +28,13 @@ A client that is held up for over 30 s between staging a table and asking for it
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+The simulator's test once failed with output 2.14 s late, against its limit of 2 s. Abandoned tables are not the cause of such delays.
+Over 400 seeds the worst delay was 2.5 s with them and 2.8 s without, and about one seed in eight went over a second either way.
+In the trace of a seed that was 2.3 s late without them, acknowledged input stood still for 0.7 s, and then one commit took 1.2 s.
+The simulator draws such delays itself unless a scenario is calm, and output must wait for a committed horizon.
+
+So the test was wrong. It now runs twice as many seeds calmly, with a limit of 1 s, and again as before with a limit of 5 s.
+The worst of 200 calm seeds was 0.88 s. With the chunks in their old order, 13 of the 16 calm seeds were over the limit, by up to 23 s.

@@ -131,18 +131,22 @@ fn no_task_runs_without_its_versions_when_the_floor_overtakes_a_best_effort_read
 
 #[test]
 fn tables_that_are_never_uploaded_do_not_hold_up_later_updates() {
-    let tally = holds(0..8, |seed| {
-        let mut scenario = with_live_tables(seed);
-        scenario.programs[0].changes = vec![(ms(500), Change::AbandonTable); 8];
-        scenario
-    });
-    // A few updates state a position that the horizon overtakes.
-    assert!(tally.table_updates >= 8 * 15 && tally.worst_delay < ms(2000), "{tally:?}");
+    // Unless it is calm, the simulator itself may hold up a commit for 1.2 s and each message for 0.8 s. Output waits
+    // for the horizon then, with or without these tables.
+    for (is_calm, limit) in [(true, ms(1000)), (false, ms(5000))] {
+        let tally = holds(0..16, |seed| {
+            let mut scenario = with_live_tables(seed);
+            scenario.programs[0].changes = vec![(ms(500), Change::AbandonTable); 8];
+            Scenario { is_calm, ..scenario }
+        });
+        // A few updates state a position that the horizon overtakes.
+        assert!(tally.table_updates >= 16 * 16 && tally.worst_delay < limit, "{tally:?}");
+    }
 }
 
 #[test]
 fn the_promises_hold_through_all_of_that_at_once_under_drawn_faults() {
-    let tally = holds(0..48, |seed| {
+    let tally = holds(0..128, |seed| {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut scenario = Scenario::draw(rng.random_range(0..1 << 32), Some(4));
         // Room and stalls are judged elsewhere.
@@ -163,5 +167,5 @@ fn the_promises_hold_through_all_of_that_at_once_under_drawn_faults() {
         }
         scenario
     });
-    assert!(tally.guests >= 100 && tally.failed_guests >= 3 && tally.table_updates >= 50, "{tally:?}");
+    assert!(tally.guests >= 100 && tally.failed_guests >= 10 && tally.table_updates >= 50, "{tally:?}");
 }
