@@ -29,3 +29,7 @@ A guest that starts between two tokens now has other bits next to an update. A g
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+96 fresh seeds that mix random guests, table updates and drawn faults. It held. They check the cluster against the reference, which counts turns in the same way, so only the tests above judge the rule itself.

@@ -28,3 +28,7 @@ Working out a front still visits the reads of retired stages. No format changes.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+64 fresh seeds with uneven ends, trailing readers and 122 retirements. It held.

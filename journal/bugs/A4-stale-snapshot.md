@@ -30,3 +30,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+16 fresh seeds of its scenario, with 29 guests and 14 retirements, and 96 of the one that mixes amendments with drawn faults. It held.

@@ -31,3 +31,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+64 fresh seeds of its scenario, with 259 removals, uneven ends and power cuts, and 96 of the one that mixes amendments with drawn faults. It held.

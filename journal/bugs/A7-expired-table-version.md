@@ -31,3 +31,7 @@ A look at each stage of a task with tables when it is chosen to start. It was no
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+16 fresh seeds of its scenario, and 96 that mix table updates, best-effort readers, guests and drawn faults. It held.

@@ -34,3 +34,8 @@ A node's report has one more field. One node that panics on a plan is enough to 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+64 fresh seeds with 122 retirements, and 16 with a guest whose kernels panic. It held.
+No program is known that makes a kernel panic, so the case of `--stop-the-world` was confirmed only by reading `Controller::propose`.

@@ -27,3 +27,8 @@ Such an `add` takes up to ten seconds.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+With state in the host and in each guest, and a reader that had taken only its first delivery, two more guests were added at rest with three plans in force.
+The first took ten seconds. The stream then went on, and the trailing reader and all four guests matched the reference.

@@ -27,3 +27,8 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Guests with up to 5,000 initial tokens started at the end, one position before it, at an end within a frame, and beyond the end. Every reader finished.
+Those beyond the end got nothing, and the others as many tokens as the reference gives.

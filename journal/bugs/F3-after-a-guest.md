@@ -28,3 +28,7 @@ Such a subscription keeps its place in the view until the next amendment after i
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+A best-effort reader returned after its guest had been removed and a second one had come and gone. It was told of all that it had missed, and a plain `stop` then worked.

@@ -1,8 +1,8 @@
-# G2: replacing a stage left tokens in neither output
+# B27: replacing a stage left tokens in neither output
 
 ## Status
 
-Fixed, if the guest is added before the old output is removed, as the guide says.
+Fixed, if the guest is added before the old output is removed, as the guide says. It was first listed as G2, and is in group B because tokens were lost when it was staged.
 
 ## How it showed
 
@@ -28,3 +28,8 @@ Such a `remove` ends later than it was asked to, by the reach of its stages.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Two stages that peek in a row, with a reach of more than a frame, were replaced by a guest, and that by another 99 positions later. One `remove` was repeated.
+The three outputs joined to the reference. If `remove` comes before `add`, its end is already promised to readers, so the guest must start earlier by the reach of the stages.
