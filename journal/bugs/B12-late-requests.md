@@ -20,3 +20,9 @@ over 10 s to prepare. Protocol: `Watch` has `heard`. It relies on the leader's m
 A command that is killed cannot wait for its lease, so its request may still act in the next 10 s.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** One broke it. Two requests of one client were held up together. The leader hung up at the first, which made it forget the lease. The second was in the
+same batch of messages, had no lease, and acted: a `stop --discard-unread` ended the run. The leader now ignores what still comes from a link that it has hung up on
+(`test_nor_does_a_stop_that_was_held_up_behind_another_request`, and the unit test). The end of a census also carried waiting requests on without looking at their leases,
+and now does; that was found by reading. A switch and a drain that waited 18 s for paused nodes did not lapse.
+The simulator's late copies of requests come on no connection, and so have no lease. One of them kept a switch alive in the test of a lapse, which now runs without them.

@@ -2,7 +2,6 @@
 
 import time
 
-
 import retune
 from testbed import Call, noise, require
 from two_leaders import SlowLink
@@ -50,3 +49,21 @@ def test_a_stop_that_status_did_not_show_never_discards_later_input(bed):
     cluster.feed("x", noise(4096, 4))
     deliver(link)
     assert cluster.status()["state"] == "running", "the run was stopped, and input that came after the error is gone"
+
+
+def test_nor_does_a_stop_that_was_held_up_behind_another_request(bed):
+    """The leader hangs up at the first, and has by then read the second too."""
+    cluster = bed.start(3)
+    cluster.submit(bed.copying(frame=1024, lanes=4))
+
+    def pause_and_stop(remote):
+        time.sleep(0.4)  # Its beats stop once two are unanswered, so none comes between the requests.
+        pause = Call(remote.pause_tuner)
+        time.sleep(0.1)
+        try:
+            remote.stop(discard_unread=True)
+        finally:
+            require(pause.ends_within(5), "the other request to fail")
+
+    deliver(leave_in_doubt(bed, pause_and_stop))
+    assert cluster.status()["state"] == "running"

@@ -283,6 +283,7 @@ impl Controller {
         let was_conclusive = census.is_conclusive();
         census.record(node, answer);
         if census.is_conclusive() && !was_conclusive {
+            self.end_leases();
             self.retry_pending();
         }
     }

@@ -66,9 +66,9 @@ mod tests {
 
     const LINK: Link = Link::Caller(1);
 
-    /// Gives the controller a message, lets its commits succeed, and returns what it does to the link.
-    fn exchange(controller: &mut Controller, now: Time, message: Message) -> Vec<Net> {
-        controller.receive(now, LINK, message, Bytes::new());
+    /// Gives the controller a batch of messages, lets its commits succeed, and returns what it does to the link.
+    fn exchange<const N: usize>(controller: &mut Controller, now: Time, batch: [Message; N]) -> Vec<Net> {
+        batch.into_iter().for_each(|message| controller.receive(now, LINK, message, Bytes::new()));
         let mut effects = Vec::new();
         while let Some(effect) = controller.poll(now) {
             match effect {
@@ -79,18 +79,19 @@ mod tests {
         effects
     }
 
-    /// Whether a `stop` acts, which arrives after `delay` behind a beat that echoes `heard`.
+    /// Whether either of two `stop`s acts, which arrive together after `delay` behind a beat that echoes `heard`.
     fn acts(delay: Duration, heard: Time) -> bool {
         let build = |_: &_| Err("no program".into());
         let mut controller =
             Controller::new(View::default(), Default::default(), String::new(), 0, build, 1, Time::ZERO);
         let beat = |heard| Message::Watch { have: Head::default(), heard, report: ClientReport::Nothing };
-        exchange(&mut controller, Time::ZERO, beat(None));
-        exchange(&mut controller, delay, beat(Some(heard)));
+        exchange(&mut controller, Time::ZERO, [beat(None)]);
+        exchange(&mut controller, delay, [beat(Some(heard))]);
         let origin = Origin { client: 1, version: 1, run: None };
         let request = Box::new(Request::Stop { discard_unread: true });
-        let effects = exchange(&mut controller, delay, Message::Request { id: 1, origin, request });
-        let has_acted = controller.view().control_ledger.progress(&origin, 1).is_some();
+        let stops = [1, 2].map(|id| Message::Request { id, origin, request: request.clone() });
+        let effects = exchange(&mut controller, delay, stops);
+        let has_acted = (1..=2).any(|id| controller.view().control_ledger.progress(&origin, id).is_some());
         assert_eq!(has_acted, !matches!(effects[..], [Net::Close(LINK)]));
         has_acted
     }
