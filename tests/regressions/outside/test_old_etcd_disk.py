@@ -1,6 +1,7 @@
 """A member of etcd that comes back with an old disk must catch up before it votes, also where `retune up` did not start it."""
 
 import contextlib
+import fcntl
 import json
 import os
 import shutil
@@ -60,6 +61,9 @@ class Members:
             self.running.remove(index)
         for index in members:
             self.bed.processes[f"etcd{index}"].wait()
+            # etcd may outlive its guard by a moment, and holds this lock until it has gone.
+            with contextlib.suppress(FileNotFoundError), open(self.data / f"etcd{index}/member/snap/db") as database:
+                fcntl.flock(database, fcntl.LOCK_SH)
 
     def copy_disk(self, index):
         self.signal(index, signal.SIGSTOP)
@@ -70,8 +74,11 @@ class Members:
         shutil.rmtree(self.data / f"etcd{index}")
         shutil.move(self.data / "copy", self.data / f"etcd{index}")
 
+    def log(self, index):
+        return (self.bed.folder / f"etcd{index}.log").read_text()
+
     def says(self, index, words):
-        return eventually(lambda: words in (self.bed.folder / f"etcd{index}.log").read_text(), 60)
+        return eventually(lambda: words in self.log(index), 60)
 
     def do_all_vote(self):
         return [each["state"] for each in self.cluster.status()["store_members"]] == ["up"] * 3
@@ -133,3 +140,15 @@ def test_a_person_can_vouch_for_a_disk_while_another_member_is_gone_for_good(mem
     (members.data / "etcd1" / "trust-this-disk").touch()
     members.check_update()
     assert not (members.data / "etcd1" / "trust-this-disk").exists()
+
+
+def test_an_old_disk_cannot_vouch_for_itself(members):
+    """The word was given while the member ran, so it was never used up, and is in the copy."""
+    members.kill(2)
+    (members.data / "etcd1" / "trust-this-disk").touch()
+    members.copy_disk(1)
+    members.update()
+    members.kill(0, 1)
+    members.put_copy_back(1)
+    members.start(1)
+    assert members.says(1, "trust-this-disk") and "not starting yet" in members.log(1)

@@ -29,7 +29,7 @@ const MAX_ANSWER_BYTES: u64 = 4096;
 const READING_LASTS: Duration = Duration::from_millis(200);
 /// In the data folder, from when the member is a learner until it votes again.
 const REJOINING: &str = "rejoining";
-/// In the data folder, a person's word that the disk is as the member left it. It is good for one start.
+/// In the data folder, a person's word that the disk is as the member left it. It is good for the start that is waiting.
 const TRUSTED: &str = "trust-this-disk";
 
 pub struct Guard {
@@ -74,6 +74,8 @@ impl Guard {
     async fn admit(&self, peer_url: &str) -> Result<Child> {
         let mut members = EtcdMembers::new(self.access.clone()).map_err(RejoinError::from)?;
         let mut told = String::new();
+        // One that is there already may have come back with an old copy of the disk.
+        let _ = fs::remove_file(self.data_dir.join(TRUSTED));
         loop {
             let is_trusted = fs::remove_file(self.data_dir.join(TRUSTED)).is_ok();
             let obstacle = if members.has_majority().await {
@@ -85,7 +87,12 @@ impl Guard {
                 }
             } else if is_trusted {
                 tracing::warn!("starting on this disk, since `{TRUSTED}` vouches for it");
-                return self.start("existing");
+                let is_rejoining = self.data_dir.join(REJOINING).exists();
+                return if is_rejoining {
+                    self.learn(&mut members, peer_url).await
+                } else {
+                    self.start("existing")
+                };
             } else {
                 match self.compare_logs().await {
                     Ok(state) => return self.start(state),
