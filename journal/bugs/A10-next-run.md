@@ -16,3 +16,5 @@ the dashboard's viewer and Python's `set_table` and `labels`.
 **Cost.** One more query as those commands start. `tables --save --follow` ends with "the program was stopped" if another run begins.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** The run was replaced at five moments of a `retune feed` over a slow link. Four failed with "the program was stopped", one had finished, and the new run got no source.

@@ -17,3 +17,5 @@ and its source both die just then, the dump waits for those samples. With severa
 Protocol: one more query.
 
 **What was tried and failed.** Going on to what the sources had marked in the view cured a dump after `feed`, but not one of a live stream.
+
+**Attacks.** Six dumps right after an acknowledgement, each with another of four nodes paused just then, all had every sample.

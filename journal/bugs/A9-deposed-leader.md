@@ -22,3 +22,6 @@ While the store hangs, no new client can start, not even `dump`, and `why` has n
 Protocol: `NoViewYet`, `Request::LatestStatus` and `Status::confirmed`.
 
 **What was tried and failed.** Nothing. A lease on the leader's clock would save the commits, but a paused machine's clock may stand still.
+
+**Attacks.** Twelve clients asked `why` without a pause for 25 s on etcd. They got 340 answers a second, etcd's database stayed at 86 kB, and orders took under 10 ms.
+Not staged: a gateway that hears a deposed leader's probe while its partner has moved to the new one. It then sees that partner as cut off, for up to 5 s.

@@ -12,6 +12,9 @@ from 2 s (`controller/src/handover.rs`).
 
 **Tests.** Unit tests of the detector and of `Handover`, and `tests/regressions/control/test_deaf_leader.py`.
 
-**Cost.** If that many nodes really die, the office goes round a few times before they are marked down. Each change leaves the cluster without a leader for 2 to 3 s.
+**Cost.** If that many nodes really die, the office goes round a few times before they are marked down. If only one node is left, it goes on doing so, ever more slowly.
+Each change leaves the cluster without a leader for 2 to 3 s.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** One of two nodes was killed. The last two are never marked down, so the leader stayed cut off, and the office changed six times in 50 s. Each leader answered.

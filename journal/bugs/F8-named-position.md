@@ -15,3 +15,5 @@ by themselves still goes by the mean, or it would lie far ahead after every burs
 **Cost.** Just after a burst, the named position is up to eight times further ahead than it was.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** `add` was refused half a second into a stream, and the position that it named was accepted a second later.

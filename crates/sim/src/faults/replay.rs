@@ -43,7 +43,8 @@ impl World {
     }
 
     pub fn replay(&mut self, sender: Pid, message: Message) {
-        let (Some(leader), Message::Request { origin, .. }) = (self.control.leader, &message) else { return };
+        let leader = self.control.leader.filter(|_| self.scenario.replays_requests);
+        let (Some(leader), Message::Request { origin, .. }) = (leader, &message) else { return };
         let running = self.control.records.view.run_id();
         self.tally.replays += 1;
         self.tally.replays_in_a_later_run += u64::from(origin.run.is_some() && running > origin.run);

@@ -44,7 +44,7 @@ fn a_switch_is_not_made_while_whoever_asked_for_it_may_have_given_up() {
     let faults: Vec<_> = slow.chain([away]).collect();
     let switches = (0..8).map(|seed| {
         let tally = holds(seed..seed + 1, |seed| {
-            let mut scenario = steady_stream(seed, 4, &faults);
+            let mut scenario = Scenario { replays_requests: false, ..steady_stream(seed, 4, &faults) };
             let workload = &mut scenario.programs[0];
             (workload.switches, workload.layouts) = (vec![seconds(2)], vec![Layout::Unfused]);
             scenario
