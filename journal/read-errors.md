@@ -35,7 +35,7 @@ I/O errors never count, so the source waits until the disk recovers or its node 
 
 After a crash, a record of the last group that fails its checksum cannot be told from a torn write. Opening reads it again for one
 second, and then drops it. Wrong bytes for longer than that, on both holders, as both restart, would lose that block.
-Every start after a torn write takes that second longer. [B10](bugs/B10-wrong-checksums-at-a-restart.md) has since narrowed this to a disk that otherwise reads well.
+Every start after a torn write takes that second longer. [B10](bugs/B10-wrong-checksums-at-a-restart.md) has since closed this: no block of that group has been acknowledged.
 
 ## What the simulator gained
 

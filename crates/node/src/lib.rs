@@ -1,7 +1,7 @@
 //! A node: [`retune_protocol::node::Node`] on real sockets, disks and threads. It decides nothing itself.
 //!
 //! ```text
-//!                        ┌─► writer     groups of blocks, one sync each
+//!                        ┌─► writer     groups of blocks, two syncs each
 //! sockets ◄─► the shell ─┼─► reader     blocks that are no longer in memory
 //!                 ▲      ├─► workers    the most urgent task, on all cores, at a lower priority
 //!                 │      └─► preparer   the kernels of coming plans, at a lower one still
