@@ -9,10 +9,11 @@ use retune_store::{Lock, Memo};
 
 /// The larger of `bytes` and the most that this function has returned for the folder before.
 pub fn lasting_disk_allowance(dir: &Path, bytes: u64) -> u64 {
-    // Whatever is wrong with the folder is reported when the store is opened.
     let memo = Memo::named(dir, "allowance");
-    let saved = dir.is_dir().then(|| memo.load().ok().flatten()).flatten();
+    // A file that cannot be read now may be read at the next start, so it is not written over.
+    let Ok(saved) = (if dir.is_dir() { memo.load() } else { Ok(None) }) else { return bytes };
     let saved = saved.and_then(|bytes| Some(u64::from_le_bytes(bytes.try_into().ok()?))).unwrap_or(0);
+    // Whatever is wrong with the folder is reported when the store is opened.
     if bytes > saved
         && let Ok(_lock) = Lock::take(dir)
     {
@@ -31,5 +32,20 @@ mod tests {
         let allowances =
             [100, 60, 120, 100].map(|bytes| lasting_disk_allowance(&parent.path().join("n0"), bytes));
         assert_eq!(allowances, [100, 100, 120, 120]);
+    }
+
+    #[test]
+    fn an_allowance_that_misreads_at_one_start_is_still_there_at_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, file) = (dir.path(), dir.path().join("allowance"));
+        let flip_all = || {
+            let bytes = std::fs::read(&file).unwrap();
+            std::fs::write(&file, Vec::from_iter(bytes.iter().map(|byte| !byte))).unwrap();
+        };
+        lasting_disk_allowance(dir, 100);
+        flip_all();
+        assert_eq!(lasting_disk_allowance(dir, 60), 60);
+        flip_all();
+        assert_eq!(lasting_disk_allowance(dir, 60), 100);
     }
 }
