@@ -63,6 +63,27 @@ def test_control_the_copies_of_a_dead_node_are_restored(bed):
     lose_a_second_node_once_status_allows(bed, process_dies=True)
 
 
+@pytest.mark.parametrize("fault", ["hung", "garbled"])
+def test_status_is_not_all_clear_while_it_knows_that_a_disk_cannot_be_read(bed, fault):
+    """The node has not been marked down yet. Its blocks are also in memory, so none stays in quarantine."""
+    cluster = start(bed, 3, faulty_disks=True)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    cluster.feed("x", noise(12 * FRAME, LANES))
+    await_all_clear(bed)
+    victim = max(bed.names, key=blocks(bed).get)
+    disk_fault(bed, victim, fault).touch()
+
+    def is_down():
+        status = cluster.status()
+        (node,) = (node for node in status["nodes"] if node["name"] == victim)
+        signs = ["no read has ended", "does not return what was written"]
+        is_known = any(sign in line for line in status["waiting_for"] for sign in signs)
+        assert node["state"] != "up" or not is_known or status["single_copies"] > 0, status["waiting_for"]
+        return node["state"] == "down"
+
+    assert eventually(is_down, 30) and eventually(lambda: is_all_clear(bed), 20)
+
+
 def drain(bed, name, *, has_dead_disk):
     allow(90)
     backlog(bed)

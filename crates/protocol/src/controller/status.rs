@@ -5,7 +5,7 @@ use retune_compiler::NodeId;
 use super::{Controller, Dealer};
 use crate::frames::position_bytes;
 use crate::outlook::Running;
-use crate::report::{ClientReport, DiskCondition};
+use crate::report::ClientReport;
 use crate::status::{
     NodeStatus, OutputStatus, PlanStatus, RunStatus, SourceStatus, Status, StoreMember, SubscriptionStatus,
 };
@@ -81,9 +81,6 @@ impl Controller {
     fn node_status(&self, node: NodeId, member: &Member, share: f64, last_loss: u64) -> NodeStatus {
         let report = self.report(node).cloned().unwrap_or_default();
         let is_fresh = self.detector.is_report_fresh(self.now, node) && report.version >= last_loss;
-        // A failed disk stays in service if too few others are sound. What it cannot read is no copy all the same.
-        let is_unreadable = matches!(report.disk, DiskCondition::Failed { is_readable: false, .. });
-        let lost_copies = if is_unreadable { report.blocks } else { 0 };
         let state = match member.state {
             State::Down => "down",
             _ if self.is_quiet(node) => "silent",
@@ -108,7 +105,7 @@ impl Controller {
             speed: self.speed(node),
             blame: self.blame(node),
             blocks: report.blocks,
-            single_copies: report.single_copies + lost_copies,
+            single_copies: report.single_copies,
             unreadable_copies: report.unreadable_copies,
             stored_bytes: report.stored_bytes,
             memory_bytes: report.memory_bytes,

@@ -134,7 +134,7 @@ impl DiskHealth {
     }
 
     pub fn condition(&self) -> DiskCondition {
-        let is_readable = !self.has_read_failed && self.waited(self.reading_since) <= DISK_TIMEOUT;
+        let is_readable = !self.is_out_of_reach();
         match &self.spell {
             Some(spell) if spell.has_lasted() && spell.is_passing => DiskCondition::OnProbation,
             Some(spell) if spell.has_lasted() => {
@@ -148,6 +148,12 @@ impl DiskHealth {
     /// Whether the disk itself is to blame for reads that fail, so that more of them would show nothing.
     pub fn fails_to_read(&self) -> bool {
         self.has_read_failed && self.spell.is_some()
+    }
+
+    /// Whether reads hang, or fail on a disk that passes no probe. Its blocks are then no copies to rely on.
+    pub fn is_out_of_reach(&self) -> bool {
+        let fails_probes = self.spell.as_ref().is_some_and(|spell| !spell.is_passing);
+        (self.has_read_failed && fails_probes) || self.waited(self.reading_since) > DISK_TIMEOUT
     }
 
     /// What is wrong, in words.

@@ -48,6 +48,8 @@ impl Node {
 
     fn report(&mut self) -> NodeReport {
         let (repaired, single_copies) = self.repair.report(&self.up, &self.holdings);
+        let blocks = self.holdings.held.len() as u64;
+        let lost_copies = if self.disk.is_out_of_reach() { blocks } else { 0 };
         let (view, tally) = (self.up.view(), &mut self.work.tally);
         tally.pieces.retain(|&(epoch, _), _| view.plans.log.iter().any(|entry| entry.epoch == epoch));
         let tally = &self.work.tally;
@@ -64,9 +66,9 @@ impl Node {
             tables_prepared: self.kernels.tables(),
             snapshots: snapshots::whole(&self.up, &self.holdings),
             repaired,
-            blocks: self.holdings.held.len() as u64,
+            blocks,
             newest_frame: self.holdings.newest_frame(),
-            single_copies,
+            single_copies: single_copies + lost_copies,
             unreadable_copies: self.holdings.quarantine().items().count() as u64,
             saved_bytes: self.holdings.saved_bytes(),
             first_frame: view.marks.first_frame,
