@@ -12,6 +12,7 @@ stayed in the roster, its partners counted on it, and plans kept it.
 Repair, plans, surveys and `drain` then need nothing new. [The manual](../../docs/operations.md#when-a-disk-fails) has the rules.
 
 - A failed read only calls for a probe, so one rotten block takes no node out. A probe is as large as the largest write that failed, or a nearly full file system would pass it.
+- A node counts all its blocks as single copies as soon as it knows that it cannot read them, before it is marked down.
 - The clock of these timeouts stands still while the process does.
 - The store now tells a used-up allowance from a full file system. The first is how every deep backlog ends, and counts only if it keeps a table out.
 - A node that is down and in doubt is asked for blocks, snapshots and tables, and in surveys, as a last resort (`Roster::readable`). Two nodes on one full file system may have the only copies of something.
@@ -20,9 +21,18 @@ Repair, plans, surveys and `drain` then need nothing new. [The manual](../../doc
 **Tests.** `disks.rs` in the simulator, which now has seven defects that never heal, and reads that hang. Unit tests in `disk_health.rs`.
 On real processes: `test_dead_disk.py`, `test_table_on_bad_disk.py`, `test_backlog_on_hung_disk.py` and `test_a_source_reopens_beside_a_disk_that_hangs`.
 
-**Cost.** Output may still stand for about 8 s, and for 7 s `status` still counts the disk's copies. A disk that hangs for over 7 s and then recovers now causes
+**Cost.** Output may still stand for about 8 s. A node that is restarted on a disk that is still bad serves for 7 s more. A disk that hangs for over 7 s and then recovers now causes
 a repair and two switches. Peers keep dialling a dead node until its
 copies are restored. A node's report has one more field.
 
 **What was tried and failed.** At first a disk counted as failed until its probation was over. When all disks hung for 20 s, those that recovered last were then
 marked down just after they had begun to work again. A disk whose last probe passed is now kept out, but not taken out.
+
+**Attacks.**
+
+- Broken and mended: `status` named a disk that hung or misread, and yet counted no single copy until the node was marked down, 5 to 7 s later.
+  `test_status_is_not_all_clear_while_it_knows_that_a_disk_cannot_be_read` failed for both faults. Before the first read of such a disk, nobody can know.
+- The drawn faults had left out disks that take writes and cannot be read. With them, 3 seeds of 240 freed a needed copy. The simulator was at fault: a passing
+  fault ended a lasting defect, so the disk read well while the observer took it for lost. Defects now outlast other faults, and an emptied folder. 300 seeds pass, and 40 are a test.
+- Held, in the simulator with each of the seven defects: a drain of another node, which is then emptied; a defect that begins while third copies are freed, and then a loss that
+  `status` allows; a plain `stop` beside one or two bad disks; a restart of the node, the leader or a source, before and after the node is marked down.

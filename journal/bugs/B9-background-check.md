@@ -14,3 +14,5 @@ to quarantine, and is fetched again. If its body is still in memory, it is writt
 **Cost.** Each node reads up to ten blocks or 8 MB a second. A lap over a terabyte takes a day and a half or more. A restart begins a new lap. The journal is not reread.
 
 **What was tried and failed.** Nothing.
+
+**Attacks.** Bits flipped on all three nodes while one restarted and another was full for 9 s, and then the third was emptied. Held in 16 seeds of the simulator.

@@ -3,7 +3,7 @@
 use retune_protocol::Time;
 use retune_protocol::node::ReadError;
 
-use crate::world::World;
+use crate::world::{Disk, World};
 
 /// Later than any simulation ends.
 const NEVER: Time = Time::from_secs(1 << 30);
@@ -30,31 +30,44 @@ impl Defect {
         use Defect::*;
         [Full, FailingSyncs, StuckSyncs, Dead, Hung, StuckReads, Garbled]
     };
+
+    fn is_readable(self) -> bool {
+        matches!(self, Defect::Full | Defect::FailingSyncs | Defect::StuckSyncs)
+    }
+}
+
+impl Disk {
+    /// Puts its defects in force. A passing fault or an emptied folder would otherwise heal them.
+    pub(super) fn apply_defects(&mut self) {
+        for &defect in &self.defects {
+            match defect {
+                Defect::Full => self.full_until = NEVER,
+                Defect::FailingSyncs => self.failing_until = NEVER,
+                Defect::StuckSyncs => self.stuck_until = NEVER,
+                Defect::Dead => self.is_dead = true,
+                Defect::Hung => (self.stuck_until, self.reads_stuck_until) = (NEVER, NEVER),
+                Defect::StuckReads => self.reads_stuck_until = NEVER,
+                Defect::Garbled => self.failing_reads = Some((ReadError::Checksum, NEVER)),
+            }
+            self.image.is_lost |= !defect.is_readable();
+        }
+    }
 }
 
 impl World {
     /// `None` if the disk has the last copy of something that the defect would put out of reach.
     pub(super) fn spoil_disk(&mut self, node: usize, defect: Defect) -> Option<()> {
-        let is_readable = matches!(defect, Defect::Full | Defect::FailingSyncs | Defect::StuckSyncs);
         let mut labels = self.disks[node].image.blocks.keys();
-        (is_readable || labels.all(|&label| self.may_destroy(node, label))).then_some(())?;
+        (defect.is_readable() || labels.all(|&label| self.may_destroy(node, label))).then_some(())?;
         let disk = &mut self.disks[node];
-        match defect {
-            Defect::Full => disk.full_until = NEVER,
-            Defect::FailingSyncs => disk.failing_until = NEVER,
-            Defect::StuckSyncs => disk.stuck_until = NEVER,
-            Defect::Dead => disk.is_dead = true,
-            Defect::Hung => (disk.stuck_until, disk.reads_stuck_until) = (NEVER, NEVER),
-            Defect::StuckReads => disk.reads_stuck_until = NEVER,
-            Defect::Garbled => disk.failing_reads = Some((ReadError::Checksum, NEVER)),
-        }
-        if !is_readable {
-            disk.image.is_lost = true;
+        disk.defects.push(defect);
+        disk.apply_defects();
+        if defect.is_readable() {
+            self.mischief.unwritable.insert(node);
+        } else {
             disk.image.blocks.keys().for_each(|&label| self.observer.destroyed(label));
             self.mischief.destroyed.insert(node, usize::MAX);
             self.mischief.gone.insert(node);
-        } else {
-            self.mischief.unwritable.insert(node);
         }
         self.tally.bad_disks += 1;
         Some(())

@@ -448,6 +448,7 @@ impl World {
                 self.start(Seat::Node(self.disks.len() - 1));
             }
         }
+        self.disks.iter_mut().for_each(Disk::apply_defects);
         Some(())
     }
 

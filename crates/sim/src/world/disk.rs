@@ -8,9 +8,9 @@ use retune_protocol::block::Label;
 use retune_protocol::node::{self, Memo, ReadError, WriteError};
 
 use super::{Event, Host, World};
-use crate::Scenario;
 use crate::chance::ms;
 use crate::process::Input;
+use crate::{Defect, Scenario};
 
 pub enum Change {
     Write(Label, Bytes),
@@ -35,6 +35,8 @@ pub struct Disk {
     pub image: Image,
     /// An earlier image, which a node may come back with.
     pub backup: Image,
+    /// What is wrong with it for good.
+    pub defects: Vec<Defect>,
     pub full_until: Time,
     pub failing_until: Time,
     /// Every read and write fails.

@@ -146,17 +146,31 @@ fn rot_is_found_and_mended_before_the_other_copy_is_lost() {
     assert_eq!(tally.disks_destroyed, 16);
 }
 
-/// A disk that acknowledges what it cannot read back is left out: with one more fault, that is the loss of two copies.
-const DEFECTS: [Defect; 5] =
-    [Defect::Full, Defect::FailingSyncs, Defect::StuckSyncs, Defect::Dead, Defect::Hung];
+fn drawn_beside(seed: u64, defects: &[Defect]) -> Scenario {
+    let mut scenario = Scenario::draw(seed, Some(4 + seed as usize % 3));
+    let fault = Fault::BadDisk(seed as usize / 7, defects[seed as usize % defects.len()]);
+    scenario.faults.push((When::After(ms(seed * 997 % 3000)), fault));
+    Scenario { is_calm: false, ..scenario }
+}
 
 #[test]
 fn drawn_faults_beside_a_disk_that_is_bad_for_good() {
-    let tally = holds(0..80, |seed| {
-        let mut scenario = Scenario::draw(seed, Some(4 + seed as usize % 3));
-        let fault = Fault::BadDisk(seed as usize / 7, DEFECTS[seed as usize % 5]);
-        scenario.faults.push((When::After(ms(seed * 997 % 3000)), fault));
-        Scenario { is_calm: false, ..scenario }
+    let defects = [Defect::Full, Defect::FailingSyncs, Defect::StuckSyncs, Defect::Dead, Defect::Hung];
+    assert!(holds(0..80, |seed| drawn_beside(seed, &defects)).bad_disks > 40);
+}
+
+#[test]
+fn drawn_faults_beside_a_disk_that_takes_writes_and_cannot_be_read() {
+    assert!(holds(0..40, |seed| drawn_beside(seed, &[Defect::StuckReads, Defect::Garbled])).bad_disks > 10);
+}
+
+#[test]
+fn a_node_is_drained_and_emptied_while_another_disk_goes_bad() {
+    let tally = holds(0..21, |seed| {
+        let away = (0..3).map(|reading| (60, Fault::StopReading(reading, ms(25_000))));
+        let bad = (3000, Fault::BadDisk(0, Defect::ALL[seed as usize % 7]));
+        let drain = ([2990, 3010, 3500][seed as usize / 7], Fault::Drain(1, ms(20_000)));
+        script(seed, 4, 8, &Vec::from_iter(away.chain([bad, drain])))
     });
-    assert!(tally.bad_disks > 40);
+    assert!(tally.bad_disks > 10 && tally.disks_destroyed > 10, "{tally:?}");
 }
