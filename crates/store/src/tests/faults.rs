@@ -146,25 +146,27 @@ impl History {
 
 proptest! {
     #[test]
-    fn power_cuts_crashes_and_failed_syncs_lose_nothing_that_was_synced(seed: u64, probes: bool) {
-        let mut history = History { probes, ..History::new(seed) };
-        for _ in 0..12 {
-            let steps = history.random.random_range(0..3usize).pow(4);
-            history.work(steps);
-            history.work_while_failing();
-            match history.random.random_range(0..3) {
-                0 => {
-                    history.disk.state().lose_unsynced(&mut history.random);
-                    continue;
+    fn power_cuts_crashes_and_failed_syncs_lose_nothing_that_was_synced(seed: u64) {
+        for probes in [false, true] {
+            let mut history = History { probes, ..History::new(seed) };
+            for _ in 0..12 {
+                let steps = history.random.random_range(0..3usize).pow(4);
+                history.work(steps);
+                history.work_while_failing();
+                match history.random.random_range(0..3) {
+                    0 => {
+                        history.disk.state().lose_unsynced(&mut history.random);
+                        continue;
+                    }
+                    1 => history.disk.state().cut_power(&mut history.random),
+                    // Only the process died, and opening the file syncs what it left.
+                    _ => {
+                        history.disk.sync().unwrap();
+                        history.disk.state().cut_power(&mut history.random);
+                    }
                 }
-                1 => history.disk.state().cut_power(&mut history.random),
-                // Only the process died, and opening the file syncs what it left.
-                _ => {
-                    history.disk.sync().unwrap();
-                    history.disk.state().cut_power(&mut history.random);
-                }
+                history.reopen_and_check();
             }
-            history.reopen_and_check();
         }
     }
 
