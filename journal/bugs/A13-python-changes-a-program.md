@@ -43,4 +43,6 @@ Three more silent changes were found. All are now refused, and the nine cases th
 - In `def f(v, K=K)` the constant did not travel, so the default took another module's `K`.
 - `np.pi` was the built-in even if `np` was something else.
 
+Nine more defaults were tried, among them lists that changed, functions and types. None gave a wrong answer. One whose item had gone, as in `k=K[0]`, raised a bare `IndexError`, and now gets the same refusal.
+
 A name in an annotation still stands for what it is when the stage is used, as the guide says.

@@ -122,7 +122,7 @@ def _check_defaults(function: Any, tree: ast.Module, outer: dict[str, Any]) -> N
     for source, value in zip(map(ast.unparse, sources), kept, strict=True):
         try:
             is_same = _literal(eval(source, dict(outer))) == _literal(value)
-        except NameError:
+        except (NameError, LookupError, TypeError, ArithmeticError):
             is_same = False
         if not is_same:
             raise ProgramError(

@@ -100,6 +100,7 @@ def test_a_stage_takes_a_local_constant_as_it_is_when_the_stage_is_used():
 STALE_DEFAULTS = {
     "rebound": "K = 1\ndef soften(v, k=K):\n    return k\nK = 2\n",
     "in a sum": "K = 1\ndef soften(v, k=K + 1):\n    return k\nK = 2\n",
+    "an item that has gone": "K = [1]\ndef soften(v, k=K[0]):\n    return k\nK = []\n",
     "in a loop": "made = []\nfor K in [1, 2]:\n    def soften(v, k=K):\n        return k\n    made += [soften]\nsoften = made[0]\n",
     "hiding a global": "K = 2\ndef make(K):\n    def soften(v, k=K):\n        return k\n    return soften\nsoften = make(1)\n",
     "out of reach": "def make(K):\n    def soften(v, k=K):\n        return k\n    return soften\nsoften = make(1)\n",
