@@ -48,4 +48,4 @@ One attack succeeded. Each parameter that is a word fails as an expression, and 
 No name is now sought among more than 256 parameters (`no_similar_name_is_sought_among_very_many_parameters`).
 
 Two limits are still missing. The allowance does not cover compiling: 60 stages of 1,000 `tan` each were checked in 0.7 s, and were still being compiled when they were stopped after 12 s, in 195 MiB.
-And guests' allowances add up, bounded only by the size of a run's amendments; that was read, and not run.
+And guests' allowances add up, bounded only by the size of a run's amendments; both are now [D11](D11-guests-and-compiling.md).

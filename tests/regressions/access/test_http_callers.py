@@ -1,5 +1,9 @@
 """What a caller over HTTP may not do to a controller."""
 
+import collections
+import http.client
+import socket
+import ssl
 import time
 
 import requests
@@ -90,3 +94,51 @@ def test_watchers_of_the_tables_do_not_hold_up_an_order(bed):
 
 def test_control_watchers_of_the_status_do_not_hold_up_an_order(bed):
     order_beside_watchers(bed, path="/api/status")
+
+
+def call_slowly_beside_strangers(bed, *, strangers):
+    """So many strangers connect between the caller's handshake and its request, in each of its three tries."""
+    port = serve_http(bed)
+    bed.start(2, credentials=True)
+    token = (bed.folder / "control.token").read_text().strip()
+    context = ssl.create_default_context(cafile=bed.folder / "authority.pem")
+    flood = collections.deque()
+
+    def connect():
+        caller = http.client.HTTPSConnection("127.0.0.1", port, timeout=30, context=context)
+        caller.connect()
+        return caller
+
+    def ask(caller):
+        try:
+            caller.request("GET", "/api/status", headers={"Authorization": f"Bearer {token}"})
+            return caller.getresponse().status
+        except OSError as error:
+            return error
+
+    def call():
+        caller, began = connect(), time.monotonic()
+        for index in range(strangers):
+            # They have another address, so a defence can tell them from the caller.
+            flood.append(socket.create_connection(("127.0.0.1", port), source_address=("127.0.0.2", 0)))
+            if len(flood) > 300:
+                flood.popleft().close()
+            if index % 50 == 49:
+                # A handshake shows that the server has taken all who came before, so its backlog never overflows.
+                connect().close()
+        require(time.monotonic() - began < 8, "the request to come within the 10 s that it is allowed")
+        return ask(caller)
+
+    require(eventually(lambda: ask(connect()) == 200, 10), "a call to work")
+    outcomes = [call() for _ in range(3)]
+    assert 200 in outcomes, f"a caller with the right token got {outcomes}"
+
+
+@pytest.mark.open_bug("D12", timing=True)
+def test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out(bed):
+    """Over a link with a round trip of 100 ms, it takes 3,000 connections a second."""
+    call_slowly_beside_strangers(bed, strangers=300)
+
+
+def test_control_a_slow_caller_beside_a_few_strangers(bed):
+    call_slowly_beside_strangers(bed, strangers=50)
