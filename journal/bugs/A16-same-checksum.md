@@ -34,3 +34,7 @@ read first. Neither was timed. Whole new frames cost nothing more.
 ## What was tried and failed
 
 Nothing. A strong hash in each label was not tried: sources and nodes would have to compute it for every block.
+
+## Attacks
+
+Other bytes were sent round the holders, which is [A20](A20-planted-blocks.md). Forged bytes with the same checksum are still refused by the holders themselves.

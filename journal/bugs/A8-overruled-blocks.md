@@ -42,3 +42,13 @@ and a later survey adopted any block that it met.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+- In 600 fresh seeds both holders returned within a moment of each other, around the time of the survey and its adoption, by a restart or from a pause.
+  Meanwhile sources were restarted, paused, left running as zombies or cut off from the leader, and the power failed. About 26,000 overruled blocks were
+  freed, and no promise broke.
+- The simulator had excused the freeing of any block that the view overruled, and so took the view's word. Now acknowledged input must be left
+  in some block that stands.
+- This release was started on the folders of the one before. The controller refused its store with a clear error, and the nodes kept their blocks,
+  also beside a controller with an empty store. The files were opened for writing and their bytes changed, but the old release then read all output from them.

@@ -27,3 +27,7 @@ One more number in each heartbeat. The part of the limit that comes from packing
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+The test fails on the release before, with 213 blocks that stay single, and passes on two cores with the fix.

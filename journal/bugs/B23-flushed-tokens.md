@@ -28,3 +28,7 @@ A doubt or a drain also waits until such a longer block is on two nodes.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+It was attacked only through the sweeps of [B6](B6-surplus-copies.md), which take `status` at its word after faults. They found nothing.

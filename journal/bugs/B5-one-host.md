@@ -23,7 +23,7 @@ Repair took any candidate for a safe partner. The dealer could deal a frame to t
 ## Tests
 
 `a_block_on_one_host_is_single_and_is_copied_to_another_if_there_is_one` and `a_frame_that_was_dealt_to_one_host_has_a_candidate_on_another`
-fail without the fix. On real processes: both tests of `storage/test_hosts.py`. No test checks the hosts of a snapshot.
+fail without the fix. On real processes: both tests of `storage/test_hosts.py`.
 
 ## Cost
 
@@ -33,3 +33,9 @@ by each of its holders. Where the other hosts have no room, that count stays.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+- Four nodes on one host and one on another, which had no room for a copy of each block. The blocks on one host were counted, a drain returned,
+  and one more loss cost nothing: `test_a_drain_does_not_wait_for_a_host_that_is_full`.
+- A host with three nodes of five was lost after a snapshot: `test_the_snapshot_outlives_a_host`. It passed, but so did one run without the fix.

@@ -42,3 +42,13 @@ takes no more word of the block from the node that leaves, and a node that hears
 
 Freeing alone did not get every rolling restart through. In one run of two, the last blocks of a draining node had only full candidates. Such a
 block now goes to any node with room, as one does that has no second copy at all.
+
+## Attacks
+
+- 2,500 fresh seeds had 4 to 6 nodes and a backlog, and two to six faults in the five seconds in which copies are freed: empty and old disks, power cuts,
+  pauses, cut links, full disks, rot and restarted sources. Then `status` was twice taken at its word. About 26,000 copies were freed, and no promise broke.
+- The disk's writer keeps the order of a free and a later write of the same block, which this fix makes common. It has a test for that.
+- A stale record of a partner was looked for by reading. The two keepers are each other's partners, so only a further copy can have one, and
+  the first word of another holder makes it ask again.
+- The crawl beside full disks (C26) delays output by over 5 s in 7 of 60 seeds on the release before, and in 6 now. But the worst was 9.5 s, and seed 40
+  now takes 30 s. A block that was traced there lay on two of its candidates long before it was wanted, and was then asked for 335 times. Why is not known.

@@ -33,3 +33,7 @@ waits until it returns or the drain is undone. A member of the roster takes one 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+A drain beside a full host returned, and the drained node and one more were then wiped without loss. The second round still has no test of its own.

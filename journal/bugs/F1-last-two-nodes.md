@@ -27,3 +27,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+The test fails on the release before, where the node stays `silent` and nothing is counted, and passes on two cores with the fix.

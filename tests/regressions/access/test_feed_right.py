@@ -84,12 +84,12 @@ def test_control_other_bytes_with_another_checksum_are_refused(bed):
     send_other_bytes(bed, difference=b"\1\1\1\1\1")
 
 
-@pytest.mark.open_bug("A20")
-def test_a_source_cannot_plant_other_samples_beside_acknowledged_ones(bed):
+def plant_other_samples(bed, *, acknowledged):
     """The other bytes go to the node that does not hold the block, with the word that they are on two nodes."""
-    cluster, tokens = bed.start(3, credentials=True), noise(FRAME, LANES)
+    cluster, tokens = bed.start(3, credentials=True), noise(acknowledged, LANES)
     cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
-    cluster.feed("x", tokens)
+    cluster.feed("x", tokens, close=True)
+    require(eventually(lambda: cluster.status()["run"]["ingested"] > 0, 10), "the input to be ingested")
     run, holders, forged = cluster.status()["run"]["id"], bed.holders(), bytes(tokens.nbytes)
     (third,) = set(bed.names) - set(holders)
 
@@ -102,7 +102,17 @@ def test_a_source_cannot_plant_other_samples_beside_acknowledged_ones(bed):
     reader = Reader(cluster, expected=tokens)
     eventually(lambda: reader.tokens == len(tokens), 6)
     bed.signal(holders, signal.SIGCONT)
-    assert eventually(lambda: reader.tokens == len(tokens), 15) and reader.is_exact
+    require(eventually(lambda: reader.tokens == len(tokens), 15), "the output to come")
+    assert reader.is_exact
+
+
+def test_a_source_cannot_plant_other_samples_beside_an_acknowledged_frame(bed):
+    plant_other_samples(bed, acknowledged=FRAME)
+
+
+@pytest.mark.open_bug("A20")
+def test_a_source_cannot_plant_other_samples_beside_part_of_a_frame(bed):
+    plant_other_samples(bed, acknowledged=FRAME // 2)
 
 
 def send_a_packed_block(bed, *, row_bytes):

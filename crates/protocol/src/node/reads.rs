@@ -98,15 +98,20 @@ impl Node {
         let is_given_up = matches!(self.disk.condition(), DiskCondition::Failed { .. })
             && !self.up.me.is_some_and(|me| self.up.view().roster.is_alive(me));
         for Label { run, key, .. } in self.holdings.retry_reads(self.up.now) {
-            let (Key::Input { frame, .. }, up, false) = (key, &mut self.up, is_given_up) else { continue };
-            // The other copy may lie outside the candidates, if it was placed by an old view.
-            let anyone = up.dice.pick(up.outlook.view.roster.readable());
-            let me = up.me;
-            for node in
-                up.outlook.candidates(frame).into_iter().chain(anyone).filter(|&node| Some(node) != me)
-            {
-                up.send(Link::Node(node), Message::Fetch { run, key });
+            if !is_given_up {
+                self.fetch_input(run, key);
             }
+        }
+    }
+
+    /// Asks the nodes that may have a block for it, if it is input.
+    pub(super) fn fetch_input(&mut self, run: RunId, key: Key) {
+        let (Key::Input { frame, .. }, up) = (key, &mut self.up) else { return };
+        // The other copy may lie outside the candidates, if it was placed by an old view.
+        let anyone = up.dice.pick(up.outlook.view.roster.readable());
+        let me = up.me;
+        for node in up.outlook.candidates(frame).into_iter().chain(anyone).filter(|&node| Some(node) != me) {
+            up.send(Link::Node(node), Message::Fetch { run, key });
         }
     }
 

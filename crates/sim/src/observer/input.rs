@@ -240,7 +240,7 @@ impl Observer {
     }
 
     /// Whether the control store says that a later source went on without this block. It is then no copy, even if
-    /// that source has sent the same bytes. That no survey misses acknowledged input is checked as each one ends.
+    /// that source has sent the same bytes. If all copies of acknowledged input were overruled, [`Self::freed`] tells.
     fn is_overruled(&self, label: Label, view: &View) -> bool {
         let Key::Input { source, .. } = label.key else { return false };
         let entry = view.sources.get(source).filter(|_| view.run_id() == Some(label.run));
@@ -360,23 +360,21 @@ impl Observer {
         tally: &mut Tally,
     ) {
         let release = self.releases.remove(&(label, node));
-        if self.is_overruled(label, view) {
-            tally.overruled_freed += 1;
-            return;
-        }
+        let is_overruled = self.is_overruled(label, view);
+        tally.overruled_freed += u64::from(is_overruled);
         let record = self.run(label.run);
         let Some((feed, tokens)) = record.needed(label) else { return };
         tally.surplus_freed += u64::from(release.is_some());
         let bytes = &bytes[..(tokens.end - tokens.start) as usize * record.token_bytes(feed)];
         let copies = |counts_rotten| -> BTreeSet<usize> {
             let nodes = self.history(label).iter().map(|&(node, _)| node);
-            nodes
-                .filter(|&node| alike(label, bytes, &disks[node].image, counts_rotten).next().is_some())
-                .collect()
+            let stands = |copy| !self.is_overruled(copy, view);
+            nodes.filter(|&node| alike(label, bytes, &disks[node].image, counts_rotten).any(stands)).collect()
         };
         let (believed, holders) = (copies(true), copies(false));
         // A node that has a longer block in its place cannot know that this has rotted since.
-        let is_excused = believed.contains(&node) || release.is_some_and(|release| release.is_overtaken);
+        let is_excused =
+            believed.contains(&node) || is_overruled || release.is_some_and(|release| release.is_overtaken);
         let is_short = holders.is_empty() || (holders.len() < 2 && !is_excused);
         if is_short && record.is_accepted(feed, tokens.clone(), bytes) {
             let what = format!(
