@@ -5,7 +5,7 @@ The simulator and `retune bench` were written with the system, and may share its
 
 ## Method
 
-[promises.md](../checks/promises/promises.md) numbers 57 promises, of which the judge covers 32. Five one-core nodes with
+[judged.md](../checks/promises/judged.md) numbers 57 promises, of which the judge covers 32. Five one-core nodes with
 256 MiB of disk each, three controllers and three members of etcd take 16 MB/s from up to four uneven sources. There are four
 jobs: the standard chain with live and with fixed tables, the search chain, and a feedback loop of written stages.
 Each output has a whole and a sliced consumer. An operator switches layouts and changes tables every few seconds throughout.
@@ -360,3 +360,50 @@ It also read the tests that had been changed, and found these weaker than before
 - The dealer's test near capacity gained a warm-up, without which the slow node gets 89 frames of the 90 that it demands.
 - The trailing reader's test shows in another way that its case happened, since the old count fell one short.
 - The simulator's observers ignore the replies to removals.
+
+## After the fixes of groups A and B
+
+2027-01-05. Both checks were run by someone who wrote none of those fixes, with optimised debug builds, on one machine of 32 cores under a load of 100 to 190 from other work.
+Numbers with a P are those of [PROMISES.md](../checks/promises/PROMISES.md). **No token was wrong, no acknowledged input was lost, no process died by itself, and every stream ended.**
+
+[checks/outside](../checks/outside/README.md) made 111 runs: 89 GB of input, 2,064 faults, 973 switches, 1,582 table updates, 539 guests and 312 dumps.
+It compared 11 million output tokens and 155,000 heaps. A row has one run for each seed, through its scenes in that order, and round again if need be. Runs that are not named kept every promise.
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| 274e729 | 731100 to 731114 | `bad_disk second_loss full_store deposed etcd_disk fill hasty guests rolling late laggard deaf_leader leaderless lasting slow_link` | 731102: P17 (C6). 731114: P37, P39 (C8) |
+| 274e729 | 842200 to 842205 | `storm` | 842202: P11, P55, by a mistake of the judge |
+| 274e729 | 553300 to 553306 | `crowd array signals clocks dead_start both_copies tuner` | none |
+| 274e729 | 664400 to 664415 | `storm full_store tight hasty` | 664400: P75, 371 MiB of 256 (C24). 664401, 664405: P17 (C6) |
+| 274e729 | 775500 to 775507 | `archive members` | 775502: P75, 296 MiB of 256 (C24) |
+| 90ee497 | 886600 to 886607 | `array` | none |
+| 90ee497 | 997700 to 997705 | `storm`, with `fill_after=2 chains=true disk=128 tempo=3` | 997703: P75, 318 MiB of 256 (C24) |
+| 90ee497 | 118800 to 118803 | `calm overload`, on four cores | 118803: P4, a stall of 0.66 s |
+| 90ee497 | 118803, 118804 | `overload`, with `state=false`, on eight cores | none; the longest stall was 0.40 s |
+| 90ee497 | 229900 to 229903 | `hoard` | 229900, 229902: P75, 320 and 301 MiB of 256 (C24) |
+| 90ee497 | 330010, 330011 | `clocks both_copies`, with `accept=true` | none |
+| 90ee497 | 990640 to 990653 | `storm archive storm array tight members hoard` | none |
+| 90ee497 | 990690 to 990708 | `deaf_leader leaderless lasting signals dead_start both_copies clocks slow_link bad_disk second_loss full_store deposed etcd_disk fill hasty guests rolling late laggard` | 990697: P37, P39 (C8) |
+
+And `checks/promises`:
+
+| commit | seed | options | tokens compared | broken |
+|---|--:|---|--:|---|
+| 274e729 | 160943 | | 65,170 | none; the longest stall was 0.14 s. A first start failed before any job, since the copy of the check lacked `programs/` |
+| 274e729 | 472806 | `--no-etcd` | 65,168 | none; 0.14 s |
+| 90ee497 | 990640 | `--duration 100 --jobs search feedback guests` | 37,198 | none |
+
+- **P17.** In the two records that were read, no copy was single. But a node was lost just after others had paused, so those stayed `catching_up` for as long as nobody read,
+  and the manual allows no work on a node until then. That is the rule behind C6. The second disk is then not lost, so these runs do not try that.
+- **P75.** All five runs had the feedback loop and faults, which is how C24 shows. Where the memory went was not traced.
+- **P4.** The stall came after a forced switch to `fetched` under overload, and the sleeper lost no time. It is like E7 and E11, but had no state. It was not traced, and it stands, although the same seed passed on more cores.
+- **The judge's mistake.** It blamed a plain `remove` that ended a guest before the acknowledged position. But that guest was to start later still, so it had no token to lose.
+  The judge now allows just that case. With it the record passes, and `--spoil` still catches all 12 spoiled records.
+
+**What changed in the check.** Members of etcd start through `retune etcd`, and `etcd_disk` gives no `rejoin`: the member is simply started. Ten scenes are new: `array`, `archive`, `hoard`, `members`,
+`signals`, `clocks`, `dead_start`, `both_copies`, `tuner` and `crowd`. Two were tried on a789985 with `etcd=false`, to show that they can fail. `array` (seed 440020) found 239 heaps with
+zeros that a sound gateway had heard, and `archive` (440021) found short dumps.
+
+**Not exercised by checks/outside:** P14, P16, P19, P22, P23, P32, P33, P35, P61, P62, P67, P78, P83, P85 to P87 and P89 to P98. `checks/promises` kept its own forms of P16 and P32.
+P13 was judged only for thrashing, P36 only for a paused plan, P51 without an expulsion, and P99 only for subscriptions. Nothing staged a hostile caller (A20), gateways of two inputs (A21),
+two faults in one pair of gateways (B24, B26), a digitiser's wrong clock (B25), gateways with no controller for long (C27), or a guest that replaces a stage (B27).

@@ -1,4 +1,4 @@
-"""Judges a record against the promises of promises.md. It never talks to a cluster.
+"""Judges a record against the promises of judged.md. It never talks to a cluster.
 
 Each check gives (how many cases it saw, a figure, what was wrong).
 """
@@ -530,7 +530,7 @@ CHECKS = {
 
 def report(records):
     """Prints the table, and tells whether every promise that was tested was kept."""
-    promises = re.findall(r"^\| (\d+) \| (.*?) \|", (jobs.HERE / "promises.md").read_text(), re.MULTILINE)
+    promises = re.findall(r"^\| (\d+) \| (.*?) \|", (jobs.HERE / "judged.md").read_text(), re.MULTILINE)
     kept = True
     for number, words in promises:
         check = CHECKS.get(int(number))

@@ -1,0 +1,143 @@
+"""Checks the promises of PROMISES.md from outside. Exits with 1 if one is broken, and with 2 if a run gave no verdict."""
+
+import argparse
+import json
+import os
+import random
+import re
+import resource
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import traceback
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import record
+import spoil
+import upkeep  # noqa: F401 (it adds its scenes)
+from gateways import ArrayJudge, ArrayTrial
+from judge import Judge
+from scenes import SCENES, draw
+from trial import Trial
+
+HERE = Path(__file__).absolute().parent
+ROTA = [*SCENES, "storm", "storm"]
+
+
+def play(folder, settings):
+    """The first process of the run's own namespaces. When it exits, so does every other."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+    def give_up(failure):
+        traceback.print_exception(failure.exc_value)
+        os._exit(2)
+
+    threading.excepthook = give_up
+    trial = ArrayTrial if settings["scene"] == "array" else Trial
+    SCENES[settings["scene"]][0](trial(folder, settings))
+    os._exit(0)
+
+
+def run(seed):
+    scene = options.scene[seed % len(options.scene)]
+    pairs = [each.split("=") for each in options.set]
+    changes = {
+        key: json.loads(value) if re.match(r"\d|true|false|null", value) else value for key, value in pairs
+    }
+    settings, folder = (
+        draw(scene, seed) | changes | {"scene": scene, "seed": seed},
+        Path(tempfile.mkdtemp(prefix=f"{scene}-{seed}-")),
+    )
+    private = ["timeout", "-sKILL", "220", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+    played = subprocess.run(
+        [*private, sys.executable, HERE, "--play", folder, json.dumps(settings)],
+        check=False,
+        capture_output=True,
+        text=True,
+    )
+    return judge(folder, played.returncode and (played.stderr.strip() or "it ran out of time"))
+
+
+def judge(folder, failure=None):
+    """What a run recorded before it failed still counts. Records are kept unless all is well."""
+    events, verdict = record.load(folder), None
+    try:
+        verdict = (ArrayJudge if events[0].scene == "array" else Judge)(events)
+    except Exception:  # noqa: BLE001
+        failure = failure or traceback.format_exc()
+    lines = [
+        (folder / "settings.json").read_text().replace('"', ""),
+        *[f"NO VERDICT: {failure}"] * bool(failure),
+    ]
+    complaints = defaultdict(list)
+    for promise, each in sorted(verdict.broken.items() if verdict else []):
+        complaints[f"{each[0][:400]} ({len(each)} in all)"].append(f"P{promise}")
+    lines += [
+        str(verdict and verdict.counts),
+        *(f"BROKEN {' '.join(promises)}: {text}" for text, promises in complaints.items()),
+    ]
+    if not (failure or complaints or options.keep or options.judge):
+        shutil.rmtree(folder)
+    print(f"== {folder}", *lines, sep="\n   ", flush=True)
+    return folder.name.rsplit("-", 1)[0], verdict, failure
+
+
+def report(results):
+    counts, verdicts = Counter(), [(name, verdict) for name, verdict, _ in results if verdict]
+    for _, verdict in verdicts:
+        for key, count in verdict.counts.items():
+            counts[key] = max(counts[key], count) if key.startswith("worst") else counts[key] + count
+    for promise in map(
+        int, re.findall(r"^\| P(\d+) ", (HERE.parent / "promises/PROMISES.md").read_text(), re.MULTILINE)
+    ):
+        broken = [name for name, verdict in verdicts if verdict.broken.get(promise)]
+        tried = sum(bool(verdict.kept.get(promise) or verdict.broken.get(promise)) for _, verdict in verdicts)
+        word = f"kept in {tried} runs" if tried else "not exercised"
+        print(
+            f"P{promise}:", f"BROKEN in {len(broken)} of {tried} runs: {' '.join(broken)}" if broken else word
+        )
+    print(f"{len(results)} runs:", dict(counts))
+    return (
+        1
+        if any(verdict.broken for _, verdict in verdicts)
+        else 2
+        if any(failure for *_, failure in results)
+        else 0
+    )
+
+
+parser = argparse.ArgumentParser(prog="python checks/outside", description=__doc__)
+parser.add_argument(
+    "--seed", type=int, default=random.randrange(10**6), help="of the first run; fresh by default"
+)
+parser.add_argument(
+    "--runs", type=int, help="with one seed after another; by default once through the scenes"
+)
+parser.add_argument("--scene", nargs="+", choices=SCENES, default=ROTA, help="only these")
+parser.add_argument(
+    "--set", nargs="+", default=[], metavar="KEY=VALUE", help="in place of what the seed chooses"
+)
+parser.add_argument(
+    "--jobs",
+    type=int,
+    default=1,
+    help="runs side by side; stalls are fair only with about six cores for each",
+)
+parser.add_argument("--keep", action="store_true", help="keep the records of good runs too")
+parser.add_argument("--judge", nargs="+", type=Path, metavar="FOLDER", help="only judge these records again")
+parser.add_argument(
+    "--spoil", type=Path, metavar="FOLDER", help="show that this record of `calm` fails when it is spoiled"
+)
+parser.add_argument("--play", nargs=2, help=argparse.SUPPRESS)
+options = parser.parse_args()
+if options.play:
+    play(Path(options.play[0]), json.loads(options.play[1]))
+if options.spoil:
+    sys.exit(0 if spoil.all_are_caught(record.load(options.spoil)) else 1)
+with ThreadPoolExecutor(options.jobs) as pool:
+    seeds = range(options.seed, options.seed + (options.runs or len(options.scene)))
+    sys.exit(report(list(pool.map(judge, options.judge) if options.judge else pool.map(run, seeds))))

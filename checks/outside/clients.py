@@ -1,0 +1,137 @@
+"""A client as a process of its own: `clients.py FOLDER NAME ROLE ARGUMENTS`. Each uses only the public package."""
+
+import json
+import random
+import sys
+import threading
+import time
+from pathlib import Path
+
+import model
+import numpy as np
+import record
+import retune
+
+
+def patiently(opening):
+    """Opening gives up when no controller has answered for 15 s, as documented."""
+    while True:
+        try:
+            return opening(retune.Cluster(folder / "cluster.toml"))
+        except retune.Unreachable:
+            pass
+
+
+def source(index):
+    """Sends what is due. It cannot repeat an earlier life's bytes, so it fills the gap before any strays and opens anew."""
+    width = settings["lanes"] // 2
+    while True:
+        began = time.monotonic()
+        opened = patiently(lambda cluster: cluster.source("x", range(index * width, (index + 1) * width)))
+        life, stray = (
+            time.monotonic_ns() // 10**5 % 2**31 + 1,
+            min([each.start for each in opened.strays], default=2**62),
+        )
+        log("opened", source=index, life=life, position=opened.position, began=began)
+        threading.Thread(target=note_acknowledgements, args=[opened, index, life], daemon=True).start()
+        while (first := opened.position) < (end := min(stray, int(board["end"]) + 777 * index)):
+            last = min(first + random.randint(1, 2 * model.FRAME), end, int(board["due"]))
+            if last <= first:
+                time.sleep(0.01)
+                continue
+            log("sent", source=index, life=life, first=first, end=last)
+            opened.send(model.samples(first, np.full(last - first, life, np.uint32), width))
+            board[f"sent{index}"] = last
+            if settings["flushes"] and random.random() < 0.005:
+                opened.flush()
+        if opened.position < stray:
+            log("closing", source=index, position=opened.position)
+            opened.close()
+            return log("acked", source=index, life=life, position=opened.position)
+        opened.flush()
+
+
+def note_acknowledgements(opened, index, life, known=0):
+    while True:
+        if (position := opened.acknowledged) > known:
+            log("acked", source=index, life=life, position=position)
+            board[f"acked{index}"] = known = position
+        time.sleep(0.02)
+
+
+def reader(output):
+    """`who` and `loop` resume at their own index, and the others at their subscription's. `casual` is best-effort."""
+    slot, per_token = name if name in record.BOARD else "guest", 1 if output == "who" else model.OVER
+    start = int(board[slot]) // per_token if name in ("who", "loop") else None
+    lanes = {"lane": range(5, 21)} if name == "loop" and settings["sliced"] else {}
+    opened = patiently(
+        lambda cluster: cluster.read(
+            output, subscription=slot, start=start, best_effort=name == "casual", **lanes
+        )
+    )
+    log("reading", position=opened.position, asked=start, missed=list(opened.missed))
+    while True:
+        while name == "trailing" and board["due"] - board[slot] < 6 * settings["rate"] * model.FRAME:
+            time.sleep(0.02)
+        told = len(opened.missed)
+        if (tokens := next(opened, None)) is None:
+            return log("ended", output=output, position=opened.position, missed=opened.missed[told:])
+        first, rows = opened.position - len(tokens), np.arange(len(tokens))
+        if output == "who":  # Only the rows at which a sender changes are kept.
+            rows = np.flatnonzero(np.r_[True, (tokens[1:] != tokens[:-1]).any(1)])
+        part = slice(5, 21) if lanes else slice(None)
+        log(
+            "got",
+            output=output,
+            first=first,
+            end=opened.position,
+            rows=rows,
+            data=tokens[rows],
+            part=part,
+            missed=opened.missed[told:],
+        )
+        board[slot] = opened.position * per_token
+
+
+def latecomer(request):
+    """Connects, and makes one request when it is told to go. Its link is cut by then."""
+    cluster = patiently(lambda cluster: cluster.status() and cluster)
+    while not board["go"]:
+        time.sleep(0.02)
+    try:
+        cluster.unsubscribe("spare") if request == "unsubscribe" else cluster.stop(discard_unread=True)
+    except retune.ClusterError as error:
+        (folder / f"{name}.error").write_text(type(error).__name__)
+    time.sleep(300)
+
+
+def crowd():
+    """Makes subscriptions until one is refused."""
+    cluster = retune.Cluster(folder / "cluster.toml")
+    try:
+        for number in range(5000):
+            cluster.read("plain", subscription=f"crowd{number}".ljust(200, "x"), best_effort=True)
+    except (retune.Error, ValueError) as error:
+        (folder / f"{name}.error").write_text(str(error))
+
+
+def sleeper():
+    """Shows when the machine itself stood still."""
+    while True:
+        began = time.monotonic()
+        time.sleep(0.01)
+        if time.monotonic() - began > 0.05:
+            log("overslept", began=began)
+
+
+folder, name, role, arguments = Path(sys.argv[1]), sys.argv[2], sys.argv[3], json.loads(sys.argv[4])
+settings, board, log = (
+    json.loads((folder / "settings.json").read_text()),
+    record.open_board(folder),
+    record.open_log(folder, name),
+)
+try:
+    globals()[role](*arguments)
+except (retune.Error, ValueError) as error:
+    log("raised", error=f"{type(error).__name__}: {error}")
+    sys.exit(1)

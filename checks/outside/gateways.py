@@ -1,0 +1,183 @@
+"""A run whose input comes as SPEAD, through a gateway and its standby for each half of an array. Also its scene, clients and judge."""
+
+import contextlib
+import socket
+import struct
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import record
+import retune
+from judge import Judge
+from scenes import scene
+from trial import Trial, eventually
+
+ANTENNAS, HEAP, STRETCH, RATE, PORT = 8, 2048, 64, 50_000, 7148
+PAIRS = [["gateway0", "gateway1"], ["gateway2", "gateway3"]]
+PROGRAM = f"""frame = 4096
+[parameters]
+sample_rate = {RATE}
+[inputs]
+antennas = "ci8[antenna={ANTENNAS}]"
+arrived = {{ token = "u8[antenna={ANTENNAS}]", every = {STRETCH} }}
+[stages]
+samples = {{ kind = "select", from = "antennas", axis = "antenna", indices = {list(range(ANTENNAS))} }}
+flags = {{ kind = "select", from = "arrived", axis = "antenna", indices = {list(range(ANTENNAS))} }}
+[outputs]
+samples = "samples"
+flags = "flags"
+"""
+
+
+def voltages(heap):
+    """No value is zero, so that none is mistaken for what stands in for a lost one."""
+    return np.random.default_rng(heap).integers(1, 128, (HEAP, ANTENNAS, 2), np.int8)
+
+
+class ArrayTrial(Trial):
+    def begin(self):
+        (self.folder / "array.toml").write_text(PROGRAM)
+        self.readers = self.holders = ["samples", "flags"]
+        flags = [f"--subscription={name}={name}" for name in self.readers]
+        assert self.order("submit", self.folder / "array.toml", *flags).ok, "the program was refused"
+        for half, pair in enumerate(PAIRS):
+            for name in pair:
+                flags = f"--listen {self.machine.address(name)}:{PORT} --slice antenna={4 * half}..{4 * half + 4} --wait {self.settings.wait}"
+                self.machine.start(
+                    name, [*self.machine.retune, "gateway", "antennas", *flags.split(), "--report", "1"]
+                )
+                self.await_listening(name, 0)
+        addresses = [self.machine.address(name) for pair in PAIRS for name in pair]
+        for name, *arguments in ["samples"], ["flags"], ["digitisers", *addresses]:
+            self.machine.start(name, [sys.executable, __file__, self.folder, name, *arguments])
+        assert eventually(self.output, 30), "no output at all"
+
+    def await_listening(self, name, skipped):
+        log = self.folder / f"{name}.log"
+        return self.expect(
+            [82], eventually(lambda: '"listening"' in log.read_text()[skipped:], 30), f"{name} starts"
+        )
+
+    def catches_up(self):
+        """Whether the output reaches what has been sent by now, so that no gateway has the only copy of anything."""
+        sent = int(self.board["sent0"])
+        return self.expect(
+            [37, 81], eventually(lambda: self.output() >= sent, 40), "output catches up within 40 s"
+        )
+
+
+@scene(wait=[0.2, 1], nodes=4, tune=True, seconds=70)
+def array(t):
+    """A gateway dies, sleeps, goes deaf or is cut off, or a pair hears different antennas. Meanwhile a node or the leader may fail."""
+    until = time.monotonic() + t.settings.seconds
+    while time.monotonic() < until and t.catches_up():
+        victim, partner = t.dice.sample(t.dice.choice(PAIRS), 2)
+        one, skipped, antennas = (
+            [victim],
+            len((t.folder / f"{victim}.log").read_text()),
+            t.dice.randrange(256),
+        )
+        faults = [
+            ("killed", one),
+            ("signalled", one, "SIGTERM"),
+            ("paused", one),
+            ("cut", one, t.nodes),
+            ("cut", one, t.controllers),
+        ]
+        deafness = [
+            {victim: 255},
+            {victim: antennas},
+            {victim: antennas, partner: ~antennas},
+            {victim: 0x11, partner: 0x11},
+        ]
+        fault = t.dice.choice(faults + deafness)
+        with contextlib.ExitStack() as held:
+            if t.dice.random() < 0.4:
+                held.enter_context(
+                    t.fault(t.dice.choice(["killed", "paused"]), [t.dice.choice([*t.nodes, t.leader()])])
+                )
+            held.enter_context(unheard(t, fault) if fault in deafness else t.fault(*fault))
+            time.sleep(t.dice.choice([0.1, 0.3, 1, 2, 5]))
+        if fault in faults[:2]:
+            t.await_listening(victim, skipped)
+        time.sleep(1)
+    t.catches_up()
+
+
+@contextlib.contextmanager
+def unheard(t, antennas):
+    t.log("fault", fault="unheard", victims=list(antennas), arguments=list(antennas.values()), aimed=False)
+    for name, bits in antennas.items():
+        t.board[name] = bits
+    yield
+    for name in antennas:
+        t.board[name] = 0
+
+
+def digitisers(*addresses):
+    """Sends by the clock. The board has a bit for each antenna that a gateway is not to hear."""
+    senders, began = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(ANTENNAS)], time.monotonic()
+    for heap in range(2**30):
+        time.sleep(max(0, began + heap * HEAP / RATE - time.monotonic()))
+        samples, unheard = voltages(heap), [int(board[f"gateway{index}"]) for index in range(4)]
+        for antenna, sender in enumerate(senders):
+            items = {1: heap + 1, 2: 2 * HEAP, 3: 0, 4: 2 * HEAP, 0x1600: heap * HEAP, 0x3101: antenna}
+            words = [1 << 63 | item << 48 | value for item, value in items.items()] + [0x3300 << 48]
+            packet = struct.pack(">4B2H7Q", 0x53, 4, 2, 6, 0, 7, *words) + samples[:, antenna].tobytes()
+            hearers = [
+                index
+                for index in range(4)
+                if index // 2 == antenna // 4 and not unheard[index] >> antenna & 1
+            ]
+            if not hearers:
+                log("withheld", heap=heap, antenna=antenna)
+            for index in hearers:
+                sender.sendto(packet, (addresses[index], PORT))
+        log("heap", heap=heap)
+        board["sent0"] = (heap + 1) * HEAP
+
+
+def reader(output):
+    opened = retune.Cluster(folder / "cluster.toml").read(output, subscription=output)
+    for tokens in opened:
+        log("got", output=output, first=opened.position - len(tokens), data=tokens)
+        board[output] = opened.position * (STRETCH if output == "flags" else 1)
+
+
+class ArrayJudge(Judge):
+    """The scene harms one gateway of a pair at a time, so whatever was sent to either must come out."""
+
+    def checks(self):
+        return [self.samples, self.processes]
+
+    def samples(self):
+        samples, flags = (
+            np.concatenate([e.data for e in self.events["got"] if e.output == name])
+            for name in ("samples", "flags")
+        )
+        withheld = {(e.heap, e.antenna) for e in self.events["withheld"]}
+        heaps = self.events["heap"][: min(len(samples), len(flags) * STRETCH) // HEAP]
+        for e in heaps:
+            real = flags[e.heap * HEAP // STRETCH :][: HEAP // STRETCH].repeat(STRETCH, 0) == 1
+            is_right = np.array_equal(samples[e.heap * HEAP :][:HEAP], voltages(e.heap) * real[..., None])
+            self.rule([2, 80], is_right, f"heap {e.heap} is not what its flags say", e)
+            lost = [
+                antenna
+                for antenna in range(ANTENNAS)
+                if (e.heap, antenna) not in withheld and not real[:, antenna].all()
+            ]
+            self.rule(
+                [11, 79, 81],
+                not lost,
+                f"heap {e.heap} of antennas {lost} was sent to a sound gateway, and is zeros",
+                e,
+            )
+        self.counts |= {"heaps compared": len(heaps) * ANTENNAS, "heaps withheld": len(withheld)}
+
+
+if __name__ == "__main__":
+    folder, name = Path(sys.argv[1]), sys.argv[2]
+    board, log = record.open_board(folder), record.open_log(folder, name)
+    digitisers(*sys.argv[3:]) if name == "digitisers" else reader(name)

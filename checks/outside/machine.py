@@ -1,0 +1,277 @@
+"""Processes, links and disks, and the faults that harm them. It expects a network and mounts of its own.
+
+Each process has a group id of its own, by which the firewall knows who dialled, and an address of its own to listen on.
+"""
+
+import contextlib
+import hashlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+RETUNE = os.environ.get("RETUNE", "retune")
+SHIM = Path(__file__).absolute().parents[2] / "tests/regressions/shims/faulty_disk.c"
+CLOCK = Path(__file__).absolute().with_name("stepped_clock.c")
+
+
+def shell(line, text=None):
+    subprocess.run(line, shell=True, check=True, input=text, text=True)
+
+
+def send(processes, number):
+    """To their children too: a member of etcd is two processes."""
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, number)
+
+
+def has_failed(process, seconds):
+    """Waits for a process, and kills it if it takes longer."""
+    try:
+        return process.wait(seconds) != 0
+    except subprocess.TimeoutExpired:
+        process.kill()
+        process.wait()
+        return False
+
+
+class Machine:
+    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, **_):
+        self.allowances, self.clocks = f"--memory {memory}MiB --disk {disk}MiB", clocks
+        self.folder, self.data, self.log = folder, folder / "data", log
+        self.ids, self.commands, self.processes, self.links, self.peaks = {}, {}, {}, {}, {}
+        self.lock = threading.RLock()
+        self.nodes = [f"node{index}" for index in range(nodes)]
+        self.members = [f"etcd{index}" for index in range(3 * etcd)]
+        self.controllers = [f"controller{index}" for index in range(3 if etcd else 1)]
+        shell(f"mkdir {self.data} && mount -t tmpfs none {self.data} && ip link set lo up mtu 9000")
+        shell(
+            f"tc qdisc add dev lo root handle 1: htb && cc -shared -fPIC -o {self.data}/shim.so {SHIM} {CLOCK if clocks else ''} -ldl"
+        )
+        self.apply_links()
+        for index in range(4):  # New clients do not all try the controllers in the same order.
+            order = [
+                f"{self.address(name)}:7400" for name in self.controllers[index:] + self.controllers[:index]
+            ]
+            (folder / f"cluster{index if index < 3 else ''}.toml").write_text(
+                f'name = "check"\ncontrollers = {order}\n'
+            )
+        self.retune = [RETUNE, "-c", folder / "cluster.toml"]
+        self.etcd = ",".join(f"{self.address(name)}:2379" for name in self.members)
+        peers = ",".join(f"{name}=http://{self.address(name)}:2380" for name in self.members)
+        guards = ",".join(f"{self.address(name)}:7402" for name in self.members)
+        for name in self.members:
+            url = f"http://{self.address(name)}"
+            self.start(
+                name,
+                [
+                    *self.retune,
+                    *f"etcd {name} --data-dir {self.data / name} --members {peers} --etcd {self.etcd} "
+                    f"--listen {self.address(name)}:7402 --guards {guards} -- --listen-peer-urls {url}:2380 "
+                    f"--listen-client-urls {url}:2379 --advertise-client-urls {url}:2379".split(),
+                ],
+            )
+        for name in self.controllers:
+            store = ["--etcd", self.etcd] if etcd else ["--dir", self.data / name]
+            self.start(
+                name,
+                [
+                    *self.retune,
+                    "controller",
+                    "--name",
+                    name,
+                    "--listen",
+                    f"{self.address(name)}:7400",
+                    *store,
+                ],
+            )
+        for name in self.nodes:
+            self.start_node(name)
+        threading.Thread(target=self.supervise, daemon=True).start()
+
+    def id(self, name):
+        return self.ids.setdefault(name, 10 + len(self.ids))
+
+    def address(self, name):
+        return f"127.0.1.{self.id(name)}"
+
+    def start_node(self, name):
+        self.start(
+            name,
+            [
+                *self.retune,
+                *f"node --name {name} --host {name} --dir {self.data / name} --cores 1 "
+                f"--listen {self.address(name)}:7401 {self.allowances}".split(),
+            ],
+        )
+
+    def start(self, name, command=None):
+        is_shimmed = name in self.nodes or self.clocks and name in self.controllers
+        shim = {
+            "LD_PRELOAD": f"{self.data}/shim.so",
+            "DISK_FLAGS": f"{self.data / name}",
+            "SHIM_HITS": "/dev/null",
+        }
+        environment = os.environ | {"NO_COLOR": "1", "RUST_BACKTRACE": "0"} | (shim if is_shimmed else {})
+        with self.lock, open(self.folder / f"{name}.log", "a") as log:
+            self.commands[name] = command or self.commands[name]
+            self.processes[name] = subprocess.Popen(
+                self.commands[name],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=environment,
+                group=self.id(name),
+                start_new_session=True,
+            )
+
+    def kill(self, *names):
+        with self.lock:
+            victims = [self.processes.pop(name) for name in names if name in self.processes]
+        send(victims, signal.SIGKILL)
+        for process in victims:
+            process.wait()
+            with contextlib.suppress(
+                ChildProcessError
+            ):  # We are the first process, and so inherit a member's etcd.
+                os.waitpid(-process.pid, 0)
+
+    def run_alone(self, name, seconds):
+        """Starts a process that nobody restarts. Whether it exits with an error within `seconds`."""
+        with self.lock:
+            self.start(name)
+            process = self.processes.pop(name)
+        return has_failed(process, seconds)
+
+    def fingerprint(self, node):
+        files = [path for path in (self.data / node).rglob("*") if path.is_file()]
+        return {path: hashlib.sha1(path.read_bytes()).digest() for path in files}
+
+    def set_clock(self, name, seconds_ahead):
+        self.log("clock", process=name, seconds=seconds_ahead)
+        (self.data / f"{name}.clock").write_text(str(seconds_ahead))
+
+    def supervise(self):
+        """Restarts what exits by itself, as a service manager would, and notes each node's peaks of memory and disk."""
+        while not time.sleep(0.2):
+            with self.lock:
+                for name, process in list(self.processes.items()):
+                    if process.poll():
+                        panic = re.findall(
+                            r"panicked at .*\n.*", (self.folder / f"{name}.log").read_text(errors="replace")
+                        )
+                        self.log("exit", process=name, code=process.returncode, panic=panic[-1:])
+                        self.start(name)
+                    elif name in self.nodes:
+                        with contextlib.suppress(OSError, KeyError):
+                            kib = dict(
+                                re.findall(
+                                    r"(\w+):\s+(\d+) kB", Path(f"/proc/{process.pid}/status").read_text()
+                                )
+                            )
+                            self.peak(
+                                name, "memory", (int(kib["VmHWM"]) - int(kib["RssFile"])) >> 10
+                            )  # Less the mapped code.
+                            self.peak(name, "disk", (self.data / name / "blocks").stat().st_blocks >> 11)
+
+    def peak(self, node, what, mib):
+        if mib > self.peaks.get((node, what), 0):
+            self.peaks[node, what] = mib
+            self.log("peak", node=node, what=what, mib=mib)
+
+    def apply_links(self):
+        with self.lock:
+            marks = ",".join(f"{id} : {id}" for id in range(10, 250))
+            rules = {
+                "input": [],
+                "output": [f"ct mark 0 ct state new ct mark set meta skgid map {{{marks}}}"],
+            }
+            for senders, receivers, action in self.links.values():
+                for dialler, listener, way in (senders, receivers, "original"), (receivers, senders, "reply"):
+                    marks, addresses = (
+                        ",".join(str(self.id(n)) for n in dialler),
+                        ",".join(map(self.address, listener)),
+                    )
+                    rule = f"ct mark {{{marks}}} ct original ip daddr {{{addresses}}} ct direction {way} {action}"
+                    rules["input" if "drop" in action else "output"].append(rule)
+            lines = ["add table links", "delete table links", "add table links"]
+            for hook, each in rules.items():
+                lines += [f"add chain links on_{hook} {{ type filter hook {hook} priority 0; }}"]
+                lines += [f"add rule links on_{hook} {rule}" for rule in each]
+            shell("nft -f -", "\n".join(lines))
+
+    # Each fault is a generator, which harms, yields, and heals. See `Trial.fault`.
+
+    def cut(self, senders, receivers, both_ways=True, action="drop"):
+        keys = [object(), object()][: 1 + both_ways]
+        with self.lock:
+            self.links |= zip(keys, [(senders, receivers, action), (receivers, senders, action)])
+            self.apply_links()
+        yield
+        with self.lock:
+            self.links = {key: link for key, link in self.links.items() if key not in keys}
+            self.apply_links()
+
+    def lossy(self, names, others):
+        yield from self.cut(names, others, action="numgen random mod 100 < 25 drop")
+
+    def slow(self, senders, receivers, kilobytes_a_second):
+        """The link loses nothing."""
+        queue = f"1:{self.id(senders[0])}"
+        shell(
+            f"tc class replace dev lo parent 1: classid {queue} htb rate {kilobytes_a_second}kbps quantum 9000"
+        )
+        yield from self.cut(senders, receivers, False, f'meta priority set "{queue}"')
+
+    def killed(self, names):
+        self.kill(*names)
+        yield
+        for name in names:
+            self.start(name)
+
+    def signalled(self, names, how):
+        with self.lock:
+            process = self.processes.pop(names[0])
+        process.send_signal(signal.Signals[how])
+        has_failed(process, 15)
+        yield
+        self.start(names[0])
+
+    def paused(self, names, then_replaced=False):
+        """A source that is replaced while it is paused wakes beside its successor."""
+        victims = [self.processes[name] for name in names]
+        send(victims, signal.SIGSTOP)
+        if then_replaced:
+            self.start(names[0])
+        yield
+        send(victims, signal.SIGCONT)
+
+    def bad_disk(self, names, how):
+        flag = self.data / f"{names[0]}.{how}"
+        flag.touch()
+        yield
+        flag.unlink()
+
+    def lost_disk(self, names, old=False):
+        folder, copy = self.data / names[0], self.data / f"{names[0]}.copy"
+        if old and not copy.exists():  # Later faults put back the same copy, which is then older still.
+            for _ in self.paused(names):
+                shell(f"cp -a --sparse=always {folder} {copy}")
+            time.sleep(1)
+        for _ in self.killed(names):
+            shutil.rmtree(folder)
+            shell(f"cp -a --sparse=always {copy} {folder}" if old else "true")
+            yield
+
+    def flipped_bits(self, names):
+        for _ in self.paused(names):
+            with open(self.data / names[0] / "blocks", "r+b") as file:
+                for offset in range(100_003, file.seek(0, os.SEEK_END), 300_007):
+                    if any(byte := os.pread(file.fileno(), 1, offset)):
+                        os.pwrite(file.fileno(), bytes([byte[0] ^ 16]), offset)
+        yield

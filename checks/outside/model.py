@@ -1,0 +1,91 @@
+"""The programs, what is sent to them, and what must come back. All is in wrapping integers, so any slip shows."""
+
+import numpy as np
+
+FRAME, OVER, DELAY = 4096, 100, 9001
+
+# `turns` sets the cost of a token. The model does all the turns in one step.
+STAGE = """from retune.language import Read, Table, Write, stage, u32
+@stage(independent="lane")
+def keyed(x: Read(u32["lane"]), key: Table(u32["lane"]), y: Write(u32["lane"]), turns: int = 1):
+    value = x[0] * key
+    for turn in range(turns):
+        value = value * 69069 + 1
+    y[0] = value
+"""
+
+# A guest reads one stream of sums. Only the first kind has state.
+GUESTS = {
+    "accumulate": ("", lambda tokens: np.cumsum(tokens, axis=0, dtype=np.uint32)),
+    "scale": (", by = 5", lambda tokens: tokens * np.uint32(5)),
+}
+
+
+def write_programs(folder, lanes, turns, state, **_):
+    """Two sources feed half of the lanes each. `who` repeats the first lane of each half, which names its sender."""
+    token, wrap = f'"u32[lane={lanes}]"', 'overflow = "wrap"'
+    stages = [
+        f'keyed = {{ kind = "keyed.py", from = "x", turns = {turns} }}',
+        f'who = {{ kind = "select", from = "x", axis = "lane", indices = [0, {lanes // 2}] }}',
+        f'plain = {{ kind = "sum", from = "keyed", over = {OVER}, {wrap} }}',
+    ] + state * [
+        f'mix = {{ kind = "add", from = ["keyed", {{ stream = "back", delay = {DELAY}, token = {token} }}], {wrap} }}',
+        f'back = {{ kind = "scale", from = "mix", by = 3, {wrap} }}',
+        f'loop = {{ kind = "sum", from = "mix", over = {OVER}, {wrap} }}',
+    ]
+    outputs = [f'{name} = "{name}"' for name in ["who", "plain"] + state * ["loop"]]
+    lines = [
+        f"frame = {FRAME}",
+        "[inputs]",
+        f"x = {token}",
+        "[tables]",
+        "key = 1",
+        "[stages]",
+        *stages,
+        "[outputs]",
+        *outputs,
+    ]
+    (folder / "host.toml").write_text("\n".join(lines))
+    (folder / "keyed.py").write_text(STAGE)
+    for kind, (arguments, _) in GUESTS.items():
+        stage = f'out = {{ kind = "{kind}", from = "feed"{arguments}, {wrap} }}'
+        (folder / f"{kind}.toml").write_text(
+            f'[inputs]\nfeed = {token}\n[stages]\n{stage}\n[outputs]\nout = "out"\n'
+        )
+
+
+def samples(first, lives, width):
+    """One source's tokens from `first` on. Each life of a source sends other bytes, and life 0 stands for zeros."""
+    seeds = (np.arange(first, first + len(lives), dtype=np.uint32) * np.uint32(2654435761) + lives) * (
+        lives > 0
+    )
+    tokens = seeds[:, None] * (np.arange(width, dtype=np.uint32) * np.uint32(2246822518) + np.uint32(40503))
+    tokens ^= tokens >> 15
+    tokens[:, 0] = lives
+    return tokens
+
+
+def key(version, lanes):
+    return np.arange(lanes, dtype=np.uint32) * np.uint32(2 * version) + np.uint32(2 * version + 1)
+
+
+def outputs(owners, versions, lanes, turns, **_):
+    """`owners[position, source]` is the life that sent a token, and `versions` maps positions to versions of the key."""
+    factor, offset = 1, 0
+    for _ in range(turns):
+        factor, offset = factor * 69069 % 2**32, (offset * 69069 + 1) % 2**32
+    starts = np.array(sorted(versions))
+    keys = np.array([key(versions[start], lanes) for start in starts]) * np.uint32(factor)
+    length, step = len(owners) // OVER * OVER, DELAY // OVER * OVER
+    plain, loop = np.zeros((2, length // OVER, lanes), np.uint32)
+    back = np.zeros((DELAY, lanes), np.uint32)
+    for first in range(0, length, step):
+        end = min(first + step, length)
+        tokens = np.hstack([samples(first, owners[first:end, source], lanes // 2) for source in (0, 1)])
+        tokens *= keys[np.searchsorted(starts, np.arange(first, end), "right") - 1]
+        tokens += np.uint32(offset)
+        plain[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)
+        tokens += back[: end - first]
+        loop[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)
+        back = np.vstack([back[end - first :], tokens * np.uint32(3)])
+    return {"plain": plain, "loop": loop}
