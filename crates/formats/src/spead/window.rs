@@ -189,8 +189,8 @@ impl Window {
             Ok(place) => place,
             Err(why) => {
                 counts.misfit(why);
-                // It may be for another slice that shares our multicast group.
-                return true;
+                // It may be for another slice that shares our multicast group, but not if it is from another time.
+                return timestamp.saturating_sub(expected) <= self.settings.longest_gap;
             }
         };
         let (digitiser, length) = (column / self.settings.heap_antennas, positions.end - positions.start);

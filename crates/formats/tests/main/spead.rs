@@ -322,7 +322,9 @@ fn the_stops_of_digitisers_that_came_back_on_other_ports_do_not_add_up() {
 
 #[test]
 fn the_end_of_an_earlier_stream_does_not_end_ours_and_that_of_another_slice_does() {
-    for (timestamp, antenna, ends) in [(0, 0, false), (100 * HEAP, 7, true)] {
+    // An earlier stream lies far ahead if the digitisers' counters have been reset since.
+    let earlier = [(0, 0, false), (1 << 36, 0, false), (1 << 36, 7, false)];
+    for (timestamp, antenna, ends) in earlier.into_iter().chain([(100 * HEAP, 7, true)]) {
         let mut array = Array::new(3, 100 * HEAP);
         array.receive(9, &whole_heap(40, &[(0x1600, timestamp), (0x3101, antenna)], &[1; HEAP as usize]));
         array.stop(9);
