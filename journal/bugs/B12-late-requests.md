@@ -26,3 +26,4 @@ same batch of messages, had no lease, and acted: a `stop --discard-unread` ended
 (`test_nor_does_a_stop_that_was_held_up_behind_another_request`, and the unit test). The end of a census also carried waiting requests on without looking at their leases,
 and now does; that was found by reading. A switch and a drain that waited 18 s for paused nodes did not lapse.
 The simulator's late copies of requests come on no connection, and so have no lease. One of them kept a switch alive in the test of a lapse, which now runs without them.
+No real copy can do that: a client makes no such request before it has been sent a view on that connection, which begins the lease. Nodes already ignore a link that they have hung up on.

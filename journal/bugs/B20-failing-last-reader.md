@@ -39,3 +39,4 @@ Nothing.
   `test_the_input_is_kept_for_another_guest_if_a_fault_leaves_no_output` failed without that.
 - A guest that hangs was discarded as the last reader of an input, and another took over from the host's end. That held, and is now a test in `tests/python/test_guest_programs.py`.
 - 32 fresh seeds of the scenario, with 18 guests that failed, broke no promise.
+- A plain `stop` still refused after the controller had restarted and a node was lost, after more input and a close, and when the guest's only reader was best-effort.

@@ -36,5 +36,5 @@ Over 400 seeds the worst delay was 2.5 s with them and 2.8 s without, and about 
 In the trace of a seed that was 2.3 s late without them, acknowledged input stood still for 0.7 s, and then one commit took 1.2 s.
 The simulator draws such delays itself unless a scenario is calm, and output must wait for a committed horizon.
 
-So the test was wrong. It now runs twice as many seeds calmly, with a limit of 1 s, and again as before with a limit of 5 s.
+So the test was wrong. It now runs twice as many seeds calmly, with a limit of 1 s, and again as before with a limit of 5 s, and of 2 s for all but two seeds.
 The worst of 200 calm seeds was 0.88 s. With the chunks in their old order, 13 of the 16 calm seeds were over the limit, by up to 23 s.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use retune_graph::{Graph, Position};
 use retune_sim::scenario::{Change, Reading, When, Workload};
 use retune_sim::{Fault, Scenario, Target};
@@ -78,7 +79,7 @@ fn no_amendment_changes_what_lies_before_it_wherever_the_inputs_end() {
 
 #[test]
 fn the_floor_leaves_its_snapshot_behind_when_the_last_state_has_gone() {
-    let tally = holds(0..16, |seed| {
+    let tally = holds(0..24, |seed| {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut scenario, _) = plain(rng, |graph| !graph.is_sequential() && graph.outputs.len() == 1);
         let workload = &mut scenario.programs[0];
@@ -92,7 +93,7 @@ fn the_floor_leaves_its_snapshot_behind_when_the_last_state_has_gone() {
 
 #[test]
 fn a_guest_that_fails_harms_only_itself_even_as_the_last_reader_of_an_input() {
-    let tally = holds(0..32, |seed| {
+    let tally = holds(0..64, |seed| {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut scenario, graph) = plain(rng, |graph| graph.outputs.len() <= 2);
         let workload = &mut scenario.programs[0];
@@ -131,17 +132,24 @@ fn no_task_runs_without_its_versions_when_the_floor_overtakes_a_best_effort_read
 
 #[test]
 fn tables_that_are_never_uploaded_do_not_hold_up_later_updates() {
-    // Unless it is calm, the simulator itself may hold up a commit for 1.2 s and each message for 0.8 s. Output waits
-    // for the horizon then, with or without these tables.
-    for (is_calm, limit) in [(true, ms(1000)), (false, ms(5000))] {
-        let tally = holds(0..16, |seed| {
+    let sorted_delays = |is_calm| {
+        let abandoning = |seed| {
             let mut scenario = with_live_tables(seed);
             scenario.programs[0].changes = vec![(ms(500), Change::AbandonTable); 8];
             Scenario { is_calm, ..scenario }
-        });
+        };
+        let tallies: Vec<_> = (0..16).into_par_iter().map(|seed| holds(seed..seed + 1, abandoning)).collect();
         // A few updates state a position that the horizon overtakes.
-        assert!(tally.table_updates >= 16 * 16 && tally.worst_delay < limit, "{tally:?}");
-    }
+        assert!(tallies.iter().map(|it| it.table_updates).sum::<u64>() >= 16 * 16, "{tallies:?}");
+        let mut delays: Vec<_> = tallies.iter().map(|it| it.worst_delay).collect();
+        delays.sort();
+        delays
+    };
+    let (calm, rough) = (sorted_delays(true), sorted_delays(false));
+    assert!(calm[15] < ms(1000), "{calm:?}");
+    // Unless it is calm, the simulator itself may hold up a commit for 1.2 s and each message for 0.8 s. Output waits
+    // for the horizon then, with or without these tables, but seldom for two seconds.
+    assert!(rough[13] < ms(2000) && rough[15] < ms(5000), "{rough:?}");
 }
 
 #[test]
