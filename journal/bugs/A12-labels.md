@@ -25,12 +25,14 @@ resumed, and left as it is.
 
 **What was tried and failed.** Nothing.
 
-**Attacks.** Two holes were found, and are mended.
+**Attacks.** Three holes were found, and are mended.
 - Labels did not know which tokens a stage uses of those that it reads. With samples whose values are their own times, `decimate` by
   5,000 was labelled 2,482 samples late, `split` by 1.5, a `fir` shorter than its step by 6.5, and `resample` by up to 0.4. These
   stages now say what each write is made from (`Lineage`), and ten such programs must be right to a hundredth of a sample.
 - A `conjugate`, `multiply` or `real` before the `channelize` moves the band, but its channels kept the input's frequencies. They now
   have none, unless every earlier stage is of a kind that cannot move it.
+- A `split` in time, a `scale` of one way by -1 and a `join` shift the band by half, and still kept its frequencies. `split` and `join`
+  now keep them only along an axis.
 
 A stage that reads streams of different times has no one true time, so there the rule of `docs/formats.md` is a convention. So it is for
 a written stage, or a `select` from a `stack`, which count as made from all that they read.

@@ -54,6 +54,7 @@ const KINDS: &[(&str, Kind)] = &[
 
 /// These only move, filter or add up samples, so they may come before a `channelize` whose channels have frequencies.
 /// Others may not: `conjugate` mirrors the band, `multiply` can shift it, and a written stage can do anything.
+/// `split` and `join` say so themselves, and only along an axis: in time they can negate every other sample.
 const KEEP_FREQUENCIES: &[&str] = &[
     "accumulate",
     "add",
@@ -63,7 +64,6 @@ const KEEP_FREQUENCIES: &[&str] = &[
     "decimate",
     "fir",
     "gain",
-    "join",
     "mean",
     "repeat",
     "resample",
@@ -71,7 +71,6 @@ const KEEP_FREQUENCIES: &[&str] = &[
     "scale",
     "select",
     "smooth",
-    "split",
     "subtract",
     "sum",
     "transpose",

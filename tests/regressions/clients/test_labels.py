@@ -143,7 +143,14 @@ def test_a_token_that_holds_the_time_is_labelled_with_it(bed, case):
     assert abs(np.mean((edges[:-1] + edges[1:]) / 2 - times)) < 0.01
 
 
+def negate_every_other(stage, x):
+    ways = stage("split", x, ways=2)
+    return stage("join", ways[0], stage("scale", ways[1], by=-1, overflow="saturate"))
+
+
 BEFORE_A_CHANNELIZER = {
+    "shifted by half the band": (negate_every_other, False),
+    "antennas swapped": (lambda stage, x: stage("join", (ways := stage("split", x, axis="antenna", ways=2))[1], ways[0], axis="antenna"), True),
     "mirrored": (lambda stage, x: stage("conjugate", x, overflow="saturate"), False),
     "mixed": (lambda stage, x: stage("multiply", x, x, overflow="saturate"), False),
     "made real": (lambda stage, x: stage("real", x), False),

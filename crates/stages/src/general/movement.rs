@@ -157,6 +157,7 @@ pub(crate) fn split(site: &Site<'_>) -> Result<Definition, Diagnostic> {
             let definition = define(site, Along::Axis(read.shape.axes[axis].name.clone()), moves, &[(1, 1)]);
             lens.iter()
                 .fold(definition, |definition, &len| definition.write(1, resized(read, axis, Some(len))))
+                .keeping_frequencies()
         }
         None => {
             let definition = define(site, Along::Time(vec![total]), moves, &[(total, total)]);
@@ -214,7 +215,7 @@ pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     if let Some(axis) = axis {
         let definition =
             define(site, Along::Axis(result.shape.axes[axis].name.clone()), moves, &vec![(1, 1); ways]);
-        return Ok(definition.write(1, resized(&result, axis, Some(total))));
+        return Ok(definition.write(1, resized(&result, axis, Some(total))).keeping_frequencies());
     }
     // Tokens side by side along a new first axis lie just as they do when they follow each other in time.
     let push = if name.is_some() { 1 } else { total };
@@ -223,7 +224,7 @@ pub(crate) fn join(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let reads: Vec<_> = lens.iter().map(|&len| (len, len)).collect();
     let definition = define(site, Along::Time(taken), moves, &reads).write(push as u64, result);
     // Each read gives tokens of its own, so labels must not take one for the background of another.
-    Ok(if is_in_time { definition.made_from(0.0..1.0, 1) } else { definition })
+    Ok(if is_in_time { definition.made_from(0.0..1.0, 1) } else { definition.keeping_frequencies() })
 }
 
 impl Bulk for Movement {
