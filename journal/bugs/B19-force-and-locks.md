@@ -23,3 +23,4 @@ link and a symbolic link. All were refused.
 
 The fix had broken named pipes: the lock opened one for reading too, so `plan --save` ended before its reader came, and the plan was
 lost. The lock now opens only a plain file for reading, which `a_lock_is_no_reader_of_a_pipe` checks.
+A plan saved to a named pipe whose reader came a second late then arrived.

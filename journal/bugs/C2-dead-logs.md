@@ -24,3 +24,4 @@ for it. Lines that were dropped are not counted. The command depends on `console
 **Attacks.** A terminal that was stopped, as by Ctrl-S, stopped `read` for good as it drew its progress bar. The bars of commands that talk to a cluster now go
 through the log's queue: `test_samples_flow_while_the_terminal_is_stopped`. That a best-effort `read` stops when it cannot name what it missed
 is right, since every token must be delivered or named.
+`feed` and `read` also ended well, with exact output, when the stopped terminal was hung up.

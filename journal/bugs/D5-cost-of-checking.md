@@ -45,7 +45,7 @@ Nothing.
 With the limits on depth, sections and names lifted, the last three tests of `limits.rs` fail. The 20 s are counted from the text, and no clock is read.
 
 One attack succeeded. Each parameter that is a word fails as an expression, and a similar name was sought for it among all those above. 4,000 of them took 1.5 s, and 16,000 were stopped after 10 s.
-No name is now sought among more than 256 parameters (`no_similar_name_is_sought_among_very_many_parameters`).
+No name is now sought among more than 256 parameters (`no_similar_name_is_sought_among_very_many_parameters`). 16,000 such words then took 0.1 s, as did 256 of 4,000 letters each.
 
 Two limits are still missing. The allowance does not cover compiling: 60 stages of 1,000 `tan` each were checked in 0.7 s, and were still being compiled when they were stopped after 12 s, in 195 MiB.
 And guests' allowances add up, bounded only by the size of a run's amendments; both are now [D11](D11-guests-and-compiling.md).
