@@ -27,3 +27,6 @@ While a source is suspected, each node gets one more question for each heartbeat
 
 **What was tried and failed.** At first a source that the nodes showed to be level was only excused. By reading, one that died just then, at the end of a stream or
 behind full disks, would then have been neither filled nor counted. So the leader now takes what is settled as acknowledged.
+
+**Attacks.** One node's disk hangs for good, so that it is down but running, and the leader does not hear a source for 12 s. In 24 seeds that source was
+never filled. When it also died, it was. Both held, and are a case of `absence`.

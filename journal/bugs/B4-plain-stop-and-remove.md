@@ -24,3 +24,7 @@ five cases. Four failed with the census switched off, and the fifth without the 
 relied on the old exception, and now expects the refusal. If the leader is lost while the nodes are sealed, ingress waits for the next one.
 
 **What was tried and failed.** The front of what sources have reported of each input cures the lagging input, but none of the other cases.
+
+**Attacks.** Two new cases of the simulator held: the leader dies at 24 moments around a stop, and a stop is asked for while one node's disk is full for good,
+another node is away and the leader hears no source. By hand, `stop` refused 15 unread tokens and went ahead once they were read. The README's commands for a cluster
+and `retune demo` ran as written. By reading, a new leader does not know of a seal, and lifts it only by its ordinary commits, at least one a second.

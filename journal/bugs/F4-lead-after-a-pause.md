@@ -14,3 +14,5 @@ part of the pace, and so are two like pauses within two leads. A leader keeps th
 **Cost.** If the input catches up slowly after a stall, the horizon lies a little further ahead for two leads, and so does the earliest update.
 
 **What was tried and failed.** Nothing else.
+
+**Attacks.** The tests on real processes passed on two cores of a busy machine. Nothing new was staged.

@@ -157,7 +157,7 @@ impl Lineup {
             // The floor is committed several times a second, and its history would fill the disk.
             .flag("auto-compaction-mode", "revision")
             .flag("auto-compaction-retention", 1000)
-            .flag("snapshot-count", 10_000)
+            .flag("snapshot-count", crate::etcd::SNAPSHOT_COUNT)
             .flag("logger", "zap")
             .flag("log-level", "warn")
     }

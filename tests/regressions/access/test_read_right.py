@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 import rogue_caller as rogue
 from testbed import eventually, require
 
@@ -31,3 +29,21 @@ def test_a_slice_beyond_the_token_does_not_spoil_the_cost_model(bed):
 
 def test_control_a_slice_within_the_token(bed):
     subscribe_and_then_switch(bed, lanes=16)
+
+
+def test_many_subscriptions_without_readers_do_not_spoil_the_cost_model(bed):
+    """A caller with only `read` leaves a hundred sound best-effort subscriptions, and goes. No input flows, so no
+    measurement of a busy machine bears on the capacity."""
+    cluster = bed.start(3, credentials=True)
+    cluster.submit(bed.copying(frame=8192, lanes=16))
+    require(eventually(lambda: cluster.status()["run"]["capacity"], 20), "a capacity to be predicted")
+    before = cluster.status()["run"]
+    link = rogue.Link(f"127.0.0.1:{bed.port}", bed.folder / "read.toml")
+    for index in range(100):
+        require(link.request(before["id"], rogue.SUBSCRIBE, f"guest{index}", 0, 0, False, True), "a subscription")
+    link.close()
+
+    def capacity():
+        return cluster.status()["run"]["capacity"]
+
+    assert not eventually(lambda: capacity() < before["capacity"] / 10, 6), f"{before['capacity']:.3g} became {capacity():.3g} B/s"

@@ -18,8 +18,8 @@ use tokio::process::{Child, Command};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::choose;
 use super::wal::LogEnd;
+use super::{SNAPSHOT_COUNT, choose};
 use crate::{Error, Result, at};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -153,12 +153,18 @@ impl Guard {
     }
 
     fn start(&self, state: &str) -> Result<Child> {
+        self.command(state).kill_on_drop(true).spawn().map_err(|_| Error::NoEtcd)
+    }
+
+    fn command(&self, state: &str) -> Command {
         let own = self.cluster.iter().filter(|(name, _)| *name == self.name);
         let mut etcd = Command::new("etcd");
         etcd.args(["--pre-vote", "--name", &self.name, "--initial-cluster", &self.list()]);
         etcd.args(own.flat_map(|(_, url)| ["--initial-advertise-peer-urls", url]));
+        etcd.args(["--snapshot-count", &SNAPSHOT_COUNT.to_string()]);
         etcd.args(["--initial-cluster-state", state]).arg("--data-dir").arg(&self.data_dir);
-        etcd.args(&self.flags).kill_on_drop(true).spawn().map_err(|_| Error::NoEtcd)
+        etcd.args(&self.flags);
+        etcd
     }
 
     fn list(&self) -> String {
@@ -236,5 +242,21 @@ mod tests {
     #[test]
     fn empty_members_never_outvote_one_that_has_a_log() {
         assert_eq!(waiting([90, 0, 0], None), [false, true, true]);
+    }
+
+    #[test]
+    fn a_member_keeps_a_short_log_unless_its_own_flags_say_otherwise() {
+        let guard = Guard {
+            name: "etcd1".into(),
+            data_dir: PathBuf::new(),
+            cluster: Vec::new(),
+            guards: Vec::new(),
+            access: EtcdAccess { members: Vec::new(), tls: None },
+            flags: vec!["--snapshot-count".into(), "7".into()],
+        };
+        let command = guard.command("new");
+        let words = Vec::from_iter(command.as_std().get_args());
+        let counts = words.windows(2).filter(|pair| pair[0] == "--snapshot-count").map(|pair| pair[1]);
+        assert_eq!(Vec::from_iter(counts), ["1000", "7"], "etcd goes by the last");
     }
 }

@@ -16,6 +16,9 @@ pub use self::guard::Guard;
 use self::wal::LogEnd;
 use crate::{Error, Lineup, Process, Result, Role, at};
 
+/// A member keeps so many commits in memory, and 5,000 more. By default it is 100,000, and each may have 100 kB.
+pub(crate) const SNAPSHOT_COUNT: u32 = 1000;
+
 /// The return of one member. A marker file lasts as long as that does, so the next `up` knows if it was cut short.
 pub struct Rejoin {
     members: EtcdMembers,

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Tally, Target};
+use retune_sim::{Defect, Fault, Return, Scenario, Tally, Target};
 
 use crate::holds;
 
@@ -173,4 +173,11 @@ fn the_promises_hold_with_fills_under_drawn_faults() {
         with(Scenario::draw(seed, None), Some(ms(700)), &faults)
     });
     assert!(tally.zeros > 0);
+}
+
+#[test]
+fn an_unheard_source_is_filled_only_once_it_dies_although_a_node_is_down_for_its_disk() {
+    let faults = [(500, Fault::BadDisk(0, Defect::Hung)), (6000, cut_from_leader(12_000))];
+    assert_eq!(unheard(&faults).fillers, 0);
+    assert!(unheard(&[faults[0], faults[1], (10_000, away(false, false, 6000))]).zeros > 0);
 }

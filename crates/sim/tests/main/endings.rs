@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use retune_sim::scenario::{Change, When};
-use retune_sim::{Abuse, Fault, Return, Scenario, Target};
+use retune_sim::{Abuse, Defect, Fault, Return, Scenario, Target, open_bug};
 
 use crate::holds;
 
@@ -92,4 +92,44 @@ fn a_rogue_cannot_end_a_stream_before_its_last_acknowledged_token() {
         let faults = [&others[..], &[rogue]].concat();
         assert!(holds(0..12, |seed| steady(seed, &faults)).rogue_messages > 0, "the rogue never struck");
     }
+}
+
+fn node_away(node: usize, at: u64, milliseconds: u64) -> (u64, Fault) {
+    let (target, duration) = (Target::Node(node), ms(milliseconds));
+    (at, Fault::Crash { target, has_power: true, disk: Return::Intact, duration })
+}
+
+#[test]
+fn a_rogue_cannot_end_a_stream_before_tokens_whose_holders_are_away() {
+    let pauses = (0..8).map(|feed| (1400, Fault::Pause(Target::Source(feed), ms(8000))));
+    let crashes = (0..4).map(|node| node_away(node, 1500, 8000));
+    let others = pauses.chain(crashes).chain([(3500, Fault::Rogue(Abuse::EarlyEnd))]);
+    let faults = Vec::from_iter(unheard_sources(300).into_iter().chain(others));
+    open_bug("B7", || holds(0..16, |seed| steady(seed, &faults)));
+}
+
+#[test]
+fn a_stream_ends_although_two_nodes_are_lost_just_before() {
+    let lost = |node, at| {
+        let target = Target::Node(node);
+        (at, Fault::Crash { target, has_power: true, disk: Return::Never, duration: ms(0) })
+    };
+    holds(0..8, |seed| steady(seed, &[lost(0, 9000 + 100 * seed), lost(1, 9100 + 100 * seed)]));
+}
+
+#[test]
+fn a_stream_goes_on_although_the_leader_that_sealed_the_nodes_is_lost() {
+    let tally = holds(0..24, |seed| {
+        let mut scenario = steady(seed, &[new_leader(100 + 10 * seed)]);
+        scenario.programs[0].lengthen(12, ms(600));
+        stopped_at(scenario, 100)
+    });
+    assert!(tally.stops_refused > 0);
+}
+
+#[test]
+fn a_plain_stop_spares_input_while_a_node_is_down_for_its_disk() {
+    let others = [(300, Fault::BadDisk(0, Defect::Full)), node_away(1, 8500, 3000)];
+    let faults = Vec::from_iter(unheard_sources(6000).into_iter().chain(others));
+    assert!(holds(0..8, |seed| stopped_at(steady(seed, &faults), 8000 + 200 * seed)).stops_refused > 0);
 }
