@@ -96,8 +96,9 @@ impl History {
         if earlier.versions.iter().any(|old| earlier.horizon.is_some() && begins(old) > earlier.horizon) {
             return false;
         }
-        let forgotten: Vec<_> =
-            earlier.versions.iter().filter(|old| Some(old.from) < begins(old)).cloned().collect();
+        // Of a table whose stage has been retired, every version may be forgotten.
+        let is_forgotten = |old: &&Version| begins(old).is_none_or(|first| old.from < first);
+        let forgotten: Vec<_> = earlier.versions.iter().filter(is_forgotten).cloned().collect();
         self.versions.extend(forgotten);
         self.versions.sort_by_key(|version| version.from);
         true

@@ -25,3 +25,12 @@ fn a_saved_history_supplies_what_the_controller_forgot_if_nothing_can_lie_betwee
     assert!(now.extend_back(&history(25, &[0, 10, 20, 30])));
     assert_eq!(now.versions, history(90, &[0, 10, 20, 30, 80]).versions);
 }
+
+#[test]
+fn a_table_that_the_controller_has_wholly_forgotten_stays_in_the_history() {
+    let (mut earlier, mut now) = (history(25, &[0, 10]), history(50, &[0, 10]));
+    let retired = Version { table: "guest.gains".into(), ..earlier.versions[1].clone() };
+    earlier.versions.push(retired.clone());
+    assert!(now.extend_back(&earlier));
+    assert!(now.of("guest.gains").eq([&retired]) && now.versions.len() == 3);
+}
