@@ -92,6 +92,7 @@ def test_watchers_of_the_tables_do_not_hold_up_an_order(bed):
     order_beside_watchers(bed, path="/api/tables")
 
 
+@pytest.mark.timed
 def test_control_watchers_of_the_status_do_not_hold_up_an_order(bed):
     order_beside_watchers(bed, path="/api/status")
 

@@ -142,7 +142,7 @@ def test_samples_that_are_to_be_pooled_outlast_a_restart_of_the_controller(bed):
     assert_all_is_stored(bed, array.sent)
 
 
-@pytest.mark.open_bug("B24")
+@pytest.mark.open_bug("B24", timing=True)
 def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
     active, standby, array = start(bed)
 
@@ -175,12 +175,12 @@ def test_waiting_for_a_standbys_samples_does_not_overflow_the_buffer(bed):
     assert np.delete(stored(bed, "arrived", 0, end), 3, axis=1).all(), "antennas that were always heard have zeros"
 
 
-@pytest.mark.open_bug("B26")
+@pytest.mark.open_bug("B26", timing=True)
 def test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds(bed):
     assert_all_is_stored(bed, crowd_the_buffer(bed))
 
 
-@pytest.mark.open_bug("C27")
+@pytest.mark.open_bug("C27", timing=True)
 def test_with_no_controller_output_goes_on_past_a_heap_that_the_active_gateway_missed(bed):
     active, standby, array = start(bed)
     reader = Reader(bed.cluster, "beams")

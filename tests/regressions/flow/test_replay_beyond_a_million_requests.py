@@ -42,10 +42,11 @@ def check(bed, frames):
     )
 
 
-@pytest.mark.open_bug("C7")
+@pytest.mark.open_bug("C7", timing=True)
 def test_output_resumes_after_a_replay_of_over_a_million_states(bed):
     check(bed, frames=22_000)
 
 
+@pytest.mark.timed
 def test_control_output_resumes_after_a_shorter_replay(bed):
     check(bed, frames=8_000)

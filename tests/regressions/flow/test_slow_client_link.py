@@ -38,12 +38,12 @@ def check_source(bed, bytes_a_second):
     )
 
 
-@pytest.mark.open_bug("C8")
+@pytest.mark.open_bug("C8", timing=True)
 def test_a_reader_on_a_slow_link_gets_its_output(bed):
     check_reader(bed, 2.5e6)
 
 
-@pytest.mark.open_bug("C8")
+@pytest.mark.open_bug("C8", timing=True)
 def test_a_source_on_a_slow_link_is_acknowledged(bed):
     check_source(bed, 1.5e6)
 

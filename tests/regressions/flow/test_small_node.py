@@ -28,7 +28,7 @@ out = "detect"
 """
 
 
-@pytest.mark.open_bug("C16")
+@pytest.mark.open_bug("C16", timing=True)
 def test_a_node_that_is_left_out_for_want_of_memory_stays_within_it(bed):
     bed.start(2, memory="1GiB", disk="600MiB")
     bed.cluster.submit(load(bed, KESTREL), layout="dealt")

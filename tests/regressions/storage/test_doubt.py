@@ -40,7 +40,7 @@ def crash_during_maintenance(bed, *, is_restarted):
     feed_the_rest(bed)
 
 
-@pytest.mark.open_bug("C6")
+@pytest.mark.open_bug("C6", timing=True)
 def test_a_source_goes_on_after_one_crash_while_a_node_was_drained(bed):
     """A node is drained and stopped, as the manual says. Another crashes for good, and the first is started again.
     A drained node has no copy that matters, so nothing can be only on the one that crashed."""
@@ -62,7 +62,7 @@ def crash_beside_a_pause(bed, *, paused):
     feed_the_rest(bed)
 
 
-@pytest.mark.open_bug("C6")
+@pytest.mark.open_bug("C6", timing=True)
 def test_a_source_goes_on_after_one_crash_while_another_node_paused(bed):
     """One node crashes for good while another is paused for three seconds. That one never restarted, so it has
     all that it ever had, and nothing can be only on the one that crashed."""
@@ -88,7 +88,7 @@ def power_cut_after_which_one_node_stays_dead(bed, *, source_returns_first):
     assert reader.is_exact and eventually(lambda: bed.cluster.status()["single_copies"] == 0, 10)
 
 
-@pytest.mark.open_bug("C6")
+@pytest.mark.open_bug("C6", timing=True)
 def test_a_waiting_source_does_not_stop_repair_after_a_power_cut(bed):
     """All nodes go down, and one stays dead. Every acknowledged block is still on a live node, so it must be copied
     again and its output must come, even though a source has been restarted and is waiting."""

@@ -70,7 +70,7 @@ def run_a_long_firing(bed, *, count):
     assert_all_comes(bed, reader, tokens[::16])
 
 
-@pytest.mark.open_bug("C4")
+@pytest.mark.open_bug("C4", timing=True)
 def test_there_is_room_for_a_snapshot_of_held_tokens(bed):
     """No fault at all. The snapshot grows to 19 MB, and the disks have 48 MiB or whatever `submit` asks for."""
     run_a_long_firing(bed, count=1200)
@@ -128,7 +128,7 @@ def update_a_large_table(bed, *, disk):
     assert_all_comes(bed, reader, tokens)
 
 
-@pytest.mark.open_bug("C11")
+@pytest.mark.open_bug("C11", timing=True)
 def test_a_table_update_leaves_room_for_input(bed):
     """A table of 8 MiB is updated on disks of 19 MiB, which are enough for the program. Whether the update is
     taken or refused, the stream must go on."""
@@ -166,7 +166,7 @@ def accumulate_on_the_smallest_disks(bed, nodes, *, lost=None, hung_seconds=0, f
     assert_all_comes(bed, reader, expected)
 
 
-@pytest.mark.open_bug("C11")
+@pytest.mark.open_bug("C11", timing=True)
 def test_ingress_goes_on_after_one_node_is_lost(bed):
     """Nine nodes have the smallest disks that are accepted, and one dies before any input comes."""
     accumulate_on_the_smallest_disks(bed, 9, lost="n0", from_mebibytes=10.12)
