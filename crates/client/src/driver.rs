@@ -67,7 +67,8 @@ impl Contact {
 }
 
 impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
-    pub fn start(access: &Access, machine: M) -> Driver<M> {
+    pub fn start(access: &Access, mut machine: M) -> Driver<M> {
+        machine.check_programs_with(retune_shell::spawn_checker);
         // The machines bound what they send, and what they ask for.
         let limits = Limits { outbox_bytes: usize::MAX, ..Limits::default() };
         let links = Links::new(access.security.clone(), &access.controllers, limits);

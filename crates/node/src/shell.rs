@@ -38,8 +38,10 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     let mut links = Links::new(security, &settings.cluster.controllers, settings.limits());
     links.listen(listener);
     let (answers, events) = unbounded_channel();
+    let mut node = Node::new(profile, memo, labels, retune_shell::build, rand::random());
+    node.check_programs_with(retune_shell::spawn_checker);
     let shell = Shell {
-        node: Node::new(profile, memo, labels, retune_shell::build, rand::random()),
+        node,
         links,
         events,
         workers: Workers::start(settings.cores, &store.reader(), &answers),

@@ -5,7 +5,7 @@ use retune_compiler::NodeId;
 
 use crate::report::ClientReport;
 use crate::uplink::Uplink;
-use crate::{Link, Message, Net, StateMachine, Time};
+use crate::{Link, Message, Net, Spawn, StateMachine, Time};
 
 pub(crate) trait Client {
     fn up(&self) -> &Uplink;
@@ -30,6 +30,10 @@ pub(crate) trait Client {
 
 impl<C: Client> StateMachine for C {
     type Effect = Net;
+
+    fn check_programs_with(&mut self, spawn: Spawn) {
+        self.up_mut().check_programs_with(spawn);
+    }
 
     fn receive(&mut self, now: Time, link: Link, message: Message, body: Bytes) {
         let message = self.up_mut().receive(now, link, message);

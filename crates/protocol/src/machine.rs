@@ -14,6 +14,9 @@ pub(crate) const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
+/// Runs work on another thread.
+pub type Spawn = fn(Box<dyn FnOnce() + Send>);
+
 /// A connection. It delivers in order and without loss until it is lost, and then both ends forget all that
 /// was asked on it. Sending to a node or the controller dials if need be. Answers return the way they were asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +44,10 @@ pub enum Net {
 /// After any batch of these, `poll` until it returns nothing.
 pub trait StateMachine {
     type Effect;
+
+    /// Says where to check the programs that views bring, which can take seconds. Otherwise that is done on the spot,
+    /// as suits a simulation. A controller has errands for it.
+    fn check_programs_with(&mut self, _spawn: Spawn) {}
 
     /// A caller has shown this right. It is called before anything is received on the link.
     fn accepted(&mut self, _link: Link, _right: Right) {}

@@ -175,7 +175,6 @@ def add_a_guest_with_a_computed_table(bed, *, length):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E1", timing=True)
 def test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host(bed):
     """The guest has 30 stages from one file, whose computed table is within the documented limits."""
     add_a_guest_with_a_computed_table(bed, length=2**18)

@@ -48,11 +48,11 @@ impl Controller {
         self.clients.values().filter(is_live).filter_map(|client| client.report.answered()).max()
     }
 
-    pub(super) fn keep_report(&mut self, link: Link, version: u64, report: ClientReport) {
+    pub(super) fn keep_report(&mut self, link: Link, version: u64, is_checking: bool, report: ClientReport) {
         let has_advanced = self.clients.get(&link).is_some_and(|old| {
             old.has_advanced || old.report.answered().is_some_and(|it| Some(it) < report.answered())
         });
-        self.clients.insert(link, Client { heard: self.now, version, report, has_advanced });
+        self.clients.insert(link, Client { heard: self.now, version, is_checking, report, has_advanced });
     }
 
     /// Also those that wait for output far in the future.

@@ -84,7 +84,12 @@ mod tests {
         let build = |_: &_| Err("no program".into());
         let mut controller =
             Controller::new(View::default(), Default::default(), String::new(), 0, build, 1, Time::ZERO);
-        let beat = |heard| Message::Watch { have: Head::default(), heard, report: ClientReport::Nothing };
+        let beat = |heard| Message::Watch {
+            have: Head::default(),
+            heard,
+            is_checking: false,
+            report: ClientReport::Nothing,
+        };
         exchange(&mut controller, Time::ZERO, [beat(None)]);
         exchange(&mut controller, delay, [beat(Some(heard))]);
         let origin = Origin { client: 1, version: 1, run: None };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Effect;
-use crate::outlook::{Build, Outlook};
+use crate::outlook::{Build, Outlook, Running};
 use crate::request::Origin;
 use crate::view::{Ledger, Progress, View};
 use crate::{Right, Time};
@@ -12,13 +12,29 @@ pub(super) struct Log {
     pub draft: Outlook,
     pub committed: View,
     committing: Option<View>,
+    /// The draft's graphs and plans as they were for each of those two. It may since have forgotten them.
+    committed_run: Option<Running>,
+    committing_run: Option<Running>,
     /// When the last commit was asked for.
     pub asked: Time,
 }
 
 impl Log {
     pub fn new(view: View, build: Build) -> Log {
-        Log { draft: Outlook::new(view.clone(), build), committed: view, committing: None, asked: Time::ZERO }
+        let draft = Outlook::new(view.clone(), build);
+        let committed_run = draft.run.clone();
+        Log {
+            draft,
+            committed: view,
+            committing: None,
+            committed_run,
+            committing_run: None,
+            asked: Time::ZERO,
+        }
+    }
+
+    pub fn committed_outlook(&self) -> Outlook {
+        self.draft.with_view(self.committed.clone(), self.committed_run.clone())
     }
 
     /// The version that edits made now will have.
@@ -49,6 +65,7 @@ impl Log {
         if self.draft.view.roster.changed == version {
             self.draft.view.roster.edit(version).date_changes(&self.committed.roster, version);
         }
+        self.committing_run.clone_from(&self.draft.run);
         let (expect, view) = (self.committed.version(), self.committing.insert(self.draft.view.clone()));
         Some(Effect::Commit { expect, version: view.version(), entries: view.update_since(expect).entries() })
     }
@@ -77,6 +94,7 @@ impl Log {
 
     /// Returns the view before.
     pub fn confirm(&mut self) -> View {
+        self.committed_run = self.committing_run.take();
         std::mem::replace(&mut self.committed, self.committing.take().expect("a commit was asked for"))
     }
 }

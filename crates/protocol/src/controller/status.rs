@@ -20,7 +20,7 @@ impl Controller {
     /// People act on it, so it speaks of what is committed. The draft may never be, and to wait and see would leave
     /// them without an answer just when the control store hangs.
     pub(super) fn status(&mut self) -> Status {
-        let committed = self.log.draft.with_view(self.log.committed.clone());
+        let committed = self.log.committed_outlook();
         let draft = std::mem::replace(&mut self.log.draft, committed);
         let status = self.describe();
         self.log.draft = draft;

@@ -57,7 +57,7 @@ impl Accepted {
         let subscriptions: Vec<_> = subscriptions.collect();
         // The cost model counts the readers of each output.
         view.subscriptions.edit(0).clone_from(&subscriptions);
-        let running = Running::new(&view, &run, Revisions::new(graph), Default::default(), build)?;
+        let running = Running::new(&view, &run, Revisions::new(run.id, graph), Default::default(), build)?;
         let planner = first_planner(view, running, nodes?);
         let first_plan = planner.first_plan(&first_plan.to)?;
         Ok(Accepted { run, tables: tables.collect(), subscriptions, running: planner.run, first_plan })

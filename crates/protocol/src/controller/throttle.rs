@@ -51,7 +51,12 @@ mod tests {
         let (link, build) = (Link::Caller(1), |_: &_| Err("no program".into()));
         let mut controller =
             Controller::new(View::default(), Default::default(), String::new(), 0, build, 1, Time::ZERO);
-        let beat = Message::Watch { have: Head::default(), heard: None, report: ClientReport::Nothing };
+        let beat = Message::Watch {
+            have: Head::default(),
+            heard: None,
+            is_checking: false,
+            report: ClientReport::Nothing,
+        };
         controller.receive(Time::ZERO, link, beat, Bytes::new());
         let (mut bytes, mut replies) = (0, 0);
         for id in 0..5100 {

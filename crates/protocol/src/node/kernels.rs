@@ -83,7 +83,7 @@ impl Kernels {
             .plans
             .proposed
             .iter()
-            .filter(|it| up.now >= self.turn.1 && has_tables(up, it.epoch, &tables.index));
+            .filter(|it| up.now >= self.turn.1 && is_at_hand(up, it.epoch, &tables.index));
         let entries = entries.map(|(_, entry)| entry).chain(proposed);
         let is_listed = |epoch| view.plans.log.iter().chain(&view.plans.proposed).any(|it| it.epoch == epoch);
         self.failures.retain(|&(run, epoch), _| run == view.run_id() && is_listed(epoch));
@@ -138,10 +138,10 @@ pub(crate) fn kernels_on(
         .map(|(piece, slice)| (piece, (&plan.plan.pieces[piece].stages[..], slice)))
 }
 
-/// Whether we have a version of every table that a plan uses. Those of a guest may still be on their way.
-fn has_tables(up: &Uplink, epoch: u64, tables: &TableIndex) -> bool {
-    let plan = up.outlook.run.as_ref().and_then(|run| run.plans.get(&epoch));
-    let mut used = plan.into_iter().flat_map(|plan| &plan.graph.stages).flat_map(|stage| &stage.tables);
+/// Whether we have a plan's graph, and a version of every table that it uses. A guest's may still be on their way.
+fn is_at_hand(up: &Uplink, epoch: u64, tables: &TableIndex) -> bool {
+    let Some(plan) = up.outlook.run.as_ref().and_then(|run| run.plans.get(&epoch)) else { return false };
+    let mut used = plan.graph.stages.iter().flat_map(|stage| &stage.tables);
     used.all(|table| tables.versions.get(table.0).is_some_and(|versions| !versions.is_empty()))
 }
 

@@ -223,7 +223,12 @@ impl Source {
         for node in nodes.into_iter().take(WITNESSES) {
             self.up.send(
                 Link::Node(node),
-                Message::Watch { have, heard: None, report: ClientReport::Source(report.clone()) },
+                Message::Watch {
+                    have,
+                    heard: None,
+                    is_checking: false,
+                    report: ClientReport::Source(report.clone()),
+                },
             );
         }
     }

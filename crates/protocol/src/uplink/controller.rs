@@ -162,7 +162,8 @@ impl Uplink {
         let sources = if matches!(report, ClientReport::Source(_)) { self.view().sources.len() } else { 0 };
         let interval = ms(3 * sources as u64).clamp(CLIENT_BEAT, CLIENT_BEAT * 2);
         let heard = self.controller.clocks.map(|(theirs, _)| theirs);
-        self.beat(Message::Watch { have: self.view().head(), heard, report }, interval);
+        let is_checking = self.checking.is_busy();
+        self.beat(Message::Watch { have: self.view().head(), heard, is_checking, report }, interval);
     }
 
     /// Makes a request about the run that is in the view. It is sent again to each new leader until one replies

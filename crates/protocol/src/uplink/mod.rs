@@ -1,5 +1,6 @@
 //! What nodes and clients have in common: a link to the controller, a view kept fresh, and peers.
 
+mod checking;
 mod controller;
 mod dealing;
 mod outbox;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
+use self::checking::Checking;
 use self::controller::ControllerLink;
 pub(crate) use self::controller::redial_spread;
 pub(crate) use self::dealing::DEALER_TIMEOUT;
@@ -58,6 +60,7 @@ pub(crate) struct Uplink {
     pub refusal: Option<&'static str>,
     /// Worked out when first needed under each roster, since that takes a sort of all nodes.
     pub neighbours: OnceCell<Vec<NodeId>>,
+    checking: Checking,
     controller: ControllerLink,
     /// `None` in a process that has no use for deals.
     dealer: Option<DealerContact>,
@@ -80,6 +83,7 @@ impl Uplink {
             head: Head::default(),
             refusal: None,
             neighbours: OnceCell::new(),
+            checking: Checking::default(),
             controller: ControllerLink::default(),
             dealer: Some(DealerContact::default()),
             outbox: Outbox::new(mix(!seed)),
@@ -148,7 +152,11 @@ impl Uplink {
             Link::Controller => self.controller.hear(self.now, &message),
             _ => {}
         }
-        match message {
+        self.take(link, message)
+    }
+
+    fn take(&mut self, link: Link, message: Message) -> Option<Message> {
+        match self.checking.pass(link, message)? {
             Message::Ping { version } => {
                 self.hear_of(link, version, OTHER_VIEW);
                 self.send(link, Message::Pong { version: self.view().version() });
@@ -185,6 +193,7 @@ impl Uplink {
                 self.news.push_back(News::Lost(node));
             }
             Link::Controller => {
+                self.checking.lose_controller();
                 // Clients are few, and the stream waits for them.
                 let spread = redial_spread(self.me.map_or(0, |_| self.view().roster.0.len()));
                 self.controller.lose(self.now, spread * (self.dice.roll() % 1024) as u32 / 1024);
@@ -202,6 +211,8 @@ impl Uplink {
         self.advance(now);
         let lull = self.now.saturating_sub(self.next_tick + TICK);
         self.next_tick = self.now + TICK.max(self.peers.tick_interval());
+        self.resume_after_check();
+        self.next_tick = self.next_tick.min(self.checking.next_look(self.now));
         let roster = &self.outlook.view.roster;
         for chore in self.peers.tick(self.now, lull, |node| roster.is_readable(node)) {
             match chore {
@@ -223,11 +234,12 @@ impl Uplink {
 
     /// Puts the next tick off until the next beat, for a machine with nothing to do.
     pub fn doze(&mut self) {
-        self.next_tick = self.next_tick.max(self.controller.next_beat);
+        self.next_tick = self.next_tick.max(self.controller.next_beat).min(self.checking.next_look(self.now));
     }
 
     pub fn wake(&mut self) {
         self.next_tick = self.next_tick.min(self.now + TICK.max(self.peers.tick_interval()));
+        self.next_tick = self.next_tick.min(self.checking.next_look(self.now));
     }
 
     /// Whether some source is known to be still at work on the frame.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAX_PROGRAM_BYTES;
 
 /// Only a controller makes one, so no caller can send a small stream that unpacks to a large one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PackedProgram {
     pub file: String,
     pub defines: BTreeMap<String, String>,

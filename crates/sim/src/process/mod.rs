@@ -32,6 +32,11 @@ use crate::world::{Event, Host, World};
 /// An index into the world's processes. It is never used again.
 pub type Pid = usize;
 
+thread_local! {
+    /// The checks of programs that the process whose turn it is has started.
+    static CHECKS: RefCell<Vec<Box<dyn FnOnce() + Send>>> = const { RefCell::new(Vec::new()) };
+}
+
 /// A place for a process, which another takes when it dies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Seat {
@@ -131,6 +136,9 @@ impl Turn<'_> {
     }
 
     fn tick(&self, machine: &mut impl StateMachine) {
+        if !self.world.scenario.check_time.is_zero() {
+            machine.check_programs_with(|work| CHECKS.with_borrow_mut(|checks| checks.push(work)));
+        }
         if machine.next_tick() <= self.now {
             machine.tick(self.now);
         }
@@ -266,6 +274,10 @@ impl World {
                 self.wake_by(pid, now + wait.clamp(Duration::from_micros(50), ms(10_000)));
             }
             None => self.kill(pid, true),
+        }
+        for work in CHECKS.take() {
+            let time = self.scenario.check_time * self.chance.within(1..=100) / 100;
+            self.agenda.after(time, Event::Checked(work));
         }
     }
 }
