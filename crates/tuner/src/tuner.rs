@@ -57,6 +57,11 @@ impl Tuner {
         self.model.slowness(node)
     }
 
+    /// Whether any work has been timed. Until then [`Tuner::machines`] only guesses.
+    pub fn has_timings(&self) -> bool {
+        self.estimate.is_some() || self.model.has_timed_any()
+    }
+
     /// What the plan of this epoch can carry, once anything has been measured.
     pub fn estimate(&self, epoch: u64) -> Option<Estimate> {
         self.estimate.filter(|&(about, _)| about == epoch).map(|(_, estimate)| estimate)

@@ -18,7 +18,6 @@ def three_nodes(bed, seconds, period):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E9", timing=True)
 def test_a_drain_does_not_stall(bed):
     """Three nodes share a frame that takes one core 7.5 s, at half load. Then two are left."""
     three_nodes(bed, 7.5, 5).through(lambda: drain(bed, "n2"), settle=6, watch=10)

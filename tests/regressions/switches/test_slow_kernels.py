@@ -14,21 +14,18 @@ def corner_turn(bed, period):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E6", timing=True)
 def test_a_switch_to_whole_frames_on_one_core_does_not_stall(bed):
     """At 40% load the operator asks for `dealt`, without --force."""
     corner_turn(bed, LIGHT).through(lambda: bed.cluster.switch("dealt"))
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E6", timing=True)
 def test_a_switch_at_the_first_output_does_not_stall(bed):
     """The same, before the controller has timed any work."""
     corner_turn(bed, LIGHT).through(lambda: bed.cluster.switch("dealt"), settle=0)
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E6", timing=True)
 def test_a_forced_switch_to_too_few_nodes_does_not_stall(bed):
     """At 40% load four of the five nodes are left out, with --force."""
     left_out = ["n1", "n2", "n3", "n4"]
@@ -41,7 +38,6 @@ def test_control_light_load_has_no_stall(bed):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E6", timing=True)
 def test_the_tuner_does_not_stall_an_overloaded_stream(bed):
     """The input is a seventh more than the nodes can carry. The tuner is released, and nobody asks for a switch."""
     corner_turn(bed, OVERLOAD).through(bed.cluster.release_tuner, watch=20)

@@ -15,7 +15,6 @@ def dealt(bed, period, **links):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E7", timing=True)
 def test_a_switch_to_fetched_frames_does_not_stall(bed):
     """The input fills 18% of the links, and `fetched` would fill 25%."""
     dealt(bed, 2).through(lambda: bed.cluster.switch("fetched"), settle=8, watch=20)
@@ -27,7 +26,6 @@ def test_control_slow_links_have_no_stall(bed):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E7", timing=True)
 def test_a_switch_onto_links_that_were_never_used_does_not_stall(bed):
     """Only the links between nodes are slow. `dealt` does not use them, so no forecast can know."""
     dealt(bed, 0.5, for_clients=False).through(lambda: bed.cluster.switch("fetched"), watch=16)

@@ -60,6 +60,8 @@ pub(super) enum Prepared {
     Addition(Result<Box<Amending>, Refusal>),
     /// Its plan caused a panic, in the errand or on a node.
     Panicked(String),
+    /// The switch that a drain needs cannot be made.
+    Obstructed(String),
 }
 
 /// What an errand takes for granted: the run and its revision, the last epoch that was proposed, and whether that is still a proposal.

@@ -9,8 +9,10 @@ use retune_compiler::NodeId;
 
 use super::Controller;
 use super::admission::check_room_for_node;
+use super::errands::Prepared;
 use super::log::edit;
 use crate::report::NodeReport;
+use crate::request::Request;
 use crate::view::{Doubt, Member, Profile, Standing, State};
 use crate::{Link, Time};
 
@@ -231,6 +233,27 @@ impl Controller {
         }
     }
 
+    /// Undoes the drain of every node that the plan counts on, as no switch can leave them out, and tells whoever asked.
+    pub(super) fn refuse_drains(&mut self, why: &str) {
+        for node in self.view().plans.basis.clone() {
+            if self.view().roster[node].state != State::Draining {
+                continue;
+            }
+            self.undo_drain(node);
+            let name = self.view().roster.name(node).to_owned();
+            let why = format!(
+                "{name} stays in service, since without it {why}. To accept a stall, first run \
+                 `retune switch --without {name} --stop-the-world`"
+            );
+            for pending in &mut self.pending {
+                if matches!(&pending.request, Request::Drain { node, undo: false } if *node == name) {
+                    pending.prepared = Some(Prepared::Obstructed(why.clone()));
+                }
+            }
+            self.decide(None, why);
+        }
+    }
+
     /// Returns whether the node is drained by now.
     pub(super) fn drain(&mut self, node: NodeId) -> Result<bool, String> {
         let view = self.view();
@@ -243,7 +266,10 @@ impl Controller {
                     "{name} is one of the last two nodes, and input needs two; add a node first"
                 ));
             }
-            State::Up => State::Draining,
+            State::Up => {
+                self.drain_began = self.now;
+                State::Draining
+            }
             State::Draining => {
                 // An older plan gives it work for as long as some consumer reads from before the cut.
                 let has_work = view.plans.basis.contains(&node)

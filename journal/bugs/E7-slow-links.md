@@ -1,0 +1,40 @@
+# E7: a switch to `fetched` stalled output on slow or busy links
+
+## Status
+
+Fixed on one machine with shaped links. It was not run again on twelve machines, where it first showed.
+
+## How it showed
+
+Eight equal links took 1.4 s over a frame, and were a quarter full. A switch to `fetched` stalled output for 1.8 to 3.2 s, again and again.
+
+## Cause
+
+As in [E6](E6-slow-frames-on-one-core.md). Also, the old plan stopped standing in with the new plan's first answer. Some frames happen to be on the node that computes them,
+so that answer came at once, and the next was late in full.
+
+## Fix
+
+Where the links have been timed, the forecast of E6 refuses the switch. Links that the old plan never used cannot have been, so every new plan is also on *trial*.
+
+- Each reader (`consumer/trial.rs`) goes on asking the old plan for any output that is 250 ms late, until the new one has needed no such help for 750 ms and for one delivery
+  for each node, up to 16. Each relapse asks for another turn of the nodes. The old plan is not retired meanwhile.
+- After seven helps the controller (`controller/trial.rs`) switches back. `switch` fails with the reason, and that plan is barred on those nodes for a minute.
+
+## Tests
+
+`tests/regressions/switches/test_slow_links.py`: one switch is refused, and the other is called off after 7 s with a worst stall of 0.27 s.
+Unit tests in `consumer/trial.rs` and `controller/retirement.rs`.
+
+## Cost
+
+- `switch` returns after about 1.8 s in place of 0.8, and the next switch or guest waits for the trial. In a slow stream a trial takes up to 8 s, and a bad one up to 20 s.
+- A consumer's report has a new field, so the protocol's version is raised.
+- A reader that reports false helps can have switches called off.
+
+## What was tried and failed
+
+A trial of four deliveries passed `fetched`, because several frames in a row were local.
+
+The trial is evidence, and not proof. A plan that turns uneven later can still leave gaps. So can a wrong forecast, if the old plan's own transit is over 250 ms.
+An output that follows state has the forecast but no trial, since the old plan's state stops at the cut. A leader that is elected in the middle of a trial does not know the way back.
