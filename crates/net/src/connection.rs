@@ -62,7 +62,7 @@ impl<L, M: DeserializeOwned> Exchange<L, M> {
     pub async fn dial(self: Arc<Self>, connection: Arc<Connection<L>>, address: String) {
         self.supervise(&connection, async {
             // Boxed, so that an open connection does not keep the memory of its handshake.
-            let dial = Box::pin(handshake::dial(&address, &self.security, self.version));
+            let dial = Box::pin(handshake::dial(&address, connection.right, &self.security, self.version));
             let transport =
                 timeout(self.limits.handshake, dial).await.map_err(|_| LinkError::Slow("answer"))??;
             let reader = Reader::new(&transport, self.pools(connection.right), &connection.meter);

@@ -22,14 +22,19 @@ pub struct Listener(TcpListener);
 impl Listener {
     /// Refuses an address beyond loopback unless there are credentials. Port 0 takes any free port.
     pub async fn bind(address: &str, security: &Security) -> Result<Listener, SetupError> {
+        if security.right() != Right::Member {
+            return Err(SetupError::NotMember(security.right()));
+        }
+        Listener::bind_client(address, security).await
+    }
+
+    /// The same with any right. It is called only by those who [expect](crate::Switchboard::route_to_client) that right.
+    pub async fn bind_client(address: &str, security: &Security) -> Result<Listener, SetupError> {
         let failed = |reason| SetupError::Listen { address: address.into(), reason };
         let resolved = tokio::net::lookup_host(address).await.map_err(failed)?.next();
         let resolved = resolved.ok_or_else(|| failed(std::io::ErrorKind::AddrNotAvailable.into()))?;
         if security.tls.is_none() && !is_loopback(resolved) {
             return Err(SetupError::Exposed(resolved));
-        }
-        if security.right() != Right::Member {
-            return Err(SetupError::NotMember(security.right()));
         }
         let listen = || {
             let socket = handshake::socket_for(resolved)?;

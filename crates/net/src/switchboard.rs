@@ -45,11 +45,17 @@ pub struct Switchboard<L, M> {
     exchange: Arc<Exchange<L, M>>,
     reports: mpsc::UnboundedReceiver<(Arc<Connection<L>>, Report<M>)>,
     open: HashMap<L, Open<L>>,
-    routes: HashMap<L, VecDeque<String>>,
+    routes: HashMap<L, Route>,
     needs: fn(&M) -> Right,
     listeners: JoinSet<()>,
     failed: VecDeque<(Arc<Connection<L>>, LinkError)>,
     frame: Vec<u8>,
+}
+
+struct Route {
+    addresses: VecDeque<String>,
+    /// The right that whoever answers must show.
+    server: Right,
 }
 
 /// Dropping it hangs up.
@@ -101,7 +107,19 @@ where
 
     /// Says where to dial `link` from now on. Each dial tries the next of several addresses.
     pub fn route(&mut self, link: L, addresses: impl IntoIterator<Item = String>) {
-        self.routes.insert(link, addresses.into_iter().collect());
+        self.routes.insert(link, Route { addresses: addresses.into_iter().collect(), server: Right::Member });
+    }
+
+    /// The same for a process that need not be a member. It must show exactly `right`, and its messages are
+    /// checked as those of a [caller](Switchboard::listen) are.
+    pub fn route_to_client(&mut self, link: L, address: String, right: Right) {
+        self.routes.insert(link, Route { addresses: [address].into(), server: right });
+    }
+
+    /// Closes `link`, and drops its route.
+    pub fn forget(&mut self, link: L) {
+        self.close(link);
+        self.routes.remove(&link);
     }
 
     pub fn is_open(&self, link: L) -> bool {
@@ -164,10 +182,10 @@ where
     }
 
     fn dial(&mut self, link: L) {
-        let Some(route) = self.routes.get_mut(&link).filter(|route| !route.is_empty()) else { return };
-        let address = route[0].clone();
-        route.rotate_left(1);
-        let connection = self.exchange.connection(link, Right::Member);
+        let Some(route) = self.routes.get_mut(&link) else { return };
+        let Some(address) = route.addresses.front().cloned() else { return };
+        route.addresses.rotate_left(1);
+        let connection = self.exchange.connection(link, route.server);
         tokio::spawn(self.exchange.clone().dial(connection.clone(), address));
         self.open.insert(link, Open { connection, failed: false });
     }

@@ -62,6 +62,40 @@ async fn nothing_leaves_loopback_without_credentials_and_only_members_serve() {
 }
 
 #[tokio::test]
+async fn a_client_that_listens_passes_for_nothing_else() {
+    let authority = Authority::generate().unwrap();
+    let listening = async |right| {
+        let security = holding(authority.issue(right).unwrap(), true);
+        let listener = Listener::bind_client("127.0.0.1:0", &security).await.unwrap();
+        let (address, mut board) =
+            (listener.address().to_string(), Board::new(security, VERSION, Limits::default()));
+        board.listen(listener, Link::Caller, |_| Right::Feed);
+        (board, address)
+    };
+    let (mut server, address) = listening(Right::Feed).await;
+    tokio::spawn(async move {
+        loop {
+            if let Event::Message { link, message, body, .. } = server.next().await {
+                server.send(link, &message, body);
+            }
+        }
+    });
+
+    let feed = holding(authority.issue(Right::Feed).unwrap(), true);
+    assert!(refusal(feed, &address, 10).await.is_some(), "it passed for a member");
+    for (caller, expected, is_heard) in [
+        (Right::Feed, Right::Feed, true),
+        (Right::Member, Right::Feed, true),
+        (Right::Read, Right::Feed, false),
+        (Right::Feed, Right::Control, false),
+    ] {
+        let (mut board, _) = listening(caller).await;
+        board.route_to_client(Link::Server, address.clone(), expected);
+        assert_eq!(round_trip(&mut board, 10, 0).await.is_ok(), is_heard, "{caller} called {expected}");
+    }
+}
+
+#[tokio::test]
 async fn bodies_are_hidden_unless_both_ends_agree() {
     let credentials = Authority::generate().unwrap().issue(Right::Member).unwrap();
     for (dialler, listener) in [(true, true), (true, false), (false, true), (false, false)] {
