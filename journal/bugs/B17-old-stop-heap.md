@@ -30,10 +30,14 @@ Nothing.
 
 ## Attacks
 
-Three broke it, and were mended. Each has a test in `crates/formats/tests/main/spead.rs`.
+Four broke it, and were mended. Each has a test in `crates/formats/tests/main/spead.rs`.
 
 - One digitiser of eight said stop and came back on another port, ten times. The old ports made a majority, and a later break of half a second ended the run. Senders whose stop the stream has outlived are now forgotten.
 - One heap of an earlier stream gave its sender a say, so its stop ended a stream that had not begun. A heap from before the origin no longer counts.
   One for another slice still does: to leave those out kept a gateway on a shared multicast group from ending.
 - That let every heap count that did not fit, so one from far ahead ended a stream that had not begun. An earlier stream lies there once the digitisers' counters have been reset.
   A heap from beyond the longest gap no longer counts, whatever its slice.
+- That left the other side open. If the earlier stream was the shorter, it lies far behind. One late heap of it and its stop, during a break of 5 s, ended the run.
+  A heap from further back than the longest gap no longer counts either.
+
+By reading: an earlier stream that lies within the longest gap of ours, and after its origin, cannot be told from ours. Its stop counts.

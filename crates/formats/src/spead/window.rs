@@ -181,6 +181,7 @@ impl Window {
     ) -> bool {
         let expected = self.settings.origin.saturating_add(self.clock.position);
         let timestamp = timestamp.unwrap_near(expected, self.settings.longest_gap);
+        let is_of_our_time = timestamp.abs_diff(expected) <= self.settings.longest_gap;
         if timestamp < self.settings.origin {
             counts.late += 1;
             return false;
@@ -189,8 +190,8 @@ impl Window {
             Ok(place) => place,
             Err(why) => {
                 counts.misfit(why);
-                // It may be for another slice that shares our multicast group, but not if it is from another time.
-                return timestamp.saturating_sub(expected) <= self.settings.longest_gap;
+                // It may be for another slice that shares our multicast group.
+                return is_of_our_time;
             }
         };
         let (digitiser, length) = (column / self.settings.heap_antennas, positions.end - positions.start);
@@ -217,7 +218,7 @@ impl Window {
         } else {
             counts.repeated += 1;
         }
-        true
+        is_used || is_of_our_time
     }
 
     /// The youngest frame gives way, or else strays from the future could fill the buffer for good.

@@ -334,6 +334,19 @@ fn the_end_of_an_earlier_stream_does_not_end_ours_and_that_of_another_slice_does
 }
 
 #[test]
+fn the_end_of_a_stream_from_far_behind_does_not_end_ours_in_a_break() {
+    for antenna in [0, 7] {
+        let mut array = Array { receiver: receiver(), ..Array::new(ANTENNAS as usize, 0) };
+        array.run(2 * settings().longest_gap / HEAP, |_| Some(0));
+        array.run(2 * WAIT, |_| None);
+        array.receive(9, &whole_heap(40, &[(0x1600, 0), (0x3101, antenna)], &[1; HEAP as usize]));
+        array.stop(9);
+        array.run(10_000, |_| None);
+        assert!(!array.has_stopped());
+    }
+}
+
+#[test]
 fn in_a_silence_most_senders_end_the_stream_at_once_one_ends_it_late_and_a_stranger_never() {
     for (ports, soon, late) in [(0..2, true, true), (0..1, false, true), (7..20, false, false)] {
         let mut array = Array::new(3, 0);
