@@ -2,8 +2,8 @@
 
 ## Status
 
-Fixed. It was listed as G4. Zeros still take the place of a standby's samples if that standby is silent for seconds, or if both gateways
-lose so much that the buffer fills. Those are [B24](B24-silent-standby.md) and [B26](B26-crowded-buffer.md). The fix also caused [C27](C27-pooling-needs-a-controller.md).
+Fixed. It was listed as G4. Zeros still take the place of a standby's samples if that standby is silent for seconds, which is [B24](B24-silent-standby.md).
+As first made, the fix left [B26](B26-crowded-buffer.md) and caused [C27](C27-pooling-needs-a-controller.md). The link that cured those now carries most of what is said below to cross the controller.
 
 ## How it showed
 

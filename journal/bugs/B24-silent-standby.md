@@ -2,8 +2,13 @@
 
 ## Status
 
-Open. For a paused standby no fix is possible: it cannot be told from one that hangs for good, and output must not wait for that. Any other timeout only moves the line.
-For one that runs, and is cut off only from the controller, a link between the gateways would help. That was not tried.
+Open for a standby that is paused, or cut off from both the controller and the active gateway. No fix is possible for that. Fixed for one that is cut off only from the controller.
+
+Take two runs in which the active gateway misses a heap while its standby is silent. In the first, the standby's machine has died. Output must go on, so the heap becomes zeros after some time T.
+In the second, the standby is paused for longer than T, with the heap in its socket. No other process has the heap, and until T each of them sees just what it saw in the first run. So it becomes zeros here too.
+By the time the standby wakes, those zeros are acknowledged, and beams may have been made of them, so they cannot be replaced. The zeros are flagged.
+
+Only T can be chosen. To wait until the buffer fills would let a dead standby stop output for that long, which at a low rate is hours, and would keep acknowledged copies from being made of all the antennas meanwhile.
 
 ## How it showed
 
@@ -11,19 +16,19 @@ The standby was paused, with three heaps in its socket that the active gateway h
 
 ## Cause
 
-The active gateway waits 10 s for samples that a silent gateway has announced, and 2 s for those that it may have heard since (`gateway/pool.rs`). Notices travel only through the controller.
+The active gateway waits 10 s for samples that a silent gateway has announced, and 2 s for those that it may have heard since (`gateway/pool.rs`). Notices travelled only through the controller.
 
 ## Fix
 
-None.
+They also take a [link between the gateways](C27-pooling-needs-a-controller.md). A gateway is silent only if it is so both ways.
 
 ## Tests
 
-`test_a_standby_that_is_paused_for_long_...` in `tests/regressions/clients/test_gateway_pooling.py`, marked as open.
+In `tests/regressions/clients/test_gateway_pooling.py`: `test_a_standby_that_is_cut_off_from_the_controller_...`, and `test_a_standby_that_is_paused_for_long_...`, which is marked as open.
 
 ## Cost
 
-None.
+That of C27.
 
 ## What was tried and failed
 

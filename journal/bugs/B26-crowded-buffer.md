@@ -1,29 +1,30 @@
-# B26: a gateway whose buffer is nearly full writes zeros for what its standby holds
+# B26: a gateway whose buffer was nearly full wrote zeros for what its standby held
 
 ## Status
 
-Open. With the buffer three quarters full, to go on waiting loses more. What is left to try is to keep it from filling, with a link between the gateways that is faster than notices and needs no controller.
+Fixed. A buffer is finite, so a gateway whose link is down or too slow must still choose in the end between the heaps that it has missed and all those that are coming. It gives up the first.
 
 ## How it showed
 
 Two gateways took 100 MB/s for four seconds, with buffers of 256 MiB, and each missed another fifth of the heaps. 6% of the samples became zeros. When each missed 1%, none did.
-A missed heap that waits for an [absent controller](C27-pooling-needs-a-controller.md) fills the buffer too.
+A missed heap that waited for an [absent controller](C27-pooling-needs-a-controller.md) filled the buffer too.
 
 ## Cause
 
-Samples cross the controller 128 KiB at a time. A takeover is faster, but helps only where one gateway has all that the other lacks.
+Samples crossed the controller 128 KiB at a time. That filled the buffer, and at three quarters the gateway stopped waiting. A takeover is faster, but helps only where one gateway has all that the other lacks.
 
 ## Fix
 
-None.
+Samples take the [link between the gateways](C27-pooling-needs-a-controller.md), 2 MiB for each round trip, so waiting for them does not fill the buffer.
+If hanging nodes have filled it, a gateway with a link still waits for its standby. From seven eighths on it waits only 0.1 s, for a whole backlog at once.
 
 ## Tests
 
-`test_a_gateway_with_a_crowded_buffer_...` in `tests/regressions/clients/test_gateway_pooling.py`, marked as open.
+`test_a_gateway_with_a_crowded_buffer_...` and `test_a_buffer_that_hanging_nodes_have_crowded_...` in `tests/regressions/clients/test_gateway_pooling.py`, and `a_crowded_buffer_waits_...` in `gateway/pool.rs`.
 
 ## Cost
 
-None.
+A standby with a link takes over when it is 2 MiB ahead, and not 128 KiB.
 
 ## What was tried and failed
 

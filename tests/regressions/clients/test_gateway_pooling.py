@@ -6,10 +6,13 @@ import socket
 import numpy as np
 import pytest
 
+from control.control_plane import Proxy, cluster_file
 from edge_tools import ANTENNAS, CHANNELS, HEAP, Digitisers, Gateway, chain, heap, mark, stored
-from testbed import Reader, eventually, require
+from testbed import Reader, eventually, free_port, require
 
 PATIENCE = 60
+NO_LINK = ("--advertise", "127.0.0.1:1")
+"""Nobody can call a gateway with these options."""
 
 
 def start(bed, *options):
@@ -158,9 +161,35 @@ def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
     assert_all_is_stored(bed, end)
 
 
-def crowd_the_buffer(bed):
-    """It has room for 512 heaps of each antenna, and fills because a missed heap waits for a paused controller."""
-    active, standby, array = start(bed, "--buffer", "16MiB")
+def test_a_standby_that_is_cut_off_from_the_controller_supplies_what_only_it_has_heard(bed):
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    active, proxy, direct = Gateway(bed, "active"), Proxy(bed, bed.port), bed.file
+    bed.file = cluster_file(bed, "indirect", [proxy.port])
+    standby, bed.file = Gateway(bed, "standby"), direct
+    array = Digitisers(bed, to_all(active, standby))
+    array.start()
+    require(eventually(lambda: mark(bed, "ingested") > 50_000, PATIENCE), "samples to flow")
+
+    proxy.cut()
+    send_heaps(array, 75)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+
+    assert_all_is_stored(bed, array.sent)
+
+
+def test_gateways_with_no_link_pool_through_the_controller(bed):
+    active, standby, array = start(bed, *NO_LINK)
+
+    array.routes = {antenna: [standby if antenna % 2 else active] for antenna in range(ANTENNAS)}
+    send_heaps(array, 25)
+    array.routes = to_all(active, standby)
+
+    assert_all_is_stored(bed, array.sent)
+
+
+def crowd_the_buffer(bed, *options):
+    """It has room for 512 heaps of each antenna, and fills if a missed heap waits for a paused controller."""
+    active, standby, array = start(bed, "--buffer", "16MiB", *options)
     bed.signal(["controller"], signal.SIGSTOP)
     let_only_the_standby_hear_some_heaps(active, standby, array)
     send_heaps(array, 550)
@@ -169,20 +198,35 @@ def crowd_the_buffer(bed):
 
 
 def test_waiting_for_a_standbys_samples_does_not_overflow_the_buffer(bed):
-    end = crowd_the_buffer(bed)
+    end = crowd_the_buffer(bed, *NO_LINK)
 
     assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
     assert np.delete(stored(bed, "arrived", 0, end), 3, axis=1).all(), "antennas that were always heard have zeros"
 
 
-@pytest.mark.open_bug("B26", timing=True)
 def test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds(bed):
     assert_all_is_stored(bed, crowd_the_buffer(bed))
 
 
-@pytest.mark.open_bug("C27", timing=True)
-def test_with_no_controller_output_goes_on_past_a_heap_that_the_active_gateway_missed(bed):
-    active, standby, array = start(bed)
+@pytest.mark.timed
+def test_a_buffer_that_hanging_nodes_have_crowded_is_made_whole_as_it_drains(bed):
+    """It has room for 256 heaps of each antenna. Each gateway misses another antenna, so a takeover is no help."""
+    active, standby, array = start(bed, "--buffer", "8MiB")
+
+    bed.signal(bed.names, signal.SIGSTOP)
+    send_heaps(array, 100)
+    array.routes = to_all(active, standby) | {3: [standby], 4: [active]}
+    send_heaps(array, 126)
+    array.routes = to_all(active, standby)
+    send_heaps(array, 1)
+    end, array.routes = array.sent, {}
+    bed.signal(bed.names, signal.SIGCONT)
+
+    assert_all_is_stored(bed, end)
+
+
+def pause_the_controller(bed, array):
+    """Returns whether output, which goes on meanwhile, has passed a position."""
     reader = Reader(bed.cluster, "beams")
     has_passed = lambda position: reader.tokens * CHANNELS * 16 >= position
     require(eventually(lambda: has_passed(50_000), PATIENCE), "output to flow")
@@ -190,7 +234,82 @@ def test_with_no_controller_output_goes_on_past_a_heap_that_the_active_gateway_m
     bed.signal(["controller"], signal.SIGSTOP)
     end = array.sent + 8 * HEAP
     require(eventually(lambda: has_passed(end), PATIENCE), "output to go on while nothing is missed")
+    return has_passed
+
+
+def test_with_no_controller_output_goes_on_past_a_heap_that_the_active_gateway_missed(bed):
+    active, standby, array = start(bed)
+    has_passed = pause_the_controller(bed, array)
+
     let_only_the_standby_hear_some_heaps(active, standby, array)
     end = array.sent + 8 * HEAP
 
     assert eventually(lambda: has_passed(end), 15), "output has stopped"
+    bed.signal(["controller"], signal.SIGCONT)
+    assert_all_is_stored(bed, end)
+
+
+@pytest.mark.parametrize("rights", [("feed", "cluster"), ("cluster", "feed")])
+def test_one_way_between_gateways_is_enough_whatever_their_credentials(bed, rights):
+    bed.start(3, credentials=True).submit(chain(bed, live=True), fixed_tables=True)
+    usual, gateways = bed.file, []
+    for right, options in zip(rights, [(), NO_LINK]):
+        bed.file = bed.folder / f"{right}.toml"
+        gateways.append(Gateway(bed, right, *options))
+    bed.file, array = usual, Digitisers(bed, to_all(*gateways))
+    array.start()
+    has_passed = pause_the_controller(bed, array)
+
+    let_only_the_standby_hear_some_heaps(*gateways, array)
+    end = array.sent + 8 * HEAP
+
+    assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
+    bed.signal(["controller"], signal.SIGCONT)
+    assert_all_is_stored(bed, end)
+
+
+def test_with_no_controller_output_goes_on_without_a_standby_that_has_died(bed):
+    active, standby, array = start(bed)
+    has_passed = pause_the_controller(bed, array)
+
+    bed.signal(["standby"], signal.SIGKILL)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    end = array.sent + 8 * HEAP
+
+    assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
+
+
+def test_with_no_controller_a_link_that_is_cut_for_seconds_loses_nothing(bed):
+    ports = [free_port(), free_port()]
+    proxies = [Proxy(bed, port) for port in ports]
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    active, standby = (
+        Gateway(bed, name, "--link", f"127.0.0.1:{port}", "--advertise", f"127.0.0.1:{proxy.port}")
+        for name, port, proxy in zip(["active", "standby"], ports, proxies)
+    )
+    array = Digitisers(bed, to_all(active, standby))
+    array.start()
+    has_passed = pause_the_controller(bed, array)
+
+    for proxy in proxies:
+        proxy.hold()
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    send_heaps(array, 75)
+    for proxy in proxies:
+        proxy.holds_new_connections = False
+    end = array.sent
+
+    assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
+    bed.signal(["controller"], signal.SIGCONT)
+    assert_all_is_stored(bed, end)
+
+
+def test_a_pause_of_the_controller_is_not_held_against_a_standby_with_no_link(bed):
+    active, standby, array = start(bed, *NO_LINK)
+
+    bed.signal(["controller"], signal.SIGSTOP)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    send_heaps(array, 75)
+    bed.signal(["controller"], signal.SIGCONT)
+
+    assert_all_is_stored(bed, array.sent)

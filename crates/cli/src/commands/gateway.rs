@@ -36,6 +36,12 @@ pub struct Gateway {
     /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [default: from anywhere]
     #[arg(long, value_name = "SUBNET", value_delimiter = ',')]
     senders: Vec<Subnet>,
+    /// Where it takes calls from other gateways of its slice [default: any port, on the controllers' network]
+    #[arg(long, value_name = "IP:PORT")]
+    link: Option<SocketAddr>,
+    /// Where they reach it [default: at --link]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
     /// The input that is told which samples arrived
     #[arg(long, value_name = "INPUT", default_value = "arrived")]
     flags: String,
@@ -90,6 +96,8 @@ impl Gateway {
                 buffer_bytes: self.buffer as usize,
                 close: self.close,
                 senders: self.senders,
+                link: self.link,
+                advertise: self.advertise,
             };
             let socket = gateway::bind(&client, self.listen, self.interface).into_diagnostic()?;
             let address = socket.local_addr().into_diagnostic()?;

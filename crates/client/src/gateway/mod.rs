@@ -12,16 +12,18 @@ mod active;
 mod backlog;
 mod following;
 mod holdings;
+mod link;
 mod listener;
 mod mend;
 mod note;
+mod notice;
 mod pool;
 mod shared;
 mod socket;
 mod standby;
 mod subnet;
 
-use std::net::{IpAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -34,6 +36,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::following::follow_others;
+use self::link::Links;
 pub use self::listener::Monitor;
 pub(crate) use self::mend::complete_flags;
 use self::note::Note;
@@ -67,6 +70,11 @@ pub struct GatewayOptions {
     pub close: bool,
     /// Packets are taken only from these, or from anywhere if there are none.
     pub senders: Vec<Subnet>,
+    /// Where it takes calls from the other gateways of its slice. If not given, on any free port of the address from
+    /// which it reaches the controllers.
+    pub link: Option<SocketAddr>,
+    /// Where they are to call it, if not there.
+    pub advertise: Option<String>,
 }
 
 /// What a gateway is doing.
@@ -83,6 +91,7 @@ pub enum Role {
 pub struct Gateway {
     post: Post,
     pool: Pool,
+    links: Links,
     settled: mpsc::Receiver<Settled>,
     monitor: Monitor,
     role: Role,
@@ -133,6 +142,7 @@ impl Gateway {
         let unacknowledged_bytes =
             SourceOptions::default().unacknowledged_bytes.min(options.buffer_bytes / 2);
         settings.buffer_bytes -= unacknowledged_bytes;
+        let links = Links::open(&client.access, &options, &settings).await?;
         let inputs = [(inputs.0, input.into()), (inputs.1, options.flags)];
         let mut post = Post {
             client: client.for_run(run),
@@ -176,9 +186,9 @@ impl Gateway {
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
         };
         let (settled, monitor) = listener::start(socket, admits, post.settings.clone(), first, post.close);
-        let mut pool = Pool::new(first, &post.settings, unacknowledged_bytes);
+        let mut pool = Pool::new(links.contact(), first, &post.settings, unacknowledged_bytes);
         pool.is_active = supplies.is_some();
-        Ok(Gateway { post, pool, settled, monitor, role, supplies })
+        Ok(Gateway { post, pool, links, settled, monitor, role, supplies })
     }
 
     /// What it began as.
@@ -193,7 +203,7 @@ impl Gateway {
     /// Returns when the senders or the [`Monitor`] have ended it. If it is active then, all that it settled is
     /// acknowledged first. `changed` is told of each new role.
     pub async fn run(self, mut changed: impl FnMut(Role)) -> Result<Counts> {
-        let Gateway { post, pool, settled, monitor, mut supplies, .. } = self;
+        let Gateway { post, pool, links, settled, monitor, mut supplies, .. } = self;
         let (pool, (probe_sender, mut probes)) = (SharedPool::new(pool), mpsc::channel(1));
         let floor = || pool.look(|pool| pool.backlog.floor());
         let mut standby = Standby::new(post.settings.wait);
@@ -234,6 +244,7 @@ impl Gateway {
         tokio::select! {
             outcome = serve => outcome?,
             never = pool.maintain(&post, settled, &monitor, probe_sender) => match never {},
+            never = links.run(&pool, &monitor) => match never {},
             never = follow_others(&post.client, post.inputs[0].0, &post.settings, &monitor) => match never {},
         };
         monitor.outcome()
@@ -386,7 +397,8 @@ impl Post {
                 acknowledged,
                 is_active_silent: !progress.is_live(),
                 can_store,
-                is_ahead: !pool.backlog.is_empty()
+                // The backlog may be empty all the same, if the active gateway is cut off only from the controller.
+                is_ahead: pool.backlog.end() > samples.acknowledged
                     || acknowledged < samples.acknowledged
                     || (self.close && pool.has_ended()),
                 has_real_samples: pool.backlog.has_real_samples(),

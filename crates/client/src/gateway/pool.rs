@@ -1,8 +1,11 @@
 //! What the gateways of one slice have heard between them. There is no I/O and no clock here.
 //!
-//! Each posts a *notice* at the controller several times a second, which says what it holds. The active gateway sends
-//! no zeros where another holds samples, or may be about to. It waits instead, and that other then either adds the
-//! samples to its next notice as patches, or takes over if there are too many for that.
+//! Each tells the others what it holds, in a *notice*, many times a second. The active gateway sends no zeros where
+//! another holds samples, or may be about to. It waits instead, and that other then either adds the samples to its
+//! next notice as patches, or takes over if there are too many for that.
+//!
+//! Notices go two ways, so that either may fail: over a direct link, and through the controller, which is how gateways
+//! find each other. Patches take the link if it works. A notice is state and not an event, so the newest is all that counts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,58 +13,61 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_formats::spead::{Hearing, Settings, Settled};
 use retune_protocol::request::PostedNotice;
-use serde::{Deserialize, Serialize};
 
-use super::backlog::{Backlog, Patch};
+use super::backlog::Backlog;
 use super::holdings::Holdings;
+use super::notice::{Body, Contact};
 use super::standby::SILENCE_TIMEOUT;
 
 /// A notice has room for so much of each, with the most that one run or patch takes besides its flags or samples.
 const MAX_HOLDINGS_BYTES: usize = 48 << 10;
-const MAX_PATCH_BYTES: usize = 128 << 10;
+const MAX_RELAYED_PATCH_BYTES: usize = 128 << 10;
+const MAX_LINKED_PATCH_BYTES: usize = 2 << 20;
 const OVERHEAD_BYTES: usize = 16;
+/// Further gateways of a slice are ignored.
+pub(super) const MAX_PEERS: usize = 32;
 /// Output waits this long for samples that a silent gateway is known to hold. It may only be paused.
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 /// It waits this long for those that a silent gateway may have heard since its last notice.
 const UNKNOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// It waits this long for the next notice of one that heard nothing of those antennas, in case that has changed.
 const NEWS_TIMEOUT: Duration = Duration::from_millis(500);
+/// It waits this long for patches over a link when the buffer is about to overflow. A whole backlog waits at once.
+const BRIMFUL_TIMEOUT: Duration = Duration::from_millis(100);
 /// A gateway that has only lost its connection is back within this time. One that is not has exited.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A link on which nothing has come for this long does not work.
+pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Pool {
     pub backlog: Backlog,
     /// Whether this gateway holds the sources, or is taking them over.
     pub is_active: bool,
     pub hearing: Hearing,
+    contact: Contact,
+    /// The cluster has all samples before this position.
+    acknowledged: u64,
     /// When the listener was found to have stopped, with all that it had settled in the backlog.
     ended_at: Option<Duration>,
     now: Duration,
     /// When the controller last passed on the others' notices.
-    read_at: Duration,
+    relayed_at: Duration,
     peers: BTreeMap<u64, Peer>,
     settings: Settings,
 }
 
-/// The body of a notice.
-#[derive(Serialize, Deserialize)]
-struct Body {
-    is_active: bool,
-    holdings: Holdings,
-    /// Whether it can tell of no more before the cluster has acknowledged some of those.
-    is_full: bool,
-    /// As in [`Hearing`].
-    reach: Vec<u64>,
-    patches: Vec<Patch>,
-}
-
 struct Peer {
+    /// Its newest notice, less the patches, and whether there were any.
     body: Body,
-    /// How old its notice was when we last got it, and when that was.
+    has_patched: bool,
+    /// For how long it had been silent both ways when we last had news of it.
     silence: Duration,
-    received_at: Duration,
-    /// When it was last full. Until then it was the cluster that held it up.
-    full_at: Duration,
+    /// The same by now, less the time in which its silence meant nothing.
+    age: Duration,
+    /// When it was last heard over a link. `None` if it has been found to be alive without one since.
+    linked_at: Option<Duration>,
+    /// Until then it was held up by the cluster, or had no way to be heard.
+    excused_at: Duration,
 }
 
 /// How a standby compares with the active gateway.
@@ -74,29 +80,46 @@ pub(super) struct Comparison {
 }
 
 impl Peer {
-    fn age(&self, now: Duration) -> Duration {
-        self.silence + (now - self.received_at)
+    fn is_linked(&self, now: Duration) -> bool {
+        self.linked_at.is_some_and(|then| now - then < LINK_TIMEOUT)
     }
 }
 
 impl Pool {
-    pub fn new(first: u64, settings: &Settings, max_bytes: usize) -> Pool {
+    pub fn new(contact: Contact, first: u64, settings: &Settings, max_bytes: usize) -> Pool {
         Pool {
             backlog: Backlog::new(first, settings, max_bytes),
             is_active: false,
             hearing: Hearing::default(),
+            contact,
+            acknowledged: 0,
             ended_at: None,
             now: Duration::ZERO,
-            read_at: Duration::ZERO,
+            relayed_at: Duration::ZERO,
             peers: BTreeMap::new(),
             settings: settings.clone(),
         }
     }
 
-    /// Time soon stands still while the controller is away, since no gateway can be heard then.
+    /// The most that a notice over a link can take.
+    pub fn max_notice_bytes(settings: &Settings) -> usize {
+        2 * MAX_LINKED_PATCH_BYTES + patch_bytes(settings)
+    }
+
+    /// While the controller is away, silence may mean no more than that a link is cut. It then counts only against a
+    /// gateway whose link was working, and only while output waits.
     pub fn advance(&mut self, step: Duration) {
-        self.now = (self.now + step).min(self.read_at + UNKNOWN_TIMEOUT);
-        self.peers.retain(|_, peer| peer.age(self.now) < PEER_TIMEOUT);
+        let with_controller = step.min((self.relayed_at + UNKNOWN_TIMEOUT).saturating_sub(self.now));
+        self.now += step;
+        let is_held_up = with_controller < step && self.is_held_up();
+        for peer in self.peers.values_mut() {
+            let counted = if is_held_up && peer.linked_at.is_some() { step } else { with_controller };
+            peer.age += counted;
+            if counted < step {
+                peer.excused_at = self.now;
+            }
+        }
+        self.peers.retain(|_, peer| peer.age < PEER_TIMEOUT);
     }
 
     /// Takes the listener's next piece, or `None` after its last.
@@ -107,6 +130,12 @@ impl Pool {
         }
     }
 
+    /// The cluster has all samples before `position`.
+    pub fn acknowledge(&mut self, position: u64) {
+        self.acknowledged = self.acknowledged.max(position);
+        self.backlog.discard_before(position);
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ended_at.is_some()
     }
@@ -115,59 +144,84 @@ impl Pool {
         !self.peers.is_empty()
     }
 
-    /// Whether patches are on their way, from us or to us.
-    pub fn is_patching(&self) -> bool {
-        match self.active_peer() {
-            Some(active) => self.holdings().surplus(&active.holdings).next().is_some(),
-            None => self.live_peers().any(|peer| !peer.patches.is_empty()),
-        }
+    pub fn contacts(&self) -> impl Iterator<Item = &Contact> {
+        self.peers.values().map(|peer| &peer.body.contact)
     }
 
-    pub fn notice_body(&self) -> Bytes {
-        let holdings = self.holdings();
-        let patches = self.active_peer().map_or(Vec::new(), |active| {
-            let wanted = holdings.surplus(&active.holdings).take(self.max_patches());
-            wanted.filter_map(|(stretch, antenna)| self.backlog.copy(stretch, antenna)).collect()
-        });
-        let is_full = !self.backlog.has_room() || holdings.end() < self.backlog.end() / self.settings.stretch;
-        let body =
-            Body { is_active: self.is_active, holdings, is_full, reach: self.reach().collect(), patches };
-        postcard::to_stdvec(&body).expect("it is plain data").into()
+    /// Whether that gateway is heard through the controller, and not over a link.
+    pub fn is_only_relayed(&self, id: u64) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.linked_at.is_none() && peer.age < NEWS_TIMEOUT)
     }
 
-    /// Returns how many samples they supplied. A gateway that is not among them is remembered all the same, since
-    /// the leader may be new.
-    pub fn read(&mut self, notices: &[PostedNotice]) -> u64 {
-        let (antennas, mut supplied) = (self.settings.antennas.len(), 0);
-        self.read_at = self.now;
+    /// Whether patches are on their way, from us to that gateway or back.
+    pub fn is_patching_with(&self, id: u64) -> bool {
+        self.peers.get(&id).filter(|peer| peer.age < UNKNOWN_TIMEOUT).is_some_and(|peer| {
+            peer.has_patched
+                || (peer.body.is_active && self.holdings().surplus(&peer.body.holdings).next().is_some())
+        })
+    }
+
+    /// Whether any are on their way through the controller.
+    pub fn is_relaying_patches(&self) -> bool {
+        self.peers.iter().any(|(&id, peer)| !self.reaches_by_link(peer) && self.is_patching_with(id))
+    }
+
+    /// The notice to post at the controller.
+    pub fn relayed_notice(&self) -> Bytes {
+        self.notice(self.active_peer().filter(|peer| !self.reaches_by_link(peer)), self.max_relayed_patches())
+    }
+
+    /// The notice to send over the link to that gateway.
+    pub fn linked_notice(&self, to: u64) -> Bytes {
+        // We may be active too, as when a takeover waits for the controller.
+        self.notice(self.peers.get(&to).filter(|peer| peer.body.is_active), self.max_linked_patches())
+    }
+
+    /// Takes what the controller has passed on, and returns how many samples that supplied. A gateway that is not
+    /// among them is remembered all the same, since the leader may be new.
+    pub fn read_relayed(&mut self, notices: &[PostedNotice]) -> u64 {
+        let (now, mut supplied) = (self.now, 0);
+        self.relayed_at = now;
         for notice in notices {
-            let is_there =
-                notice.age < PEER_TIMEOUT && notice.hung_up_for.is_none_or(|it| it < RECONNECT_TIMEOUT);
-            let body = postcard::from_bytes::<Body>(&notice.body).ok();
-            let fits = |body: &Body| body.reach.len() == antennas && body.holdings.is_well_formed(antennas);
-            let Some(body) = body.filter(|body| is_there && fits(body)) else {
-                self.peers.remove(&notice.author);
+            let Some(body) = Body::parse(&notice.body, self.settings.antennas.len()) else { continue };
+            let id = body.contact.id;
+            let link_silence = self.peers.get(&id).and_then(|peer| peer.linked_at).map(|then| now - then);
+            let silence = notice.age.min(link_silence.unwrap_or(Duration::MAX));
+            // One that was heard over a link after it hung up has lost only the controller.
+            let has_exited = notice.hung_up_for.is_some_and(|it| {
+                it >= RECONNECT_TIMEOUT
+                    && link_silence.is_none_or(|silence| silence + RECONNECT_TIMEOUT / 2 >= it)
+            });
+            if has_exited || silence >= PEER_TIMEOUT {
+                self.peers.remove(&id);
                 continue;
-            };
-            if self.is_active {
-                supplied += self.backlog.apply(&body.patches);
             }
-            let before = self.peers.get(&notice.author).map_or(Duration::ZERO, |peer| peer.full_at);
-            let full_at = if body.is_full { self.now } else { before };
-            self.peers
-                .insert(notice.author, Peer { body, silence: notice.age, received_at: self.now, full_at });
+            supplied += self.read(body, silence);
+            if let Some(peer) = self.peers.get_mut(&id) {
+                peer.linked_at.take_if(|then| now - *then >= notice.age + LINK_TIMEOUT);
+            }
         }
         supplied
+    }
+
+    /// Takes a notice that gateway `from` has sent over a link. `None` if it is none, or else the samples supplied.
+    pub fn read_linked(&mut self, from: u64, notice: &[u8]) -> Option<u64> {
+        let body =
+            Body::parse(notice, self.settings.antennas.len()).filter(|body| body.contact.id == from)?;
+        let supplied = self.read(body, Duration::ZERO);
+        self.peers.get_mut(&from)?.linked_at = Some(self.now);
+        Some(supplied)
     }
 
     /// The rest of the piece that has `position`, once no other gateway can add to it.
     pub fn decided(&self, position: u64) -> Option<Settled> {
         let (piece, received_at) = self.backlog.get(position)?;
         let rows = piece.flags.chunks(self.settings.antennas.len());
-        let holdings = || Holdings::new(position / self.settings.stretch, rows, usize::MAX);
-        let is_final = self.peers.is_empty()
-            || !piece.flags.contains(&0)
-            || !self.is_worth_waiting(&holdings(), received_at, piece.flags.len() as u64);
+        let is_final = self.peers.is_empty() || !piece.flags.contains(&0) || {
+            let holdings = Holdings::new(position / self.settings.stretch, rows, usize::MAX);
+            let flag_count = piece.flags.len() as u64;
+            !self.peers.values().any(|peer| self.is_worth_waiting(peer, &holdings, received_at, flag_count))
+        };
         is_final.then_some(piece)
     }
 
@@ -179,41 +233,111 @@ impl Pool {
     }
 
     pub fn compare(&self) -> Comparison {
-        self.active_peer().map_or(Comparison::default(), |active| Comparison {
-            is_far_ahead: self.holdings().lead(&active.holdings) > self.max_patches() as u64,
-            hears_alone: self.reach().any(|it| it == u64::MAX) && !active.reach.contains(&u64::MAX),
+        self.active_peer().map_or(Comparison::default(), |peer| {
+            let max_patches = if self.reaches_by_link(peer) {
+                self.max_linked_patches()
+            } else {
+                self.max_relayed_patches()
+            };
+            Comparison {
+                is_far_ahead: self.holdings().lead(&peer.body.holdings) > max_patches as u64,
+                hears_alone: self.reach().any(|it| it == u64::MAX) && !peer.body.reach.contains(&u64::MAX),
+            }
         })
     }
 
-    fn is_worth_waiting(&self, piece: &Holdings, received_at: Duration, flag_count: u64) -> bool {
-        if self.hearing.is_crowded || self.max_patches() == 0 {
-            // Patches would come too slowly, and a buffer that overflows loses every antenna.
-            return self.live_peers().any(|peer| 2 * peer.holdings.lead(piece) > flag_count);
+    /// It has patches for what `recipient` lacks.
+    fn notice(&self, recipient: Option<&Peer>, max_patches: usize) -> Bytes {
+        let holdings = self.holdings();
+        let patches = recipient.map_or(Vec::new(), |peer| {
+            let wanted = holdings.surplus(&peer.body.holdings).take(max_patches);
+            wanted.filter_map(|(stretch, antenna)| self.backlog.copy(stretch, antenna)).collect()
+        });
+        let body = Body {
+            contact: self.contact.clone(),
+            written_at: self.now,
+            is_active: self.is_active,
+            acknowledged: self.acknowledged,
+            linked: self
+                .peers
+                .iter()
+                .filter(|(_, peer)| peer.is_linked(self.now))
+                .map(|(&id, _)| id)
+                .collect(),
+            is_full: !self.backlog.has_room() || holdings.end() < self.backlog.end() / self.settings.stretch,
+            holdings,
+            reach: self.reach().collect(),
+            patches,
+        };
+        postcard::to_stdvec(&body).expect("it is plain data").into()
+    }
+
+    /// Returns how many samples it supplied.
+    fn read(&mut self, mut body: Body, silence: Duration) -> u64 {
+        let (id, patches) = (body.contact.id, std::mem::take(&mut body.patches));
+        let supplied = if self.is_active { self.backlog.apply(&patches) } else { 0 };
+        self.acknowledge(body.acknowledged);
+        let has_patched = !patches.is_empty();
+        let mut peer = match self.peers.remove(&id) {
+            Some(known) if known.body.written_at > body.written_at => known,
+            Some(known) => Peer { body, has_patched, ..known },
+            None if self.peers.len() >= MAX_PEERS => return supplied,
+            None => {
+                Peer { body, has_patched, silence, age: silence, linked_at: None, excused_at: Duration::ZERO }
+            }
+        };
+        (peer.silence, peer.age) = (silence, silence);
+        if peer.body.is_full {
+            peer.excused_at = self.now;
         }
-        self.peers.values().any(|peer| {
-            let is_outdated = (self.now - received_at..NEWS_TIMEOUT).contains(&peer.age(self.now));
-            let unsettled = peer.body.holdings.end()..u64::MAX;
-            self.can_add(peer, piece, received_at) || (is_outdated && piece.lacks(|_| unsettled.clone()))
-        })
+        self.peers.insert(id, peer);
+        supplied
+    }
+
+    /// Whether the cluster has all that we have sent, and the next piece waits for another gateway.
+    fn is_held_up(&self) -> bool {
+        self.is_active && !self.backlog.is_empty() && self.decided(self.backlog.floor()).is_none()
+    }
+
+    fn is_worth_waiting(
+        &self,
+        peer: &Peer,
+        piece: &Holdings,
+        received_at: Duration,
+        flag_count: u64,
+    ) -> bool {
+        let (Hearing { is_crowded, is_brimful, .. }, waited) = (&self.hearing, self.now - received_at);
+        let has_time = if peer.is_linked(self.now) {
+            !is_brimful || waited < BRIMFUL_TIMEOUT
+        } else {
+            !is_crowded && self.max_relayed_patches() > 0
+        };
+        if !has_time {
+            // Patches would come too slowly, and a buffer that overflows loses every antenna.
+            return peer.age < UNKNOWN_TIMEOUT && 2 * peer.body.holdings.lead(piece) > flag_count;
+        }
+        let is_outdated = (waited..NEWS_TIMEOUT).contains(&peer.age);
+        let unsettled = peer.body.holdings.end()..u64::MAX;
+        self.can_add(peer, piece, received_at) || (is_outdated && piece.lacks(|_| unsettled.clone()))
     }
 
     /// Whether `peer` holds what `ours` lack, or has yet to settle it. We have waited for that `since` then.
     fn can_add(&self, peer: &Peer, ours: &Holdings, since: Duration) -> bool {
         let Body { holdings, reach, .. } = &peer.body;
-        let may_settle = peer.silence < UNKNOWN_TIMEOUT && self.now - since.max(peer.full_at) < PEER_TIMEOUT;
+        let may_settle =
+            peer.silence < UNKNOWN_TIMEOUT && self.now - since.max(peer.excused_at) < PEER_TIMEOUT;
         holdings.surplus(ours).next().is_some()
             || (may_settle && ours.lacks(|antenna| holdings.end()..reach[antenna] / self.settings.stretch))
     }
 
-    fn live_peers(&self) -> impl Iterator<Item = &Body> {
-        self.peers.values().filter(|peer| peer.age(self.now) < UNKNOWN_TIMEOUT).map(|peer| &peer.body)
+    fn reaches_by_link(&self, peer: &Peer) -> bool {
+        peer.body.linked.contains(&self.contact.id)
     }
 
-    fn active_peer(&self) -> Option<&Body> {
+    fn active_peer(&self) -> Option<&Peer> {
         // One that was deposed while it was paused still says that it is active.
         let active = self.peers.values().filter(|peer| peer.body.is_active && !self.is_active);
-        let newest = active.min_by_key(|peer| peer.age(self.now));
-        newest.filter(|peer| peer.silence < SILENCE_TIMEOUT).map(|peer| &peer.body)
+        active.min_by_key(|peer| peer.age).filter(|peer| peer.silence < SILENCE_TIMEOUT)
     }
 
     fn reach(&self) -> impl Iterator<Item = u64> {
@@ -226,9 +350,17 @@ impl Pool {
         self.backlog.holdings((MAX_HOLDINGS_BYTES / (self.settings.antennas.len() + OVERHEAD_BYTES)).max(1))
     }
 
-    fn max_patches(&self) -> usize {
-        MAX_PATCH_BYTES / (self.settings.stretch as usize * self.settings.sample_bytes + OVERHEAD_BYTES)
+    fn max_relayed_patches(&self) -> usize {
+        MAX_RELAYED_PATCH_BYTES / patch_bytes(&self.settings)
     }
+
+    fn max_linked_patches(&self) -> usize {
+        (MAX_LINKED_PATCH_BYTES / patch_bytes(&self.settings)).max(1)
+    }
+}
+
+fn patch_bytes(settings: &Settings) -> usize {
+    settings.stretch as usize * settings.sample_bytes + OVERHEAD_BYTES
 }
 
 #[cfg(test)]
@@ -251,7 +383,8 @@ mod tests {
             longest_gap: 0,
             buffer_bytes: 0,
         };
-        let mut pool = Pool { is_active, ..Pool::new(0, &settings, usize::MAX) };
+        let contact = Contact { id: is_active.into(), address: String::new(), is_member: true };
+        let mut pool = Pool { is_active, ..Pool::new(contact, 0, &settings, usize::MAX) };
         rows.iter().for_each(|&row| pool.receive(Some(piece(row))));
         pool.advance(STEP);
         pool
@@ -263,11 +396,11 @@ mod tests {
     }
 
     fn posted(from: &Pool) -> PostedNotice {
-        PostedNotice { author: 1, age: Duration::ZERO, hung_up_for: None, body: from.notice_body() }
+        PostedNotice { author: 1, age: Duration::ZERO, hung_up_for: None, body: from.relayed_notice() }
     }
 
     fn tell(from: &Pool, to: &mut Pool) -> u64 {
-        to.read(&[posted(from)])
+        to.read_relayed(&[posted(from)])
     }
 
     #[test]
@@ -301,7 +434,7 @@ mod tests {
             standby.hearing.reach = reach.into();
             tell(&standby, &mut active);
             assert_eq!(active.decided(0).is_none(), is_awaited);
-            active.read(&[PostedNotice { age: UNKNOWN_TIMEOUT, ..posted(&standby) }]);
+            active.read_relayed(&[PostedNotice { age: UNKNOWN_TIMEOUT, ..posted(&standby) }]);
             assert!(active.decided(0).is_some());
         }
     }
@@ -314,14 +447,14 @@ mod tests {
         assert!(active.decided(0).is_none(), "it was the controller that was away");
         let mut silence = UNKNOWN_TIMEOUT;
         while active.decided(0).is_none() {
-            active.read(&[]);
+            active.read_relayed(&[]);
             active.advance(STEP);
             silence += STEP;
         }
         assert_eq!(silence, PEER_TIMEOUT);
 
         tell(&standby, &mut active);
-        active.read(&[PostedNotice { hung_up_for: Some(RECONNECT_TIMEOUT), ..posted(&standby) }]);
+        active.read_relayed(&[PostedNotice { hung_up_for: Some(RECONNECT_TIMEOUT), ..posted(&standby) }]);
         assert!(active.decided(0).is_some());
     }
 
@@ -359,5 +492,92 @@ mod tests {
         let (mut active, standby) = (gateway(true, &[[1, 1]]), gateway(false, &[[1, 1], [0, 1], [0, 0]]));
         tell(&standby, &mut active);
         assert!(active.others_reach(STRETCH as u64) && !active.others_reach(2 * STRETCH as u64));
+    }
+
+    /// One exchange over a link. Returns how many samples it supplied.
+    fn converse(active: &mut Pool, standby: &mut Pool) -> u64 {
+        standby.read_linked(active.contact.id, &active.linked_notice(standby.contact.id)).unwrap();
+        active.read_linked(standby.contact.id, &standby.linked_notice(active.contact.id)).unwrap()
+    }
+
+    /// A pair whose standby hears both antennas, long after the controller has gone.
+    fn without_controller(has_link: bool) -> (Pool, Pool) {
+        let (mut active, mut standby) = (gateway(true, &[]), gateway(false, &[]));
+        standby.hearing.reach = vec![u64::MAX; 2];
+        tell(&standby, &mut active);
+        if has_link {
+            converse(&mut active, &mut standby);
+        }
+        active.advance(10 * PEER_TIMEOUT);
+        (active, standby)
+    }
+
+    /// How long the first piece waits, up to ten times the longest timeout.
+    fn wait(active: &mut Pool) -> Duration {
+        let began = active.now;
+        while active.decided(0).is_none() && active.now - began < 10 * PEER_TIMEOUT {
+            active.advance(STEP);
+        }
+        active.now - began
+    }
+
+    #[test]
+    fn with_no_controller_a_link_carries_patches_and_acknowledgements() {
+        let (mut active, mut standby) = without_controller(true);
+        active.receive(Some(piece([1, 0])));
+        standby.receive(Some(piece([0, 1])));
+        assert!(active.decided(0).is_none());
+        assert_eq!(converse(&mut active, &mut standby), STRETCH as u64);
+        assert_eq!(active.decided(0).unwrap().samples, piece([1, 1]).samples);
+
+        active.acknowledge(STRETCH as u64);
+        converse(&mut active, &mut standby);
+        assert!(standby.backlog.is_empty());
+    }
+
+    #[test]
+    fn with_no_controller_a_gateway_is_given_up_only_if_its_link_was_working() {
+        for (has_link, expected) in [(true, PEER_TIMEOUT - UNKNOWN_TIMEOUT), (false, 10 * PEER_TIMEOUT)] {
+            let (mut active, _) = without_controller(has_link);
+            active.receive(Some(piece([1, 0])));
+            assert_eq!(wait(&mut active), expected);
+        }
+    }
+
+    #[test]
+    fn patches_go_through_the_controller_only_once_the_link_is_cut() {
+        let (mut active, mut standby) = (gateway(true, &[]), gateway(false, &[]));
+        converse(&mut active, &mut standby);
+        active.receive(Some(piece([1, 0])));
+        standby.receive(Some(piece([1, 1])));
+        for (silence, supplied) in [(STEP, 0), (LINK_TIMEOUT, STRETCH as u64)] {
+            active.advance(silence);
+            tell(&active, &mut standby);
+            assert_eq!(tell(&standby, &mut active), supplied);
+        }
+        assert!(active.is_only_relayed(standby.contact.id));
+    }
+
+    #[test]
+    fn what_the_controller_last_heard_of_a_gateway_does_not_overrule_its_link() {
+        let (mut active, mut standby) = (gateway(true, &[[1, 0]]), gateway(false, &[]));
+        let old = PostedNotice { age: PEER_TIMEOUT, hung_up_for: Some(PEER_TIMEOUT), ..posted(&standby) };
+        standby.advance(STEP);
+        standby.hearing.reach = vec![u64::MAX; 2];
+        converse(&mut active, &mut standby);
+        active.advance(NEWS_TIMEOUT);
+        active.read_relayed(&[old]);
+        assert!(active.decided(0).is_none());
+    }
+
+    #[test]
+    fn a_crowded_buffer_waits_for_a_link_and_one_about_to_overflow_does_so_briefly() {
+        for (is_brimful, expected) in [(false, LINK_TIMEOUT), (true, BRIMFUL_TIMEOUT)] {
+            let (mut active, mut standby) = without_controller(true);
+            converse(&mut active, &mut standby);
+            active.hearing = Hearing { is_crowded: true, is_brimful, ..Hearing::default() };
+            active.receive(Some(piece([1, 0])));
+            assert_eq!(wait(&mut active), expected);
+        }
     }
 }

@@ -83,18 +83,19 @@ impl SharedPool {
         probes: mpsc::Sender<Result<Option<Progress>>>,
     ) {
         loop {
-            let notice = self.look(|pool| post.notice(pool.backlog.has_real_samples(), pool.notice_body()));
+            let notice =
+                self.look(|pool| post.notice(pool.backlog.has_real_samples(), pool.relayed_notice()));
             let progress = post.probe(Some(notice)).await.map(|probe| {
                 let progress = post.progress(&probe);
                 self.change(|pool| {
-                    pool.backlog.discard_before(progress.map_or(0, |it| it.samples.acknowledged));
-                    monitor.count_supplied(pool.read(&probe.notices));
+                    pool.acknowledge(progress.map_or(0, |it| it.samples.acknowledged));
+                    monitor.count_supplied(pool.read_relayed(&probe.notices));
                 });
                 progress
             });
             _ = probes.try_send(progress);
             let interval = self.look(|pool| match pool {
-                _ if pool.is_patching() => PROBE_INTERVAL / 5,
+                _ if pool.is_relaying_patches() => PROBE_INTERVAL / 5,
                 _ if pool.is_active && !pool.has_peers() => PROBE_INTERVAL * 2,
                 _ => PROBE_INTERVAL,
             });

@@ -55,8 +55,9 @@ pub struct Hearing {
     pub reach: Vec<u64>,
     /// The furthest position that a quorum of the digitisers has agreed on.
     pub agreed: u64,
-    /// Whether the buffer is close to overflowing.
+    /// Whether the buffer is three quarters full, and whether it is about to overflow.
     pub is_crowded: bool,
+    pub is_brimful: bool,
 }
 
 pub(super) struct Window {
@@ -263,12 +264,13 @@ impl Window {
             None => 0,
         };
         // Frames from the future give way to others, so they crowd nothing out.
-        let crowd = self.most_frames - self.most_frames / 4;
         let due = || self.frames.range(..=self.clock.position / frame).count();
+        let holds = |count| self.frames.len() >= count && due() >= count;
         Hearing {
             reach: self.used.iter().flat_map(|used| repeat_n(reach(used), heap_antennas)).collect(),
             agreed: self.clock.agreed,
-            is_crowded: self.frames.len() >= crowd && due() >= crowd,
+            is_crowded: holds(self.most_frames - self.most_frames / 4),
+            is_brimful: holds(self.most_frames - self.most_frames / 8),
         }
     }
 
