@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use retune_formats::spead::Settings;
+use retune_protocol::request::Notice;
 use retune_protocol::status::Status;
 use retune_protocol::view::SourceEntry;
 use tokio::time::{Instant, sleep};
 
 use super::note::Note;
+use super::notice::Body;
 use super::standby::STALL_TIMEOUT;
 use super::{Monitor, probe};
 use crate::Client;
@@ -18,23 +21,41 @@ const FOLLOW_EVERY: Duration = Duration::from_millis(250);
 /// With so many other slices the furthest is left out, since a single gateway may have been misled.
 const ENOUGH_TO_OUTVOTE: usize = 3;
 
+/// A slice of one digitiser, whose clock nothing outvotes.
+#[derive(Default)]
+struct Lone {
+    acknowledged: u64,
+    /// As its gateways last said.
+    vouched: u64,
+    /// How far it was ahead of our digitisers when we last heard them. That is an error of its clock.
+    error: u64,
+    /// How far they were beyond `vouched` then, and so bore out its jumps.
+    borne_out: u64,
+}
+
 pub(super) async fn follow_others(
     client: &Client,
     input: usize,
     settings: &Settings,
     monitor: &Monitor,
 ) -> Infallible {
-    // How far each slice of one digitiser was ahead of ours when we last heard them. That is an error of its clock.
-    let mut errors = BTreeMap::new();
+    let mut lones = BTreeMap::new();
     let mut heard_at = Instant::now();
     loop {
         let others = other_slices(client, input, settings);
-        let unchecked = lone_positions(client, &others, settings).await;
+        update_lones(&mut lones, client, &others, settings).await;
         let (heaps, agreed) = (monitor.counts().heaps, monitor.hearing().agreed);
         sleep(FOLLOW_EVERY).await;
-        if heaps != monitor.counts().heaps && agreed != monitor.hearing().agreed {
+        let (is_moving, is_used) = (agreed != monitor.hearing().agreed, heaps != monitor.counts().heaps);
+        if is_moving && is_used {
             heard_at = Instant::now();
-            errors.extend(unchecked.into_iter().map(|(id, position)| (id, position.saturating_sub(agreed))));
+        }
+        // Several digitisers outvote one even if their heaps are late, as they are once we have followed its error.
+        if is_moving && (is_used || settings.antennas.len() > settings.heap_antennas) {
+            for lone in lones.values_mut() {
+                lone.error = lone.acknowledged.saturating_sub(agreed);
+                lone.borne_out = agreed.saturating_sub(lone.vouched);
+            }
         }
         if heard_at.elapsed() > 2 * STALL_TIMEOUT
             && !others.is_empty()
@@ -42,7 +63,12 @@ pub(super) async fn follow_others(
         {
             let positions = others.iter().filter_map(|(id, _)| {
                 let source = run.sources.get(*id)?;
-                let running = source.acknowledged.saturating_sub(errors.get(id).copied().unwrap_or(0));
+                let running = lones.get(id).map_or(source.acknowledged, |lone| {
+                    source
+                        .acknowledged
+                        .saturating_sub(lone.error)
+                        .min(lone.vouched.saturating_add(lone.borne_out))
+                });
                 source.end.map(|_| source.acknowledged).or(source.connected.then_some(running))
             });
             let mut positions: Vec<u64> = positions.collect();
@@ -63,21 +89,27 @@ fn other_slices(client: &Client, input: usize, settings: &Settings) -> Vec<(usiz
     client.view().sources.iter().cloned().enumerate().filter(|(_, source)| is_other(source)).collect()
 }
 
-/// The acknowledged position of each slice that has only one digitiser, unless the rest can outvote it.
-async fn lone_positions(
+/// Asks after each slice that has only one digitiser, unless the rest can outvote it.
+async fn update_lones(
+    lones: &mut BTreeMap<usize, Lone>,
     client: &Client,
     others: &[(usize, SourceEntry)],
     settings: &Settings,
-) -> Vec<(usize, u64)> {
-    let mut positions = Vec::new();
-    for (id, source) in others {
-        if others.len() < ENOUGH_TO_OUTVOTE
-            && source.range.len() <= settings.heap_antennas
-            && let Ok(probe) = probe(client, &source.range, None).await
+) {
+    if others.len() >= ENOUGH_TO_OUTVOTE {
+        return lones.clear();
+    }
+    for (id, source) in others.iter().filter(|(_, it)| it.range.len() <= settings.heap_antennas) {
+        let Some(flags) = Note::parse(&source.note).and_then(|note| note.flags) else { continue };
+        let lone = lones.entry(*id).or_default();
+        // Its gateways ignore an empty notice, and we get theirs in return.
+        let notice = Notice { inputs: [source.input, flags], holds_samples: false, body: Bytes::new() };
+        if let Ok(probe) = probe(client, &source.range, Some(notice)).await
             && let Some(progress) = probe.sources.iter().find(|it| it.input == source.input)
         {
-            positions.push((*id, progress.acknowledged));
+            let bodies = probe.notices.iter().filter_map(|it| Body::parse(&it.body, source.range.len()));
+            lone.vouched = bodies.map(|body| body.vouched).fold(lone.vouched, u64::max);
+            lone.acknowledged = progress.acknowledged;
         }
     }
-    positions
 }

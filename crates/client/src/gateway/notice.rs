@@ -31,8 +31,9 @@ pub(super) struct Body {
     pub holdings: Holdings,
     /// Whether it can tell of no more before the cluster has acknowledged some of those.
     pub is_full: bool,
-    /// As in [`Hearing`].
+    /// Both as in [`Hearing`](retune_formats::spead::Hearing).
     pub reach: Vec<u64>,
+    pub vouched: u64,
     pub patches: Vec<Patch>,
 }
 

@@ -267,6 +267,7 @@ impl Pool {
             is_full: !self.backlog.has_room() || holdings.end() < self.backlog.end() / self.settings.stretch,
             holdings,
             reach: self.reach().collect(),
+            vouched: self.hearing.vouched,
             patches,
         };
         postcard::to_stdvec(&body).expect("it is plain data").into()

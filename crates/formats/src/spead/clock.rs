@@ -28,6 +28,8 @@ pub(super) struct Clock {
     /// The furthest that a quorum has agreed on.
     pub agreed: u64,
     overdue: u64,
+    /// How far the only digitiser has jumped, with no other to bear it out, and when it last did.
+    lone_jump: Option<(u64, Duration)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -71,11 +73,13 @@ impl Clock {
             position,
             agreed: 0,
             overdue: position,
+            lone_jump: None,
         }
     }
 
     /// `sender` has sent a heap of `length` samples, which ends at `end`.
     pub fn hear(&mut self, now: Duration, sender: usize, end: u64, length: u64) {
+        let is_alone = self.senders.len() == 1;
         let sender = self.senders[sender].get_or_insert_default();
         if end == sender.ends[1] {
             return;
@@ -85,6 +89,7 @@ impl Clock {
         let skipped = sender.position().saturating_sub(before.max(self.position) + length);
         if skipped > if before == 0 { 0 } else { MAX_SKIPPED_HEAPS * length } {
             (sender.jump, sender.jumped_at) = (sender.jump + skipped, now);
+            self.lone_jump = is_alone.then(|| (self.lone_jump.map_or(0, |(jump, _)| jump) + skipped, now));
         }
         sender.concede(self.position);
     }
@@ -101,6 +106,12 @@ impl Clock {
         {
             self.overdue = position;
         }
+    }
+
+    /// How much of `position` others should not believe yet. A lone digitiser's own gateway has no choice but to follow it.
+    pub fn doubt(&mut self, now: Duration, can_wait: bool) -> u64 {
+        self.lone_jump.take_if(|(_, then)| !can_wait || now.saturating_sub(*then) >= LONE_JUMP_TIMEOUT);
+        self.lone_jump.map_or(0, |(jump, _)| jump)
     }
 
     /// The position that the senders had passed `wait` ago.

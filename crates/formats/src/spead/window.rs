@@ -55,6 +55,8 @@ pub struct Hearing {
     pub reach: Vec<u64>,
     /// The furthest position that a quorum of the digitisers has agreed on.
     pub agreed: u64,
+    /// How far other slices may follow. It leaves out a lone digitiser's jumps, until they are old or the buffer fills.
+    pub vouched: u64,
     /// Whether the buffer is three quarters full, and whether it is about to overflow.
     pub is_crowded: bool,
     pub is_brimful: bool,
@@ -258,19 +260,24 @@ impl Window {
         // Nothing else reads the clock while no settled frames are taken, which is just when the buffer fills.
         self.clock.advance(now);
         let Settings { wait, frame, heap_antennas, .. } = self.settings;
+        let near_end = self.near_end();
         let reach = |used: &Option<(Duration, u64)>| match *used {
             Some((then, _)) if now.saturating_sub(then) < wait + HEARING_TIMEOUT => u64::MAX,
-            Some((_, end)) => end.min(self.near_end()),
+            Some((_, end)) => end.min(near_end),
             None => 0,
         };
         // Frames from the future give way to others, so they crowd nothing out.
         let due = || self.frames.range(..=self.clock.position / frame).count();
         let holds = |count| self.frames.len() >= count && due() >= count;
+        let [is_filling, is_crowded, is_brimful] =
+            [2, 6, 7].map(|eighths| holds((self.most_frames * eighths).div_ceil(8)));
+        let doubt = self.clock.doubt(now, !is_filling);
         Hearing {
             reach: self.used.iter().flat_map(|used| repeat_n(reach(used), heap_antennas)).collect(),
             agreed: self.clock.agreed,
-            is_crowded: holds(self.most_frames - self.most_frames / 4),
-            is_brimful: holds(self.most_frames - self.most_frames / 8),
+            vouched: self.clock.position.max(self.settled).saturating_sub(doubt),
+            is_crowded,
+            is_brimful,
         }
     }
 

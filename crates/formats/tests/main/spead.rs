@@ -297,6 +297,31 @@ fn a_buffer_from_which_nothing_is_taken_is_crowded_before_it_overflows() {
 }
 
 #[test]
+fn a_lone_digitisers_jump_is_vouched_for_after_a_minute_or_once_the_buffer_fills() {
+    let doubt = |array: &mut Array| {
+        let hearing = array.receiver.hearing(array.now());
+        hearing.agreed.saturating_sub(hearing.vouched) / HEAP
+    };
+    for is_taken in [true, false] {
+        let mut array = Array::new(1, 0);
+        array.run(100, |_| Some(0));
+        assert_eq!(doubt(&mut array), 0);
+        array.run(100, |_| Some(500));
+        assert!((499..=500).contains(&doubt(&mut array)));
+        if is_taken {
+            array.run(59_000, |_| Some(500));
+            assert!(doubt(&mut array) > 0);
+            array.run(1000, |_| Some(500));
+        }
+        while doubt(&mut array) > 0 {
+            assert!(!is_taken && !array.receiver.hearing(array.now()).is_crowded);
+            array.receive(0, &whole_heap(40, &[(0x1600, (array.time + 500) * HEAP)], &[1; HEAP as usize]));
+            array.time += 1;
+        }
+    }
+}
+
+#[test]
 fn a_stop_that_samples_follow_is_forgotten() {
     let mut array = Array::new(3, 0);
     array.run(10, |_| Some(0));
