@@ -73,7 +73,6 @@ def stream(bed, frames, frames_a_firing, switches):
     assert peak_mib(bed) <= 1.25 * MEMORY_MIB, f"a node with --memory {MEMORY_MIB}MiB has had {peak_mib(bed)} MiB resident"
 
 
-@pytest.mark.open_bug("C23", timing=True)
 def test_a_state_that_seldom_changes_stays_within_memory(bed):
     stream(bed, 800, frames_a_firing=800, switches={0: WHOLE})
 
@@ -82,7 +81,6 @@ def test_control_a_state_that_often_changes_does(bed):
     stream(bed, 800, frames_a_firing=4, switches={})
 
 
-@pytest.mark.open_bug("C23", timing=True)
 def test_a_switch_that_splits_a_state_stays_within_memory(bed):
     stream(bed, 400, frames_a_firing=200, switches={0: WHOLE, 205: SPLIT})
 

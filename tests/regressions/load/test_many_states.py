@@ -48,13 +48,11 @@ def work_off_a_backlog(bed, switch):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("C22", timing=True)
 def test_a_switch_behind_a_small_backlog_does_not_freeze_the_nodes(bed):
     work_off_a_backlog(bed, switch=True)
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("C22", timing=True)
 def test_a_small_backlog_alone_does_not_freeze_the_nodes(bed):
     work_off_a_backlog(bed, switch=False)
 
@@ -73,7 +71,6 @@ def stall_of_a_live_stream(bed, stages, switch):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("C22", timing=True)
 def test_a_switch_of_many_states_stalls_for_at_most_500_ms(bed):
     stall_of_a_live_stream(bed, stages=2000, switch=True)
 
