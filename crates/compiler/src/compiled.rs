@@ -138,6 +138,10 @@ impl Compiled {
         self.pieces[piece].sequential
     }
 
+    pub fn sequential_pieces(&self) -> usize {
+        self.pieces.iter().filter(|piece| piece.sequential).count()
+    }
+
     /// Whether the piece is sequential, or reads what comes from one that is.
     pub fn follows_state(&self, piece: usize) -> bool {
         self.pieces[piece].follows_state

@@ -42,7 +42,7 @@ def check(bed, frames):
     )
 
 
-@pytest.mark.open_bug("C7", timing=True)
+@pytest.mark.timed
 def test_output_resumes_after_a_replay_of_over_a_million_states(bed):
     check(bed, frames=22_000)
 
