@@ -14,7 +14,6 @@ CHECK = Path(__file__).parents[3] / "checks/outside"
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("C24", timing=True)
 def test_privileged_a_loop_under_faults_stays_within_memory(tmp_path):
     words = [sys.executable, CHECK, "--seed", "201", "--runs", "1", "--scene", "tight", "--set", "lanes=128"]
     done = subprocess.run(words, capture_output=True, text=True, env=os.environ | {"TMPDIR": str(tmp_path)})

@@ -1,7 +1,7 @@
 //! What a node holds for its clients: their standing requests, and the answers that they have yet to read.
 //!
 //! The clients with one right share one allowance of each. When it runs out, the client that holds most loses its
-//! link, so no client can keep another waiting for long. Members are trusted, and are not counted here.
+//! link, so no client can keep another waiting for long. Members are trusted, and `members` counts for them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -39,6 +39,12 @@ struct Usage {
 struct Unsent {
     body: Bytes,
     counters: [Arc<AtomicUsize>; 2],
+}
+
+/// The same bytes, which are in both counts for as long as they live.
+pub(super) fn counted(body: Bytes, counters: [Arc<AtomicUsize>; 2]) -> Bytes {
+    counters.iter().for_each(|counter| _ = counter.fetch_add(body.len(), Relaxed));
+    Bytes::from_owner(Unsent { body, counters })
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -127,8 +133,7 @@ impl Clients {
         client.note_progress(now);
         client.progress.1 += body.len();
         let counters = [&client.usage, &self.rights[&client.right]].map(|usage| usage.unsent_bytes.clone());
-        counters.iter().for_each(|counter| _ = counter.fetch_add(body.len(), Relaxed));
-        Bytes::from_owner(Unsent { body, counters })
+        counted(body, counters)
     }
 
     /// The link to close so that `waiting` can be served: one that reads nothing while the allowance is used up.

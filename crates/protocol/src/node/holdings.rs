@@ -22,6 +22,8 @@ pub(super) struct Holdings {
     quarantine: Quarantine,
     /// With whether anybody wants the body. If not, the read only checks the block.
     reading: BTreeMap<Label, bool>,
+    /// The most memory that those take when they arrive.
+    pub reading_bytes: usize,
     cache: BTreeMap<Key, Bytes>,
     /// These three count whole pages.
     pub cached_bytes: usize,
@@ -308,8 +310,18 @@ impl Holdings {
     pub fn check(&mut self, label: Label) {
         if let Entry::Vacant(entry) = self.reading.entry(label) {
             entry.insert(false);
+            self.reading_bytes += self.footprint.in_memory(label.len);
             self.out.push_back(Effect::Read(label));
         }
+    }
+
+    /// Returns whether the body was wanted, if the block was being read.
+    fn end_read(&mut self, label: Label) -> Option<bool> {
+        self.reading.remove(&label).inspect(|_| self.reading_bytes -= self.footprint.in_memory(label.len))
+    }
+
+    pub fn is_cached(&self, key: Key) -> bool {
+        self.cache.contains_key(&key)
     }
 
     pub fn is_reading(&self) -> bool {
@@ -322,7 +334,7 @@ impl Holdings {
 
     /// Returns whether this brought the block back from quarantine.
     pub fn read_succeeded(&mut self, label: Label, bytes: Bytes) -> bool {
-        let is_wanted = self.reading.remove(&label) != Some(false);
+        let is_wanted = self.end_read(label) != Some(false);
         let is_restored = self.quarantine.remove(label).is_some_and(|held| self.keep(held));
         if is_wanted && self.held.get(&label.key).is_some_and(|held| held.item.label == label) {
             self.cache(label.key, bytes);
@@ -332,7 +344,7 @@ impl Holdings {
 
     /// Returns whether this put the block in quarantine.
     pub fn read_failed(&mut self, label: Label, error: ReadError) -> bool {
-        self.reading.remove(&label);
+        self.end_read(label);
         let (body, held) = (self.cache.get(&label.key).cloned(), self.take(label));
         held.into_iter().for_each(|held| self.quarantine.insert(held));
         self.quarantine.failed(label, error);
