@@ -35,6 +35,11 @@ and two with no link. `gateway/pool.rs` has unit tests of each row, and `crates/
 
 `test_waiting_for_a_standbys_samples_does_not_overflow_the_buffer` now runs with no link, since with one its buffer would never fill.
 
+The outside check's scene `array` held in three runs. So did six runs of a harsher copy, which was not kept. There a gateway missed heaps for up to 5 s while every controller was paused or killed,
+while the link was cut one way or both, while one or both gateways were cut off from the controllers, or while the link and the controllers were both away. Gateways on two real machines were not run.
+
+An active gateway that hears *no* digitiser still needs a takeover, and so a controller. That is as it was before B22.
+
 ## Cost
 
 - Each gateway listens on a TCP port, and has two more options, `--link` and `--advertise`. A pair exchanges 50 small notices a second.
