@@ -33,6 +33,7 @@ room however unevenly its blocks fall.
 
 ## What remains
 
-With state, the floor moves a whole interval of snapshots at a time. If a lagging source's part of one interval is larger than the
-headroom, and the cluster has also shrunk too far, ingress still waits for a new node. `status` names the full disks.
-A file system that something else has filled is not helped either.
+A file system that something else has filled is not helped.
+
+Since 2027-01-05 far input also leaves room for the node's *share* of the input up to the next snapshot, which the fourth option
+above had overlooked. See [C30](bugs/C30-lagging-source-on-full-disks.md).

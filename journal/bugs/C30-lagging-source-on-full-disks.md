@@ -1,8 +1,8 @@
-# C30: with state and too few disks left, a lagging source holds ingress
+# C30: with state and too few disks left, a lagging source held ingress
 
 ## Status
 
-Open. It was G5. The output that came was exact.
+Fixed. It was G5. The output that came was exact.
 
 ## How it showed
 
@@ -15,16 +15,20 @@ With state the floor moves a whole interval of snapshots at a time, and the late
 
 ## Fix
 
-None yet. Adding a node should end the stall; that was not tried.
+Input that is far from the floor now leaves room for the node's share of all the input that the program needs at once (`node/headroom.rs`).
+The share goes by the nodes that serve, so it grows as the cluster shrinks, before the copies come. And the floor can always move by 16 frames ([F7](F7-stop-at-each-snapshot.md)).
 
 ## Tests
 
-`tests/regressions/storage/test_lagging_source.py`, which is marked as open.
+`tests/regressions/storage/test_lagging_source.py`.
 
 ## Cost
 
-None.
+On a cluster that has shrunk, more of the backlog stays single while a source lags. Near a full disk, each offer of a far block costs a pass over the near ones.
+
+A node does not free far input that it took before the cluster shrank. So if that alone leaves less than its new share, a lagging source can still wait for a new node.
+That takes the loss of several nodes, and disks that are not much larger than the least.
 
 ## What was tried and failed
 
-No fix was tried.
+Nothing.

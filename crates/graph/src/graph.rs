@@ -60,6 +60,8 @@ pub struct Stream {
     pub readers: Vec<StageId>,
     /// Tokens for each position.
     pub rate: Rate,
+    /// At no position are more of the tokens that lie before it still needed.
+    pub most_kept: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

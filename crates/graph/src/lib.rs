@@ -2,6 +2,7 @@
 
 mod amend;
 mod ancestry;
+mod backlog;
 mod builder;
 mod definition;
 mod describe;

@@ -1,9 +1,9 @@
 //! What a block costs a node, which for a small block is many times its length.
 
-use retune_graph::{Graph, Position};
+use retune_graph::Graph;
 use serde::{Deserialize, Serialize};
 
-use crate::frames::snapshot_names;
+use crate::frames::snapshot_chunks;
 
 /// A node may hold the snapshot at the floor and the next one.
 const SNAPSHOTS_HELD: u64 = 2;
@@ -30,11 +30,17 @@ impl Footprint {
         (self.in_memory(len) as u64).saturating_add(self.journal_bytes.into())
     }
 
-    /// The most disk that snapshots take on one node, once the stream is well under way.
+    /// The most disk that snapshots ever take on one node.
     pub(crate) fn of_snapshots(self, graph: &Graph) -> u64 {
-        let position = Position(graph.last_arrival().0 + retune_compiler::SNAPSHOT_FRAMES * graph.frame);
-        let chunks = snapshot_names(graph, position, &graph.open_ends());
-        SNAPSHOTS_HELD * chunks.iter().map(|name| self.on_disk(graph.bytes(name))).sum::<u64>()
+        let (mut bytes, mut stream) = (0_u64, None);
+        for name in snapshot_chunks(graph, graph.largest_carry()) {
+            // Held tokens may begin in the middle of a chunk, and then they have one more.
+            let is_held = graph.writer(name.stream).is_some_and(|stage| graph[stage].is_held);
+            let is_first = stream.replace(name.stream) != Some(name.stream);
+            let further = if is_held && is_first { self.on_disk(1) } else { 0 };
+            bytes = bytes.saturating_add(self.on_disk(graph.bytes(&name))).saturating_add(further);
+        }
+        bytes.saturating_mul(SNAPSHOTS_HELD)
     }
 
     /// The larger of the two in every respect.

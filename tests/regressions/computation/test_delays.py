@@ -70,7 +70,6 @@ def feedback(delay):
     )
 
 
-@pytest.mark.open_bug("C4")
 def test_an_echo_that_the_disks_cannot_hold_is_refused(bed):
     bed.start(3, disk="32MiB")
     run_to_the_end(bed, echo(80_000), noise(120_000, 256), frame=256, may_be_refused=True)
@@ -81,7 +80,6 @@ def test_control_a_short_echo_runs_on_the_same_disks(bed):
     run_to_the_end(bed, echo(1000), noise(120_000, 256), frame=256)
 
 
-@pytest.mark.open_bug("C4")
 def test_a_long_feedback_loop_has_room_for_its_snapshots_or_is_refused(bed):
     bed.start(3, memory="768MiB", disk="80MB")
     run_to_the_end(bed, feedback(40_000), noise(200_000, 256), frame=256, may_be_refused=True)
@@ -98,7 +96,6 @@ LONG_FIRING = (
 )
 
 
-@pytest.mark.open_bug("C4")
 def test_a_long_firing_has_room_for_its_held_tokens_or_is_refused(bed):
     bed.start(2, memory="768MiB", disk="170MB")
     run_to_the_end(bed, LONG_FIRING, noise(310_000, 256), frame=1024, may_be_refused=True, patience=30)

@@ -84,25 +84,21 @@ def assert_within_memory(bed, program):
     assert peak_mib(bed) <= 1.25 * 64, f"a node with --memory 64MiB has had {peak_mib(bed)} MiB resident"
 
 
-@pytest.mark.open_bug("C4", timing=True)
 def test_a_loop_with_a_long_delay_flows_on_the_disks_that_were_accepted(bed):
     bed.start(3, disk="16MB")
     assert_read_to_the_end(bed, echo(bed, 16, delay=100_000), noise(600_000, 16))
 
 
-@pytest.mark.open_bug("C4", timing=True)
 def test_a_long_delay_line_flows_on_the_disks_that_were_accepted(bed):
     bed.start(3, disk="16MB")
     assert_read_to_the_end(bed, delay_line(bed, delay=500_000), noise(600_000, 16))
 
 
-@pytest.mark.open_bug("C4", timing=True)
 def test_a_best_effort_guest_with_a_long_delay_line_does_not_stop_its_host(bed):
     bed.start(3, disk="16MB")
     assert_read_to_the_end(bed, bed.copying(FRAME, 16), noise(600_000, 16), guest=delay_line(bed, delay=500_000))
 
 
-@pytest.mark.open_bug("C4", timing=True)
 def test_a_long_firing_recovers_from_a_backlog(bed):
     # A snapshot has 16 MB at most, so these disks would do if the backlog left room for two.
     bed.start(2, disk="64MB")

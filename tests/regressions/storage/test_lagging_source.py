@@ -13,7 +13,6 @@ LANES = 4096
 WIDE, NARROW = range(3072), range(3072, LANES)
 
 
-@pytest.mark.open_bug("C30", timing=True)
 def test_there_is_room_for_a_lagging_source_up_to_the_next_snapshot(bed):
     """Four of six nodes are drained. The late source's part of the input between two snapshots exceeds the headroom.
     tests/python/test_full_disks.py has the same without state."""

@@ -1,5 +1,6 @@
 """A program that `submit` has accepted never stops for want of disk while its output is being read."""
 
+import re
 import shutil
 import signal
 import time
@@ -70,7 +71,6 @@ def run_a_long_firing(bed, *, count):
     assert_all_comes(bed, reader, tokens[::16])
 
 
-@pytest.mark.open_bug("C4", timing=True)
 def test_there_is_room_for_a_snapshot_of_held_tokens(bed):
     """No fault at all. The snapshot grows to 19 MB, and the disks have 48 MiB or whatever `submit` asks for."""
     run_a_long_firing(bed, count=1200)
@@ -94,16 +94,51 @@ def feed_steadily_across_snapshots(bed, *, from_mebibytes):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("F7", timing=True)
 def test_a_snapshot_does_not_hold_up_a_steady_stream(bed):
-    """Snapshots are 128 frames apart, and the smallest accepted disks hold 131. So at each snapshot ingress stops
-    until it is saved, reported and committed, although the nodes are nearly idle. That takes half of what a
-    switch may stall, or more. This one is a matter of timing."""
+    """Snapshots this large would be 128 frames apart, which is more than these disks hold. Ingress must not stop
+    at each until it is saved, reported and committed. That takes half of what a switch may stall, or more."""
     feed_steadily_across_snapshots(bed, from_mebibytes=30)
 
 
 def test_control_a_snapshot_does_not_hold_it_up_on_large_disks(bed):
     feed_steadily_across_snapshots(bed, from_mebibytes=256)
+
+
+# Refusals, and what they advise.
+
+
+def echo(delay):
+    program = retune.Program(frame=16)
+    x = program.input("x", f"f32[lane={LANES}]")
+    program.output("out", program.stage("add", x, x.delayed(delay)))
+    return program
+
+
+def test_the_size_that_a_refusal_names_will_do_with_one_node_lost(bed):
+    allow(120)
+    with pytest.raises(retune.ClusterError, match="disks are too small") as refusal:
+        start(bed, 5, disk="8MiB").submit(echo(1000), tune=False)
+    kill(bed, "controller", *bed.names)
+    shutil.rmtree(bed._data)
+    cluster = start(bed, 5, disk=re.search(r"--disk (\w+)", str(refusal.value))[1])
+    cluster.submit(echo(1000), tune=False)
+    kill(bed, "n0", wipe=True)
+    tokens = noise(3000, LANES)
+    expected = echo(1000).run(x=tokens)["out"]
+    reader = Reader(cluster, expected=expected)
+    Call(cluster.feed, "x", tokens, close=True)
+    assert_all_comes(bed, reader, expected)
+
+
+def test_a_guest_is_refused_within_a_backlog_that_leaves_no_room_for_its_snapshots(bed):
+    cluster = start(bed, 3, disk="32MiB")
+    cluster.submit(bed.copying(frame=16, lanes=LANES), tune=False)
+    source = cluster.source("x")
+    source.send(noise(1500, LANES))
+    source.flush()
+    require(eventually(lambda: any(it["stored_bytes"] > 14e6 for it in bed.nodes().values()), 20), "a backlog")
+    with pytest.raises(retune.ClusterError, match="no room on the disks for this guest's snapshots"):
+        cluster.add(long_firing(600), "guest", at=0)
 
 
 # A second version of a table.
@@ -128,7 +163,6 @@ def update_a_large_table(bed, *, disk):
     assert_all_comes(bed, reader, tokens)
 
 
-@pytest.mark.open_bug("C11", timing=True)
 def test_a_table_update_leaves_room_for_input(bed):
     """A table of 8 MiB is updated on disks of 19 MiB, which are enough for the program. Whether the update is
     taken or refused, the stream must go on."""
@@ -166,7 +200,6 @@ def accumulate_on_the_smallest_disks(bed, nodes, *, lost=None, hung_seconds=0, f
     assert_all_comes(bed, reader, expected)
 
 
-@pytest.mark.open_bug("C11", timing=True)
 def test_ingress_goes_on_after_one_node_is_lost(bed):
     """Nine nodes have the smallest disks that are accepted, and one dies before any input comes."""
     accumulate_on_the_smallest_disks(bed, 9, lost="n0", from_mebibytes=10.12)

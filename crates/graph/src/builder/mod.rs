@@ -121,7 +121,7 @@ impl Builder {
     }
 
     pub fn finish(&self) -> Result<Graph, Diagnostic> {
-        Ok(Graph { declared: Arc::new(self.clone()), ..self.build()? })
+        Ok(Graph { declared: Arc::new(self.clone()), ..self.build()? }.with_backlogs())
     }
 
     fn build(&self) -> Result<Graph, Diagnostic> {
@@ -221,7 +221,14 @@ impl Builder {
 }
 
 fn add_stream(graph: &mut Graph, name: String, shape: &Shape, writer: Writer) -> StreamId {
-    graph.streams.push(Stream { name, shape: shape.clone(), writer, readers: vec![], rate: ONE });
+    graph.streams.push(Stream {
+        name,
+        shape: shape.clone(),
+        writer,
+        readers: vec![],
+        rate: ONE,
+        most_kept: 0,
+    });
     StreamId(graph.streams.len() - 1)
 }
 

@@ -3,6 +3,7 @@
 use retune_compiler::NodeId;
 use retune_graph::{Position, Slice};
 
+use super::disks::check_disks;
 use super::errands::{Prepared, Purpose};
 use super::log::edit;
 use super::planner::Approved;
@@ -46,6 +47,7 @@ impl Accepted {
         check_packed_run(&run).map_err(|error| error.to_string())?;
         let tables =
             tables.into_iter().map(|entry| TableEntry { from: Some(Position(0)), expired: false, ..entry });
+        let tables: Vec<_> = tables.collect();
         let subscriptions = subscriptions.into_iter().map(|(name, output)| Subscription {
             name,
             output,
@@ -57,10 +59,13 @@ impl Accepted {
         let subscriptions: Vec<_> = subscriptions.collect();
         // The cost model counts the readers of each output.
         view.subscriptions.edit(0).clone_from(&subscriptions);
+        view.tables.edit(0).clone_from(&tables);
+        let nodes = nodes?;
+        check_disks(&view, &graph, graph.frame)?;
         let running = Running::new(&view, &run, Revisions::new(run.id, graph), Default::default(), build)?;
-        let planner = first_planner(view, running, nodes?);
+        let planner = first_planner(view, running, nodes);
         let first_plan = planner.first_plan(&first_plan.to)?;
-        Ok(Accepted { run, tables: tables.collect(), subscriptions, running: planner.run, first_plan })
+        Ok(Accepted { run, tables, subscriptions, running: planner.run, first_plan })
     }
 }
 
@@ -109,9 +114,6 @@ impl Controller {
         let nodes = first_plan.nodes.clone();
         self.propose(first_plan);
         self.place(&nodes);
-        if let Err(why) = self.check_disks() {
-            return self.stop().and(Err(why));
-        }
         DONE
     }
 }

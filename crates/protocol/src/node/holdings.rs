@@ -138,6 +138,11 @@ impl Holdings {
         known.all(|old| label.supersedes(&old.label)).then_some(total)
     }
 
+    /// The disk that the readable blocks under these keys take.
+    pub fn bytes_under(&self, keys: Range<Key>) -> u64 {
+        self.held.range(keys).map(|(_, held)| self.footprint.on_disk(held.body_len)).sum()
+    }
+
     pub fn writing(&self) -> impl Iterator<Item = Item> + '_ {
         self.writing.values().flatten().map(|write| write.held.item)
     }

@@ -54,7 +54,7 @@ impl<T> Deref for Section<T> {
 }
 
 impl<T: Clone> Section<T> {
-    pub(crate) fn edit(&mut self, version: u64) -> &mut T {
+    pub fn edit(&mut self, version: u64) -> &mut T {
         self.changed = version;
         Arc::make_mut(&mut self.value)
     }

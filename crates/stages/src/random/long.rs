@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use retune_graph::{Graph, Stream};
 
-use super::VERY_LONG_SEEDS;
+use super::{LONG_MEMORY_SEEDS, VERY_LONG_SEEDS};
 
 /// The TOML of a few such stages, each of which reads a stream of `graph`, and that of their outputs.
 pub(super) fn draw(seed: u64, graph: &Graph) -> (String, String) {
@@ -15,10 +15,16 @@ pub(super) fn draw(seed: u64, graph: &Graph) -> (String, String) {
     let (mut stages, mut outputs) = (String::new(), String::new());
     for index in 0..rng.random_range(1..=3) {
         let (name, stream) = (format!("long{index}"), &graph[*streams.choose(rng).expect("a stream")]);
-        let frames = if seed < VERY_LONG_SEEDS { 17..40 } else { 500..700 };
+        let frames = match seed {
+            ..VERY_LONG_SEEDS => 17..40,
+            VERY_LONG_SEEDS..LONG_MEMORY_SEEDS => 500..700,
+            _ => 40..120,
+        };
         let positions = rng.random_range(frames.start * graph.frame..frames.end * graph.frame);
         let tokens = (positions * stream.rate.count).div_ceil(stream.rate.per);
         stages += &match rng.random_ratio(1, 3) && seed < VERY_LONG_SEEDS {
+            _ if seed >= LONG_MEMORY_SEEDS && rng.random_ratio(2, 3) => echo(&name, stream, tokens, rng),
+            _ if seed >= LONG_MEMORY_SEEDS => gathering(&name, stream, tokens, rng),
             true => gathering(&name, stream, tokens, rng),
             false => fold(&name, stream, tokens, rng),
         };
@@ -61,4 +67,15 @@ fn gathering(name: &str, stream: &Stream, tokens: u64, rng: &mut ChaCha8Rng) -> 
     let (thin, peek) = (format!("{name}_thin"), tokens.div_ceil(THINNING));
     let pop = if tokens.is_multiple_of(3) { peek.div_ceil(4) } else { peek };
     scramble(&thin, &stream.name, THINNING, THINNING) + &scramble(name, &thin, pop, peek)
+}
+
+/// A stage that joins a stream with what that stream was, or the stage itself gave, so many tokens before.
+fn echo(name: &str, stream: &Stream, tokens: u64, rng: &mut ChaCha8Rng) -> String {
+    let (present, shape) = (&stream.name, &stream.shape);
+    let past = if rng.random() { present } else { name };
+    format!(
+        "\n[stages.{name}]\nkind = \"scramble\"\n\
+         from = [\"{present}\", {{ stream = \"{past}\", token = \"{shape}\", delay = {tokens} }}]\n\
+         pop = [1, 1]\npeek = [1, 1]\npush = [1]\nwrites = [\"{shape}\"]\nindependent = []\n"
+    )
 }

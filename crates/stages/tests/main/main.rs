@@ -1,4 +1,5 @@
 mod amendments;
+mod backlog;
 mod chain;
 mod file;
 mod general;

@@ -21,32 +21,35 @@ const INDEX_SHARE: f64 = 0.125;
 
 /// What to assume of the part of an input for which no source has opened yet.
 #[derive(Clone, Copy)]
-pub(super) enum Unopened {
+pub(crate) enum Unopened {
     /// One source takes all of it, which costs least.
     OneSource,
     /// Every index of the first axis gets its own source, which costs most.
     SourcePerIndex,
 }
 
-pub(super) struct StorageNeeds {
+pub(crate) struct StorageNeeds {
     /// For one copy of each position of input.
     disk_per_position: f64,
     memory_per_position: f64,
     /// For tables and snapshots, on each node.
     fixed_disk: f64,
+    /// What a disk may lose since blocks come whole: the largest, and a frame of each input that often has none.
+    lumps: f64,
 }
 
 impl StorageNeeds {
-    /// `sources` gives the input of each source that has opened, and its width along that input's first axis.
+    /// `newcomer` is a source that the view lacks: its input, and its width along that input's first axis.
     pub fn new(
         graph: &Graph,
         view: &View,
-        sources: impl Iterator<Item = (usize, usize)> + Clone,
+        newcomer: Option<(usize, usize)>,
         unopened: Unopened,
     ) -> StorageNeeds {
+        let sources = view.sources.iter().map(|source| (source.input, source.range.len())).chain(newcomer);
         let footprints = view.roster.0.iter().map(|member| member.profile.footprint);
         let footprint = footprints.fold(Footprint::default(), Footprint::max);
-        let (mut disk, mut blocks) = (0.0, 0.0);
+        let (mut disk, mut blocks, mut largest, mut rare) = (0.0, 0.0, 0.0_f64, 0.0);
         for (input, endpoint) in graph.inputs.iter().enumerate() {
             let (stream, width) = (&graph[endpoint.stream], input_width(graph, input));
             let tokens_per_frame = graph.frame as f64 * stream.rate.count as f64 / stream.rate.per as f64;
@@ -62,8 +65,13 @@ impl StorageNeeds {
             };
             for (count, width) in widths.map(|width| (1, width)).chain([assumed]) {
                 let rate = count as f64 * blocks_per_source;
-                disk += rate * footprint.on_disk(width * bytes_per_index) as f64;
+                let block = footprint.on_disk(width * bytes_per_index) as f64;
+                disk += rate * block;
                 blocks += rate;
+                match tokens_per_frame < 1.0 {
+                    true => rare += count as f64 * block,
+                    false => largest = largest.max(block),
+                }
             }
         }
         let tables = view.tables.iter().filter(|entry| !entry.expired);
@@ -72,6 +80,7 @@ impl StorageNeeds {
             disk_per_position: disk,
             memory_per_position: blocks * f64::from(footprint.index_bytes),
             fixed_disk: tables + footprint.of_snapshots(graph) as f64,
+            lumps: largest + rare,
         }
     }
 
@@ -97,31 +106,39 @@ impl StorageNeeds {
         windows.min().unwrap_or(0)
     }
 
-    /// Fails with advice if `nodes` cannot hold two copies of so many positions even with no slack, or only
-    /// if those are spread evenly.
+    /// Fails with advice unless `nodes` can take two copies of so many positions, however those are spread, and
+    /// after the loss of the `lost` largest. Two nodes are always taken to remain.
     pub fn check<'a>(
         &self,
         positions: u64,
         nodes: impl Iterator<Item = &'a Profile> + Clone,
+        lost: usize,
     ) -> Result<(), String> {
-        let needed = 2.0 * positions as f64;
-        let mut rooms: Vec<f64> = nodes.clone().map(|it| self.on_disk(it.disk_bytes as f64)).collect();
+        let positions = positions as f64;
+        let room = |profile: &Profile| self.on_disk(profile.disk_bytes as f64 * DISK_SHARE - self.lumps);
+        let mut rooms: Vec<f64> = nodes.clone().map(room).collect();
         rooms.sort_by(|a, b| b.total_cmp(a));
         // A block needs two nodes, so ingress is stuck once all but one are full, however empty that one is.
-        let two_hold_all = rooms.get(1).is_some_and(|&second| second >= positions as f64);
-        if !two_hold_all && rooms.iter().skip(1).sum::<f64>() < needed {
-            let each = needed / rooms.len().saturating_sub(1).max(2) as f64;
-            let megabytes = ((each * self.disk_per_position + self.fixed_disk) / ADVISED_FILL / 1e6).ceil();
+        let filled = rooms.get(1 + lost.min(rooms.len().saturating_sub(2))..).unwrap_or_default();
+        let two_hold_all = filled.first().is_some_and(|&second| second >= positions);
+        if !two_hold_all && filled.iter().sum::<f64>() < 2.0 * positions {
+            let each = self.bytes(positions * share_of_copies(filled.len()));
+            let megabytes = ((each + self.fixed_disk) / ADVISED_FILL / 1e6).ceil();
             return Err(format!(
                 "the nodes' disks are too small for this program; give each --disk {megabytes}MB or more"
             ));
         }
-        if nodes.map(|profile| self.in_memory(profile)).sum::<f64>() < needed {
+        if nodes.map(|profile| self.in_memory(profile)).sum::<f64>() < 2.0 * positions {
             return Err(
                 "the nodes have too little memory to keep track of so many blocks; raise --memory".into()
             );
         }
         Ok(())
+    }
+
+    /// The disk that one copy of so many positions takes.
+    pub fn bytes(&self, positions: f64) -> f64 {
+        positions * self.disk_per_position + self.lumps
     }
 
     fn on_disk(&self, disk_bytes: f64) -> f64 {
@@ -136,8 +153,13 @@ impl StorageNeeds {
     }
 }
 
+/// The part of some input that each of so many equal disks must have room for, if they are to hold it twice.
+fn share_of_copies(disks: usize) -> f64 {
+    2.0 / disks.max(2) as f64
+}
+
 /// The disk that one version of a table takes.
-pub(super) fn table_bytes(footprint: Footprint, entry: &TableEntry) -> u64 {
+pub(crate) fn table_bytes(footprint: Footprint, entry: &TableEntry) -> u64 {
     let (whole, rest) = (entry.bytes / TABLE_CHUNK, entry.bytes % TABLE_CHUNK);
     let last = if rest > 0 { footprint.on_disk(rest) } else { 0 };
     (whole as u64).saturating_mul(footprint.on_disk(TABLE_CHUNK)).saturating_add(last)
@@ -149,7 +171,8 @@ mod tests {
 
     /// The part of the disks' total size that a backlog may take, counted once and unpacked.
     fn backlog(nodes: usize, saved: f64) -> f64 {
-        let needs = StorageNeeds { disk_per_position: 1.0, memory_per_position: 0.0, fixed_disk: 0.0 };
+        let needs =
+            StorageNeeds { disk_per_position: 1.0, memory_per_position: 0.0, fixed_disk: 0.0, lumps: 0.0 };
         let (profile, total) = (Profile { disk_bytes: 1 << 30, ..Profile::default() }, (nodes << 30) as f64);
         needs.window(std::iter::repeat_n((&profile, 1000), nodes), saved * total) as f64 / total
     }
