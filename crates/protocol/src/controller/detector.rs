@@ -32,6 +32,8 @@ const MIN_QUIET_FOR_SELF_DOUBT: usize = 3;
 const TIMEOUTS_IN_SELF_DOUBT: u32 = 3;
 /// Or for this many times as long as a hundredth of the nodes have lately been silent without being dead.
 const GAPS_IN_SELF_DOUBT: u32 = 3;
+/// But for no more timeouts than this. A long partition shows silences that say nothing about the nodes after it.
+const MAX_TIMEOUTS_IN_SELF_DOUBT: u32 = 8;
 /// "Lately" is so many timeouts.
 const GAP_MEMORY: u32 = 10;
 /// How long nodes take to find that a link works again, and to report it.
@@ -188,7 +190,8 @@ impl FailureDetector {
         let mut lengths: Vec<Duration> = recent.map(|(_, length)| length).collect();
         lengths.sort_unstable();
         let usual = lengths.into_iter().nth_back(MIN_QUIET_FOR_SELF_DOUBT.max(self.nodes.len() / 100) - 1);
-        let patience = (usual.unwrap_or_default() * GAPS_IN_SELF_DOUBT).max(timeout * TIMEOUTS_IN_SELF_DOUBT);
+        let patience = (usual.unwrap_or_default() * GAPS_IN_SELF_DOUBT)
+            .clamp(timeout * TIMEOUTS_IN_SELF_DOUBT, timeout * MAX_TIMEOUTS_IN_SELF_DOUBT);
         self.grace = patience - timeout;
     }
 
@@ -440,6 +443,15 @@ mod tests {
         cluster.silence(MIN_SILENCE_TIMEOUT * (GAP_MEMORY + 1), |_| false);
         cluster.silence(MIN_SILENCE_TIMEOUT * TIMEOUTS_IN_SELF_DOUBT + STEP, |node| node < 6);
         assert_eq!(cluster.alive.len(), 6);
+    }
+
+    #[test]
+    fn a_long_partition_does_not_put_off_the_verdict_on_nodes_that_die_after_it() {
+        let mut cluster = Cluster::healthy(12);
+        cluster.silence(ms(600_000), |node| node < 6);
+        cluster.silence(STEP, |_| false);
+        cluster.silence(MIN_SILENCE_TIMEOUT * MAX_TIMEOUTS_IN_SELF_DOUBT + STEP, |node| node >= 9);
+        assert_eq!(cluster.failed[6..], [9, 10, 11]);
     }
 
     #[test]
