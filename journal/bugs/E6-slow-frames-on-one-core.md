@@ -29,7 +29,8 @@ Where the forecast is wrong, [the trial](E7-slow-links.md) takes over.
 
 - A cluster that has left `dealt` cannot return to it without `--stop-the-world`, if a frame takes one core more than 400 ms plus the frames' spacing.
   With frames of 320 ms the simulator makes 64 of 64 switches, and with frames of 1 s it makes 35 of 60.
-- A switch or an `add` in the first second or two of a stream waits for timings. So does one just after a change of leader, or after another guest.
+- A switch or an `add` in the first second or two of a stream waits for timings. So does one just after a change of leader.
+  The tuner keeps its measurements through an amendment, so that one guest after another need not wait.
 
 ## What was tried and failed
 

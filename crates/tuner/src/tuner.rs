@@ -33,6 +33,12 @@ impl Tuner {
         Tuner { model: Model::new(graph), flow, switching, estimate, next_decision }
     }
 
+    /// The program has been amended. What it has learnt of plans is about another graph, but nothing is renumbered, so
+    /// what it has measured of nodes and stages still holds.
+    pub fn follow_amendment(&mut self) {
+        (self.flow, self.switching, self.next_decision) = Default::default();
+    }
+
     pub fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage) {
         self.model.observe(now, node, usage);
     }
