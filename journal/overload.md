@@ -59,4 +59,4 @@ A report is also stale if it dates from before the latest loss of a node, since 
 [1000.toml](../scenarios/scale/1000.toml) still fails on 16 cores, because its `corner-turn` needs more than that. Only 3 nodes were marked down, and every output matched.
 But output stalled for 5.6 s and ran 12 s behind, and the switch away took 29 s, so five of the ten switches never came.
 That switch was proposed five times: each time it left out its stragglers, all nodes prepared again, and others were late.
-A plan that names no nodes comes out the same without them, and could be committed as it is. That is not built.
+A plan that names no nodes comes out the same without them, and is [now](bugs/E13-switches-on-a-thousand-nodes.md) committed as it is.
