@@ -9,6 +9,9 @@ use crate::circuit::scatter;
 use crate::segment::resident_bytes;
 use crate::{Circuit, Crew, NodeId, Plan, PlanError, Shard, TaskId, check, segments, waits};
 
+/// A program of some hundred stages takes no more than this.
+const USUAL_PROGRAM_BYTES: usize = 4 << 20;
+
 static WHOLE: Slice = Slice(std::collections::BTreeMap::new());
 
 /// A plan that has been checked against its graph, with what is needed to name its tasks quickly.
@@ -150,6 +153,11 @@ impl Compiled {
     /// Whether the first two nodes of each shard both run all its tasks, so that neither can hold up the output.
     pub fn is_mirrored(&self, piece: usize) -> bool {
         self.pieces[piece].mirrored
+    }
+
+    /// The memory that every node needs for the program itself, beyond what its reserve covers.
+    pub fn program_bytes(&self) -> usize {
+        self.graph.expense.node_bytes().saturating_sub(USUAL_PROGRAM_BYTES)
     }
 
     /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.

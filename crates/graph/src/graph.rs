@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Builder, Life, Lineage, Name, Op, Parts, Shape};
+use crate::{Builder, Expense, Life, Lineage, Name, Op, Parts, Shape};
 
 macro_rules! index {
     ($id:ident, $item:ident, $field:ident) => {
@@ -40,6 +40,8 @@ pub struct Graph {
     pub original: Option<Arc<Graph>>,
     /// What it was built from, so that it can be built again as the guest of another.
     pub declared: Arc<Builder>,
+    /// Of the program that it was read from, and of every guest that has joined it.
+    pub expense: Expense,
 }
 
 /// An input or output of the program.

@@ -1,7 +1,9 @@
 //! Copies the steps of one body into another, with its arrays sent elsewhere. Constants are folded on the way.
 
-use crate::ir::Operator::Add;
-use crate::ir::{Access, Array, ArrayId, Body, Builder, Home, Label, Reg, Scalar, Step, Var, any_step};
+use crate::ir::Operator::{Add, Maths};
+use crate::ir::{
+    Access, Array, ArrayId, Body, Builder, Home, Label, Reg, Scalar, Step, Var, any_step, for_each_step,
+};
 
 /// More than this would not stay in registers anyway.
 const MAX_VARIABLES: usize = 32;
@@ -9,6 +11,8 @@ const MAX_UNROLLED_WORK: f64 = 768.0;
 /// Assignments are no work, but they take room.
 const MAX_UNROLLED_STEPS: f64 = 8192.0;
 const MAX_UNROLLED_TURNS: i128 = 256;
+/// A function of the maths library is called for each lane in turn.
+const STEPS_PER_CALL: u32 = 8;
 
 /// Where the accesses to one array go.
 #[derive(Clone)]
@@ -32,9 +36,22 @@ pub fn fits_variables(body: &Body, array: ArrayId) -> bool {
     body[array].elements() * body[array].ty.parts() <= MAX_VARIABLES && !has_computed_index(body, array)
 }
 
+fn gains_from_unrolling(body: &Body) -> bool {
+    body.work(&body.steps) <= MAX_UNROLLED_WORK && body.length(&body.steps) <= MAX_UNROLLED_STEPS
+}
+
+/// How many steps the compiler will be given for a body, as a measure of its work.
+pub fn compiled_steps(body: &Body) -> u32 {
+    let mut steps = 0;
+    for_each_step(&body.steps, &mut |step| {
+        steps += if let Step::Compute(_, Maths(_), _) = step { STEPS_PER_CALL } else { 1 };
+    });
+    if gains_from_unrolling(body) { steps.max(body.length(&body.steps) as u32) } else { steps }
+}
+
 /// The same body, with each loop of known length written out. `None` if it is too long to gain from that.
 pub fn unrolled(body: &Body) -> Option<Body> {
-    if body.work(&body.steps) > MAX_UNROLLED_WORK || body.length(&body.steps) > MAX_UNROLLED_STEPS {
+    if !gains_from_unrolling(body) {
         return None;
     }
     let mut builder = Builder::default();

@@ -1,9 +1,7 @@
-"""What the allowance for checking a program leaves out. In each test, to refuse the program is a fair defence."""
+"""A run and its guests share one allowance, which covers compiling. In each test, to refuse the program is a fair defence."""
 
 import os
 from pathlib import Path
-
-import pytest
 
 import retune
 from testbed import Call, eventually, noise, require
@@ -43,7 +41,6 @@ def processor_seconds(bed):
     return max(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
 
 
-@pytest.mark.open_bug("D11", timing=True)
 def test_guests_together_keep_a_node_within_its_memory(bed):
     """Each is within the 64 MiB that one program may keep. No input ever comes."""
     guest = chain(bed, WITH_A_LIST, 25)
@@ -78,7 +75,6 @@ def run_tangents(bed, *, stages, each):
     require(call.refused or not call.error, f"output or a refusal, not {call.error}")
 
 
-@pytest.mark.open_bug("D11", timing=True)
 def test_a_program_that_is_accepted_compiles_within_the_time_allowed_for_checking(bed):
     """This counts the processor's time, and not the clock's."""
     run_tangents(bed, stages=200, each=1000)

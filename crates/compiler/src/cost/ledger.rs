@@ -78,7 +78,7 @@ impl Ledger {
             nodes: vec![Load::default(); count],
             shared: vec![Load::default(); count],
             holding: clerk.ingest(),
-            memory: vec![0; count],
+            memory: vec![plan.program_bytes() as u64; count],
             pieces: vec![PieceCost::default(); pieces],
             missing,
             delivered: 0.0,

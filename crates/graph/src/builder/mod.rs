@@ -159,6 +159,7 @@ impl Builder {
             frame: 1,
             original: None,
             declared: Arc::default(),
+            expense: Default::default(),
         };
         for (index, (name, shape, span)) in self.inputs.iter().enumerate() {
             check_size(shape, 1, "a token").map_err(|error| error.at(span.clone(), ""))?;

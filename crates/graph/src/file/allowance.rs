@@ -1,4 +1,4 @@
-//! Limits on the memory and time that checking one whole program takes.
+//! Limits on the memory and time that checking and compiling a whole run takes, with all its guests.
 //!
 //! Every node and controller checks a program, and again at each restart. Limits on each file or stage are not enough,
 //! since thousands of stages may use one file or one parameter. The amounts are estimates that follow from the text
@@ -11,41 +11,93 @@ use crate::Diagnostic;
 
 const MAX_BYTES: usize = 64 << 20;
 const MAX_TIME: Duration = Duration::from_secs(20);
+/// A node that runs a stage has what its definition keeps about this many times, since compiling copies it.
+const COPIES_ON_A_NODE: usize = 3;
+
+/// What a program's stages take of each process, whatever the plan.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Expense {
+    kept_bytes: usize,
+    checking: Duration,
+    compiling: Duration,
+    /// For the largest stage, and only while it is compiled.
+    compiling_bytes: usize,
+}
 
 /// What the stages of a program have taken so far.
 #[derive(Default)]
-pub struct Allowance {
-    bytes: Cell<usize>,
-    time: Cell<Duration>,
+pub struct Allowance(Cell<Expense>);
+
+impl Expense {
+    /// The most memory that a node needs to have these stages and to compile them.
+    pub fn node_bytes(self) -> usize {
+        COPIES_ON_A_NODE * self.kept_bytes + self.compiling_bytes
+    }
+
+    /// That of a run which a guest has joined. A guest that has left still counts: its definitions are kept, and a
+    /// process that starts checks it again.
+    pub(crate) fn with_guest(self, guest: Expense) -> Result<Expense, Diagnostic> {
+        let sum = self.plus(guest);
+        sum.excess().map_or(Ok(sum), |excess| {
+            Err(Diagnostic::new(format!(
+                "with this guest, the stages of the run and all its guests would {excess}"
+            ))
+            .help("make the guest smaller, or begin a new run; guests that were removed still count"))
+        })
+    }
+
+    fn plus(self, other: Expense) -> Expense {
+        Expense {
+            kept_bytes: self.kept_bytes.saturating_add(other.kept_bytes),
+            checking: self.checking.saturating_add(other.checking),
+            compiling: self.compiling.saturating_add(other.compiling),
+            compiling_bytes: self.compiling_bytes.max(other.compiling_bytes),
+        }
+    }
+
+    fn excess(self) -> Option<String> {
+        if self.kept_bytes > MAX_BYTES {
+            return Some(format!("take too much memory: over {} MiB in all", MAX_BYTES >> 20));
+        }
+        (self.checking.saturating_add(self.compiling) > MAX_TIME)
+            .then(|| "take too long to check and compile".into())
+    }
 }
 
 impl Allowance {
     /// Counts memory that a stage's definition keeps.
     pub fn keep(&self, bytes: usize) {
-        self.bytes.set(self.bytes.get().saturating_add(bytes));
+        self.add(Expense { kept_bytes: bytes, ..Expense::default() });
     }
 
     /// Counts the estimated time of some work, never a measured one.
     pub fn spend(&self, time: Duration) {
-        self.time.set(self.time.get().saturating_add(time));
+        self.add(Expense { checking: time, ..Expense::default() });
     }
 
-    /// All definitions have been dropped, and are to be made again. The time stays spent.
-    pub(crate) fn release_memory(&self) {
-        self.bytes.set(0);
+    /// Counts what compiling a stage is estimated to take.
+    pub fn compile(&self, time: Duration, bytes: usize) {
+        self.add(Expense { compiling: time, compiling_bytes: bytes, ..Expense::default() });
+    }
+
+    /// All definitions have been dropped, and are to be made again. The time for checking them stays spent.
+    pub(crate) fn drop_definitions(&self) {
+        self.0.set(Expense { checking: self.0.get().checking, ..Expense::default() });
+    }
+
+    pub(crate) fn expense(&self) -> Expense {
+        self.0.get()
     }
 
     pub fn check(&self) -> Result<(), Diagnostic> {
-        let message = match (self.bytes.get() > MAX_BYTES, self.time.get() > MAX_TIME) {
-            (true, _) => {
-                format!("the program's stages take too much memory: over {} MiB in all", MAX_BYTES >> 20)
-            }
-            (_, true) => "the program's stages take too long to check".into(),
-            _ => return Ok(()),
-        };
-        Err(Diagnostic::new(message).help(
+        let Some(excess) = self.0.get().excess() else { return Ok(()) };
+        Err(Diagnostic::new(format!("the program's stages {excess}")).help(
             "each stage has its own copy of its file and its lists; keep those short, put long lists under \
              [tables], or let one stage work along an axis in place of many alike",
         ))
+    }
+
+    fn add(&self, more: Expense) {
+        self.0.set(self.0.get().plus(more));
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::convert::initial_elements;
 use super::outline::{Outline, ReadOutline, StageOutline};
 use super::tables::{self, Contents, Listed};
-use super::{Allowance, Library, Value};
+use super::{Allowance, Expense, Library, Value};
 use crate::ancestry::Ancestry;
 use crate::builder::{check_definition, unknown_stream, unreached};
 use crate::{Definition, Diagnostic, Edge, Interval, Program, Signal, Site};
@@ -48,7 +48,7 @@ pub(crate) fn define_all(
     program: &Program,
     outline: &Outline,
     library: &Library,
-) -> Result<Vec<Defined>, Diagnostic> {
+) -> Result<(Vec<Defined>, Expense), Diagnostic> {
     let numbers: BTreeMap<&str, usize> =
         outline.stages.iter().map(|stage| stage.name.as_str()).zip(0..).collect();
     let writer = |read: &ReadOutline| numbers.get(read.writer()).copied();
@@ -69,7 +69,7 @@ pub(crate) fn define_all(
         round += 1;
         let (defined, signals) = inference.round(&order)?;
         match inference.improve(&signals, round)? {
-            None => return Ok(defined),
+            None => return Ok((defined, inference.allowance.expense())),
             Some(read) if round == ROUNDS => {
                 return Err(Diagnostic::new("the tokens of this loop change type each time round")
                     .at(read.span.clone(), "")
@@ -150,7 +150,7 @@ fn order(outline: &Outline, writers: &[Vec<Option<usize>>]) -> Result<Vec<usize>
 
 impl<'a> Inference<'a> {
     fn round(&mut self, order: &[usize]) -> Result<(Vec<Defined>, Signals), Diagnostic> {
-        self.allowance.release_memory();
+        self.allowance.drop_definitions();
         let inputs = self.outline.inputs.iter().map(|input| (input.name.clone(), input.token.clone().into()));
         let mut signals: Signals = inputs.collect();
         let mut defined: Vec<Option<Defined>> = self.outline.stages.iter().map(|_| None).collect();

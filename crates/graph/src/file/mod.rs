@@ -9,7 +9,7 @@ mod parameters;
 mod tables;
 mod tree;
 
-pub use allowance::Allowance;
+pub use allowance::{Allowance, Expense};
 pub use convert::{FromValue, MAX_COUNT};
 pub use expression::Number;
 pub use outline::COUNT;
@@ -69,7 +69,7 @@ fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
             builder.every(positions as u64);
         }
     }
-    let defined = infer::define_all(program, &outline, library)?;
+    let (defined, expense) = infer::define_all(program, &outline, library)?;
     let switched_off = infer::switched_off(&outline, &defined);
     for ((stage, defined), is_off) in outline.stages.iter().zip(defined).zip(switched_off) {
         let names = defined.tables.iter().map(|(name, _)| name.clone()).collect();
@@ -101,6 +101,6 @@ fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
         return Err(error.at(unused.span.clone(), "").help(help));
     }
     outline.check_defines(program, contents.keys().map(String::as_str))?;
-    let graph = builder.finish()?;
+    let graph = Graph { expense, ..builder.finish()? };
     Ok(Checked { contents: graph.tables.iter().map(|table| contents[&table.name].clone()).collect(), graph })
 }

@@ -11,7 +11,8 @@ use super::module::stage_decorator;
 use super::names::{Binding, Frame, Value};
 use super::numbers::Number;
 use super::ports::{Axes, Port, Role};
-use super::{Checked, Checker};
+use super::{COMPILING_BYTES_PER_STEP, COMPILING_TIME_PER_STEP, Checked, Checker};
+use crate::copy::compiled_steps;
 use crate::ir::{Array, Home, Scalar, Type};
 use crate::written::Written;
 
@@ -52,6 +53,8 @@ impl<'a> Checker<'a> {
         self.fill_fuel();
         self.stage_body(def)?;
         self.allowance.keep(self.b.body.bytes());
+        let steps = compiled_steps(&self.b.body);
+        self.allowance.compile(COMPILING_TIME_PER_STEP * steps, COMPILING_BYTES_PER_STEP * steps as usize);
 
         let independent: Vec<String> = lanes.iter().map(|axis| axis.name.clone()).collect();
         let count = lanes.iter().map(|axis| axis.len).product();

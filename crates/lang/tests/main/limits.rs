@@ -1,6 +1,6 @@
 //! A short program cannot take much memory or time from the processes that check and compile it.
 
-use retune_graph::{Graph, Program, Slice, StageId};
+use retune_graph::{Graph, Guest, Position, Program, Slice, StageId};
 
 const COPIES: &str = "@stage\ndef f(x: Read(f32), y: Write(f32)):\n    y[0] = x[0]\n";
 
@@ -57,6 +57,25 @@ fn the_stages_of_a_program_share_one_allowance_of_time() {
     let source = format!("{COPIES}{}", "# Each stage reads the file again.\n".repeat(7000));
     assert!(written(100, &source).is_ok());
     assert_refused(written(4000, &source), "too long to check");
+}
+
+#[test]
+fn the_time_for_compiling_counts_too() {
+    let source =
+        COPIES.replace("y[0] = x[0]", &format!("v = x[0]\n{}    y[0] = v", "    v = tan(v)\n".repeat(1000)));
+    assert!(written(10, &source).is_ok());
+    assert_refused(written(200, &source), "too long to check and compile");
+}
+
+#[test]
+fn a_run_and_all_its_guests_share_one_allowance() {
+    let large = written(12, &format!("LIST = [i for i in range(2**18)]\n{COPIES}")).unwrap();
+    let add = |host: &Graph, name| {
+        let guest = Guest { id: 1, name, graph: &large, taps: &["s0".into()], from: Position(0) };
+        host.with_guest(&guest).map_err(|error| error.to_string())
+    };
+    let with_one = add(&large, "first").unwrap();
+    assert_refused(add(&with_one, "second"), "too much memory");
 }
 
 #[test]

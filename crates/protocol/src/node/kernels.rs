@@ -109,7 +109,8 @@ impl Kernels {
             })
             .collect();
         let mut distinct: Vec<_> = Vec::new();
-        let resident_before = std::mem::take(&mut self.resident_bytes);
+        let program_bytes = self.plans.iter().map(|(_, plan)| plan.program_bytes()).max().unwrap_or(0);
+        let resident_before = std::mem::replace(&mut self.resident_bytes, program_bytes);
         for (plan, piece, slice) in &shards {
             let kernel = (&plan.plan.pieces[*piece].stages, slice);
             if !distinct.contains(&kernel) {
