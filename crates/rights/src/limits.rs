@@ -141,6 +141,8 @@ pub const MAX_SOURCES_BYTES: usize = 224 * KIB;
 pub const MAX_FILLS: usize = 1024;
 /// About 1,200 table versions. Expired ones are forgotten to make room.
 pub const MAX_TABLES_BYTES: usize = 128 * KIB;
+/// Of that, what the tables of a program may take as it is submitted: about 1,000. The rest is for their later versions.
+pub const MAX_FIRST_TABLES_BYTES: usize = MAX_TABLES_BYTES / 4 * 3;
 /// About 1,000 subscriptions with short names.
 pub const MAX_SUBSCRIPTIONS_BYTES: usize = 48 * KIB;
 /// Each of the three ledgers of recent requests, which then holds about 2,000. The oldest make room.

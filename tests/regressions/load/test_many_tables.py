@@ -1,4 +1,4 @@
-"""The limits in docs/programs.md allow 16,384 stages, and name no limit on tables. A cluster must take what `check` accepts."""
+"""A cluster takes as many tables as docs/programs.md says, and beyond that it says how many it would take."""
 
 import numpy as np
 import pytest
@@ -25,9 +25,13 @@ def run_a_chain_of_gains(bed, stages):
     assert eventually(lambda: reader.tokens == len(tokens), 20) and reader.is_exact
 
 
-@pytest.mark.open_bug("F9")
 def test_a_cluster_takes_a_thousand_stages_with_a_table_each(bed):
     run_a_chain_of_gains(bed, 1000)
+
+
+def test_a_refusal_names_a_number_of_tables_that_the_cluster_takes(bed):
+    with pytest.raises(AssertionError, match=r"the number of the program's tables is 2000, and may be at most 10\d\d"):
+        run_a_chain_of_gains(bed, 2000)
 
 
 def test_control_a_cluster_takes_five_hundred(bed):

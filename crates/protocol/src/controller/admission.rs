@@ -20,9 +20,15 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
     };
     match request {
         Submit(submission) => {
-            // Half, so that every table can still get a second version.
-            let tables = submission.tables.iter().map(TableEntry::max_bytes).sum();
-            at_most("the size in bytes of the list of tables", tables, MAX_TABLES_BYTES / 2)?;
+            let tables: usize = submission.tables.iter().map(TableEntry::max_bytes).sum();
+            let count = submission.tables.len();
+            if tables > MAX_FIRST_TABLES_BYTES {
+                at_most(
+                    "the number of the program's tables",
+                    count,
+                    count * MAX_FIRST_TABLES_BYTES / tables,
+                )?;
+            }
             let whole = Slice::default();
             check_subscriptions(submission.subscriptions.iter().map(|(name, _)| (name, &whole)))
         }
