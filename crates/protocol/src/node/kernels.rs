@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_compiler::{Circuit, Compiled, NodeId};
+use retune_compiler::{Circuit, Compiled, NodeId, budget};
 use retune_graph::{Fault, Slice, StageId, TableId};
 
 use super::tables::Tables;
@@ -28,6 +28,8 @@ pub(super) struct Kernels {
     plans: Vec<(u64, Arc<Compiled>)>,
     /// The epochs whose kernels could not be built, and are not tried again.
     failures: BTreeMap<(Option<RunId>, u64), Fault>,
+    /// Whether some plan was too large for us, so that its kernels were left out.
+    has_left_out: bool,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
     /// While a new kernel is built, some of its tables lie in memory beside it.
@@ -92,15 +94,20 @@ impl Kernels {
         };
         let epochs = entries.map(|entry| entry.epoch).filter(can_build).collect();
         let order = Order { run: view.run_id(), epochs, tables: tables.index.clone() };
+        let is_counted_on = view.plans.basis.binary_search(&me).is_ok();
         // Kernels are not thrown away just because one table is being fetched.
         if self.building.is_some()
-            || order == self.built
+            || (order == self.built && !(self.has_left_out && is_counted_on))
             || (tables.missing_from.is_some() && order.run == self.built.run)
         {
             return None;
         }
         let plan = |&epoch: &u64| Some((epoch, up.outlook.run.as_ref()?.plans.get(&epoch)?.clone()));
         self.plans = order.epochs.iter().filter_map(plan).collect();
+        // The controller gives no work to a node that is too small for it. One that it counts on must do what it can.
+        let room = budget(view.roster[me].profile.memory_bytes);
+        let left_out = self.plans.extract_if(.., |(_, plan)| !is_counted_on && kernel_bytes(plan, me) > room);
+        self.has_left_out = left_out.count() > 0;
         let shards: Vec<_> = self
             .plans
             .iter()
@@ -137,6 +144,12 @@ pub(crate) fn kernels_on(
     plan.shards_on(node)
         .into_iter()
         .map(|(piece, slice)| (piece, (&plan.plan.pieces[piece].stages[..], slice)))
+}
+
+fn kernel_bytes(plan: &Compiled, node: NodeId) -> u64 {
+    let shards =
+        plan.shards_on(node).into_iter().map(|(piece, slice)| plan.resident_bytes(piece, &slice) as u64);
+    shards.fold(plan.program_bytes() as u64, u64::saturating_add)
 }
 
 /// Whether we have a plan's graph, and a version of every table that it uses. A guest's may still be on their way.
