@@ -1,6 +1,6 @@
 //! Keeps the workshop's kernels in step with the plans and tables in force. This is a switch's first step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::Time;
 use crate::block::Hash;
 use crate::machine::ms;
 use crate::uplink::Uplink;
-use crate::view::RunId;
+use crate::view::{RunId, View};
 
 /// Building reads tables from disk. Where many nodes share a host, all at once would hold up the writing of input.
 const TURN: Duration = ms(2);
@@ -28,6 +28,8 @@ pub(super) struct Kernels {
     plans: Vec<(u64, Arc<Compiled>)>,
     /// The epochs whose kernels could not be built, and are not tried again.
     failures: BTreeMap<(Option<RunId>, u64), Fault>,
+    /// The epochs whose kernels have been built at least once.
+    successes: BTreeSet<(Option<RunId>, u64)>,
     /// Whether some plan was too large for us, so that its kernels were left out.
     has_left_out: bool,
     /// What the built kernels and the workers' buffers take.
@@ -56,6 +58,18 @@ impl Kernels {
         self.passing_bytes = 0;
         self.plans.clear();
         self.built = self.building.take().filter(|_| is_built).unwrap_or_default();
+        self.successes.extend(self.built.epochs.iter().map(|&epoch| (self.built.run, epoch)));
+    }
+
+    /// The plans whose tasks must wait. One that stops the world was committed unprepared, and a panic in building its
+    /// kernels is contained only while they are prepared. That cannot be done while a table is missing.
+    pub fn untried(&self, view: &View, tables: &Tables) -> Vec<u64> {
+        let held = view.plans.log.iter().filter(|entry| entry.held).map(|entry| (view.run_id(), entry.epoch));
+        let must_wait = |key: &_| {
+            self.failures.contains_key(key)
+                || (!self.successes.contains(key) && tables.missing_from.is_none())
+        };
+        held.filter(must_wait).map(|(_, epoch)| epoch).collect()
     }
 
     /// What was being built is ordered again without this plan.
@@ -89,6 +103,7 @@ impl Kernels {
         let entries = entries.map(|(_, entry)| entry).chain(proposed);
         let is_listed = |epoch| view.plans.log.iter().chain(&view.plans.proposed).any(|it| it.epoch == epoch);
         self.failures.retain(|&(run, epoch), _| run == view.run_id() && is_listed(epoch));
+        self.successes.retain(|&(run, epoch)| run == view.run_id() && is_listed(epoch));
         let can_build = |&epoch: &u64| {
             tables.missing_from.is_none() && !self.failures.contains_key(&(view.run_id(), epoch))
         };
