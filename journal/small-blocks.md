@@ -29,4 +29,4 @@ A test holds the store to the 2 KiB for the journal. The 1 KiB of memory is an e
 
 ## What remains
 
-Admitted tasks are still counted by the bytes of their values, and not by pages. The simulator's memory check counts bytes as well.
+The simulator's memory check counts the bytes of values, and not their pages. Admitted tasks did too, until [C31](bugs/C31-tiny-values.md).

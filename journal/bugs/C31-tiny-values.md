@@ -1,8 +1,8 @@
-# C31: tasks with tiny values take a node beyond its memory
+# C31: tasks with tiny values took a node beyond its memory
 
 ## Status
 
-Open. It was the first half of G9. The second half, that attacks under several rights at once add up ([limits](../limits.md#what-is-left)), has not been staged.
+Fixed. It was the first half of G9. The second half, that attacks under several rights at once add up ([limits](../limits.md#what-is-left)), was not staged with it.
 
 ## How it showed
 
@@ -11,20 +11,20 @@ With frames of 1,024, so that each value fills a page, it stayed at 56 MiB.
 
 ## Cause
 
-Not traced. Admitted tasks are [counted by the bytes of their values](../small-blocks.md#what-remains), and not by pages, which would explain it.
+Each value lies in a page of its own, but an admitted task counted only its bytes. So all 300 pieces admitted as many tasks as they may, with a page or two each.
 
 ## Fix
 
-None yet.
+A task counts what it needs and makes in whole pages, as results and blocks already did.
 
 ## Tests
 
-`test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory` in `tests/regressions/flow/test_tiny_values.py`, which is marked as open.
+`test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory` in `tests/regressions/flow/test_tiny_values.py`, which failed before.
 
 ## Cost
 
-None.
+In little memory, fewer tiny tasks are admitted ahead. The effect on speed was not measured.
 
 ## What was tried and failed
 
-No fix was tried.
+Nothing.

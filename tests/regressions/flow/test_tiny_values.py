@@ -1,7 +1,6 @@
 """A long chain of stages, each a task of its own, works off a backlog on nodes with little memory."""
 
 import numpy as np
-import pytest
 
 import retune
 from allowances import is_accepted, peak_mib
@@ -23,7 +22,6 @@ def work_off_a_backlog(bed, *, frame):
     assert peak_mib(bed) <= 1.25 * 64, f"a node with --memory 64MiB has had {peak_mib(bed)} MiB resident"
 
 
-@pytest.mark.open_bug("C31", timing=True)
 def test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory(bed):
     work_off_a_backlog(bed, frame=1)
 
