@@ -35,6 +35,13 @@ pub(crate) fn resident_bytes(graph: &Graph, piece: &Piece, slice: &Slice, segmen
     segments.iter().map(|it| it.table_bytes(graph, slice) + it.worker_bytes(graph, slice, piece)).sum()
 }
 
+/// The most tokens of a stream that a reader within the piece looks back over. `None` if it has no reader there.
+pub(crate) fn history(graph: &Graph, piece: &Piece, stream: StreamId) -> Option<u64> {
+    let ours = graph[stream].readers.iter().filter(|it| piece.stages.binary_search(it).is_ok());
+    let reads = ours.flat_map(|&stage| &graph[stage].reads);
+    reads.filter(|read| read.stream == stream).map(|read| read.peek + read.delay).max()
+}
+
 /// Covers a piece's stages with the longest kernels on offer, writers before readers. None goes on past
 /// a stage of `breaks`. Both lists are in order.
 pub fn segments(graph: &Graph, stages: &[StageId], slice: &Slice, breaks: &[StageId]) -> Vec<Segment> {
@@ -119,11 +126,7 @@ impl Segment {
             }
         };
         let tapes = graph[self.last()].writes.iter().map(|write| {
-            let ours = graph[write.stream].readers.iter().filter(|it| piece.stages.binary_search(it).is_ok());
-            let reads = ours.flat_map(|&stage| &graph[stage].reads);
-            let history =
-                reads.filter(|read| read.stream == write.stream).map(|read| read.peek + read.delay).max();
-            history.map_or(0, |history| {
+            history(graph, piece, write.stream).map_or(0, |history| {
                 bytes(write.stream, firings.saturating_mul(write.push).saturating_add(2 * history))
             })
         });

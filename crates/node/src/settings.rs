@@ -75,8 +75,6 @@ impl Settings {
 
     /// What the state machine may count on: the allowances, less what the shell needs beside it.
     pub(crate) fn profile(&self, bound: SocketAddr) -> Profile {
-        // It leaves a quarter of its memory unspoken for, which covers the intake and idle buffers.
-        let program_and_stacks = 20 * MIB;
         // The journal also grows with the pages in use, whatever the number of blocks.
         let journal = self.disk_bytes / 32 + MIB / 4;
         let dialled = if bound.ip().is_unspecified() {
@@ -91,7 +89,8 @@ impl Settings {
             pid: std::process::id(),
             dir: std::path::absolute(&self.dir).unwrap_or(self.dir.clone()).display().to_string(),
             cores: self.cores,
-            memory_bytes: self.memory_bytes - program_and_stacks,
+            // It leaves a quarter of its memory unspoken for, which covers the intake and idle buffers.
+            memory_bytes: self.memory_bytes - retune_compiler::PROCESS_BYTES,
             disk_bytes: self.disk_bytes - journal,
             footprint: Footprint {
                 page_bytes: retune_buffer::PAGE as u32,

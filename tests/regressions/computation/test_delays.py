@@ -133,7 +133,6 @@ def check_memory(bed, stages, x):
     assert max(peaks.values()) < 2 * 128, f"nodes with 128 MiB each took {peaks} MiB"
 
 
-@pytest.mark.open_bug("C15", timing=True)
 def test_initial_tokens_stay_within_the_memory_allowance(bed):
     check_memory(bed, delay_line(200_000), noise(1000, 1024))
 
@@ -142,6 +141,5 @@ def test_control_a_few_initial_tokens_stay_within_the_memory_allowance(bed):
     check_memory(bed, delay_line(1000), noise(1000, 1024))
 
 
-@pytest.mark.open_bug("C15", timing=True)
 def test_a_rare_firing_with_a_large_push_stays_within_the_memory_allowance(bed):
     check_memory(bed, sample_and_hold(400_000), noise(410_000, 256))

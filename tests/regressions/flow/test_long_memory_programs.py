@@ -105,12 +105,10 @@ def test_a_long_firing_recovers_from_a_backlog(bed):
     assert_read_to_the_end(bed, long_firing(bed, frames=1000), noise(1100 * FRAME, 64), reader_is_late=True)
 
 
-@pytest.mark.open_bug("C15", timing=True)
 def test_a_loop_with_a_long_delay_stays_within_the_memory_that_was_accepted(bed):
     assert_within_memory(bed, echo(bed, 64, delay=300_000))
 
 
-@pytest.mark.open_bug("C15", timing=True)
 def test_the_initial_tokens_of_a_long_delay_stay_within_the_memory_that_was_accepted(bed):
     stages = '[stages.copy]\nfrom = [{ stream = "x", delay = 1000000 }]\n[outputs]\nout = "copy"\n'
     assert_within_memory(bed, load(bed, f'frame = {FRAME}\n[inputs]\nx = "f32[lane=64]"\n{stages}'))

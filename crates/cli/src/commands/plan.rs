@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use miette::{IntoDiagnostic, Result, WrapErr};
 use retune_compiler::{
-    Compiled, Layout, Machine, Machines, NodeId, Proposal, best_where, bytes_text, rate_text,
+    Compiled, Layout, Machine, Machines, NodeId, PROCESS_BYTES, Proposal, best_where, bytes_text, rate_text,
 };
 use retune_stages::chain::Variant;
 
@@ -93,7 +93,7 @@ impl Plan {
     /// What the prediction takes for granted, and which option changes it.
     fn assumptions(&self, machines: &Machines) -> String {
         let (cores, kernels) = (self.cores, Variant::in_use().name());
-        let memory = bytes_text(machines.nodes[0].memory_bytes);
+        let memory = bytes_text(machines.nodes[0].memory_bytes + PROCESS_BYTES);
         let (link, disk) = (rate_text(self.link), rate_text(self.disk));
         let speeds = if self.speeds.is_empty() { "1" } else { "as given, or else 1" };
         let [ingest, send] = [machines.prices.ingest, machines.prices.send].map(|seconds| seconds * 1e9);
@@ -135,7 +135,8 @@ impl Plan {
                 cores: self.cores.into(),
                 memory_bytes: self
                     .memory
-                    .map_or(usual.memory_bytes * u64::from(self.cores), |bytes| bytes as u64),
+                    .map_or(usual.memory_bytes * u64::from(self.cores), |bytes| bytes as u64)
+                    .saturating_sub(PROCESS_BYTES),
                 link_rate: self.link,
                 disk_rate: self.disk,
                 ..usual

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use retune_graph::{Slice, StreamId};
 
 use super::Load;
+use super::peak::{Peaks, bursts, carry_bytes};
 use super::unit::{Need, Sampler, Unit, bytes_per_position, fraction};
 use crate::check::is_output;
 use crate::segment::{resident_bytes, segments};
@@ -57,6 +58,7 @@ struct Clerk<'a> {
     plan: &'a Compiled,
     machines: &'a Machines,
     units: Vec<Unit>,
+    peaks: Vec<Peaks>,
     costs: HashMap<(usize, Vec<usize>), ShardCost>,
     /// For each piece, the fraction of it that each node runs.
     fractions: Vec<Vec<f64>>,
@@ -164,10 +166,15 @@ impl<'a> Clerk<'a> {
             fractions
         });
         let mut sampler = Sampler::new(plan);
+        let bursts = bursts(plan, machines.floor);
+        let pieces = plan.plan.pieces.iter().enumerate();
         Clerk {
             plan,
             machines,
             units: (0..posts.len()).map(|index| Unit::sample(&mut sampler, index)).collect(),
+            peaks: pieces
+                .map(|(index, piece)| Peaks::sample(&mut sampler, index, piece.span, &bursts))
+                .collect(),
             costs: HashMap::new(),
             fractions: fractions.collect(),
             served: vec![Load::default(); posts.len() + 1],
@@ -184,7 +191,7 @@ impl<'a> Clerk<'a> {
     }
 
     fn cost(&mut self, index: usize, slice: &Slice) -> ShardCost {
-        let (plan, unit) = (self.plan, &self.units[index]);
+        let (plan, unit, peaks) = (self.plan, &self.units[index], &self.peaks[index]);
         let (graph, piece) = (&*plan.graph, &plan.plan.pieces[index]);
         let axes =
             graph[piece.stages[0]].writes.iter().take(1).flat_map(|write| &graph[write.stream].shape.axes);
@@ -199,14 +206,10 @@ impl<'a> Clerk<'a> {
                 .exports(index)
                 .iter()
                 .map(|&stream| bytes(stream, (ratio(graph[stream].rate) * piece.span as f64).ceil()));
-            let states =
-                piece.stages.iter().filter_map(|&stage| graph[stage].state).map(|state| bytes(state, 2.0));
-            let held = piece.stages.iter().map(|&stage| {
-                graph.bytes_held(stage) as f64 * fraction(graph, graph[stage].writes[0].stream, slice)
-            });
+            let largest_unit = needed.chain(made).sum::<f64>().max(peaks.bytes(graph, slice));
+            let carry: f64 = piece.stages.iter().map(|&stage| carry_bytes(graph, piece, stage, slice)).sum();
             let segments = segments(graph, &piece.stages, slice, &[]);
-            let memory = resident_bytes(graph, piece, slice, &segments) as f64
-                + needed.chain(made).chain(states).chain(held).sum::<f64>();
+            let memory = resident_bytes(graph, piece, slice, &segments) as f64 + largest_unit + carry;
             ShardCost {
                 seconds: unit.seconds(plan, index, slice, &segments, self.machines),
                 memory: memory as u64,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use retune_graph::{StageId, StreamId};
+use retune_graph::{Position, StageId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::Load;
@@ -22,6 +22,8 @@ pub struct Machines {
     pub readers: BTreeMap<StreamId, f64>,
     /// The positions a second at which input comes. Output comes a unit at a time, so this bounds a span.
     pub pace: f64,
+    /// No work before this will be done again, so the first units of a run count only until it has passed them.
+    pub floor: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +97,7 @@ impl Machines {
             sources: 1,
             readers: BTreeMap::new(),
             pace: f64::INFINITY,
+            floor: Position(0),
         }
     }
 

@@ -177,11 +177,12 @@ impl Unit {
 pub(super) struct Sampler<'a> {
     plan: &'a Compiled,
     fronts: HashMap<Position, Rc<Front>>,
+    real_fronts: HashMap<Position, Rc<Front>>,
 }
 
 impl<'a> Sampler<'a> {
     pub fn new(plan: &'a Compiled) -> Self {
-        Sampler { plan, fronts: HashMap::new() }
+        Sampler { plan, fronts: HashMap::new(), real_fronts: HashMap::new() }
     }
 
     fn front(&mut self, position: Position) -> Rc<Front> {
@@ -192,6 +193,15 @@ impl<'a> Sampler<'a> {
     fn work(&mut self, piece: usize, unit: u64) -> Option<Work> {
         let positions = self.plan.positions(piece, unit)?;
         Some(self.plan.work(piece, &self.front(positions.start), &self.front(positions.end), None))
+    }
+
+    /// The same with stages beginning where they really do, so that the unit in which they begin has their initial tokens.
+    pub fn real_work(&mut self, piece: usize, unit: u64) -> Option<Work> {
+        let (graph, positions) = (&*self.plan.graph, self.plan.positions(piece, unit)?);
+        let [from, to] = [positions.start, positions.end].map(|at| {
+            self.real_fronts.entry(at).or_insert_with(|| Rc::new(graph.front(at, &graph.open_ends()))).clone()
+        });
+        Some(self.plan.work(piece, &from, &to, None))
     }
 
     /// The frame whose first holder runs a unit, if the piece goes to holders.

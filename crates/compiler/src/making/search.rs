@@ -7,6 +7,7 @@ use std::sync::Arc;
 use retune_graph::Graph;
 
 use super::place::place;
+use crate::cost::Shortage;
 use crate::{
     Choices, Compiled, Layout, Machines, Plan, PlanError, Prediction, Sequential, Style, USUAL_TEAM, predict,
 };
@@ -23,6 +24,9 @@ const LONGEST_UNIT_SECONDS: f64 = 0.1;
 
 /// A plan with more pieces than this spends its time on messages, so it is made only if it is asked for by name.
 const MAX_PIECES: usize = 128;
+
+/// How often a search that nothing fits is repeated with more memory, to find a size to name.
+const MAX_LARGER_SEARCHES: usize = 8;
 
 /// A plan, and how it should run.
 #[derive(Clone, Debug)]
@@ -109,8 +113,15 @@ pub struct Search {
 
 type Placed = Result<Arc<Proposal>, PlanError>;
 
-/// Each comes with the most memory that its plan asks of a node, so that the mildest can be reported.
-type Refusals = Vec<(Option<u64>, PlanError)>;
+/// Why the plans of a search would not do.
+#[derive(Default)]
+struct Refusals {
+    /// Of those that were too large, the one that asks for the least memory.
+    mildest: Option<Shortage>,
+    /// Whether any did fit.
+    has_fitted: bool,
+    unsound: Option<PlanError>,
+}
 
 impl Search {
     pub fn new(graph: Arc<Graph>, machines: Machines) -> Search {
@@ -124,19 +135,44 @@ impl Search {
         layouts: &[Layout],
         acceptable: impl Fn(&Proposal) -> bool,
     ) -> Result<(Style, Proposal), PlanError> {
-        let mut refusals = Vec::new();
+        let mut refusals = Refusals::default();
+        let best = self.best_of(layouts, acceptable, &mut refusals);
+        best.map(|(style, proposal)| (style, Proposal::clone(&proposal))).ok_or_else(|| match refusals {
+            Refusals { mildest: Some(shortage), has_fitted: true, .. } => shortage.into(),
+            Refusals { mildest: Some(shortage), .. } => {
+                shortage.needing(self.enough(layouts, shortage.needs)).into()
+            }
+            Refusals { unsound: Some(error), .. } => error,
+            _ => PlanError("there is no other plan for these nodes".into()),
+        })
+    }
+
+    /// An allowance from `bytes` on with which the search finds a plan. Choices depend on the nodes' memory, so the
+    /// plan that would fit in `bytes` may not be tried there.
+    fn enough(&self, layouts: &[Layout], mut bytes: u64) -> u64 {
+        for _ in 0..MAX_LARGER_SEARCHES {
+            let (mut machines, mut refusals) = (self.machines.clone(), Refusals::default());
+            machines.nodes.iter_mut().for_each(|node| node.memory_bytes = node.memory_bytes.max(bytes));
+            let best = Search::new(self.graph.clone(), machines).best_of(layouts, |_| true, &mut refusals);
+            match refusals.mildest.filter(|_| best.is_none()) {
+                Some(shortage) => bytes = shortage.needs,
+                None => break,
+            }
+        }
+        bytes
+    }
+
+    fn best_of(
+        &self,
+        layouts: &[Layout],
+        acceptable: impl Fn(&Proposal) -> bool,
+        refusals: &mut Refusals,
+    ) -> Option<(Style, Arc<Proposal>)> {
         let is_hopeless =
             |layout| layout == Layout::Unfused && layouts.len() > 1 && self.graph.stages.len() > MAX_PIECES;
         let hopeful = layouts.iter().filter(|&&layout| !is_hopeless(layout));
-        let found = hopeful.filter_map(|&layout| self.best_in(layout, &acceptable, &mut refusals));
-        let best = found
-            .reduce(|old, new| if new.1.prediction.rate > old.1.prediction.rate * TIE { new } else { old });
-        best.map(|(style, proposal)| (style, Proposal::clone(&proposal))).ok_or_else(|| {
-            match refusals.into_iter().min_by_key(|(memory, _)| *memory) {
-                Some((_, refusal)) => refusal,
-                None => PlanError("there is no other plan for these nodes".into()),
-            }
-        })
+        let found = hopeful.filter_map(|&layout| self.best_in(layout, &acceptable, refusals));
+        found.reduce(|old, new| if new.1.prediction.rate > old.1.prediction.rate * TIE { new } else { old })
     }
 
     /// Coordinate descent: takes the best of each of a layout's settings in turn.
@@ -162,17 +198,18 @@ impl Search {
                     continue;
                 }
                 styles.push(style);
-                let Ok(proposal) =
-                    self.placed(choices).map_err(|refusal| refusals.push((Some(u64::MAX), refusal)))
-                else {
-                    continue;
-                };
+                let placed = self.placed(choices).map_err(|error| _ = refusals.unsound.get_or_insert(error));
+                let Some(proposal) = placed.ok().filter(|it| it.is_prompt(&self.machines)) else { continue };
                 let prediction = &proposal.prediction;
+                if let Some(shortage) = prediction.shortage(&self.machines) {
+                    refusals.mildest =
+                        refusals.mildest.filter(|it| it.needs <= shortage.needs).or(Some(shortage));
+                    continue;
+                }
+                refusals.has_fitted = true;
                 let faster =
                     best.as_ref().is_none_or(|(_, best)| prediction.rate > best.prediction.rate * WORTHWHILE);
-                if let Err(refusal) = prediction.check_memory(&self.machines) {
-                    refusals.push((prediction.nodes.iter().map(|node| node.memory_bytes).max(), refusal));
-                } else if faster && proposal.is_prompt(&self.machines) && acceptable(&proposal) {
+                if faster && acceptable(&proposal) {
                     best = Some((style, proposal));
                 }
             }

@@ -1,7 +1,7 @@
 //! What the compiler decides. Review a changed snapshot as carefully as code.
 
 use insta::assert_snapshot;
-use retune_compiler::{Choices, Layout, Machine, Machines, Proposal, Style, best};
+use retune_compiler::{Choices, Layout, Machine, Machines, PROCESS_BYTES, Proposal, Style, best};
 
 use crate::toy::{echo, propose, sonar};
 
@@ -56,7 +56,8 @@ fn the_best_structure_follows_what_is_scarce() {
 
 #[test]
 fn a_plan_that_fits_nowhere_is_refused() {
-    let error = best(&sonar(None), &machines(2, |_, node| node.memory_bytes = 64 << 20)).unwrap_err();
+    let small = machines(2, |_, node| node.memory_bytes = (64 << 20) - PROCESS_BYTES);
+    let error = best(&sonar(None), &small).unwrap_err();
     assert!(error.0.contains("but has 64.0 MiB: allow it more memory"), "{error}");
     assert!(best(&sonar(None), &Machines::alike(0)).is_err());
 }

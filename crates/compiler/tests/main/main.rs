@@ -3,5 +3,6 @@ mod costs;
 mod decisions;
 mod files;
 mod large;
+mod memory;
 mod tasks;
 mod toy;

@@ -60,7 +60,8 @@ fn peak_bytes(view: &View, proposed: &PlanEntry) -> u64 {
     let (new, old) = (compile(proposed), Vec::from_iter(view.plans.log.iter().map(compile)));
     let machines =
         view.roster.iter().map(|(id, member)| Machine { cores: member.profile.cores, ..Machine::usual(id) });
-    let loads = predict(&new, &Machines::new(machines.collect())).nodes;
+    let machines = Machines { floor: view.marks.floor, ..Machines::new(machines.collect()) };
+    let loads = predict(&new, &machines).nodes;
     let needs = loads.iter().map(|load| {
         let (mut kernels, mut bytes) = (Vec::new(), load.memory_bytes);
         for (plan, is_old) in [(&new, false)].into_iter().chain(old.iter().map(|plan| (plan, true))) {
