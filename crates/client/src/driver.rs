@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use retune_net::{Limits, LinkError, Security};
-use retune_protocol::{Link, Net, StateMachine, Time};
+use retune_protocol::{Link, Message, Net, StateMachine, Time};
 use retune_shell::{Clock, Event, Links};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -50,6 +50,8 @@ struct Contact {
 impl Contact {
     fn observe(&mut self, event: &Event, now: Time) {
         match event {
+            // It does not renew the lease of a request.
+            Event::Message { message: Message::Receiving, .. } => {}
             Event::Message { link: Link::Controller, .. } => {
                 (self.heard_at, self.last_loss) = (Some(now), None)
             }

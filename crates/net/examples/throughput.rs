@@ -58,7 +58,7 @@ async fn receive(
     for _ in 0..count {
         let (link, message, body) = loop {
             match board.next().await {
-                Event::Accepted { .. } => {}
+                Event::Accepted { .. } | Event::Arriving { .. } => {}
                 Event::Message { link, message, body, .. } => break (link, message, body),
                 Event::Lost { why, .. } => panic!("lost a link: {why}"),
             }

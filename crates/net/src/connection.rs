@@ -34,6 +34,7 @@ pub struct Exchange<L, M> {
 pub enum Report<M> {
     /// A caller has shaken hands. Its first message follows at once.
     Answered,
+    Arriving,
     Received(Received<M>),
     Ended(LinkError),
 }
@@ -46,7 +47,7 @@ pub struct Connection<L> {
     pub meter: Meter,
 }
 
-impl<L, M: DeserializeOwned> Exchange<L, M> {
+impl<L: Send + Sync, M: DeserializeOwned + Send> Exchange<L, M> {
     pub fn connection(&self, link: L, right: Right) -> Arc<Connection<L>> {
         let outbox = match right {
             Right::Member => Outbox::default(),
@@ -65,7 +66,9 @@ impl<L, M: DeserializeOwned> Exchange<L, M> {
             let dial = Box::pin(handshake::dial(&address, connection.right, &self.security, self.version));
             let transport =
                 timeout(self.limits.handshake, dial).await.map_err(|_| LinkError::Slow("answer"))??;
-            let reader = Reader::new(&transport, self.pools(connection.right), &connection.meter);
+            let on_progress = || self.report(&connection, Report::Arriving);
+            let reader =
+                Reader::new(&transport, self.pools(connection.right), &connection.meter, &on_progress);
             self.converse(&connection, &transport, reader).await
         })
         .await;
@@ -73,7 +76,9 @@ impl<L, M: DeserializeOwned> Exchange<L, M> {
 
     /// The shell never hears of a caller that says nothing, so it is for us to hang up on it.
     pub async fn serve(&self, connection: Arc<Connection<L>>, transport: Transport) -> Result<(), LinkError> {
-        let mut reader = Reader::new(&transport, self.pools(connection.right), &connection.meter);
+        let on_progress = || self.report(&connection, Report::Arriving);
+        let mut reader =
+            Reader::new(&transport, self.pools(connection.right), &connection.meter, &on_progress);
         let first = tokio::select! {
             first = reader.next() => first,
             _ = sleep(self.limits.patience * 4) => return Err(LinkError::Slow("say anything")),

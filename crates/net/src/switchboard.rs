@@ -27,6 +27,10 @@ pub enum Event<L, M> {
         link: L,
         right: Right,
     },
+    /// A long message is on its way, and has got further. This comes twice a second for as long as that is so.
+    Arriving {
+        link: L,
+    },
     /// With the CRC-32C of the body as it arrived, for its owner to compare.
     Message {
         link: L,
@@ -209,6 +213,7 @@ where
                 return Some(Event::Accepted { link, right });
             }
             _ if !current => return None,
+            Report::Arriving => return Some(Event::Arriving { link }),
             Report::Ended(why) => why,
             Report::Received(received) => {
                 let needed = (self.needs)(&received.message);

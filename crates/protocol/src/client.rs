@@ -43,6 +43,10 @@ impl<C: Client> StateMachine for C {
         }
     }
 
+    fn arriving(&mut self, now: Time, link: Link) {
+        self.up_mut().arriving(now, link);
+    }
+
     fn lost(&mut self, now: Time, link: Link) {
         self.up_mut().lost(now, link);
         self.digest();

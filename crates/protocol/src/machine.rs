@@ -59,6 +59,10 @@ pub trait StateMachine {
         self.receive(now, link, message, body)
     }
 
+    /// A long message has got further on the link. Call every [`PROGRESS_INTERVAL`](crate::limits::PROGRESS_INTERVAL)
+    /// for as long as that is so. Pings and their answers wait behind it, so this is the only sign of life.
+    fn arriving(&mut self, now: Time, link: Link);
+
     /// The link broke, or could not be dialled.
     fn lost(&mut self, now: Time, link: Link);
 

@@ -127,7 +127,10 @@ impl Operator {
             .filter(|(_, upload)| upload.done.is_none() && now >= upload.due)
             .take(CHUNKS_IN_FLIGHT)
         {
-            for (node, _) in upload.sent.extract_if(.., |_, sent| now >= *sent + TRANSFER_TIMEOUT) {
+            let is_overdue = |&node: &NodeId, sent: &mut Time| {
+                now >= *sent + TRANSFER_TIMEOUT && !self.up.peers.is_transferring(now, node)
+            };
+            for (node, _) in upload.sent.extract_if(.., is_overdue) {
                 self.shunned.insert(node, now + TRANSFER_TIMEOUT);
             }
             for &node in nodes.iter().filter(|node| !self.shunned.contains_key(node)) {

@@ -111,7 +111,8 @@ impl Retriever {
         });
         for (key, ask_at) in wanted.take(FETCHES_IN_FLIGHT) {
             let nodes = up.outlook.view.roster.serving().filter(|&node| !up.peers.is_lost(node));
-            if let Some(node) = (up.now >= *ask_at).then(|| up.dice.pick(nodes)).flatten() {
+            let is_due = ask_at.is_zero() || (up.now >= *ask_at && !up.peers.is_any_transferring(up.now));
+            if let Some(node) = is_due.then(|| up.dice.pick(nodes)).flatten() {
                 *ask_at = up.now + FETCH_TIMEOUT;
                 up.send(Link::Node(node), Message::Fetch { run, key });
             }

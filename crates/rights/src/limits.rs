@@ -48,6 +48,8 @@ impl Quota {
 pub const MAX_UNREAD_REPLY_BYTES: usize = 64 * KIB;
 /// How long a message may keep others waiting for memory before it has to make way.
 pub const MAX_OBSTRUCTION: Duration = Duration::from_secs(1);
+/// While a long message arrives, its receiver says this often that it has got further.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// Requests of one link that the controller has not answered yet. A client has one or two.
 pub const MAX_REQUESTS_PER_LINK: usize = 128;
 /// Submissions that wait for their turn to be checked. Each holds a program.

@@ -109,7 +109,7 @@ impl Links {
             let event =
                 tokio::select! { event = self.board.next() => event, () = sleep_until(next) => continue };
             match event {
-                Event::Accepted { .. } => {}
+                Event::Accepted { .. } | Event::Arriving { .. } => {}
                 Event::Message { link, message, body, checksum } => {
                     let mut supplied = None;
                     if message.checksum == checksum && self.is_expected(link, &message) {

@@ -156,3 +156,16 @@ async fn a_peer_that_does_not_read_shows_as_blocked_and_is_then_lost() {
     (0..3).for_each(|_| board.send(Link::Server, &10, large.clone()));
     assert!(matches!(next(&mut board).await, Err(LinkError::Overflow(_))));
 }
+
+#[tokio::test]
+async fn a_slow_message_is_reported_while_it_arrives() {
+    let (mut server, address) = server(Security::default(), Limits::default()).await;
+    let bytes = recording(&[0, 100_000]).await;
+    let (start, rest) = bytes.split_at(50_000);
+    let mut tcp = play(&address, start).await;
+    assert!(next(&mut server).await.is_ok());
+    let event = tokio::time::timeout(Duration::from_secs(20), server.next()).await;
+    assert!(matches!(event, Ok(Event::Arriving { link: Link::Caller(0) })), "{event:?}");
+    tcp.write_all(rest).await.unwrap();
+    assert!(next(&mut server).await.unwrap().2 == body(100_000));
+}

@@ -53,7 +53,7 @@ async fn echo(security: Security, limits: Limits) -> String {
 async fn next(board: &mut Board) -> Result<(Link, u64, Bytes), LinkError> {
     loop {
         match tokio::time::timeout(Duration::from_secs(60), board.next()).await.expect("nothing happened") {
-            Event::Accepted { .. } => {}
+            Event::Accepted { .. } | Event::Arriving { .. } => {}
             Event::Message { link, message, body, .. } => return Ok((link, message, body)),
             Event::Lost { why, .. } => return Err(why),
         }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use retune_rights::limits::{MAX_OBSTRUCTION, max_standing_requests, max_unsent_bytes};
 
+use crate::settings::TRANSFER_TIMEOUT;
 use crate::{Link, Right, Time};
 
 /// A client that does not read can fill only this fraction of its right's allowance.
@@ -27,6 +28,10 @@ struct Client {
     usage: Usage,
     /// When it was last seen to have read something, and how much it had unsent then.
     progress: (Time, usize),
+    /// It has said that a long answer is arriving, and is believed until then.
+    reading_until: Time,
+    /// When it was last sent a body.
+    served: Time,
 }
 
 #[derive(Default)]
@@ -78,7 +83,8 @@ impl Clients {
     pub fn accept(&mut self, link: Link, right: Right) {
         if right != Right::Member {
             self.rights.entry(right).or_default();
-            self.links.insert(link, Client { right, usage: Usage::default(), progress: (Time::ZERO, 0) });
+            let (usage, progress, reading_until, served) = Default::default();
+            self.links.insert(link, Client { right, usage, progress, reading_until, served });
         }
     }
 
@@ -132,8 +138,18 @@ impl Clients {
         let Some(client) = self.links.get_mut(&link) else { return body };
         client.note_progress(now);
         client.progress.1 += body.len();
+        client.served = now;
         let counters = [&client.usage, &self.rights[&client.right]].map(|usage| usage.unsent_bytes.clone());
         counted(body, counters)
+    }
+
+    pub fn note_reading(&mut self, now: Time, link: Link) {
+        self.links.entry(link).and_modify(|client| client.reading_until = now + TRANSFER_TIMEOUT);
+    }
+
+    /// Sorts links that wait, so that whoever was served longest ago goes first.
+    pub fn put_in_turn(&self, links: &mut [Link]) {
+        links.sort_by_key(|link| self.links.get(link).map(|client| client.served));
     }
 
     /// The link to close so that `waiting` can be served: one that reads nothing while the allowance is used up.
@@ -145,7 +161,8 @@ impl Clients {
         let peers = self.links.iter_mut().filter(|(_, client)| client.right == right);
         let stuck = peers.filter_map(|(&link, client)| {
             client.note_progress(now);
-            (now >= client.progress.0 + MAX_OBSTRUCTION).then_some((client.progress.1, link))
+            (now >= client.reading_until.max(client.progress.0 + MAX_OBSTRUCTION))
+                .then_some((client.progress.1, link))
         });
         stuck.max().map(|(_, link)| link)
     }
@@ -205,5 +222,18 @@ mod tests {
         assert!(!clients.has_room(waiting) && clients.has_room(watcher));
         assert_eq!(clients.obstacle(MAX_OBSTRUCTION / 2, waiting), None);
         assert_eq!(clients.obstacle(MAX_OBSTRUCTION, waiting), Some(deaf));
+    }
+
+    #[test]
+    fn a_client_that_is_reading_a_long_answer_is_waited_for_and_then_goes_last() {
+        let mut clients = clients(&[Right::Read, Right::Read]);
+        let (mut links, second) = ([0, 1].map(Link::Caller), Time::from_secs(1));
+        let [slow, waiting] = links;
+        let _unread = clients.charge(second, slow, vec![0; 2 << 20].into());
+        clients.note_reading(9 * second, slow);
+        assert_eq!(clients.obstacle(10 * second, waiting), None);
+        assert_eq!(clients.obstacle(9 * second + TRANSFER_TIMEOUT, waiting), Some(slow));
+        clients.put_in_turn(&mut links);
+        assert_eq!(links, [waiting, slow]);
     }
 }

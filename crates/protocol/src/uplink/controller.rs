@@ -70,6 +70,11 @@ impl ControllerLink {
         }
     }
 
+    /// A long message has got further, in either direction. The answer to a beat waits behind it.
+    pub fn note_progress(&mut self, now: Time) {
+        self.unanswered_since = self.unanswered_since.map(|_| now);
+    }
+
     pub fn lose(&mut self, now: Time, jitter: Duration) {
         self.failed_dials += 1;
         self.next_beat = now + REDIAL_DELAY * self.failed_dials.min(6) + jitter;
@@ -247,6 +252,14 @@ mod tests {
         assert_eq!([(); 3].map(|()| link.beat(Time::ZERO, INTERVAL)), [true, true, false]);
         link.hear(Time::ZERO, &update());
         assert_eq!([(); 2].map(|()| link.beat(Time::ZERO, INTERVAL)), [true, false]);
+    }
+
+    #[test]
+    fn a_leader_whose_long_message_is_arriving_is_not_hung_up_on() {
+        let mut link = ControllerLink::default();
+        link.beat(Time::ZERO, INTERVAL);
+        link.note_progress(ms(9000));
+        assert_eq!([10_000, 11_000].map(|now| link.tick(ms(now), Duration::ZERO, 3)), [false, true]);
     }
 
     #[test]

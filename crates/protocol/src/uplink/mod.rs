@@ -146,6 +146,10 @@ impl Uplink {
     pub fn receive(&mut self, now: Time, link: Link, message: Message) -> Option<Message> {
         self.advance(now);
         match link {
+            Link::Node(_) | Link::Controller if matches!(message, Message::Receiving) => {
+                self.note_progress(link);
+                return None;
+            }
             Link::Node(node) if self.me != Some(node) && self.peers.heard(self.now, node) => {
                 self.news.push_back(News::Back(node));
             }
@@ -183,6 +187,24 @@ impl Uplink {
             other => return Some(other),
         }
         None
+    }
+
+    /// See [`StateMachine::arriving`](crate::StateMachine::arriving).
+    pub fn arriving(&mut self, now: Time, link: Link) {
+        self.advance(now);
+        self.note_progress(link);
+        // The sender cannot see how far its bytes have come. A controller has no need to know.
+        if link != Link::Controller {
+            self.send(link, Message::Receiving);
+        }
+    }
+
+    fn note_progress(&mut self, link: Link) {
+        match link {
+            Link::Node(node) => self.peers.note_progress(self.now, node),
+            Link::Controller => self.controller.note_progress(self.now),
+            Link::Caller(_) => {}
+        }
     }
 
     pub fn lost(&mut self, now: Time, link: Link) {

@@ -2,6 +2,9 @@
 //!
 //! Every timeout here grows with the time that pings usually take. If all peers are slow, to turn from one to another
 //! gains nothing, and to hang up and ask everything again is how an overload comes to feed itself.
+//!
+//! A peer whose answer to a ping waits behind a long message is *silent*, so its work is asked of others too. But while
+//! that message gets further, the peer is neither hung up on nor accused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +12,7 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use crate::machine::{Time, ms};
-use crate::settings::MIN_SILENCE_TIMEOUT;
+use crate::settings::{MIN_SILENCE_TIMEOUT, TRANSFER_TIMEOUT};
 
 /// How long a node that we wait on may say nothing before it is pinged.
 const QUIET: Duration = ms(60);
@@ -36,11 +39,20 @@ pub(crate) struct Peers {
 #[derive(Default)]
 struct Peer {
     heard: Time,
+    /// When a long message last got further on its link, in either direction.
+    progressed: Option<Time>,
     pinged: Option<Time>,
     /// When to dial again.
     lost: Option<Time>,
     silent_since: Option<Time>,
     is_absent: bool,
+}
+
+impl Peer {
+    /// The later of `since` and the last progress.
+    fn still_since(&self, since: Time) -> Time {
+        since.max(self.progressed.unwrap_or_default())
+    }
 }
 
 pub(crate) enum Chore {
@@ -63,8 +75,23 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.is_absent || peer.lost.is_some())
     }
 
+    /// How long it has been silent with no bytes moving.
     pub fn silent_for(&self, now: Time, node: NodeId) -> Duration {
-        self.peers.get(&node).and_then(|peer| peer.silent_since).map_or(Duration::ZERO, |since| now - since)
+        let since = self.peers.get(&node).and_then(|peer| Some(peer.still_since(peer.silent_since?)));
+        since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn note_progress(&mut self, now: Time, node: NodeId) {
+        self.peers.entry(node).or_default().progressed = Some(now);
+    }
+
+    /// Whether its link is busy with a long message. To send or fetch a block again would only lengthen the queue.
+    pub fn is_transferring(&self, now: Time, node: NodeId) -> bool {
+        self.peers.get(&node).and_then(|peer| peer.progressed).is_some_and(|at| now < at + TRANSFER_TIMEOUT)
+    }
+
+    pub fn is_any_transferring(&self, now: Time) -> bool {
+        self.known().any(|node| self.is_transferring(now, node))
     }
 
     pub fn accused(&self, now: Time) -> Vec<NodeId> {
@@ -82,12 +109,14 @@ impl Peers {
     /// Returns whether its link had been lost.
     pub fn heard(&mut self, now: Time, node: NodeId) -> bool {
         self.uneasy.remove(&node);
-        let old = self.peers.insert(node, Peer { heard: now, ..Peer::default() });
-        if let Some(Peer { pinged: Some(pinged), lost: None, .. }) = old {
+        let peer = self.peers.entry(node).or_default();
+        let old =
+            std::mem::replace(peer, Peer { heard: now, progressed: peer.progressed, ..Peer::default() });
+        if let Peer { pinged: Some(pinged), lost: None, .. } = old {
             // One long pause must not teach us to be patient with the next.
             self.usual = (self.usual * 15 + (now - pinged).min(self.patience())) / 16;
         }
-        old.is_some_and(|old| old.lost.is_some())
+        old.lost.is_some()
     }
 
     /// Whether even the usual ping is slow. Whatever can wait should then wait.
@@ -109,6 +138,7 @@ impl Peers {
         *peer = Peer {
             lost: Some(now + REDIAL),
             pinged: None,
+            progressed: None,
             silent_since: peer.silent_since.or(Some(now)),
             ..*peer
         };
@@ -137,14 +167,15 @@ impl Peers {
         let (mut chores, patience) = (Vec::new(), self.patience());
         for &node in &self.uneasy {
             let peer = self.peers.get_mut(&node).expect("an uneasy peer is a peer");
-            if let Some(pinged) = &mut peer.pinged {
-                *pinged = now.min(*pinged + lull);
-                if now >= *pinged + HOPELESS.max(patience * 4) {
+            peer.progressed = peer.progressed.map(|at| now.min(at + lull));
+            peer.pinged = peer.pinged.map(|at| now.min(at + lull));
+            if let Some(pinged) = peer.pinged {
+                if now >= peer.still_since(pinged) + HOPELESS.max(patience * 4) {
                     chores.push(Chore::HangUp(node));
-                } else if now >= *pinged + patience && peer.silent_since.is_none() {
+                } else if now >= pinged + patience && peer.silent_since.is_none() {
                     peer.silent_since = Some(now);
                     chores.push(Chore::FellSilent(node));
-                } else if now >= *pinged + ABSENT.max(patience)
+                } else if now >= pinged + ABSENT.max(patience)
                     && !std::mem::replace(&mut peer.is_absent, true)
                 {
                     chores.push(Chore::FellSilent(node));
@@ -155,5 +186,28 @@ impl Peers {
             }
         }
         chores
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: NodeId = NodeId(0);
+
+    fn hangs_up(peers: &mut Peers, now: Time) -> bool {
+        peers.tick(now, Duration::ZERO, |_| true).iter().any(|chore| matches!(chore, Chore::HangUp(_)))
+    }
+
+    #[test]
+    fn a_peer_is_silent_behind_a_long_message_but_is_given_up_only_once_that_has_stopped() {
+        let mut peers = Peers::default();
+        assert!(peers.watch(ms(1000), NODE, Time::ZERO));
+        for now in (3..=60).map(|half| ms(500 * half)) {
+            assert!(!hangs_up(&mut peers, now) && peers.accused(now).is_empty() && peers.is_silent(NODE));
+            peers.note_progress(now, NODE);
+        }
+        assert_eq!(peers.accused(ms(33_500)), [NODE]);
+        assert!(hangs_up(&mut peers, ms(34_000)));
     }
 }

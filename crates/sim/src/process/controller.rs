@@ -55,7 +55,8 @@ impl Shell for ControllerShell {
             (Input::Replay(link, message), Some((_, controller))) => {
                 controller.receive(turn.now, link, message, Bytes::new())
             }
-            (Input::Committed(_) | Input::Deposed(_), _) | (Input::Lost(_) | Input::Replay(..), None) => {}
+            (Input::Committed(_) | Input::Deposed(_), _)
+            | (Input::Arriving(_) | Input::Lost(_) | Input::Replay(..), None) => {}
             (Input::Message(link, ..), None) => turn.world.close(turn.pid, link),
             // It may have been closed by an earlier input of this batch, and then nothing more is heard of it.
             (Input::Message(link, ..), _) if !turn.world.processes[turn.pid].links.contains_key(&link) => {}

@@ -52,6 +52,7 @@ pub enum Seat {
 #[allow(clippy::large_enum_variant)]
 pub enum Input {
     Message(Link, Message, Bytes),
+    Arriving(Link),
     Lost(Link),
     // For nodes.
     Accepted(Link, Right),
@@ -130,6 +131,7 @@ impl Turn<'_> {
     fn hear(&self, machine: &mut impl StateMachine, input: Input) {
         match input {
             Input::Message(link, message, body) => machine.receive(self.now, link, message, body),
+            Input::Arriving(link) => machine.arriving(self.now, link),
             Input::Lost(link) => machine.lost(self.now, link),
             _ => unreachable!("an input went to the wrong kind of process"),
         }

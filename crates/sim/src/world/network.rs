@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_protocol::limits::{Quota, max_unsent_bytes};
+use retune_protocol::limits::{PROGRESS_INTERVAL, Quota, max_unsent_bytes};
 use retune_protocol::{Link, Message, Net, Right, Time};
 
 use super::trace::Brief;
@@ -305,10 +305,27 @@ impl World {
             delay += self.chance.spread(slow);
         }
         let incoming = &mut self.network.ends[to].incoming;
-        let (last, arrival) = (incoming.back().map(|&(last, _)| last), self.agenda.now + delay);
+        let (last, mut arrival) = (incoming.back().map(|&(last, _)| last), self.agenda.now + delay);
+        if let (Packet::Message(_, body), Some(bandwidth)) = (&packet, self.scenario.client_bandwidth)
+            && [from_host, to_host].iter().any(|host| matches!(host, Host::Client(_)))
+        {
+            let start = arrival.max(last.unwrap_or_default());
+            arrival = start + Duration::from_secs_f64(body.len() as f64 / bandwidth);
+            self.tally.longest_transfer = self.tally.longest_transfer.max(arrival - start);
+            let ticks = (1..).map(|tick| start + PROGRESS_INTERVAL * tick).take_while(|&at| at < arrival);
+            ticks.for_each(|at| self.agenda.at(at, Event::Arriving(to)));
+        }
         incoming.push_back((arrival.max(last.unwrap_or_default()), packet));
         if last.is_none_or(|last| last < arrival) {
             self.agenda.at(arrival, Event::Arrive(to));
+        }
+    }
+
+    pub(super) fn arriving(&mut self, to: usize) {
+        let (network, end) = (&self.network, &self.network.ends[to]);
+        let is_open = !network.is_firewalled(to) && network.passes(network.ends[to ^ 1].host, end.host);
+        if let Some((pid, link)) = end.owner.filter(|_| is_open && !end.incoming.is_empty()) {
+            self.post(pid, Input::Arriving(link));
         }
     }
 
