@@ -96,7 +96,7 @@ impl Packing {
             return None;
         }
         let mut len = header.len();
-        let mut body = Buffer::new(len + cells().map(|cell| page::most_bytes(cell.len())).sum::<usize>());
+        let mut body = Buffer::new(layout.most_packed_bytes());
         body[..len].copy_from_slice(&header);
         see(&header);
         for (cell, code) in cells().zip(codes) {
@@ -117,6 +117,14 @@ pub fn is_sound(body: &[u8], len: usize) -> bool {
         || Layout::take(&mut rest, len).is_some_and(|layout| {
             layout.pages(len).all(|cell| Page::take(&mut rest, cell.len()).is_some()) && rest.is_empty()
         })
+}
+
+/// Whether `body` is sound, was packed from `len` bytes and no more, and is no longer than packing can make it.
+///
+/// A body that is only sound may claim to be cut from a far longer one, and then takes as much memory to unpack.
+pub fn is_whole(body: &[u8], len: usize) -> bool {
+    let is_modest = |layout: Layout| layout.bytes() == len && body.len() <= layout.most_packed_bytes();
+    body.len() == len || (is_sound(body, len) && Layout::take(&mut &*body, len).is_some_and(is_modest))
 }
 
 /// The bytes in each row of a sound `body` for `len` bytes, if it is packed in strips.

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use crate::groups::GROUP;
-use crate::page::{PAGE, Page};
+use crate::page::{PAGE, Page, most_bytes};
 
 /// The most bytes of a row in one strip: 16 antennas, which fill the widest vectors.
 const STRIP_BYTES: usize = 32;
@@ -99,6 +99,16 @@ impl Layout {
 
     pub fn row_bytes(self) -> usize {
         self.strips.row_bytes as usize
+    }
+
+    /// Of all the rows that were packed.
+    pub fn bytes(self) -> usize {
+        self.rows * self.row_bytes()
+    }
+
+    /// The longest body that packing them can give.
+    pub fn most_packed_bytes(self) -> usize {
+        self.header().len() + self.pages(self.bytes()).map(|cell| most_bytes(cell.len())).sum::<usize>()
     }
 
     /// Those that hold the first `len` bytes, in the order of the body.

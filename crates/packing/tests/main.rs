@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
-use retune_packing::{Packing, Strip, Strips, cut, is_sound, unpack};
+use retune_packing::{Packing, Strip, Strips, cut, is_sound, is_whole, unpack};
 
 /// Stretches of any length, each with a size of its own and some rate of wild bytes.
 fn stretches() -> impl Strategy<Value = Bytes> {
@@ -144,4 +144,17 @@ fn gaussian_noise_packs_close_to_its_entropy() {
         assert!(bits < entropy + excess, "rms {rms} took {bits} bits, and its entropy is {entropy}");
         assert_eq!(unpack(&body, plain.len(), 0..plain.len()), plain);
     }
+}
+
+#[test]
+fn a_body_that_is_far_larger_than_its_bytes_is_sound_but_not_whole() {
+    let plain = quiet(4096 * 64, 1);
+    let body = Packing::InStrips(Strips::of(0..64)).pack(&plain);
+    assert!(body.len() < plain.len() && is_whole(&body, plain.len()));
+    let of_one_row = &cut(&body, plain.len(), plain.len() / 2).unwrap();
+    assert!(is_sound(of_one_row, 64) && !is_whole(of_one_row, 64));
+
+    // One page at one bit a byte, with as many patches as it can count.
+    let patched = [&[1, 255, 255][..], &[0; 128], &[0; 3 * 65_535]].concat();
+    assert!(is_sound(&patched, 1024) && !is_whole(&patched, 1024));
 }

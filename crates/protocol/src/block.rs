@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
-use retune_packing::{is_sound, unpack};
+use retune_packing::{is_whole, unpack};
 use serde::{Deserialize, Serialize};
 
 use crate::view::RunId;
@@ -64,7 +64,7 @@ impl Label {
 
     /// Whether the body has a form that this block may have. Only input is ever packed.
     pub fn fits(&self, body: &[u8]) -> bool {
-        body.len() == self.len || (matches!(self.key, Key::Input { .. }) && is_sound(body, self.len))
+        body.len() == self.len || (matches!(self.key, Key::Input { .. }) && is_whole(body, self.len))
     }
 
     pub fn describes(&self, bytes: &[u8]) -> bool {

@@ -144,7 +144,6 @@ def send_a_packed_block(bed, *, row_bytes):
     )
 
 
-@pytest.mark.open_bug("D4", timing=True)
 def test_a_packed_block_cannot_take_a_node_beyond_its_memory(bed):
     """A block of one 448 KiB token comes as a sound body of 112 MiB, and unpacking it fills 448 MiB more."""
     send_a_packed_block(bed, row_bytes=448 << 10)
