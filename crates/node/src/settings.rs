@@ -67,6 +67,8 @@ impl Settings {
         Limits {
             client_body_bytes: memory / 2,
             intake_bytes: usual.intake_bytes.min(memory / 16),
+            // All the parts of one result are sent at once.
+            outbox_bytes: usual.outbox_bytes.max(memory),
             reply_bytes: usual.reply_bytes.min(memory / 16),
             callers: usual.callers.min(memory / LINK_BYTES),
             ..usual

@@ -5,6 +5,7 @@ use retune_graph::{Name, Position, Writer, overlap};
 
 use crate::block::Key;
 use crate::frames::{frame_of, frame_tokens, input_width, source_region};
+use crate::limits::MAX_BODY_BYTES;
 use crate::outlook::{Outlook, Running};
 use crate::view::{CANDIDATES, PlanEntry};
 use crate::{Job, Nodes, Via};
@@ -56,7 +57,7 @@ pub(crate) struct Router<'a> {
 }
 
 impl Router<'_> {
-    /// The routes cover `name` exactly once, less any output beyond the end of the stream.
+    /// The routes cover `name` exactly once, less any output beyond the end of the stream. Each answer fits one message.
     pub fn route(&self, origin: Origin, name: &Name) -> Vec<Route> {
         let routes = match (origin, self.run.graph[name.stream].writer) {
             (_, Writer::Input(input)) => self.input(input, name),
@@ -64,7 +65,14 @@ impl Router<'_> {
             (Origin::Need { epoch, .. }, _) => self.written(epoch, name),
             (Origin::Carry { position, epoch, .. }, _) => self.carry(position, epoch, name),
         };
-        routes.unwrap_or_else(|| vec![Route::unknown(name.clone(), None)])
+        let mut routes = routes.unwrap_or_else(|| vec![Route::unknown(name.clone(), None)]);
+        let elements = MAX_BODY_BYTES / self.run.graph[name.stream].shape.elem.bytes();
+        let too_large = |route: &mut Route| route.via.is_some() && route.name.elements() > elements;
+        for route in routes.extract_if(.., too_large).collect::<Vec<_>>() {
+            let names = divide(route.name.clone(), elements);
+            routes.extend(names.into_iter().map(|name| Route { name, ..route.clone() }));
+        }
+        routes
     }
 
     fn undealt(&self, frame: u64) -> Option<u64> {
@@ -192,5 +200,40 @@ impl Router<'_> {
             }
         });
         routes.collect()
+    }
+}
+
+/// Halves `name` until no part has more than `most_elements`: between tokens, or else along the outermost axis.
+fn divide(name: Name, most_elements: usize) -> Vec<Name> {
+    if name.elements() <= most_elements {
+        return vec![name];
+    }
+    let (mut first, mut second) = (name.clone(), name.clone());
+    if name.token_count() > 1 {
+        let middle = name.tokens.start + name.token_count() / 2;
+        (first.tokens.end, second.tokens.start) = (middle, middle);
+    } else {
+        let axis = name.region.0.iter().position(|range| range.len() > 1).expect("it has several elements");
+        let middle = name.region.0[axis].start + name.region.0[axis].len() / 2;
+        (first.region.0[axis].end, second.region.0[axis].start) = (middle, middle);
+    }
+    [first, second].into_iter().flat_map(|half| divide(half, most_elements)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_graph::{Region, StreamId};
+
+    use super::*;
+
+    #[test]
+    fn the_parts_of_a_large_name_are_small_and_cover_it_once() {
+        let name = Name { stream: StreamId(0), tokens: 3..8, region: Region(vec![1..2, 2..9, 0..10].into()) };
+        for most_elements in [1, 9, 69, 70, 349, 350] {
+            let parts = divide(name.clone(), most_elements);
+            assert!(parts.iter().all(|part| part.elements() <= most_elements && name.contains(part)));
+            assert!((0..parts.len()).all(|i| parts[..i].iter().all(|it| it.overlap(&parts[i]).is_none())));
+            assert_eq!(parts.iter().map(Name::elements).sum::<usize>(), name.elements());
+        }
     }
 }

@@ -32,11 +32,11 @@ impl Quota {
             // A consumer's report says in words what it waits for, and from whom.
             Right::Read => (1024, 64 * KIB, 0, 256, 4096),
             // A source's report may have a line for every node. A node allows less if its memory is small.
-            Right::Feed => (4096, 256 * KIB, 1024 * MIB, 256, 8192),
+            Right::Feed => (4096, 256 * KIB, MAX_BODY_BYTES, 256, 8192),
             // A submission has a program, a plan and two lists. Tables travel in chunks.
             Right::Control => (256, 2 * MIB, TABLE_CHUNK_BYTES, 32, 1024),
             // Members are trusted, so these only catch mistakes.
-            Right::Member => (16_384, 16 * MIB, 1024 * MIB, 1024, 256),
+            Right::Member => (16_384, 16 * MIB, MAX_BODY_BYTES, 1024, 256),
         };
         Quota { links, head_bytes, body_bytes, queued_messages, pending_requests }
     }
@@ -44,6 +44,8 @@ impl Quota {
 
 // Links.
 
+/// Of one message. A larger value is asked for in parts.
+pub const MAX_BODY_BYTES: usize = 1024 * MIB;
 /// A client's link is not read while more than this of replies waits for it, so it cannot ask faster than it listens.
 pub const MAX_UNREAD_REPLY_BYTES: usize = 64 * KIB;
 /// How long a message may keep others waiting for memory before it has to make way.
