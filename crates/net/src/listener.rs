@@ -1,7 +1,7 @@
 //! Taking calls. Nobody who has not shaken hands can crowd out somebody who would.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,7 +57,7 @@ impl Listener {
         M: DeserializeOwned + Send + 'static,
     {
         let mut handshakes = JoinSet::new();
-        let mut oldest_first = VecDeque::<AbortHandle>::new();
+        let mut oldest_first = VecDeque::<(SocketAddr, AbortHandle)>::new();
         let mut numbers = 0..;
         loop {
             tokio::select! {
@@ -66,20 +66,21 @@ impl Listener {
                     match call {
                         Ok((tcp, peer)) => {
                             let exchange = exchange.clone();
-                            oldest_first.push_back(handshakes.spawn(async move {
+                            oldest_first.push_back((peer, handshakes.spawn(async move {
                                 let answer = handshake::answer(tcp, &exchange.security, exchange.version);
                                 let answer = timeout(exchange.limits.handshake, answer).await;
                                 (peer, answer.unwrap_or(Err(LinkError::Slow("shake hands"))))
-                            }));
+                            })));
                         }
                         Err(error) => {
                             tracing::warn!(%error, "cannot accept a connection");
                             sleep(Duration::from_millis(20)).await;
                         }
                     }
-                    while oldest_first.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
+                    oldest_first.retain(|(_, handshake)| !handshake.is_finished());
                     if out_of_sockets || oldest_first.len() > max_handshakes(exchange.limits.callers) {
-                        oldest_first.pop_front().inspect(AbortHandle::abort);
+                        let index = stranger_to_drop(oldest_first.iter().map(|&(peer, _)| peer).enumerate());
+                        index.and_then(|index| oldest_first.remove(index)).inspect(|(_, it)| it.abort());
                     }
                 }
                 (peer, answer) = next_finished(&mut handshakes) => match answer {
@@ -105,6 +106,20 @@ impl Listener {
     }
 }
 
+/// Which of these callers, listed oldest first, makes way for a new one: the oldest from the address that has most.
+/// So a flood displaces only itself, unless it comes from as many addresses as there are places.
+pub fn stranger_to_drop<T>(strangers: impl Iterator<Item = (T, SocketAddr)> + Clone) -> Option<T> {
+    // One machine may have a whole /64 of IPv6.
+    let origin = |peer: SocketAddr| match peer.ip().to_canonical() {
+        IpAddr::V6(ip) => IpAddr::V6(Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64)),
+        ip => ip,
+    };
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    strangers.clone().for_each(|(_, peer)| *counts.entry(origin(peer)).or_default() += 1);
+    let most = *counts.values().max()?;
+    strangers.into_iter().find(|&(_, peer)| counts[&origin(peer)] == most).map(|(name, _)| name)
+}
+
 async fn next_finished<T: 'static>(tasks: &mut JoinSet<T>) -> T {
     while let Some(joined) = tasks.join_next().await {
         if let Ok(result) = joined {
@@ -112,4 +127,19 @@ async fn next_finished<T: 'static>(tasks: &mut JoinSet<T>) -> T {
         }
     }
     std::future::pending().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_stranger_from_the_most_crowded_address_makes_way() {
+        let choose =
+            |peers: &[&str]| stranger_to_drop(peers.iter().map(|it| it.parse().unwrap()).enumerate());
+        assert_eq!(choose(&["10.0.0.1:1", "10.0.0.2:1", "10.0.0.2:2"]), Some(1));
+        assert_eq!(choose(&["10.0.0.1:1", "10.0.0.2:1"]), Some(0));
+        assert_eq!(choose(&["[fd00:1::1]:1", "[fd00::1]:1", "[fd00::2]:1"]), Some(1));
+        assert_eq!(choose(&[]), None);
+    }
 }

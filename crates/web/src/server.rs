@@ -11,7 +11,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use retune_net::limits::MAX_HTTP_CONNECTIONS;
-use retune_net::{ClusterFile, SetupError};
+use retune_net::{ClusterFile, SetupError, stranger_to_drop};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -99,7 +99,9 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router)
         };
         open.retain(|(_, task)| !task.is_finished());
         if open.len() >= MAX_HTTP_CONNECTIONS {
-            let stranger = open.iter().position(|(caller, _)| !caller.is_known.load(Ordering::Relaxed));
+            let strangers =
+                open.iter().enumerate().filter(|(_, (caller, _))| !caller.is_known.load(Ordering::Relaxed));
+            let stranger = stranger_to_drop(strangers.map(|(index, (caller, _))| (index, caller.peer)));
             let Some((_, oldest)) = stranger.and_then(|index| open.remove(index)) else { continue };
             oldest.abort();
         }

@@ -135,7 +135,6 @@ def call_slowly_beside_strangers(bed, *, strangers):
     assert 200 in outcomes, f"a caller with the right token got {outcomes}"
 
 
-@pytest.mark.open_bug("D12", timing=True)
 def test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out(bed):
     """Over a link with a round trip of 100 ms, it takes 3,000 connections a second."""
     call_slowly_beside_strangers(bed, strangers=300)
