@@ -28,6 +28,14 @@ impl Client {
         Ok(history(&graph, &view))
     }
 
+    /// The same as of the leader's last answer, without asking it again. `None` if nothing was running.
+    pub fn known_history(&self) -> Option<History> {
+        self.operator.look(|operator| {
+            let outlook = operator.outlook();
+            Some(history(&outlook.run.as_ref()?.graph, &outlook.view))
+        })
+    }
+
     /// Brings a folder up to date.
     pub async fn save_history(&self, folder: &Folder) -> Result<SavedHistory> {
         let (graph, view) = self.fresh_view().await?;

@@ -8,6 +8,7 @@ use retune_client::status::{Decision, Status};
 use retune_client::{Client, ClusterFile};
 use retune_compiler::Compiled;
 use retune_formats::Stated;
+use retune_formats::history::History;
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -27,6 +28,7 @@ pub struct Sight {
     pub why: Option<Vec<Decision>>,
     pub plan: Option<Arc<Compiled>>,
     pub stated: Option<Stated>,
+    pub tables: Option<History>,
 }
 
 #[derive(Clone, Serialize)]
@@ -88,7 +90,8 @@ impl Monitor {
                 }
             };
             self.remember(&status);
-            let sight = Sight { status, why, plan: client.plan(), stated: client.stated().ok() };
+            let (plan, stated, tables) = (client.plan(), client.stated().ok(), client.known_history());
+            let sight = Sight { status, why, plan, stated, tables };
             self.tell(asked, Ok(Arc::new(sight)));
             sleep_until(asked + SHORTEST_GAP).await;
             let _ = timeout_at(asked + LONGEST_GAP, self.wanted.notified()).await;

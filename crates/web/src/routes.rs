@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Extension, Json, Router, middleware};
-use retune_client::{Client, ClusterFile};
+use retune_client::{Client, ClusterFile, Error, Failure};
 use retune_net::Right;
 use retune_net::limits::MAX_UPLOADS;
 use serde_json::json;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use crate::guard::{self, Guard};
 use crate::monitor::Monitor;
@@ -54,7 +57,8 @@ impl Shared {
     }
 }
 
-pub fn all(cluster: ClusterFile) -> Router {
+/// `watchers` is where the requests of callers that may only watch are handled.
+pub fn all(cluster: ClusterFile, watchers: Handle) -> Router {
     let guard = Arc::new(Guard::new(cluster.credentials.as_ref()));
     let (monitor, viewers) =
         (Monitor::start(cluster.clone()), Semaphore::new(waterfall::MOST_VIEWERS).into());
@@ -84,6 +88,7 @@ pub fn all(cluster: ClusterFile) -> Router {
         .route("/api/nodes/{name}/forget", post(orders::forget))
         .route("/api/subscriptions/{name}", delete(orders::unsubscribe))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path"))
+        .layer(middleware::from_fn_with_state(watchers, keep_watchers_apart))
         .layer(middleware::from_fn_with_state(guard, guard::check))
         .with_state(Arc::new(Shared {
             cluster,
@@ -91,6 +96,17 @@ pub fn all(cluster: ClusterFile) -> Router {
             viewers,
             uploads: Semaphore::new(MAX_UPLOADS).into(),
         }))
+}
+
+/// However much work watchers cause, it is done on a thread of their own, so no order waits behind it.
+async fn keep_watchers_apart(State(watchers): State<Handle>, request: Request, next: Next) -> Response {
+    if request.extensions().get() != Some(&Right::Watch) {
+        return next.run(request).await;
+    }
+    // Unlike a bare task, a set is cancelled when the caller hangs up.
+    let mut task = JoinSet::new();
+    task.spawn_on(next.run(request), &watchers);
+    task.join_all().await.remove(0)
 }
 
 async fn session(site: Site, Extension(right): Extension<Right>) -> Answer {
@@ -108,5 +124,9 @@ async fn why(site: Site) -> Answer<Response> {
 }
 
 async fn tables(site: Site) -> Answer<Response> {
-    Ok(Json(site.client()?.history().await?).into_response())
+    let sight = site.monitor.look().await?;
+    if !sight.status.confirmed {
+        return Err(Problem::unavailable("the control store does not answer"));
+    }
+    Ok(Json(sight.tables.as_ref().ok_or(Error::from(Failure::NoRun))?).into_response())
 }

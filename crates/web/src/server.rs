@@ -69,6 +69,10 @@ pub fn serve(
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(2).thread_name("web").enable_all().build().map_err(failed)?;
     let runtime = Box::leak(Box::new(runtime));
+    let mut watchers = tokio::runtime::Builder::new_multi_thread();
+    let watchers =
+        watchers.worker_threads(1).thread_name("web-watch").enable_all().build().map_err(failed)?;
+    let watchers = Box::leak(Box::new(watchers)).handle().clone();
     let _inside = runtime.enter();
     let listen = || {
         let socket = std::net::TcpListener::bind(resolved)?;
@@ -76,7 +80,7 @@ pub fn serve(
         Ok((socket.local_addr()?, TcpListener::from_std(socket)?))
     };
     let (address, listener) = listen().map_err(failed)?;
-    runtime.spawn(accept(listener, tls, crate::routes::all(cluster)));
+    runtime.spawn(accept(listener, tls, crate::routes::all(cluster, watchers)));
     Ok(address)
 }
 

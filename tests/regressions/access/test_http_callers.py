@@ -85,7 +85,6 @@ def order_beside_watchers(bed, *, path):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("D9", timing=True)
 def test_watchers_of_the_tables_do_not_hold_up_an_order(bed):
     """150 callers with `watch.token` poll /api/tables. The program is large, but within the limits. docs/http.md:
     "Callers share the leader's answers, so however many there are, a controller asks it at most five times a second." """
