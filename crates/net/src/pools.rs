@@ -8,6 +8,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{Limits, Right};
 
+/// What an idle connection takes, mostly for TLS.
+const CONNECTION_BYTES: usize = 16 << 10;
+
 pub struct Pools {
     /// The switchboard's, tightened to the right's quota.
     pub limits: Limits,
@@ -28,6 +31,15 @@ impl Pools {
             queue: Arc::new(Semaphore::new(quota.queued_messages)),
             limits,
         }
+    }
+
+    /// About how much memory its connections and their messages take, without the large bodies that are being sent.
+    pub fn bytes(&self) -> usize {
+        let connections = self.limits.callers - self.seats.available_permits();
+        connections * CONNECTION_BYTES
+            + self.replies.load(Relaxed)
+            + self.intake.main.used()
+            + self.intake.slow.used()
     }
 
     /// Room for one more caller, if there is any.
@@ -72,6 +84,10 @@ impl Lane {
     fn new(bytes: usize) -> Lane {
         let bytes = bytes.min(u32::MAX as usize);
         Lane { room: Arc::new(Semaphore::new(bytes)), bytes }
+    }
+
+    fn used(&self) -> usize {
+        self.bytes - self.room.available_permits()
     }
 
     /// A message that is larger than the lane takes all of it.

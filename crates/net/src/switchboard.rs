@@ -185,6 +185,12 @@ where
         self.open.values().map(|open| open.connection.outbox.bytes()).sum()
     }
 
+    /// About how much memory the links of clients take, without the large bodies that are being sent to them.
+    pub fn client_bytes(&self) -> usize {
+        let clients = Right::ALL.into_iter().filter(|&right| right != Right::Member);
+        clients.map(|right| self.exchange.pools(right).bytes()).sum()
+    }
+
     fn dial(&mut self, link: L) {
         let Some(route) = self.routes.get_mut(&link) else { return };
         let Some(address) = route.addresses.front().cloned() else { return };

@@ -184,6 +184,7 @@ impl Shell {
             return;
         }
         self.workers.free_idle_scratch();
+        self.node.meter_client_links(self.links.client_bytes());
         let traffic = self.links.total();
         self.node.meter(Meters {
             processor: meters::process_time(),

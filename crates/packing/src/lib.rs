@@ -142,6 +142,12 @@ pub fn cut(body: &Bytes, len: usize, wanted: usize) -> Option<Bytes> {
     (end != wanted && end <= wanted + wanted / 8).then(|| body.slice(..end))
 }
 
+/// How many bytes [`unpack`] has to produce in order to give `wanted`.
+pub fn unpacked_bytes(body: &[u8], len: usize, wanted: Range<usize>) -> usize {
+    let step = GROUP * strip_rows(body, len).unwrap_or(1);
+    if body.len() == len { 0 } else { wanted.end.next_multiple_of(step) - wanted.start / step * step }
+}
+
 /// Part of the `len` bytes that a sound `body` stands for.
 pub fn unpack(body: &Bytes, len: usize, wanted: Range<usize>) -> Bytes {
     if body.len() == len {

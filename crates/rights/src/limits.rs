@@ -65,10 +65,12 @@ pub fn max_handshakes(links: usize) -> usize {
     (links / 4).clamp(128, 2048)
 }
 
-/// How many requests for values a node keeps standing for the clients with one right. Each costs about 512 bytes,
-/// so they fill a sixteenth of its memory.
+/// About what a standing request takes of a node's memory.
+pub const STANDING_REQUEST_BYTES: usize = 512;
+
+/// How many requests for values a node keeps standing for the clients with one right. They fill a sixteenth of its memory.
 pub fn max_standing_requests(node_memory_bytes: u64) -> usize {
-    (node_memory_bytes / 16 / 512).clamp(4096, MAX_MEMBER_REQUESTS as u64) as usize
+    (node_memory_bytes / 16 / STANDING_REQUEST_BYTES as u64).clamp(4096, MAX_MEMBER_REQUESTS as u64) as usize
 }
 
 /// The same for members. No honest cluster comes near it.
@@ -77,6 +79,11 @@ pub const MAX_MEMBER_REQUESTS: usize = 1 << 20;
 /// How many bytes of answers a node holds for the clients with one right until they have read them.
 pub fn max_unsent_bytes(node_memory_bytes: u64) -> usize {
     (node_memory_bytes / 16) as usize
+}
+
+/// How much a node holds for the clients of all rights together, before it hangs up on those that only watch.
+pub fn max_client_bytes(node_memory_bytes: u64) -> usize {
+    (node_memory_bytes / 2) as usize
 }
 
 // Fields.

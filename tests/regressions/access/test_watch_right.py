@@ -111,7 +111,6 @@ def ask_for_slivers_of_a_block(bed, *, is_packed):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("D2", timing=True)
 def test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block(bed):
     """A caller with only `watch` leaves 30,000 requests at each node (fewer than it is allowed), for parts of a block
     that is yet to come. Two frames are then fed. They must be read within 15 s, with no node marked down."""
@@ -144,7 +143,6 @@ def leave_answers_unread(bed, *, is_packed):
         )
 
 
-@pytest.mark.open_bug("D3", timing=True)
 def test_unread_answers_stay_within_a_nodes_memory(bed):
     """A caller with only `watch` asks again and again for one token of a packed block, and reads no answer. Each is
     counted as 4 KiB, and keeps 4 MiB alive. The test stops early; 4 GiB would follow from this one connection."""
@@ -177,7 +175,6 @@ def leave_requests(bed, *, via):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("D2", timing=True)
 def test_requests_that_are_set_aside_do_not_keep_a_node_busy(bed):
     """A caller with only `watch` sends a node fewer requests than its 8 GiB allow, for a task far ahead.
     Then it says nothing."""

@@ -329,6 +329,10 @@ impl Holdings {
         self.cache.contains_key(&key)
     }
 
+    pub fn is_being_read(&self, label: Label) -> bool {
+        self.reading.contains_key(&label)
+    }
+
     pub fn is_reading(&self) -> bool {
         !self.reading.is_empty()
     }

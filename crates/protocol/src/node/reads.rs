@@ -50,7 +50,7 @@ impl Node {
 
     /// A client that gets no reply asks again.
     fn reply_to_fetch(&mut self, link: Link, message: Message, body: Bytes) {
-        if self.clients.has_room(link) && !self.closing.contains(&link) {
+        if self.clients.has_room(self.up.now, link) && !self.closing.contains(&link) {
             let body = self.clients.charge(self.up.now, link, body);
             self.up.send_with(link, message, body);
         }
