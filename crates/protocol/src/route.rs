@@ -8,7 +8,7 @@ use crate::frames::{frame_of, frame_tokens, input_width, source_region};
 use crate::limits::MAX_BODY_BYTES;
 use crate::outlook::{Outlook, Running};
 use crate::view::{CANDIDATES, PlanEntry};
-use crate::{Job, Nodes, Via};
+use crate::{Job, Nodes, Urgency, Via};
 
 /// Why a name is wanted, which decides the plan that it is asked under.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,15 +16,18 @@ pub(crate) enum Origin {
     /// By a consumer: the log's cuts decide.
     Output,
     /// By a task of this epoch, or by a consumer that falls back on it.
-    Need { epoch: u64, is_live: bool },
+    Need { epoch: u64, urgency: Urgency },
     /// As part of the carry at `position`: by the next task of `epoch`, or else for a snapshot.
-    Carry { position: Position, epoch: Option<u64>, is_live: bool },
+    Carry { position: Position, epoch: Option<u64>, urgency: Urgency },
 }
 
 impl Origin {
-    /// Whether a live task is asking. Whatever it waits for inherits its priority.
-    pub fn is_live(self) -> bool {
-        matches!(self, Origin::Need { is_live: true, .. } | Origin::Carry { is_live: true, .. })
+    /// That of the task which is asking, if one is.
+    pub fn urgency(self) -> Option<Urgency> {
+        match self {
+            Origin::Output => None,
+            Origin::Need { urgency, .. } | Origin::Carry { urgency, .. } => Some(urgency),
+        }
     }
 }
 

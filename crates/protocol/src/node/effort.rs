@@ -40,7 +40,7 @@ pub(super) struct TokenBucket {
 }
 
 impl TokenBucket {
-    fn new(per_second: f64) -> TokenBucket {
+    pub fn new(per_second: f64) -> TokenBucket {
         TokenBucket { per_second, paid_at: Time::ZERO }
     }
 

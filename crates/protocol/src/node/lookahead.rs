@@ -10,6 +10,7 @@ use retune_compiler::SNAPSHOT_FRAMES;
 use retune_graph::{Position, Writer};
 
 use super::work::Tag;
+use crate::Urgency;
 use crate::pull::Puller;
 use crate::route::Origin;
 use crate::uplink::Uplink;
@@ -50,7 +51,7 @@ impl Lookahead {
             puller.want(
                 up,
                 Tag::Lookahead(position),
-                Origin::Carry { position, epoch: None, is_live: true },
+                Origin::Carry { position, epoch: None, urgency: Urgency::Live },
                 name,
             );
         }

@@ -7,6 +7,7 @@ use retune_graph::{Name, Part, Position, gather};
 
 use super::holdings::Holdings;
 use super::work::Tag;
+use crate::Urgency;
 use crate::block::{Item, Key, Label};
 use crate::frames::snapshot_names;
 use crate::outlook::Running;
@@ -42,7 +43,7 @@ impl Snapshots {
                 puller.want(
                     up,
                     Tag::Snapshot(key),
-                    Origin::Carry { position, epoch: None, is_live: false },
+                    Origin::Carry { position, epoch: None, urgency: Urgency::Replay },
                     &name,
                 );
                 self.pulling.insert(key, (name, Vec::new()));

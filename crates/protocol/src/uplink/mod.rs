@@ -52,6 +52,8 @@ pub(crate) struct Uplink {
     pub dice: Dice,
     /// Set on a node once it has joined.
     pub me: Option<NodeId>,
+    /// Whether it only looks at output, so that all other work is to go before its own.
+    pub is_viewer: bool,
     pub out: VecDeque<Net>,
     pub loopback: VecDeque<(Link, Message, Bytes)>,
     pub news: VecDeque<News>,
@@ -77,6 +79,7 @@ impl Uplink {
             peers: Peers::default(),
             dice: Dice(seed),
             me: None,
+            is_viewer: false,
             out: VecDeque::new(),
             loopback: VecDeque::new(),
             news: VecDeque::new(),

@@ -68,3 +68,23 @@ fn a_node_takes_no_table_that_does_not_match_its_hash() {
     });
     assert!(tally.rogue_messages > 0 && tally.table_updates > 0, "the rogue never struck");
 }
+
+#[test]
+fn a_watcher_that_keeps_asking_for_tasks_does_not_hold_up_the_readers() {
+    let seconds = |is_watched: bool| {
+        let tally = holds(0..12, |seed| {
+            let mut scenario = Scenario::without_faults(seed, Some(3), true);
+            scenario.programs.truncate(1);
+            let workload = &mut scenario.programs[0];
+            workload.lengthen(150, Duration::from_millis(20));
+            (workload.switches, workload.cost) = (Vec::new(), Duration::from_millis(10));
+            let rogue = (When::After(Duration::from_millis(600)), Fault::Rogue(Abuse::Tasks));
+            scenario.faults.extend(is_watched.then_some(rogue));
+            scenario
+        });
+        assert_eq!(tally.rogue_messages > 0, is_watched);
+        tally.simulated.as_secs_f64()
+    };
+    let [alone, watched] = [false, true].map(seconds);
+    assert!(watched < 1.1 * alone, "the runs took {watched} s with the watcher, and {alone} s without");
+}

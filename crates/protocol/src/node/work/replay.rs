@@ -166,14 +166,18 @@ impl Work {
             let cached = results.carriers(chain, unit..u64::MAX).next().map(|carrier| carrier + 1);
             let supplied = self.chains.supplied.within(chain, unit..u64::MAX).next();
             let end = cached.into_iter().chain(supplied).min().unwrap_or(u64::MAX);
-            let last = self.chains.deferred.within(chain, unit..end).next_back().unwrap_or(unit);
-            let is_live =
-                [unit, last].iter().any(|&it| self.entries[&chain.job(it)].priority.class == Class::Live);
+            let class = {
+                let classes = self
+                    .chains
+                    .deferred
+                    .within(chain, unit..end)
+                    .map(|it| self.entries[&chain.job(it)].priority.class);
+                let mut others = classes.filter(|&class| class != Class::Watch);
+                others.next().into_iter().chain(others.next_back()).min().unwrap_or(Class::Watch)
+            };
 
             let (job, goal) = (chain.job(unit), chain.job(self.reach(up, results, chain.job(unit))));
-            if goal < job
-                && (self.entries.contains_key(&goal) || self.create(up, results, goal, Some(is_live)))
-            {
+            if goal < job && self.ensure(up, results, goal, Some(class.urgency())) {
                 self.chains.goals.set(goal, true);
                 from = end;
             } else {

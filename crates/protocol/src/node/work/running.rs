@@ -45,7 +45,21 @@ impl Work {
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
         while let Some((priority, job)) = self.next_to_start(up, known_until, &tables.index) {
+            if self.running.len() > self.cores {
+                return self.abandon_watched(up);
+            }
             self.run(up, job, priority, tables);
+        }
+    }
+
+    /// Frees the one place beyond the cores, which a watchers' task has kept since it was overtaken.
+    fn abandon_watched(&mut self, up: &mut Uplink) {
+        let is_watched = |(&ticket, started): (&u64, &Started)| {
+            let entry = self.entries.get(&started.job)?;
+            (entry.is_watched() && entry.phase == Phase::Running { ticket }).then_some(started.job)
+        };
+        if let Some(job) = self.running.iter().find_map(is_watched) {
+            self.enter(up, job, Phase::Ready);
         }
     }
 
@@ -61,14 +75,18 @@ impl Work {
             task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
                 && tables.reaches_back_to(plan, task)
         };
-        let running = || self.running.values().map(|started| started.priority);
+        let all_running = || self.running.values().map(|started| started.priority);
+        // A watchers' task gives its core to any other.
+        let running = || all_running().filter(|priority| priority.class != Class::Watch);
         let overdue = self.passed_over(up).filter(|it| can_run(&it)).filter(|&(_, job)| {
             self.deficit.covers(self.cost(job)) && running().all(|priority| priority.class == Class::Live)
         });
         let overdue = overdue.map(|(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
         let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
-        let overtakes = self.running.len() == self.cores && running().any(|other| priority < other);
-        (self.running.len() < self.cores || overtakes).then_some((priority, job))
+        let count = running().count();
+        let overtakes = count == self.cores && running().any(|other| priority < other);
+        let is_barred = priority.class == Class::Watch && all_running().count() > count;
+        ((count < self.cores || overtakes) && !is_barred).then_some((priority, job))
     }
 
     /// The first ready task of the lane that has waited longest for a core, if it has a claim to one. Replay
@@ -88,7 +106,7 @@ impl Work {
             // A kind of task that has never been timed counts as short, or a new plan might never get its first turn.
             let is_short = || self.processor.time_for(self.cost(job)) < MAX_SHORT_TASK;
             let is_due = entry.priority.class == Class::Replay || (is_catching_up && is_short());
-            is_due.then_some((since, entry.priority, job))
+            (is_due && !entry.is_watched()).then_some((since, entry.priority, job))
         });
         heads.min().map(|(_, priority, job)| (priority, job))
     }
@@ -113,7 +131,8 @@ impl Work {
     /// that are ahead of this priority: in a switch, the new plan's pile up behind the old plan's last. Running ones
     /// always count, or a holder would expect to be quick, take a task over, bid slow, and lose it again.
     fn cost_in_hand(&self, priority: Option<Priority>) -> f64 {
-        let is_ahead = |other: Priority| priority.is_none_or(|priority| other <= priority);
+        let is_ahead =
+            |other: Priority| priority.map_or(other.class != Class::Watch, |priority| other <= priority);
         let running = self.running.values().map(|started| self.cost(started.job)).sum();
         let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
         let ready = ready.filter(|(_, job)| self.entries[job].contest.is_none());
@@ -160,7 +179,10 @@ impl Work {
     /// The wanted task that has been running for longest.
     pub fn longest_task(&self, now: Time) -> Option<RunningTask> {
         self.running.iter().find_map(|(&ticket, &Started { job, .. })| {
-            let entry = self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket })?;
+            let entry = self
+                .entries
+                .get(&job)
+                .filter(|entry| entry.phase == Phase::Running { ticket } && !entry.is_watched())?;
             let (position, elapsed) = (entry.task.positions.start, now.saturating_sub(entry.since));
             Some(RunningTask { epoch: job.epoch, piece: job.task.piece, position, elapsed })
         })

@@ -138,7 +138,9 @@ impl Work {
             return;
         }
         let is_first = self.is_first(demand, job);
-        let Some(entry) = self.entries.get_mut(&job).filter(|entry| entry.phase != Phase::Failed) else {
+        let Some(entry) =
+            self.entries.get_mut(&job).filter(|entry| entry.phase != Phase::Failed && !entry.is_watched())
+        else {
             return;
         };
         let Some(contest) = &mut entry.contest else { return };
@@ -156,8 +158,10 @@ impl Work {
 
     /// Whether anybody relies on this node first of all for the task.
     fn is_first(&self, demand: &Demand, job: Job) -> bool {
-        let mut askers = self.entries.get(&job).into_iter().flat_map(|entry| &entry.askers);
-        askers.any(|asker| demand.wants[asker].ahead.is_empty())
+        self.entries.get(&job).is_some_and(|entry| {
+            let mut wants = entry.askers.iter().map(|asker| &demand.wants[asker]);
+            wants.any(|want| want.ahead.is_empty() && entry.heeds(want.urgency))
+        })
     }
 
     /// Somebody relies on us first of all. Only a holder that has taken the task over from us may keep it.
@@ -242,7 +246,8 @@ impl Work {
         let left = self.finishes([job].into_iter(), 0)[0];
         let is_worth_a_message =
             left >= BID_INTERVALS.0 && up.outlook.run.as_ref().is_some_and(|run| run.hedging);
-        let contest = self.entries.get_mut(&job).and_then(|entry| entry.contest.as_mut());
+        let entry = self.entries.get_mut(&job).filter(|entry| !entry.is_watched());
+        let contest = entry.and_then(|entry| entry.contest.as_mut());
         if let Some(contest) = contest.filter(|contest| is_worth_a_message && !contest.has_bid) {
             contest.bid(up, job, left);
         }
@@ -260,6 +265,7 @@ impl Work {
     /// We have the result. The other holder need not hear of that if it has never had reason to think of the task.
     pub(super) fn announce(&self, up: &mut Uplink, job: Job) {
         if let Some(contest) = &self.entries[&job].contest
+            && !self.entries[&job].is_watched()
             && (contest.has_bid || up.outlook.candidates(contest.frame).first().copied() != up.me)
         {
             tell_others(up, contest.frame, job, None);
