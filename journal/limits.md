@@ -57,5 +57,5 @@ kept as `cluster`, because it alone checks that a watcher cannot break any promi
 
 - Callers with one right can crowd each other out, and a right can still be misused for what it allows.
 - Members are trusted: their unread answers are bounded only by 2 GiB for each link.
-- The shares are each a small part of a node's memory, but are not taken out of the room for tasks. Attacks under
-  several rights at once could together take a busy node beyond its allowance.
+- One message of `feed` may be half of a node's memory, and is not taken out of the room for tasks. All else that clients hold is
+  ([D3](bugs/D3-pinned-buffers.md)).

@@ -1,25 +1,25 @@
-# D12: a lasting flood of strangers keeps a slow caller out of HTTP
+# D12: a lasting flood of strangers kept a slow caller out of HTTP
 
 ## Status
 
-Open. It was G10. It needs no credentials, only a way to the HTTP port. Callers that have already shown a token on their connection are not dropped.
+Fixed. It was G10.
 
 ## How it showed
 
 A caller with `control.token` shook hands, 300 strangers connected from another address, and the caller then sent its request. Its connection had been closed, in three tries of three.
-With 50 strangers it was answered.
 
 ## Cause
 
-When all 256 connections are taken, `accept` (`web/src/server.rs`) drops the oldest that has shown no token. A newcomer is such a one until its first request has come.
+When all 256 connections were taken, the oldest that had shown no token was dropped. A newcomer is such a one until its first request has come. The ports of nodes and controllers did the same with handshakes.
 
 ## Fix
 
-None yet. Dropping from the address that has most strangers would help against a flood from few addresses.
+All ports now drop the oldest stranger of the address that has most (`stranger_to_drop` in the crate `net`). An IPv6 /64 counts as one address.
+A flood from the caller's own address, or from as many addresses as there are places, cannot be told from the caller before it has shown anything. That needs a firewall.
 
 ## Tests
 
-`test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out` in `tests/regressions/access/test_http_callers.py`, which is marked as open.
+`test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out` in `tests/regressions/access/test_http_callers.py`, and a unit test in `net/src/listener.rs`.
 
 ## Cost
 
@@ -27,4 +27,4 @@ None.
 
 ## What was tried and failed
 
-No fix was tried.
+Nothing.

@@ -73,6 +73,7 @@ def ask_for_tasks(bed, *, units):
     assert frames >= 75, f"the reader got {frames} of 150 frames in 15 s; waiting for {bed.waiting_for()}"
 
 
+@pytest.mark.timed
 def test_a_watcher_cannot_stop_output_by_asking_for_old_tasks(bed):
     """A program with state flows at 10 frames a second. A caller with only `watch` keeps 12 requests standing at each
     node, for the four units that the reader has just had. The reader must keep at least half its rate."""

@@ -1,0 +1,37 @@
+# C8: a client on a slow link never got an answer through
+
+## Status
+
+Fixed.
+
+## How it showed
+
+If one block or answer took over 4 s on a link that lost nothing, it was sent again for ever. Two readers whose answers each took over a second cut each other off in turn.
+
+## Cause
+
+Only whole messages counted as signs of life, and a ping waits behind a long one. A node likewise saw only whether a client had read a whole answer.
+
+## Fix
+
+A connection reports twice a second that a long message has got further (`StateMachine::arriving`), and its receiver tells the sender (`Message::Receiving`).
+While that goes on, a peer is not hung up on, accused or taken to be gone, and a reader is not cut off. It still counts as silent, so its work is also asked of others.
+Clients that wait for the same allowance are served in turn. Three siblings are mended in the same way: a long view or request on the link to the controller, chunks of tables that a client
+sends or fetches, and the blocks that a restarted source adopts.
+
+Two limits remain. A request to the controller must arrive within its lease of 10 s, which the largest program needs 2 Mbit/s for; its client is told that it failed.
+And if the very first message on a connection takes over 4 s, the connection is made once more, beginning with a ping.
+
+## Tests
+
+`tests/regressions/flow/test_slow_client_link.py`. `slow_links.rs` in the simulator, whose clients' links can now have a bandwidth. Unit tests in `uplink/peers.rs`,
+`uplink/controller.rs`, `node/clients.rs` and the crate `net`. Slow links between nodes, and slow transfers of tables and adopted blocks, were not run.
+
+## Cost
+
+A new message, and a new version of the protocol. A node behind a very slow link is no longer marked down for it. A client that reads slowly keeps its part of its right's allowance,
+so it can delay others with that right by the time of one answer.
+
+## What was tried and failed
+
+Nothing failed. Bytes that a socket has taken were not used as the sign, because it also takes them for a peer that is dead.

@@ -1,0 +1,33 @@
+# D3: `watch` could take a node far beyond its memory
+
+## Status
+
+Fixed.
+
+## How it showed
+
+About 825 unread answers of 4 KiB took a node of 256 MiB to over 512 MiB.
+
+## Cause
+
+An answer was counted by its length, but it was a slice that kept 4 MiB of unpacked samples alive. Besides, each right's shares came on top of the room for tasks, so attacks under several rights added up.
+
+## Fix
+
+A client's answer is a whole block or result, or else a copy (`cut_out` in `node/serve.rs`), so what is counted is what is kept alive.
+
+What watchers hold, and what all clients' connections hold beyond the usual, now comes out of the room for tasks and caches.
+When the rights together hold half of the memory, watchers lose their links, the largest first (`node/clients.rs`).
+One message of `feed` may still be half of `--memory`, and is counted only as the sixteenth in which it arrives.
+
+## Tests
+
+`test_unread_answers_stay_within_a_nodes_memory` in `tests/regressions/access/test_watch_right.py`, and unit tests in `node/serve.rs` and `node/clients.rs`. An attack under several rights at once has only the unit test, and was not run against real processes.
+
+## Cost
+
+One more copy of each answer that is part of a block or a result, for clients with credentials.
+
+## What was tried and failed
+
+Nothing.

@@ -1,0 +1,29 @@
+# D4: `feed` could store a packed block that is a bomb
+
+## Status
+
+Fixed.
+
+## How it showed
+
+A block of 448 KiB took nodes of 256 MiB to 586 MiB, and was stored.
+
+## Cause
+
+A body may be cut from a longer one, so its header may claim more rows than it stands for. That was allowed for blocks too, which are never cut. A page could also have any number of patches.
+
+## Fix
+
+`Label::fits` demands a body that was packed from exactly the block's bytes, and is no longer than packing can make it (`is_whole` in the crate `packing`). A bomb that an earlier release stored is not looked for.
+
+## Tests
+
+`test_a_packed_block_cannot_take_a_node_beyond_its_memory` in `tests/regressions/access/test_feed_right.py`, a test of the crate `packing`, and an assertion in the fuzzer of the decoder.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.
