@@ -296,7 +296,7 @@ mod tests {
     use super::*;
     use crate::view::{Doubt, Member, Profile, RunId, State};
 
-    const DOUBT: Option<Doubt> = Some(Doubt { version: 2, limit: Position(100) });
+    const DOUBT: Option<Doubt> = Some(Doubt { version: 2, limit: Position(100), has_restarted: true });
 
     fn four_nodes() -> Roster {
         Roster(vec![Member::new(Profile::default(), 0, 1); 4])

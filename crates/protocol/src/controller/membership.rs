@@ -47,15 +47,15 @@ impl Controller {
             if old.as_ref().is_some_and(|old| old.standing == Standing::Expelled) {
                 return None;
             }
-            // It may have come back with an old or empty disk, and there is no telling.
             tracing::info!(
                 node = profile.name,
                 address = profile.address,
                 restarted = old.is_some(),
                 "joined"
             );
-            let (since, doubt) = (self.log.next(), old.and_then(|_| self.doubt()));
-            let member = Member { doubt, ..Member::new(profile, boot, since) };
+            // It may have come back with an old or empty disk, and there is no telling.
+            let doubt = old.filter(Member::is_relied_on).and_then(|_| self.doubt(true));
+            let member = Member { doubt, ..Member::new(profile, boot, self.log.next()) };
             let members = &mut edit!(self, roster).0;
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,
@@ -68,8 +68,9 @@ impl Controller {
         Some(node)
     }
 
-    fn doubt(&self) -> Option<Doubt> {
-        self.view().run.is_some().then(|| Doubt { version: self.log.next(), limit: self.view().marks.limit })
+    fn doubt(&self, has_restarted: bool) -> Option<Doubt> {
+        let (version, limit) = (self.log.next(), self.view().marks.limit);
+        self.view().run.is_some().then_some(Doubt { version, limit, has_restarted })
     }
 
     pub(super) fn beat(&mut self, node: NodeId, as_of: Option<Time>, report: NodeReport) {
@@ -89,6 +90,8 @@ impl Controller {
             tracing::info!(node = member.profile.name, "marked up");
             member.state = if std::mem::take(&mut member.was_drained) { State::Drained } else { State::Up };
             (member.since, member.standing) = (since, Standing::Member);
+            // The same process still lists every block that it had, also those that it can no longer read.
+            member.doubt.take_if(|doubt| !doubt.has_restarted);
         }
     }
 
@@ -129,7 +132,7 @@ impl Controller {
     }
 
     fn mark_down(&mut self, node: NodeId) {
-        let doubt = self.doubt();
+        let doubt = self.doubt(self.view().roster[node].doubt.is_some_and(|doubt| doubt.has_restarted));
         let member = &mut edit!(self, roster)[node];
         tracing::warn!(node = member.profile.name, "marked down");
         member.was_drained = member.state == State::Drained;
@@ -291,5 +294,109 @@ impl Controller {
         };
         edit!(self, roster)[node].state = next;
         Ok(next == State::Drained)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use retune_graph::{Position, Program};
+
+    use super::*;
+    use crate::controller::Effect;
+    use crate::deals::DealLog;
+    use crate::view::{Dealing, Head, Run, RunId, View};
+    use crate::{Message, StateMachine};
+
+    const N0: NodeId = NodeId(0);
+    const N1: NodeId = NodeId(1);
+
+    /// A leader, whose nodes are each on the link with their own number.
+    struct Cluster(Controller);
+
+    impl Cluster {
+        fn new(nodes: u32) -> Cluster {
+            let (view, deals, build) = (View::default(), DealLog::default(), |_: &_| Err(String::new()));
+            let mut cluster = Cluster(Controller::new(view, deals, String::new(), 1, build, 1, Time::ZERO));
+            (0..nodes).for_each(|node| cluster.start(NodeId(node), 1));
+            cluster
+        }
+
+        /// Nodes are doubted only during a run.
+        fn running(mut self) -> Cluster {
+            let run = Run {
+                id: RunId(1),
+                program: Program::default(),
+                lead: None,
+                hedging: true,
+                keep: Duration::ZERO,
+                dealing: Dealing::Queue,
+                fill_after: Vec::new(),
+            };
+            *edit!(self.0, run) = Some(run.packed());
+            edit!(self.0, marks).limit = Position(100);
+            self
+        }
+
+        fn commit(&mut self) {
+            while let Some(effect) = self.0.poll(Time::ZERO) {
+                if let Effect::Commit { .. } = effect {
+                    self.0.committed(Time::ZERO);
+                }
+            }
+        }
+
+        fn start(&mut self, node: NodeId, boot: u64) {
+            let profile = Profile { name: format!("n{}", node.0), ..Profile::default() };
+            let join = Message::Join { profile, boot, have: Head::default(), remembered: Head::default() };
+            self.0.receive(Time::ZERO, Link::Caller(node.0.into()), join, Bytes::new());
+            self.commit();
+        }
+
+        /// The node says that its older blocks are safe under the present roster.
+        fn report(&mut self, node: NodeId) {
+            let (run, repaired) = (self.0.view().run_id(), self.0.view().roster.changed);
+            self.0.beat(node, None, NodeReport { run, repaired, ..NodeReport::default() });
+        }
+
+        fn report_all(&mut self) {
+            self.commit();
+            Vec::from_iter(self.0.view().roster.alive()).into_iter().for_each(|node| self.report(node));
+        }
+
+        /// Returns how often all nodes had to report.
+        fn finish_drain(&mut self, node: NodeId) -> Option<usize> {
+            (1..10).find(|_| {
+                self.report_all();
+                self.0.drain(node).unwrap()
+            })
+        }
+
+        fn in_doubt(&self) -> Vec<NodeId> {
+            self.0.view().roster.in_doubt().collect()
+        }
+    }
+
+    #[test]
+    fn a_drained_node_that_restarts_is_not_doubted_but_any_other_is() {
+        let mut cluster = Cluster::new(4).running();
+        cluster.0.drain(N0).unwrap();
+        cluster.finish_drain(N0).unwrap();
+        cluster.0.mark_down(N0);
+        cluster.0.drain(N1).unwrap();
+        [N0, N1].into_iter().for_each(|node| cluster.start(node, 2));
+        assert_eq!(cluster.in_doubt(), [N1]);
+    }
+
+    #[test]
+    fn a_node_that_returns_from_a_pause_is_doubted_only_for_an_earlier_restart() {
+        let mut cluster = Cluster::new(4).running();
+        cluster.start(N1, 2);
+        for node in [N0, N1, N0, N1] {
+            cluster.0.mark_down(node);
+            assert!(cluster.in_doubt().contains(&node));
+            cluster.report(node);
+        }
+        assert_eq!(cluster.in_doubt(), [N1]);
     }
 }

@@ -13,7 +13,7 @@ const NUMBER: usize = 10;
 impl Profile {
     /// Of the whole member: its boot, its state, and the versions and position that date it.
     pub(crate) fn max_bytes(&self) -> usize {
-        encoded_bytes(self) + 5 * NUMBER + 4
+        encoded_bytes(self) + 5 * NUMBER + 5
     }
 }
 

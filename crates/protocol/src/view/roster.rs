@@ -68,6 +68,8 @@ pub struct Doubt {
     pub version: u64,
     /// It can have had nothing beyond this.
     pub limit: Position,
+    /// Whether another process has taken its place. If not, it still has all that it had, should it come back.
+    pub has_restarted: bool,
 }
 
 impl Member {
@@ -83,6 +85,11 @@ impl Member {
             was_drained: false,
             changed: since,
         }
+    }
+
+    /// Whether anybody may be counting on a copy that it has.
+    pub(crate) fn is_relied_on(&self) -> bool {
+        self.doubt.is_some() || matches!(self.state, State::Up | State::Draining)
     }
 
     /// Whether it is down, and may yet come back with blocks that nobody else has.

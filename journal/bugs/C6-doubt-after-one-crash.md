@@ -1,0 +1,34 @@
+# C6: after one crash, a restarted source waited for a person, and could stop repair
+
+## Status
+
+Fixed.
+
+## How it showed
+
+One node died for good. Another had been drained, stopped and started again, or had only paused for three seconds. All input was there, yet no source
+could open until `retune forget --accept-loss`. And after a power cut that left one node dead, a waiting source stopped the repair of acknowledged blocks, and their output.
+
+## Cause
+
+Every node that came back stayed in doubt, and with two in doubt and one of them away, no survey ends and no doubt is cleared.
+While a survey was undecided, the fence refused every copy of a block that a restarted node did not know to be settled.
+
+## Fix
+
+- A node that restarts is not doubted if nobody relied on it: it was drained, or it was down and its copies had been restored.
+- A node that comes back as the same process loses the doubt that its silence caused. It keeps one that an earlier restart caused.
+- The fence lets through a copy of a block whose tokens are all known to be acknowledged. For whole frames, [A20](A20-planted-blocks.md) had brought that already.
+
+## Tests
+
+Two unit tests in `controller/membership.rs`, and the three tests of `storage/test_doubt.py`.
+
+## Cost
+
+A member of the roster takes one more byte, so the formats of the control store and of the messages have changed.
+
+## What was tried and failed
+
+Nothing. If one node is dead and another has *restarted* before the repair ended, a source still waits for a person. That node's disk could be an old one,
+which looks just the same. Meanwhile, blocks that the controller never heard to be acknowledged keep their one copy.
