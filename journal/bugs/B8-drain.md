@@ -17,12 +17,13 @@ A drain waits only for the blocks from before it began, yet a draining node's re
 
 - A source counts only the receipts of nodes in service. A draining node's copy settles only the blocks that its drain waits for.
 - A drain asks all nodes twice. A node that had reported, and then got a block whose only other copy was on the draining node, was not waited for.
-  This case was found by reading, and has no test.
+  The second round counts only if its roster changed no member. At first, a drain that began in the same commit as another's second round took that for its own.
 - The roster remembers that a node was drained when it went down. Only a restart or `--undo` clears that, and `--undo` now works while it is down.
 
 ## Tests
 
-`a_draining_node_settles_only_the_blocks_that_its_drain_waits_for` fails without the fix. On real processes: both tests of `storage/test_drain.py`,
+`a_draining_node_settles_only_the_blocks_that_its_drain_waits_for` and `a_drain_that_begins_with_the_second_round_of_another_has_two_rounds_too`
+fail without the fix. On real processes: both tests of `storage/test_drain.py`,
 and `control/test_drained.py`.
 
 ## Cost
@@ -36,4 +37,4 @@ Nothing.
 
 ## Attacks
 
-A drain beside a full host returned, and the drained node and one more were then wiped without loss. The second round still has no test of its own.
+A drain beside a full host returned, and the drained node and one more were then wiped without loss. The rounds are counted in a unit test, but no test stages the loss that the second prevents.

@@ -284,7 +284,9 @@ impl Controller {
                 }
                 // Every block is now on a node in service. But one that got it as a copy may have reported before
                 // that, so all are asked once more, under a new roster, whether their blocks are on two such nodes.
-                if self.handed_over != view.roster.changed {
+                // That roster must change nothing else, or there are new blocks to hand over under it.
+                let has_news = view.roster.0.iter().any(|member| member.changed == view.roster.changed);
+                if self.handed_over != view.roster.changed || has_news {
                     self.handed_over = self.log.next();
                     State::Draining
                 } else {
@@ -398,5 +400,14 @@ mod tests {
             cluster.report(node);
         }
         assert_eq!(cluster.in_doubt(), [N1]);
+    }
+
+    #[test]
+    fn a_drain_that_begins_with_the_second_round_of_another_has_two_rounds_too() {
+        let mut cluster = Cluster::new(4);
+        cluster.0.drain(N0).unwrap();
+        cluster.report_all();
+        assert_eq!([N0, N1].map(|node| cluster.0.drain(node)), [Ok(false), Ok(false)]);
+        assert_eq!(cluster.finish_drain(N1), Some(2));
     }
 }
