@@ -3,16 +3,19 @@
 Their names and folders are long, so that the roster fills after some 70, and not 1,500.
 """
 
-import pytest
+import signal
 
-from testbed import eventually, require
+from testbed import Reader, eventually, noise, require
 
 AT_ONCE = 20
 
 
-@pytest.mark.open_bug("F6")
 def test_a_node_that_is_forgotten_makes_room_for_another(bed):
-    bed.start(3)
+    """One of the forgotten nodes has only been paused. It returns after its number has gone to another."""
+    cluster, tokens = bed.start(3), noise(20 * 1024, 4)
+    bed.signal(["n0"], signal.SIGSTOP)
+    require(eventually(lambda: "n0" in bed.nodes_that_are("down"), 60), "the node to be marked down")
+    require(bed.run("forget", "n0").returncode == 0, "the node to be forgotten")
     for batch in range(5):
         names = {f"b{batch}n{index}": f"b{batch}n{index}".ljust(250, "x") for index in range(AT_ONCE)}
         for process, name in names.items():
@@ -33,3 +36,12 @@ def test_a_node_that_is_forgotten_makes_room_for_another(bed):
         require(eventually(lambda: are_all("down"), 60), "the nodes to be marked down")
         for name in names.values():
             require(bed.run("forget", name).returncode == 0, "a node to be forgotten")
+
+    bed.signal(["n0"], signal.SIGCONT)
+    assert eventually(lambda: sorted(bed.nodes_that_are("up")) == ["n0", "n1", "n2"], 60)
+    bed.processes["n1"].kill()
+    require(eventually(lambda: "n1" in bed.nodes_that_are("down"), 60), "the node to be marked down")
+    cluster.submit(bed.copying(frame=1024, lanes=4), tune=False)
+    cluster.feed("x", tokens)
+    reader = Reader(cluster, expected=tokens)
+    assert eventually(lambda: reader.tokens == len(tokens), 60) and reader.is_exact

@@ -62,7 +62,8 @@ fn check_subscriptions<'a>(all: impl Iterator<Item = (&'a String, &'a Slice)>) -
 
 /// The same for a node that joins, in place of any earlier one of its name.
 pub(super) fn check_room_for_node(view: &View, profile: &Profile) -> Checked {
-    let others = view.roster.0.iter().map(|member| &member.profile).filter(|old| old.name != profile.name);
+    let number = view.roster.number_for(&profile.name);
+    let others = view.roster.iter().filter(|&(node, _)| node != number).map(|(_, member)| &member.profile);
     at_most("the number of nodes", others.clone().count() + 1, MAX_NODES)?;
     let bytes = others.chain([profile]).map(Profile::max_bytes).sum();
     at_most("the size in bytes of the list of nodes", bytes, MAX_ROSTER_BYTES)

@@ -3,6 +3,7 @@
 //! Nothing here is urgent: sources and consumers route round a silent node by themselves within a fraction
 //! of a second. Marking it down makes the others restore its copies, and gets it out of the plan.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
@@ -11,6 +12,7 @@ use super::Controller;
 use super::admission::check_room_for_node;
 use super::errands::Prepared;
 use super::log::edit;
+use crate::bounds::Checked;
 use crate::report::NodeReport;
 use crate::request::Request;
 use crate::view::{Doubt, Member, Profile, Standing, State};
@@ -23,17 +25,20 @@ impl Controller {
     }
 
     pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64) -> Option<NodeId> {
-        let roster = &self.view().roster;
-        let node = roster.find(&profile.name).unwrap_or(NodeId(roster.0.len() as u32));
-        let old = roster.get(node).cloned();
         // The check reads the whole roster, and after a change of leader every node joins again.
         if self.is_roster_limited
-            && old.as_ref().is_none_or(|old| old.profile != profile)
-            && let Err(error) = check_room_for_node(self.view(), &profile)
+            && self.view().roster.0.iter().all(|member| member.profile != profile)
+            && let Err(error) = self.make_room_for_node(&profile)
         {
-            tracing::warn!(name = profile.name, "a node cannot join: {error}");
+            tracing::warn!(
+                name = profile.name,
+                "a node cannot join: {error}; `retune forget` those that are gone"
+            );
             return None;
         }
+        let roster = &self.view().roster;
+        let node = roster.number_for(&profile.name);
+        let old = roster.get(node).cloned();
         let is_taken = self.detector.link(node).is_some_and(|other| other != link) && !self.is_quiet(node);
         if is_taken
             && old
@@ -66,6 +71,26 @@ impl Controller {
         }
         self.detector.connected(self.now, node, link);
         Some(node)
+    }
+
+    /// If the roster is full, frees the numbers of the nodes that have been forgotten.
+    fn make_room_for_node(&mut self, profile: &Profile) -> Checked {
+        if check_room_for_node(self.view(), profile).is_ok() {
+            return Ok(());
+        }
+        let named = self.view().roster.iter().filter(|(_, member)| !member.profile.name.is_empty());
+        let freed = BTreeSet::from_iter(named.filter(|(_, it)| it.is_dispensable()).map(|(node, _)| node));
+        for &node in &freed {
+            let member = &mut edit!(self, roster)[node];
+            (member.profile, member.boot) = Default::default();
+        }
+        if self.view().plans.without.iter().any(|node| freed.contains(node)) {
+            edit!(self, plans).without.retain(|node| !freed.contains(node));
+        }
+        // One that still runs must join again, or its next beat would bring the free number up.
+        let callers = self.callers.iter().filter(|(_, it)| it.node.is_some_and(|node| freed.contains(&node)));
+        Vec::from_iter(callers.map(|(&link, _)| link)).into_iter().for_each(|link| self.hang_up(link));
+        check_room_for_node(self.view(), profile)
     }
 
     fn doubt(&self, has_restarted: bool) -> Option<Doubt> {
@@ -350,8 +375,12 @@ mod tests {
 
         fn start(&mut self, node: NodeId, boot: u64) {
             let profile = Profile { name: format!("n{}", node.0), ..Profile::default() };
+            self.join(node.0.into(), profile, boot);
+        }
+
+        fn join(&mut self, link: u64, profile: Profile, boot: u64) {
             let join = Message::Join { profile, boot, have: Head::default(), remembered: Head::default() };
-            self.0.receive(Time::ZERO, Link::Caller(node.0.into()), join, Bytes::new());
+            self.0.receive(Time::ZERO, Link::Caller(link), join, Bytes::new());
             self.commit();
         }
 
@@ -400,6 +429,25 @@ mod tests {
             cluster.report(node);
         }
         assert_eq!(cluster.in_doubt(), [N1]);
+    }
+
+    #[test]
+    fn a_full_roster_frees_the_numbers_of_forgotten_nodes_that_are_in_no_doubt() {
+        let mut cluster = Cluster::new(4);
+        let join = |cluster: &mut Cluster, number: u64| {
+            let profile = Profile { name: format!("n{number}"), dir: "d".repeat(4000), ..Profile::default() };
+            cluster.join(number, profile, 1);
+            cluster.0.view().roster.find(&format!("n{number}"))
+        };
+        let refused = (4..).find(|&number| join(&mut cluster, number).is_none()).unwrap();
+        let [forgotten, down, doubted] = [4, 5, 6].map(NodeId);
+        [forgotten, down].into_iter().for_each(|node| cluster.0.mark_down(node));
+        let mut cluster = cluster.running();
+        cluster.0.mark_down(doubted);
+        [forgotten, doubted].into_iter().for_each(|node| cluster.0.forget(node, false).unwrap());
+
+        assert_eq!([refused, refused + 1].map(|it| join(&mut cluster, it)), [Some(forgotten), None]);
+        assert!(cluster.0.view().roster.serves(forgotten) && cluster.in_doubt() == [doubted]);
     }
 
     #[test]

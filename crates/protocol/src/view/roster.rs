@@ -92,13 +92,18 @@ impl Member {
         self.doubt.is_some() || matches!(self.state, State::Up | State::Draining)
     }
 
+    /// Whether its number may go to another node. To all others, that looks like a restart with an empty disk.
+    pub(crate) fn is_dispensable(&self) -> bool {
+        self.standing == Standing::Forgotten && self.doubt.is_none()
+    }
+
     /// Whether it is down, and may yet come back with blocks that nobody else has.
     pub fn is_awaited(&self) -> bool {
         self.state == State::Down && self.doubt.is_some() && self.standing < Standing::Expelled
     }
 }
 
-/// Indexed by [`NodeId`]. A name keeps its number for ever.
+/// Indexed by [`NodeId`]. A name keeps its number until it has been forgotten and the roster is full. A free number has no name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster(pub Vec<Member>);
 
@@ -127,6 +132,11 @@ impl Roster {
 
     pub fn find(&self, name: &str) -> Option<NodeId> {
         self.iter().find(|(_, member)| member.profile.name == name).map(|(node, _)| node)
+    }
+
+    /// The number that a node gets when it joins: that of its name, or a free one, or a new one.
+    pub(crate) fn number_for(&self, name: &str) -> NodeId {
+        self.find(name).or_else(|| self.find("")).unwrap_or(NodeId(self.0.len() as u32))
     }
 
     /// Whether it is to be given new work and new blocks.
