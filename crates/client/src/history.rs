@@ -48,7 +48,7 @@ impl Client {
                     "{name} has the history of another run; name a new folder"
                 )));
             }
-            if !history.extend_back(&earlier) {
+            if !history.extend_back(&earlier, view.marks.last_forgotten) {
                 let problem =
                     format!("versions have been forgotten since {name} was saved; name a new folder");
                 return Err(Error::Invalid(problem));

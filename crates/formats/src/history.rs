@@ -91,9 +91,10 @@ impl History {
 
     /// Adds the oldest versions, which a controller forgets, from an earlier history of the same run.
     /// Returns false, and adds nothing, if some may have been forgotten before that one knew of them.
-    pub fn extend_back(&mut self, earlier: &History) -> bool {
+    /// `last_forgotten` is the latest position of any that the controller has forgotten.
+    pub fn extend_back(&mut self, earlier: &History, last_forgotten: Option<Position>) -> bool {
         let begins = |old: &Version| self.of(&old.table).next().map(|first| first.from);
-        if earlier.versions.iter().any(|old| earlier.horizon.is_some() && begins(old) > earlier.horizon) {
+        if earlier.horizon.is_some() && last_forgotten >= earlier.horizon {
             return false;
         }
         // Of a table whose stage has been retired, every version may be forgotten.

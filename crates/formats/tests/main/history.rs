@@ -21,8 +21,8 @@ fn history(horizon: u64, froms: &[u64]) -> History {
 #[test]
 fn a_saved_history_supplies_what_the_controller_forgot_if_nothing_can_lie_between() {
     let mut now = history(90, &[20, 30, 80]);
-    assert!(!now.extend_back(&history(15, &[0, 10])));
-    assert!(now.extend_back(&history(25, &[0, 10, 20, 30])));
+    assert!(!now.extend_back(&history(15, &[0, 10]), Some(Position(15))));
+    assert!(now.extend_back(&history(25, &[0, 10, 20, 30]), Some(Position(10))));
     assert_eq!(now.versions, history(90, &[0, 10, 20, 30, 80]).versions);
 }
 
@@ -31,6 +31,7 @@ fn a_table_that_the_controller_has_wholly_forgotten_stays_in_the_history() {
     let (mut earlier, mut now) = (history(25, &[0, 10]), history(50, &[0, 10]));
     let retired = Version { table: "guest.gains".into(), ..earlier.versions[1].clone() };
     earlier.versions.push(retired.clone());
-    assert!(now.extend_back(&earlier));
+    assert!(!now.extend_back(&earlier, Some(Position(30))), "it may have had a later version");
+    assert!(now.extend_back(&earlier, Some(Position(10))));
     assert!(now.of("guest.gains").eq([&retired]) && now.versions.len() == 3);
 }
