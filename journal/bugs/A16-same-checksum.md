@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. A caller that goes round the holders is [A20](A20-planted-blocks.md), which is open.
+Fixed. A caller that goes round the holders is [A20](A20-planted-blocks.md).
 
 ## How it showed
 

@@ -1,41 +1,40 @@
-# A20: a caller with `feed` can plant other bytes for acknowledged input on a node that does not hold it
+# A20: a caller with `feed` could plant other bytes for acknowledged input on a node that did not hold it
 
 ## Status
 
-Open, and narrowed. It takes a hostile caller with the right to feed. Our own sources never do this.
-
-Once a node's view shows a whole frame as acknowledged, nothing can be planted there. It still can in a frame that is acknowledged only in part,
-and before the node has heard of the acknowledgement, which includes planting ahead of the real source.
+Fixed, for the samples of any other source. A hostile source can still give two contents to tokens that it writes itself, which is [A22](A22-two-faced-source.md).
 
 ## How it showed
 
 A block is acknowledged on two nodes. The caller sends other bytes under its name to the third, and says that they are settled. While the two
-holders are paused, a reader gets the output of those bytes.
+holders are paused, a reader gets the output of those bytes. It could also plant them ahead of the real source.
 
 ## Cause
 
-A node compared a block only with what it held itself. Any two nodes can acknowledge a block, so the others need not know that it exists.
+A node compared a block only with what it held itself, and took any caller's word for its incarnation and for what was settled.
 
 ## Fix
 
-For a frame that is known to be acknowledged, a node takes a client's block only if it has a whole copy to compare it with. If it has none, it
-refuses for now and fetches one. So a restarted source can still write such frames again. The fence lets such a copy through, since no survey
-may go on without it.
+The rules are in `node/writers.rs` and `secret.rs`.
+
+- The client that opens an incarnation draws a secret, whose hash is in the view. Its blocks, reports and requests count only with that secret.
+- It may write only after its adoption, which the leader [checks](B7-early-end.md). That says how many tokens it inherited. A node takes a block that covers
+  any of them only once it has a copy to compare it with, and fetches one while the offer waits. The same holds for whole frames that are known to be acknowledged.
+- Nodes sign their receipts, with a key derived from the members' credentials. A source settles a block only by showing two that stand.
 
 ## Tests
 
-In `access/test_feed_right.py`, `test_a_source_cannot_plant_other_samples_beside_an_acknowledged_frame` fails without the fix.
-`test_a_source_cannot_plant_other_samples_beside_part_of_a_frame` is marked as open.
+In `access/test_feed_right.py`: `..._beside_acknowledged_ones`, which is the first case; `..._beside_an_acknowledged_frame` and `..._beside_part_of_a_frame`, each by posing and by taking over, and
+`..._ahead_of_its_successor`, which failed with the first two rules alone. In the simulator, `a_rogue_that_opens_a_source_can_neither_deny_nor_replace_what_was_acknowledged`.
 
 ## Cost
 
-A source that sends a known frame to a node which lacks it is turned away from that node for a quarter of a second. If both copies are lost before
-the source has heard of them, but after the controller has, the source can no longer put the frame back.
+- Protocol: sources send `Write` and `Acknowledged` in place of `Put` and `Settled`. A block takes about 160 more bytes of messages and eight hashes of a few bytes. Speed was not measured.
+- A source takes 16 more bytes of the view. A node takes its blocks only once it has heard of its adoption.
+- A block that a restarted source adopts crosses the network once more, to a node that lacked it. If its last copy goes meanwhile, the source can no longer put it back, and surveys again.
+- A source that adds to a partly inherited frame waits while both holders of that frame are away.
 
 ## What was tried and failed
 
-The rule was not extended to part of a frame. A source that flushes would stall while both holders of the first part are away, and if they were
-lost, it could never store the samples that it still has.
-
-No rule that a node applies alone can close the rest, since to that node a planted block looks just like a new one. It would take a majority of
-the nodes, or a commit of each block's hash, before every acknowledgement. Neither was tried.
+Comparing only whole frames that the view shows as acknowledged left the rest of the stream open. Secrets without signed receipts let an opener leave a
+"settled" block on one node, which then outlived a survey that missed it.

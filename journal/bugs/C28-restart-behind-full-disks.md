@@ -1,8 +1,8 @@
-# C28: behind full disks, output stops if one holder is lost and the other restarts
+# C28: behind full disks, output stopped if one holder was lost and the other restarted
 
 ## Status
 
-Open. Nothing is lost, and no answer is wrong.
+Fixed.
 
 ## How it showed
 
@@ -11,22 +11,22 @@ and in two of two with a789985. The block was on n0's disk and n0 was asked for 
 
 ## Cause
 
-By reading: a node takes every block that it finds on its disk to be unsettled (`node/holdings.rs`), and serves none until a partner has a copy (`node/serve.rs`).
-Repair makes that copy only while some other node has room. Room comes only as output advances. The blocks that were delivered were just those that had been copied.
+A node takes every block that it finds on its disk to be unsettled, and served none until a partner had a copy.
+Repair makes that copy only while some other node has room. Room comes only as output advances.
 
 ## Fix
 
-None yet. The node would have to know that its block is the one that was acknowledged, from a record on its disk or from the view.
-A mistake there gives wrong answers, since an unsettled block may have been replaced. Bringing the lost node back, or adding one with room, should end the stall; neither was tried.
+A node also serves the part of a block that stands and that its view shows as acknowledged (`Outlook::acknowledged_bytes`). That need not be the very block that was
+acknowledged, but the parts that stand of any two blocks of a frame are [the same bytes](A8-overruled-blocks.md). The block stays unsettled for repair and surveys.
 
 ## Tests
 
-`tests/regressions/suite/test_drained_holders.py`, `test_output_flows_after_one_holder_is_lost_and_the_other_restarts`, which is marked as open.
+`tests/regressions/suite/test_drained_holders.py`, `test_output_flows_after_one_holder_is_lost_and_the_other_restarts`.
 
 ## Cost
 
-None.
+It relies on [A20](A20-planted-blocks.md), and makes [A22](A22-two-faced-source.md) easier. Tokens that no leader ever heard to be acknowledged still need a second copy before they are used.
 
 ## What was tried and failed
 
-No fix was tried.
+Nothing.

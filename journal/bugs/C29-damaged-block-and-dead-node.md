@@ -16,6 +16,8 @@ To the cluster the damaged block looks like an acknowledged one whose other copy
 ## Fix
 
 None yet. The block's checksum is known, so a source that sends the same bytes might be let through. But [A16](A16-same-checksum.md) shows that equal checksums do not prove equal bytes.
+If the block *was* acknowledged, its output may have been read, so a wrong guess is a wrong answer, and the wait is only a delay. A safe fix needs a strong hash in every
+block's label, and an adoption that stays open until the source has sent the block again. It would not help a live source, which cannot.
 
 ## Tests
 

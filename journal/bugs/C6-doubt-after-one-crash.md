@@ -18,11 +18,11 @@ While a survey was undecided, the fence refused every copy of a block that a res
 
 - A node that restarts is not doubted if nobody relied on it: it was drained, or it was down and its copies had been restored.
 - A node that comes back as the same process loses the doubt that its silence caused. It keeps one that an earlier restart caused.
-- The fence lets through a copy of a block whose tokens are all known to be acknowledged. For whole frames, [A20](A20-planted-blocks.md) had brought that already.
+- The fence lets through a copy of a block whose tokens are all known to be acknowledged. For whole frames, the first fix of [A20](A20-planted-blocks.md) had brought that already.
 
 ## Tests
 
-Two unit tests in `controller/membership.rs`, and the three tests of `storage/test_doubt.py`.
+The three tests of `storage/test_doubt.py`, which showed it, and two unit tests in `controller/membership.rs`, which have not been run without the fix.
 
 ## Cost
 

@@ -78,6 +78,7 @@ impl Client {
                 MAX_UNACKNOWLEDGED_BYTES,
                 build,
                 rand::random(),
+                retune_protocol::Secret(rand::random()),
             );
             Driver::start(&self.access, filler).until(|filler| Ok(filler.failure().cloned())).await
         };

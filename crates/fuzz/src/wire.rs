@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use retune_net::{HEADER_BYTES, Header, Limits, Right};
 use retune_protocol::Message;
-use retune_protocol::block::checksum;
+use retune_protocol::block::{Item, checksum};
 
 /// The input is a frame. Its checksums are put right first, as any hostile peer could.
 pub fn run(input: &[u8]) {
@@ -28,8 +28,8 @@ pub fn run(input: &[u8]) {
     assert_eq!(postcard::to_stdvec(&again).expect("it encodes"), encoded);
     match message {
         Message::Request { request, .. } => _ = request.check_bounds(),
-        Message::Put(item) if item.label.fits(body) => {
-            let (label, body) = (item.label, Bytes::copy_from_slice(body));
+        Message::Put(Item { label, .. }) | Message::Write { label, .. } if label.fits(body) => {
+            let body = Bytes::copy_from_slice(body);
             assert!(body.len() <= 2 * label.len + 4096, "a block may be far smaller than its body");
             let (whole, part) = (label.unpack(&body, 0..label.len), label.len / 3..label.len / 2);
             assert_eq!(label.unpack(&body, part.clone()), whole[part]);

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use retune_net::{Listener, Security};
+use retune_protocol::ReceiptKey;
 use retune_protocol::StateMachine;
 use retune_protocol::block::Label;
 use retune_protocol::node::{Effect, Event, Memo, Node};
@@ -38,7 +39,10 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     let mut links = Links::new(security, &settings.cluster.controllers, settings.limits());
     links.listen(listener);
     let (answers, events) = unbounded_channel();
-    let mut node = Node::new(profile, memo, labels, retune_shell::build, rand::random());
+    let credentials = settings.cluster.credentials.as_ref();
+    let receipt_key = credentials.map_or_else(ReceiptKey::default, |it| ReceiptKey(it.receipt_key()));
+    let mut node =
+        Node::new(profile, memo, labels, retune_shell::build, rand::random()).with_receipt_key(receipt_key);
     node.check_programs_with(retune_shell::spawn_checker);
     let shell = Shell {
         node,

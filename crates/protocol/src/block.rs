@@ -123,4 +123,6 @@ pub enum Refusal {
     Fenced,
     /// The position already has other bytes.
     Different,
+    /// The position has bytes already, and the node could get no copy of them to compare these with.
+    NoCopy,
 }

@@ -20,6 +20,8 @@ pub struct Question {
     pub version: u64,
     /// For each source, the tokens that the leader already knows to be acknowledged.
     pub known: Vec<u64>,
+    /// Tokens that a source says it does not have, and of which the leader needs an exact answer.
+    pub probed: Vec<(SourceId, u64)>,
     /// A node that has answered takes no new input until it has this version of the view. So the answer stays true
     /// for a decision that is committed in this version or an earlier one.
     pub sealed_until: u64,
@@ -33,6 +35,8 @@ pub struct Answer {
     pub held: Vec<(SourceId, Range<u64>)>,
     /// Those of them that it knows to be synced on two nodes. If there are very many, the later ones are left out.
     pub settled: Vec<(SourceId, Range<u64>)>,
+    /// Those of the probed tokens that it holds, each with whether it has only a damaged copy.
+    pub probed: Vec<((SourceId, u64), bool)>,
     /// The sources that have lately told the node that they are waiting for the cluster.
     pub waiting: Vec<SourceId>,
 }

@@ -11,10 +11,10 @@ use retune_compiler::Plan;
 use retune_graph::{Position, Program, Slice};
 use serde::{Deserialize, Serialize};
 
-use crate::Right;
 use crate::block::SourceId;
 use crate::status::{Decision, Status};
 use crate::view::{Adopted, Run, RunId, TableEntry};
+use crate::{Right, Secret};
 
 /// Who made a request, and what they knew. Every copy of the request carries the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,12 +76,13 @@ pub enum Request {
     },
 
     /// Starts a new incarnation of the source of `range`, which is along the input's first axis.
-    /// A filler is let in only while the source is absent.
+    /// A filler is let in only while the source is absent. All that the incarnation says later must carry `secret`.
     Open {
         run: RunId,
         input: usize,
         range: Range<usize>,
         is_filler: bool,
+        secret: Secret,
     },
     /// The incarnation has surveyed the nodes, and asks for leave to write.
     Adopt {
@@ -89,6 +90,7 @@ pub enum Request {
         source: SourceId,
         incarnation: u32,
         adoption: Adoption,
+        secret: Secret,
     },
     /// A filler has adopted all that it found, and these are the gaps. The last is open-ended.
     Fill {
@@ -96,6 +98,7 @@ pub enum Request {
         source: SourceId,
         incarnation: u32,
         gaps: Vec<Range<u64>>,
+        secret: Secret,
     },
     /// A real source has adopted all that a filler left, so the open fill ends at token `at`.
     Rejoin {
@@ -103,6 +106,7 @@ pub enum Request {
         source: SourceId,
         incarnation: u32,
         at: u64,
+        secret: Secret,
     },
     /// Leaves a note for the next incarnation, and perhaps ends the stream at `acknowledged`.
     Mark {
@@ -112,6 +116,7 @@ pub enum Request {
         acknowledged: u64,
         note: String,
         end: bool,
+        secret: Secret,
     },
 
     /// Creates a subscription or takes one up, from `from` or else from its confirmed position.
@@ -267,7 +272,7 @@ pub enum Reply {
         source: SourceId,
         incarnation: u32,
     },
-    /// The roster has changed under a survey that relied on write-offs.
+    /// The roster has changed under a survey, or the nodes hold more than it found.
     SurveyAgain,
     Subscribed {
         from: u64,

@@ -1,5 +1,6 @@
 """docs/security.md: "a source cannot stop the run or release output"."""
 
+import itertools
 import re
 import signal
 import struct
@@ -14,6 +15,17 @@ from testbed import Reader, eventually, noise, require
 FRAME, LANES, FRAMES = 1024, 4, 40
 
 
+def take_over(bed, *, lanes=LANES, extent):
+    """Opens source 0, and says that it found `extent` tokens. Returns the link, and the source and its incarnation."""
+    run, link = bed.cluster.status()["run"]["id"], rogue.Link(f"127.0.0.1:{bed.port}", bed.folder / "feed.toml")
+    opened = link.request(run, rogue.OPEN, 0, 0, lanes, False, rogue.SECRET)
+    require(opened, "the source to open")
+    adopted = link.request(run, rogue.ADOPT, *opened, 0, extent, 0, 1 << 40, 0, rogue.SECRET)
+    require(adopted is not None, "the adoption to be accepted")
+    time.sleep(1)
+    return link, opened
+
+
 def end_the_stream(bed, *, at):
     cluster, tokens = bed.start(3, credentials=True), noise(FRAMES * FRAME, LANES)
     cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
@@ -22,10 +34,8 @@ def end_the_stream(bed, *, at):
     source.flush()
     require(eventually(lambda: cluster.status()["run"]["ingested"] == len(tokens), 10), "all input to be ingested")
 
-    run, link = cluster.status()["run"]["id"], rogue.Link(f"127.0.0.1:{bed.port}", bed.folder / "feed.toml")
-    opened = link.request(run, rogue.OPEN, 0, 0, LANES, False)
-    require(opened, "the source to open")
-    link.request(run, rogue.MARK, *opened, at, "", True)  # It may be refused.
+    link, opened = take_over(bed, extent=len(tokens))
+    link.request(cluster.status()["run"]["id"], rogue.MARK, *opened, at, "", True, rogue.SECRET)  # It may be refused.
     time.sleep(3)
 
     status, reader = cluster.status(), Reader(cluster, expected=tokens)
@@ -51,7 +61,7 @@ def put(link, run, incarnation, plain_bytes, body):
     """Block 0 of source 0. Returns whether the node stored it."""
     crc = rogue.crc32c(body)
     label = rogue.encode(int(run, 16), 0, 0, 0, incarnation, plain_bytes, crc, crc)
-    link.send(rogue.frame(rogue.encode(rogue.PUT, label, 0), body))
+    link.send(rogue.frame(rogue.encode(rogue.WRITE, label, rogue.SECRET), body))
     answer = link.receive(rogue.STORED, rogue.REFUSED)
     return bool(answer) and answer[0] == rogue.STORED
 
@@ -62,6 +72,7 @@ def send_other_bytes(bed, *, difference):
     cluster.feed("x", tokens)
     run, holders = cluster.status()["run"]["id"], bed.holders()
 
+    take_over(bed, extent=len(tokens))
     forged = bytearray(tokens.tobytes())
     for place, byte in enumerate(difference):
         forged[place] ^= byte
@@ -84,35 +95,87 @@ def test_control_other_bytes_with_another_checksum_are_refused(bed):
     send_other_bytes(bed, difference=b"\1\1\1\1\1")
 
 
-def plant_other_samples(bed, *, acknowledged):
-    """The other bytes go to the node that does not hold the block, with the word that they are on two nodes."""
+def plant(bed, node, incarnation, forged):
+    """Gives a block to one node, with the word that it is on two. Returns whether the node stored it."""
+    run, crc = bed.cluster.status()["run"]["id"], rogue.crc32c(forged)
+    link = rogue.Link(bed.nodes()[node]["address"], bed.folder / "feed.toml")
+    is_stored = put(link, run, incarnation, len(forged), forged)
+    label = rogue.encode(int(run, 16), 0, 0, 0, incarnation, len(forged), crc, crc)
+    # The versions in which two nodes came up are in the view. To try all the early ones is simpler.
+    for versions in itertools.product(range(12), repeat=2):
+        receipts = [rogue.encode(number, since, 0, bytes(16)) for number, since in enumerate(versions)]
+        link.send(rogue.frame(rogue.encode(rogue.ACKNOWLEDGED, label, *receipts)))
+    link.exchange(rogue.frame(rogue.encode(rogue.PING, 0)), rogue.PONG)
+    return is_stored
+
+
+def plant_other_samples(bed, *, acknowledged, opens):
+    """The other bytes go to the node that does not hold the block."""
     cluster, tokens = bed.start(3, credentials=True), noise(acknowledged, LANES)
     cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
     cluster.feed("x", tokens, close=True)
     require(eventually(lambda: cluster.status()["run"]["ingested"] > 0, 10), "the input to be ingested")
-    run, holders, forged = cluster.status()["run"]["id"], bed.holders(), bytes(tokens.nbytes)
+    holders = bed.holders()
     (third,) = set(bed.names) - set(holders)
 
-    link, crc = rogue.Link(bed.nodes()[third]["address"], bed.folder / "feed.toml"), rogue.crc32c(forged)
-    put(link, run, 1, len(forged), forged)
-    label = rogue.encode(int(run, 16), 0, 0, 0, 1, len(forged), crc, crc)
-    link.send(rogue.frame(rogue.encode(rogue.SETTLED, label, 0, 0, 1, 0)))
+    incarnation = take_over(bed, extent=acknowledged)[1][1] if opens else 1
+    plant(bed, third, incarnation, bytes(tokens.nbytes))
+    read_without(bed, holders, tokens)
 
+
+def read_without(bed, holders, tokens):
     bed.signal(holders, signal.SIGSTOP)
-    reader = Reader(cluster, expected=tokens)
+    reader = Reader(bed.cluster, expected=tokens)
     eventually(lambda: reader.tokens == len(tokens), 6)
     bed.signal(holders, signal.SIGCONT)
-    require(eventually(lambda: reader.tokens == len(tokens), 15), "the output to come")
-    assert reader.is_exact
+    assert eventually(lambda: reader.tokens == len(tokens), 15) and reader.is_exact
 
 
-def test_a_source_cannot_plant_other_samples_beside_an_acknowledged_frame(bed):
-    plant_other_samples(bed, acknowledged=FRAME)
+def test_a_source_cannot_plant_other_samples_beside_acknowledged_ones(bed):
+    """At once, while the stream is open and the nodes may not have heard of the acknowledgement."""
+    cluster, tokens = bed.start(3, credentials=True), noise(FRAME, LANES)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    cluster.feed("x", tokens)
+    holders = bed.holders()
+    (third,) = set(bed.names) - set(holders)
+    plant(bed, third, 1, bytes(tokens.nbytes))
+    read_without(bed, holders, tokens)
 
 
-@pytest.mark.open_bug("A20")
-def test_a_source_cannot_plant_other_samples_beside_part_of_a_frame(bed):
-    plant_other_samples(bed, acknowledged=FRAME // 2)
+@pytest.mark.parametrize("opens", [False, True], ids=["posing", "taking over"])
+def test_a_source_cannot_plant_other_samples_beside_an_acknowledged_frame(bed, opens):
+    plant_other_samples(bed, acknowledged=FRAME, opens=opens)
+
+
+@pytest.mark.parametrize("opens", [False, True], ids=["posing", "taking over"])
+def test_a_source_cannot_plant_other_samples_beside_part_of_a_frame(bed, opens):
+    plant_other_samples(bed, acknowledged=FRAME // 2, opens=opens)
+
+
+def test_a_source_cannot_plant_other_samples_ahead_of_its_successor(bed):
+    """The node is paused while the next source surveys the others, so that one does not find the block."""
+    cluster, tokens = bed.start(3, credentials=True), noise(FRAME, LANES)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    take_over(bed, extent=0)
+    require(plant(bed, "n0", 1, bytes(tokens.nbytes)), "the block to be stored")
+    bed.signal(["n0"], signal.SIGSTOP)
+    with cluster.source("x") as source:
+        require(source.position == 0, "the block to be missed")
+        source.send(tokens)
+    bed.signal(["n0"], signal.SIGCONT)
+    require(eventually(lambda: "n0" in bed.nodes_that_are("up"), 20), "the node to be back")
+    read_without(bed, ["n1", "n2"], tokens)
+
+
+@pytest.mark.open_bug("A22")
+def test_a_source_cannot_give_its_own_tokens_two_contents(bed):
+    cluster, tokens = bed.start(3, credentials=True), noise(FRAME, LANES)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    link, opened = take_over(bed, extent=0)
+    for node, contents in [("n1", tokens.tobytes()), ("n2", tokens.tobytes()), ("n0", bytes(tokens.nbytes))]:
+        plant(bed, node, 1, contents)
+    link.request(cluster.status()["run"]["id"], rogue.MARK, *opened, FRAME, "", True, rogue.SECRET)
+    read_without(bed, ["n1", "n2"], tokens)
 
 
 def send_a_packed_block(bed, *, row_bytes):
@@ -120,11 +183,7 @@ def send_a_packed_block(bed, *, row_bytes):
     cluster = bed.start(2, credentials=True, memory=f"{allowance_mib}MiB")
     cluster.submit(bed.copying(frame=1, lanes=token_bytes // 4), tune=False)
     run = cluster.status()["run"]["id"]
-    opened = rogue.Link(f"127.0.0.1:{bed.port}", bed.folder / "feed.toml").request(
-        run, rogue.OPEN, 0, 0, token_bytes // 4, False
-    )
-    require(opened == [0, 1], "the source to open")
-    time.sleep(1)
+    require(take_over(bed, lanes=token_bytes // 4, extent=0)[1] == [0, 1], "the source to open")
 
     # In strips, at one bit a byte. The header may claim more rows than the block has, and then has 2,048.
     rows = max(2048, token_bytes // row_bytes)

@@ -219,8 +219,8 @@ impl Controller {
     ) -> Outcome {
         let (entry, running) = (self.source(run, source, incarnation)?, self.current(Some(run))?);
         let (mut fills, graph) = (entry.fills.clone(), running.graph.clone());
-        let is_unacknowledged =
-            gaps.first().is_some_and(|gap| gap.start >= self.acknowledged(running, source));
+        let stored = self.acknowledged(running, source).max(entry.adoptions.inherited());
+        let is_unacknowledged = entry.is_decided() && gaps.first().is_some_and(|gap| gap.start >= stored);
         let is_open_ended = gaps.last().is_some_and(|gap| gap.end == OPEN_END);
         if !(entry.is_absent && is_unacknowledged && is_open_ended && fills.extend(gaps)) {
             return Err(

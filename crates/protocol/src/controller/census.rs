@@ -40,6 +40,8 @@ pub(super) struct Censuses {
     newest: Option<Census>,
     is_wanted: bool,
     is_seal_wanted: bool,
+    /// The tokens that the next is to probe.
+    to_probe: BTreeSet<(SourceId, u64)>,
     /// The last version for which any census has sealed the nodes.
     sealed_until: u64,
     /// How many versions the last seal was for, while a stop still waits.
@@ -55,27 +57,25 @@ pub(super) struct Census {
     in_doubt: BTreeSet<NodeId>,
     held: Stretches,
     settled: Stretches,
+    /// The holders of each probed token, and whether their copies are damaged.
+    probed: BTreeMap<(SourceId, u64), BTreeMap<NodeId, bool>>,
     waiting: BTreeSet<SourceId>,
 }
 
-/// Tokens of each source, and the nodes that have shown them.
+/// The tokens of each source that nodes have shown.
 #[derive(Default)]
-struct Stretches(BTreeMap<SourceId, Vec<(Range<u64>, NodeId)>>);
+struct Stretches(BTreeMap<SourceId, Vec<Range<u64>>>);
 
 impl Stretches {
-    fn add(&mut self, node: NodeId, stretches: Vec<(SourceId, Range<u64>)>) {
+    fn add(&mut self, stretches: Vec<(SourceId, Range<u64>)>) {
         for (source, tokens) in stretches {
-            self.0.entry(source).or_default().push((tokens, node));
+            self.0.entry(source).or_default().push(tokens);
         }
-    }
-
-    fn of(&self, source: SourceId) -> &[(Range<u64>, NodeId)] {
-        self.0.get(&source).map_or(&[], Vec::as_slice)
     }
 
     /// The first token from `from` on that no node has shown.
     fn first_gap(&self, source: SourceId, from: u64) -> u64 {
-        let mut stretches = Vec::from_iter(self.of(source).iter().map(|(tokens, _)| tokens));
+        let mut stretches = Vec::from_iter(self.0.get(&source).into_iter().flatten());
         stretches.sort_by_key(|tokens| tokens.start);
         stretches.iter().fold(from, |end, it| if it.start <= end { end.max(it.end) } else { end })
     }
@@ -87,6 +87,7 @@ impl Census {
         let counted = roster.iter().filter(|(_, member)| member.standing < Standing::WrittenOff);
         let asked = counted.clone().filter(|&(node, member)| roster.is_alive(node) || member.is_awaited());
         Census {
+            probed: question.probed.iter().map(|&token| (token, BTreeMap::new())).collect(),
             question,
             roster: roster_version,
             missing: asked.map(|(node, _)| (node, None)).collect(),
@@ -99,10 +100,17 @@ impl Census {
 
     fn record(&mut self, node: NodeId, answer: Answer) {
         if answer.began == self.question.began && self.missing.remove(&node).is_some() {
-            self.held.add(node, answer.held);
-            self.settled.add(node, answer.settled);
+            self.held.add(answer.held);
+            self.settled.add(answer.settled);
+            for (token, is_damaged) in answer.probed {
+                self.probed.entry(token).and_modify(|holders| _ = holders.insert(node, is_damaged));
+            }
             self.waiting.extend(answer.waiting);
         }
+    }
+
+    pub fn missing(&self) -> impl Iterator<Item = NodeId> {
+        self.missing.keys().copied()
     }
 
     /// The nodes that may have had blocks which the answers do not show.
@@ -130,10 +138,18 @@ impl Census {
         self.settled.first_gap(source, known)
     }
 
-    /// The nodes that have shown this token, which must not be one that was known to be acknowledged.
+    pub fn probes(&self, source: SourceId, token: u64) -> bool {
+        self.probed.contains_key(&(source, token))
+    }
+
+    /// The nodes that have shown a token which it probes.
     pub fn holders(&self, source: SourceId, token: u64) -> BTreeSet<NodeId> {
-        let stretches = self.held.of(source).iter();
-        stretches.filter(|(tokens, _)| tokens.contains(&token)).map(|&(_, node)| node).collect()
+        self.probed[&(source, token)].keys().copied().collect()
+    }
+
+    /// Whether every node has answered, and none has a sound copy of a token which it probes.
+    pub fn is_lost(&self, source: SourceId, token: u64) -> bool {
+        self.missing.is_empty() && self.probed[&(source, token)].values().all(|&is_damaged| is_damaged)
     }
 
     /// Whether the source has told a node that it waits for the cluster.
@@ -146,6 +162,12 @@ impl Controller {
     /// Has a census taken, unless the newest began at `since` or later.
     pub(super) fn want_census(&mut self, since: Time) {
         self.flow.censuses.is_wanted |= self.census(since).is_none();
+    }
+
+    /// The same, for one that says exactly who holds `token`.
+    pub(super) fn want_probe(&mut self, source: SourceId, token: u64, since: Time) {
+        self.flow.censuses.is_wanted |= !self.census(since).is_some_and(|it| it.probes(source, token));
+        self.flow.censuses.to_probe.insert((source, token));
     }
 
     /// The newest census, if it began at `since` or later. Answers may still be coming.
@@ -207,7 +229,7 @@ impl Controller {
         if self.now < since + CENSUS_TIMEOUT {
             return Ok(None);
         }
-        let missing = self.flow.censuses.newest.iter().flat_map(|census| census.missing.keys().copied());
+        let missing = self.flow.censuses.newest.iter().flat_map(Census::missing);
         let silent = Some(self.names(missing)).filter(|names| !names.is_empty());
         Err(format!(
             "it is not known how much input was acknowledged, since no word has come from {}; try again when the \
@@ -224,8 +246,9 @@ impl Controller {
         let is_free = censuses.newest.as_ref().is_none_or(|it| it.has_heard_the_living(&view.roster));
         let (is_wanted, seals) =
             (std::mem::take(&mut censuses.is_wanted), std::mem::take(&mut censuses.is_seal_wanted));
+        let to_probe = std::mem::take(&mut censuses.to_probe);
         if is_free && (is_wanted || seals) && self.log.draft.run.is_some() {
-            self.begin_census(seals);
+            self.begin_census(seals, to_probe);
         }
         if !self.is_stopping() {
             self.flow.censuses.sealed_versions = 0;
@@ -237,7 +260,7 @@ impl Controller {
         self.ask_nodes();
     }
 
-    fn begin_census(&mut self, seals: bool) {
+    fn begin_census(&mut self, seals: bool, to_probe: BTreeSet<(SourceId, u64)>) {
         let censuses = &mut self.flow.censuses;
         if seals {
             censuses.sealed_versions =
@@ -250,6 +273,7 @@ impl Controller {
             run: run.id,
             version: view.routing().max(self.term_began),
             known: (0..view.sources.len()).map(|source| self.acknowledged(run, source)).collect(),
+            probed: to_probe.into_iter().collect(),
             sealed_until: self.flow.censuses.sealed_until,
         };
         self.flow.censuses.newest = Some(Census::new(question, &view.roster, view.roster.changed));
@@ -303,7 +327,14 @@ mod tests {
     }
 
     fn answered_by(roster: &Roster, nodes: &[u32]) -> Census {
-        let question = Question { began: ms(5), run: RunId(1), version: 1, known: vec![0], sealed_until: 0 };
+        let question = Question {
+            began: ms(5),
+            run: RunId(1),
+            version: 1,
+            known: vec![0],
+            probed: vec![(0, 22), (0, 25), (0, 30)],
+            sealed_until: 0,
+        };
         let mut census = Census::new(question, roster, 1);
         for &node in nodes {
             census.record(NodeId(node), Answer { began: ms(5), ..Answer::default() });
@@ -329,7 +360,9 @@ mod tests {
         let mut census = answered_by(&four_nodes(), &[]);
         let answers = [(5, vec![(0, 20..30), (0, 50..60)]), (5, vec![(0, 10..25)]), (4, vec![(0, 30..50)])];
         for (node, (began, held)) in (0..).zip(answers) {
-            census.record(NodeId(node), Answer { began: ms(began), held, ..Answer::default() });
+            let is_held = |(_, token): &&(SourceId, u64)| held.iter().any(|(_, it)| it.contains(token));
+            let probed = census.question.probed.iter().filter(is_held).map(|&it| (it, false)).collect();
+            census.record(NodeId(node), Answer { began: ms(began), held, probed, ..Answer::default() });
         }
         assert_eq!([5, 10, 35].map(|known| census.extent(0, known)), [5, 30, 35]);
         assert_eq!([22, 25, 30].map(|token| census.holders(0, token).len()), [2, 1, 0]);

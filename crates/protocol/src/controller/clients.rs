@@ -7,14 +7,14 @@ use retune_graph::{Position, Slice, StreamId, overlap};
 use super::log::edit;
 use super::requests::{DONE, Outcome};
 use super::{Client, Controller, Pending};
-use crate::Link;
 use crate::block::SourceId;
 use crate::frames::{frame_tokens, input_width};
 use crate::outlook::Running;
 use crate::report::{ClientReport, ConsumerReport};
-use crate::request::{Adoption, Reply};
+use crate::request::{Adoption, Reply, Request};
 use crate::settings::{CONTACT_TIMEOUT, MAX_UNSEEN_FRAMES};
 use crate::view::{RunId, SourceEntry, Subscription};
+use crate::{Failure, Link, Secret, Time};
 
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
 const UNREPORTED_FRAMES: u64 = 2 * MAX_UNSEEN_FRAMES;
@@ -29,7 +29,7 @@ impl Controller {
     }
 
     /// Whether every client that is still there has reported after `time`.
-    pub(super) fn clients_have_reported_since(&self, time: crate::Time) -> bool {
+    pub(super) fn clients_have_reported_since(&self, time: Time) -> bool {
         self.clients.values().all(|client| client.heard > time || self.now >= client.heard + CONTACT_TIMEOUT)
     }
 
@@ -73,7 +73,8 @@ impl Controller {
             ClientReport::Source(source)
                 if self
                     .vouched(source.run, source.source, source.incarnation, source.acknowledged)
-                    .is_ok() =>
+                    .is_ok()
+                    && self.view().sources[source.source].is_opened_by(source.incarnation, source.secret) =>
             {
                 let believed = source.acknowledged.min(self.credible(source.source));
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
@@ -124,7 +125,14 @@ impl Controller {
         Ok(self.view().sources.len() - 1)
     }
 
-    pub(super) fn open(&mut self, run: RunId, input: usize, range: Range<usize>, is_filler: bool) -> Outcome {
+    pub(super) fn open(
+        &mut self,
+        run: RunId,
+        input: usize,
+        range: Range<usize>,
+        is_filler: bool,
+        secret: Secret,
+    ) -> Outcome {
         self.current(Some(run))?;
         let old = self.find_source(input, &range)?;
         if is_filler && !old.is_some_and(|old| self.view().sources[old].is_absent) {
@@ -137,6 +145,7 @@ impl Controller {
         let source = old.map_or_else(|| self.add_source(input, range), Ok)?;
         let entry = &mut edit!(self, sources)[source];
         (entry.incarnation, entry.last_mark, entry.is_absent) = (entry.incarnation + 1, 0, is_filler);
+        entry.opener = secret.hash();
         self.flow.absences.excuse(self.now, source);
         // Now, so that the adoption which follows finds room in the view as soon as input has been freed.
         let (first_frame, graph) = (self.view().marks.first_frame, self.current(Some(run))?.graph.clone());
@@ -144,6 +153,19 @@ impl Controller {
             entry.adoptions.forget_before(frame_tokens(&graph, entry.input, first_frame).start);
         }
         Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
+    }
+
+    /// Refuses a request in the name of an incarnation, unless that is the newest and its sender opened it.
+    pub(super) fn check_opener(&self, request: &Request) -> Result<(), String> {
+        let (Request::Adopt { run, source, incarnation, secret, .. }
+        | Request::Fill { run, source, incarnation, secret, .. }
+        | Request::Rejoin { run, source, incarnation, secret, .. }
+        | Request::Mark { run, source, incarnation, secret, .. }) = *request
+        else {
+            return Ok(());
+        };
+        let is_opener = self.source(run, source, incarnation)?.is_opened_by(incarnation, secret);
+        is_opener.then_some(()).ok_or_else(|| "another client has opened this source".into())
     }
 
     pub(super) fn source(
@@ -154,7 +176,7 @@ impl Controller {
     ) -> Result<&SourceEntry, String> {
         self.current(Some(run))?;
         let entry = self.view().sources.get(source).filter(|entry| entry.incarnation == incarnation);
-        entry.ok_or_else(|| crate::Failure::Fenced.to_string())
+        entry.ok_or_else(|| Failure::Fenced.to_string())
     }
 
     /// No source is let beyond the limit, and to believe one that says so would set the nodes endless work.
@@ -188,19 +210,18 @@ impl Controller {
         &mut self,
         run: RunId,
         source: SourceId,
-        incarnation: u32,
         adoption: Adoption,
+        since: &mut Option<Time>,
     ) -> Outcome {
         let Adoption { found, roster: surveyed, write_offs } = adoption;
-        let (entry, roster, extent) =
-            (self.source(run, source, incarnation)?, &self.view().roster, found.extent);
+        let (entry, roster, extent) = (&self.view().sources[source], &self.view().roster, found.extent);
+        let (incarnation, is_first) = (entry.incarnation, entry.adoptions.latest().is_none());
         if entry.is_decided() {
             return DONE;
         }
         // A node that has returned since may have settled blocks that the survey did not see. One that returns
         // later learns what is overruled from the very view that lets it in.
-        let has_returned =
-            entry.adoptions.latest().is_some() && roster.0.iter().any(|it| it.since > surveyed);
+        let has_returned = !is_first && roster.0.iter().any(|it| it.since > surveyed);
         if has_returned || write_offs.is_some_and(|version| version != roster.changed) {
             return Ok(Some(Reply::SurveyAgain));
         }
@@ -211,6 +232,13 @@ impl Controller {
                 "{acknowledged} tokens were acknowledged, but no node in service has token {extent}, and a position \
                  keeps its content for ever; bring back a node that has it, or `retune stop --discard-unread` and submit again"
             ));
+        }
+        if !is_first {
+            match self.is_first_gap(source, extent, *since.get_or_insert(self.now)) {
+                None => return Ok(None),
+                Some(false) => return Ok(Some(Reply::SurveyAgain)),
+                Some(true) => {}
+            }
         }
         if write_offs.is_some() {
             self.expel_written_off();

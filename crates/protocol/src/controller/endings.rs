@@ -100,18 +100,36 @@ impl Controller {
         if entry.end.is_some() || end >= run.bounds.ends[entry.input] {
             return Ok(true);
         }
-        if end < self.acknowledged(run, source) {
+        if !entry.is_decided() {
+            return Err("a source must adopt what earlier ones left before it ends the stream".into());
+        }
+        if end < self.acknowledged(run, source).max(entry.adoptions.inherited()) {
             return Err(refusal());
         }
-        self.want_census(since);
-        let Some(census) = self.census(since) else { return Ok(false) };
+        self.want_probe(source, end, since);
+        let Some(census) = self.census(since).filter(|it| it.probes(source, end)) else { return Ok(false) };
         let holders = census.holders(source, end);
         match holders.len() {
-            // The census need not be conclusive, or after two losses no stream could end.
+            // The census need not be conclusive, or after two losses no stream could end. What it may miss was
+            // written by the very incarnation that asks, since a conclusive one has checked what that inherited.
             0 => Ok(census.has_heard_the_living(&self.view().roster)),
             // An earlier incarnation may have left a block on one node, which was never acknowledged.
             1 => Ok(census.uncertain().is_subset(&holders)),
             _ => Err(refusal()),
+        }
+    }
+
+    /// Whether a survey that asked at `since` is right that `token` was never acknowledged, so that it may be
+    /// overruled. `None` if it is too early to tell. An honest source is told no only if the nodes have changed.
+    pub(super) fn is_first_gap(&mut self, source: SourceId, token: u64, since: Time) -> Option<bool> {
+        self.want_probe(source, token, since);
+        let census = self.census(since).filter(|it| it.probes(source, token) && it.is_conclusive())?;
+        let holders = census.holders(source, token);
+        match holders.len() {
+            0 => Some(true),
+            1 if census.uncertain().is_subset(&holders) || census.is_lost(source, token) => Some(true),
+            1 if census.missing().any(|node| self.view().roster.is_alive(node)) => None,
+            _ => Some(false),
         }
     }
 }

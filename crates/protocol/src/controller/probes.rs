@@ -79,7 +79,8 @@ impl Controller {
             let entry = &view.sources[source];
             let is_it = |client: &&Client| {
                 matches!(&client.report, ClientReport::Source(report)
-                    if (report.run, report.source, report.incarnation) == (run.id, source, entry.incarnation))
+                    if (report.run, report.source) == (run.id, source)
+                        && entry.is_opened_by(report.incarnation, report.secret))
             };
             SourceProgress {
                 input: entry.input,

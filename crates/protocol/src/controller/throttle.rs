@@ -86,7 +86,8 @@ mod tests {
     fn a_flood_of_requests_is_answered_in_full_and_writes_little() {
         let (run, name, slice) = (RunId(1), "reader".to_owned(), Default::default());
         let subscribe = Request::Subscribe { run, name, output: 0, slice, from: None, is_best_effort: true };
-        for request in [subscribe, Request::Open { run, input: 0, range: 0..1, is_filler: false }] {
+        let secret = crate::Secret([0; 16]);
+        for request in [subscribe, Request::Open { run, input: 0, range: 0..1, is_filler: false, secret }] {
             let (bytes, replies) = flood(request);
             assert!(
                 bytes < 12_000_000 && replies == 5000,

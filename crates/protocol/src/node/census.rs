@@ -1,12 +1,12 @@
 //! A node's part in a [census](crate::census).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use super::Node;
 use super::holdings::keys;
-use crate::block::{Key, Label, SourceId};
+use crate::block::{Item, Key, Label, SourceId};
 use crate::census::{Answer, Question};
 use crate::frames::{block_name, frame_of};
 use crate::machine::ms;
@@ -36,7 +36,7 @@ impl Respondent {
 impl Node {
     pub(super) fn hear_source(&mut self, report: &SourceReport) {
         let entry = self.up.view().sources.get(report.source);
-        let is_latest = entry.is_some_and(|entry| entry.incarnation == report.incarnation);
+        let is_latest = entry.is_some_and(|entry| entry.is_opened_by(report.incarnation, report.secret));
         if report.is_busy && is_latest && self.is_current(report.run) {
             self.respondent.waiting.insert(report.source, self.up.now);
         }
@@ -63,6 +63,19 @@ impl Node {
         let held = stretches(all.filter_map(|item| unknown_tokens(item.label, standing(item))));
         let settled = synced.filter_map(|item| unknown_tokens(item.label, item.settled.min(standing(item))));
         let settled = stretches(settled.take(MAX_STRETCHES));
+        let damaged = BTreeSet::from_iter(self.holdings.quarantine().damaged().map(|item| item.label));
+        let probe = |&(source, token): &(SourceId, u64)| {
+            let entry = view.sources.get(source)?;
+            let frame = frame_of(&run.graph, entry.input, token);
+            let key = Key::Input { frame, source };
+            let items = self.holdings.all_under(key).chain(self.holdings.held.get(&key).map(|it| it.item));
+            let has_token = |&item: &Item| {
+                item.label.run == run.id
+                    && block_name(&run.graph, entry, frame, standing(item)).tokens.contains(&token)
+            };
+            Some(((source, token), items.filter(has_token).map(|it| damaged.contains(&it.label)).min()?))
+        };
+        let probed = question.probed.iter().filter_map(probe).collect();
 
         let (now, respondent) = (self.up.now, &mut self.respondent);
         respondent.sealed_until = respondent.sealed_until.max(question.sealed_until);
@@ -70,7 +83,7 @@ impl Node {
         let waiting = respondent.waiting.keys().copied().collect();
         self.up.send(
             Link::Controller,
-            Message::Counted(Answer { began: question.began, held, settled, waiting }),
+            Message::Counted(Answer { began: question.began, held, settled, probed, waiting }),
         );
     }
 }

@@ -30,7 +30,7 @@ pub(super) enum Filling {
 impl Source {
     pub(super) fn settle_fills(&mut self) -> Result<(), Failure> {
         let (up, Phase::Writing(writer)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
-        let Identity { run, source, incarnation, input, .. } = writer.id;
+        let Identity { run, source, incarnation, input, secret, .. } = writer.id;
         if self.filling == Filling::Undecided && writer.has_adopted {
             let (fills, strays) = (&up.view().sources[source].fills, writer.strays());
             let reach = strays.last().map_or(writer.extent, |stray| stray.end);
@@ -44,11 +44,12 @@ impl Source {
                         source,
                         incarnation,
                         gaps: gaps.filter(|gap| !gap.is_empty()).collect(),
+                        secret,
                     })
                 }
                 (Role::StandIn, Some(_)) => return Err(Failure::Absent),
                 (Role::Real, Some(from)) => {
-                    Some(Request::Rejoin { run, source, incarnation, at: reach.max(from) })
+                    Some(Request::Rejoin { run, source, incarnation, at: reach.max(from), secret })
                 }
                 _ => None,
             };

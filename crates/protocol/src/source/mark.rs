@@ -21,7 +21,7 @@ impl Source {
     /// Fails if the source is held at a limit that will never rise.
     pub(super) fn leave_mark(&mut self) -> Result<(), Failure> {
         let (up, Phase::Writing(writer)) = (&mut self.up, &self.phase) else { return Ok(()) };
-        let Identity { run, source, incarnation, input, .. } = writer.id;
+        let Identity { run, source, incarnation, input, secret, .. } = writer.id;
         let marks = &up.view().marks;
         let is_at_limit = writer.settled >= writer.id.graph.input_before(input, marks.limit);
         // A mark that is on its way may yet end the stream, so its caller must not be told that it failed.
@@ -38,8 +38,15 @@ impl Source {
         }
         let is_acknowledged =
             writer.checked == writer.cursor && writer.settled >= writer.cursor.max(writer.extent);
-        let mark =
-            |acknowledged, note, end| Request::Mark { run, source, incarnation, acknowledged, note, end };
+        let mark = |acknowledged, note, end| Request::Mark {
+            run,
+            source,
+            incarnation,
+            acknowledged,
+            note,
+            end,
+            secret,
+        };
         match &self.mark {
             Mark::Done | Mark::Wanted { .. } if is_cut_short => {
                 up.request(mark(end, entry.note.clone(), false));

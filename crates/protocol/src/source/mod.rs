@@ -31,7 +31,7 @@ use crate::report::{ClientReport, SourceReport};
 use crate::rounds::Rounds;
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
-use crate::{Link, Message, Packing, Time};
+use crate::{Link, Message, Packing, Secret, Time};
 
 /// A source that a node has fenced waits this long for the view, in order to tell its caller why.
 const FENCE_VIEW_TIMEOUT: Duration = ms(500);
@@ -57,6 +57,7 @@ pub struct Source {
     most_bytes: usize,
     packing: Packing,
     run: RunId,
+    secret: Secret,
     phase: Phase,
     mark: Mark,
     role: Role,
@@ -80,6 +81,7 @@ impl Source {
         most_bytes: usize,
         build: Build,
         seed: u64,
+        secret: Secret,
     ) -> Source {
         Source {
             up: Uplink::new(build, seed),
@@ -88,6 +90,7 @@ impl Source {
             most_bytes,
             packing: Packing::default(),
             run,
+            secret,
             phase: Phase::Opening(None),
             mark: Mark::Done,
             role: Role::Real,
@@ -109,8 +112,9 @@ impl Source {
         most_bytes: usize,
         build: Build,
         seed: u64,
+        secret: Secret,
     ) -> Source {
-        Source { role: Role::Filler, ..Source::new(run, input, Some(range), most_bytes, build, seed) }
+        Source { role: Role::Filler, ..Source::new(run, input, Some(range), most_bytes, build, seed, secret) }
     }
 
     /// Makes it one that takes tokens on behalf of an absent source, before a filler begins. The source stays absent.
@@ -295,6 +299,10 @@ impl Client for Source {
                     let Range { start: first, end } = writer.id.tokens(frame);
                     self.failure = Some(Failure::Different { first, end });
                 }
+                (Refusal::NoCopy, Key::Input { frame, .. }) => {
+                    writer.adopt_again(self.up.now, frame, label);
+                    writer.copies.refused(self.up.now, node, label);
+                }
                 _ => writer.copies.refused(self.up.now, node, label),
             },
             (Message::Fetched(item), Phase::Writing(writer)) => {
@@ -321,6 +329,7 @@ impl Client for Source {
             run: id.run,
             source: id.source,
             incarnation: id.incarnation,
+            secret: id.secret,
             acknowledged: self.writer().map_or(0, |writer| writer.settled),
             is_busy: self.filling != Filling::Done || self.writer().is_some_and(Writer::is_sending),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),

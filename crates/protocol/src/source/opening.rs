@@ -52,20 +52,22 @@ impl Source {
         let graph = up.outlook.run.as_ref().expect("the run was checked").graph.clone();
         let input = find_endpoint("input", &graph.inputs, &self.input)?;
         let range = self.range.clone().unwrap_or(0..input_width(&graph, input));
+        let secret = self.secret;
         let id = *request.get_or_insert_with(|| {
-            up.request(Request::Open { run, input, range, is_filler: self.role != Role::Real })
+            up.request(Request::Open { run, input, range, is_filler: self.role != Role::Real, secret })
         });
         let Some(Reply::Opened { source, incarnation }) = granted(up, id)? else { return Ok(()) };
         let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());
         let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
-        let id = Identity { run, graph, input, source, incarnation, token_bytes, packing: self.packing };
+        let id =
+            Identity { run, graph, input, source, incarnation, secret, token_bytes, packing: self.packing };
         (self.phase, self.fenced_at) = (Phase::Surveying(id, Survey::default()), None);
         Ok(())
     }
 
     fn survey(&mut self) -> Result<(), Failure> {
         let (up, Phase::Surveying(id, survey)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
-        let Identity { run, source, incarnation, .. } = *id;
+        let Identity { run, source, incarnation, secret, .. } = *id;
         let is_first = up.view().sources[source].adoptions.latest().is_none();
         let found =
             if is_first { Some(Default::default()) } else { survey.advance(up, run, source, incarnation) };
@@ -76,7 +78,7 @@ impl Source {
         };
         let (writer, found) = Writer::new(id.clone(), findings, up.view())?;
         let adoption = Adoption { found, roster, write_offs };
-        let request = up.request(Request::Adopt { run, source, incarnation, adoption });
+        let request = up.request(Request::Adopt { run, source, incarnation, adoption, secret });
         self.phase = Phase::Adopting(request, Box::new(writer));
         Ok(())
     }

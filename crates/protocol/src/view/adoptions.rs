@@ -51,6 +51,11 @@ impl Adoptions {
         self.0.last().map(|&(incarnation, _)| incarnation)
     }
 
+    /// How many tokens the newest found before the first gap. Earlier ones can have had no others acknowledged.
+    pub(crate) fn inherited(&self) -> u64 {
+        self.0.last().map_or(0, |(_, adopted)| adopted.extent)
+    }
+
     fn after(&self, incarnation: u32) -> impl Iterator<Item = &Adopted> {
         self.0.iter().rev().take_while(move |(later, _)| *later > incarnation).map(|(_, adopted)| adopted)
     }

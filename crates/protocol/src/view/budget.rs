@@ -5,6 +5,7 @@
 use retune_rights::limits::*;
 
 use super::{Adopted, Fills, Placements, Profile, SourceEntry, Subscription, TableEntry, View};
+use crate::SecretHash;
 use crate::bounds::{Checked, at_most, check_packed_run, encoded_bytes};
 
 /// The most that one encoded number takes.
@@ -19,7 +20,7 @@ impl Profile {
 
 impl SourceEntry {
     /// Without a note, adoptions or fills.
-    pub(crate) const BASE_BYTES: usize = 6 * NUMBER + 3;
+    pub(crate) const BASE_BYTES: usize = 6 * NUMBER + 3 + size_of::<SecretHash>();
 
     /// What the record of one more adoption takes.
     pub(crate) fn adoption_bytes(adopted: &Adopted) -> usize {

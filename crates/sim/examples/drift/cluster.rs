@@ -267,8 +267,16 @@ impl<'a> Cluster<'a> {
             let bytes = shape.bytes() / shape.axes[0].len * share * self.graph.frame as usize;
             let room = (bytes * 2 * self.frames_a_second as usize).max(256 << 20);
             self.sources.push((
-                Source::new(RUN, &input.name, Some(first..first + share), room, build, first as u64)
-                    .with_packing(retune_protocol::Packing::Never),
+                Source::new(
+                    RUN,
+                    &input.name,
+                    Some(first..first + share),
+                    room,
+                    build,
+                    first as u64,
+                    retune_protocol::Secret([0; 16]),
+                )
+                .with_packing(retune_protocol::Packing::Never),
                 bytes,
                 0,
             ));

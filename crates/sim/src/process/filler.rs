@@ -2,7 +2,7 @@
 
 use retune_protocol::{Failure, Packing, Source, StateMachine, Time};
 
-use super::{Input, Seat, Shell, Turn, build};
+use super::{Input, SECRET, Seat, Shell, Turn, build};
 use crate::observer::Promise;
 use crate::world::World;
 
@@ -19,7 +19,8 @@ impl FillerShell {
         let packing = if seed.is_multiple_of(2) { Packing::Always } else { Packing::Never };
         world.tally.fillers += 1;
         Some(FillerShell(
-            Source::filler(run, input, entry.range.clone(), max_bytes, build, seed).with_packing(packing),
+            Source::filler(run, input, entry.range.clone(), max_bytes, build, seed, SECRET)
+                .with_packing(packing),
         ))
     }
 }

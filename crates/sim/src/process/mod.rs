@@ -21,13 +21,16 @@ use retune_graph::{Graph, Program};
 use retune_protocol::block::Label;
 use retune_protocol::deals::DealLog;
 use retune_protocol::view::View;
-use retune_protocol::{Link, Message, Net, Right, StateMachine, Time};
+use retune_protocol::{Link, Message, Net, Right, Secret, StateMachine, Time};
 
 pub use self::operator::Errand;
 pub use self::rogue::{Abuse, make_body};
 pub use self::source::Habit;
 use crate::chance::ms;
 use crate::world::{Event, Host, World};
+
+/// That of every honest source.
+pub const SECRET: Secret = Secret([1; 16]);
 
 /// An index into the world's processes. It is never used again.
 pub type Pid = usize;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use retune_sim::scenario::{Change, When};
-use retune_sim::{Abuse, Defect, Fault, Return, Scenario, Target, open_bug};
+use retune_sim::{Abuse, Defect, Fault, Return, Scenario, Target};
 
 use crate::holds;
 
@@ -85,7 +85,7 @@ fn a_plain_removal_lies_beyond_input_that_the_leader_has_not_heard_of() {
 
 #[test]
 fn a_rogue_cannot_end_a_stream_before_its_last_acknowledged_token() {
-    let rogue = (1500, Fault::Rogue(Abuse::EarlyEnd));
+    let rogue = (1500, Fault::Rogue(Abuse::OwnEarlyEnd));
     let lost_disk =
         Fault::Crash { target: Target::Node(0), has_power: true, disk: Return::Empty, duration: ms(100) };
     for others in [Vec::new(), unheard_sources(300), vec![(1700, lost_disk)]] {
@@ -105,7 +105,18 @@ fn a_rogue_cannot_end_a_stream_before_tokens_whose_holders_are_away() {
     let crashes = (0..4).map(|node| node_away(node, 1500, 8000));
     let others = pauses.chain(crashes).chain([(3500, Fault::Rogue(Abuse::EarlyEnd))]);
     let faults = Vec::from_iter(unheard_sources(300).into_iter().chain(others));
-    open_bug("B7", || holds(0..16, |seed| steady(seed, &faults)));
+    holds(0..16, |seed| steady(seed, &faults));
+}
+
+#[test]
+fn a_rogue_that_opens_a_source_can_neither_deny_nor_replace_what_was_acknowledged() {
+    for away in [0, 4] {
+        let pauses = (0..8).map(|feed| (1400, Fault::Pause(Target::Source(feed), ms(8000))));
+        let crashes = (0..away).map(|node| node_away(node, 1500, 8000));
+        let others = pauses.chain(crashes).chain([(3500, Fault::Rogue(Abuse::Takeover))]);
+        let faults = Vec::from_iter(unheard_sources(300).into_iter().chain(others));
+        assert!(holds(0..12, |seed| steady(seed, &faults)).rogue_messages > 0, "the rogue never struck");
+    }
 }
 
 #[test]
