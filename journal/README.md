@@ -86,3 +86,8 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [On real machines](real-machines.md): rates and faults beyond one host.
 - [Rehearsing the telescope](many-sources.md): 256 sources on up to 66 nodes, and two mechanisms that did not help.
 - [Against Apache Flink](flink.md): the same kernels and cores under another runtime.
+
+## Bugs
+
+- [The bugs](bugs/README.md): one file for each that a review found, or that turned up since, whether fixed or open.
+- [What the fixes cost](cost-of-fixes.md): the main job's speed, before and after.

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 import rogue_caller as rogue
 from testbed import eventually, require
 
@@ -31,12 +33,12 @@ def test_control_a_slice_within_the_token(bed):
     subscribe_and_then_switch(bed, lanes=16)
 
 
+@pytest.mark.timed
 def test_many_subscriptions_without_readers_do_not_spoil_the_cost_model(bed):
-    """A caller with only `read` leaves a hundred sound best-effort subscriptions, and goes. No input flows, so no
-    measurement of a busy machine bears on the capacity."""
+    """A caller with only `read` leaves a hundred sound best-effort subscriptions, and goes."""
     cluster = bed.start(3, credentials=True)
-    cluster.submit(bed.copying(frame=8192, lanes=16))
-    require(eventually(lambda: cluster.status()["run"]["capacity"], 20), "a capacity to be predicted")
+    bed.stream()
+    require(eventually(lambda: cluster.status()["run"]["capacity"], 20), "the capacity to be measured")
     before = cluster.status()["run"]
     link = rogue.Link(f"127.0.0.1:{bed.port}", bed.folder / "read.toml")
     for index in range(100):
