@@ -41,6 +41,8 @@ pub(super) struct Contest {
     late_since: Option<Time>,
     next_bid: Time,
     has_bid: bool,
+    /// Whether we have once given the task up while we were gathering its input.
+    has_yielded: bool,
     rival: Option<Rival>,
 }
 
@@ -88,6 +90,7 @@ impl Contest {
             late_since: None,
             next_bid: Time::ZERO,
             has_bid: false,
+            has_yielded: false,
             rival: None,
         }
     }
@@ -149,8 +152,15 @@ impl Work {
         let rank = |node| candidates.iter().position(|&candidate| Some(candidate) == node);
         let is_asked = rank(Some(by)).is_some_and(|theirs| !is_first || Some(theirs) > rank(up.me));
         // Bids can be wrong, so a core that has nothing else to do goes on until somebody has the result.
-        let goes_on = left.is_some() && matches!(entry.phase, Phase::Running { .. }) && self.ready.is_empty();
-        if is_asked && contest.hear(up.now, by, left) && !goes_on {
+        // Giving way drops what has been gathered. Were that done again and again, then with input that is slow to come
+        // the candidates would take the task from each other for ever.
+        let goes_on = match entry.phase {
+            Phase::Running { .. } => self.ready.is_empty(),
+            Phase::Gathering => contest.has_yielded,
+            _ => false,
+        };
+        if is_asked && contest.hear(up.now, by, left) && !(goes_on && left.is_some()) {
+            contest.has_yielded |= entry.phase == Phase::Gathering;
             contest.finish = None;
             self.enter(up, job, Phase::StandingBy);
         }

@@ -1,0 +1,43 @@
+# C26: while some disks were full, output crawled
+
+## Status
+
+Fixed.
+
+## How it showed
+
+In the simulator, four of six disks are full for 10 s. Input was taken at its full rate, and output ran at 56% of that. A test's limit had been eased from 5 s to 8 s.
+Of 48 seeds, four trailed by 8 to 30 s.
+
+## Cause
+
+There were four, and a rough network made each worse.
+
+1. A block that lay beyond its candidates was found only by a search, which began once it was the oldest one missing. So every block cost two timeouts.
+2. A holder admitted only two tasks more than it has cores, as their input is usually on its own disk.
+3. A task that was slow to gather its input was taken over, which dropped all that it had gathered. The next candidate fared the same, round and round.
+4. A source passed over a full node for 250 ms. Full nodes that took longer than that to refuse took turns, and a block went seconds without reaching one with room.
+
+## Fix
+
+1. A node that has found input on a node that is no candidate asks there for all input, for the next 2 s (`pull/mod.rs`).
+2. While the oldest task of a backlog waits for input, a holder admits up to 32 more (`node/work/admission.rs`).
+3. A node gives way only once while it gathers a task. After that it goes on until it runs the task, or somebody has the result (`node/work/takeover.rs`).
+4. A block is offered to the nodes that have refused it only after the others (`source/copies.rs`).
+
+## Tests
+
+`dealing::output_flows_while_all_the_candidates_of_some_frames_are_full` has its limit of 5 s again on its 16 seeds, which now trail by 1.6 s at most.
+On 32 further seeds the full disks may add 5 s. Two of those still trail by more than 5 s in all: seed 19 by 7.2 s and seed 44 by 5.2 s.
+With no fault at all they trail by 5.0 s and 2.5 s. Seed 19 has a plan with state whose 32 requests in flight do not cover that network's delays.
+
+Seed 40 went from 30 s to 4.4 s. It trailed by 14.6 s with no fault at all until the second point was mended, since each of its tasks fetches a dozen frames of history.
+None of this was run on real processes.
+
+## Cost
+
+Up to four more small requests for each block while input overflows. Two nodes may gather the same task.
+
+## What was tried and failed
+
+The third point alone left seed 40 at 18 s.
