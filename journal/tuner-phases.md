@@ -48,4 +48,4 @@ A plan that is to be judged over all phases now has a run of its own.
   In one run a chance came during warm-up, and in another only after 146 s. Serving the lagging output first for a moment would open the way.
 - Our first runs gave each node 750 MB of disk, less than the scenario says. At 1.4 GB/s the quick nodes then held more than an even share of the window,
   and the dealer sent 130 frames in a row to the four slow ones. Output fell to a twentieth for 2 to 5 s, a dozen times in a run. The figures are for 2 GB,
-  and the dealer is unchanged.
+  from before the dealer made such nodes spares ([C32](bugs/C32-small-disks-and-slow-nodes.md)).

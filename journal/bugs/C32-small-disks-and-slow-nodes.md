@@ -1,8 +1,8 @@
-# C32: on small disks, output waits for slow nodes although the quick ones could carry the load
+# C32: on small disks, output waited for slow nodes although the quick ones could carry the load
 
 ## Status
 
-Open. It was G7. Nothing is lost, and no answer is wrong.
+Fixed. It was G7.
 
 ## How it showed
 
@@ -11,21 +11,23 @@ With room for about 60 frames on each disk, output was over 25 s late in two see
 
 ## Cause
 
-By reading: the dealer (`controller/dealer/mod.rs`, `choose`) puts a node last once it holds its share of the window, however slow the others are.
-The frames that the slow nodes then get hold the floor, which keeps the quick ones full.
+The dealer (`controller/dealer/mod.rs`, `choose`) puts a node last once it holds its share of the window, however slow the others are.
+So all three candidates of a frame were slow. Those frames held the floor, which kept the quick nodes full.
 
 ## Fix
 
-None yet.
+A spare needs no room to take a task over. So a node that is full, but far quicker than any that is not, becomes the spare.
+The changes for [C26](C26-crawl-behind-full-disks.md) let it fetch the input in time.
 
 ## Tests
 
-`dealing::small_disks_do_not_make_output_wait_for_slow_nodes` in the simulator. Its mark excuses only the delay on the small disks.
+`dealing::small_disks_do_not_make_output_wait_for_slow_nodes` in the simulator, and a unit test of the dealer. Over 12 seeds the worst delay is now 4.7 s.
+The case on real processes was not run again.
 
 ## Cost
 
-None.
+Such frames cross the network once more. If one of their holders is late, the block goes to a spare that is fuller than the others, and may be refused there.
 
 ## What was tried and failed
 
-No fix was tried.
+Nothing.

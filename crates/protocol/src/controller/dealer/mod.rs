@@ -393,7 +393,15 @@ impl Dealer {
                 is_fit(it) && is_apart(it) && is_timely
             };
             let spare = rest.rfind(is_as_good).filter(|_| holders.len() == 2);
-            holders.push(spare.unwrap_or(best).node);
+            // A spare needs no room to take a task over, so one that is full but far quicker can relieve slow holders.
+            let full =
+                bidders.iter().filter(|it| it.is_full && !it.is_excluded && !holders.contains(&it.node));
+            let full = full.filter(|it| is_apart(it) || !is_apart(&best));
+            let relief = full.min_by(|a, b| a.finished.total_cmp(&b.finished)).filter(|relief| {
+                let mut rivals = bidders.iter().filter(|it| is_fit(it) || holders.contains(&it.node));
+                holders.len() == 2 && rivals.all(|it| it.finished > relief.finished + SLACK.as_secs_f64())
+            });
+            holders.push(relief.or(spare).unwrap_or(best).node);
         }
         if second.is_some() && holders.len() >= 2 {
             holders.swap(0, 1);

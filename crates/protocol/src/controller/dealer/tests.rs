@@ -159,3 +159,12 @@ fn a_backlog_fills_the_disks_evenly_whatever_the_speeds() {
     let held = Vec::from_iter(cluster.roster.serving().map(|node| cluster.dealer.held.of(node)));
     assert!(held.iter().all(|&frames| frames <= 204), "{held:?}");
 }
+
+#[test]
+fn a_quick_node_that_is_full_is_the_spare_of_slow_holders() {
+    let mut cluster = Cluster { limit: 600, ..Cluster::new(&[20, 20, 900, 900, 900, 900]) };
+    cluster.run(600);
+    let has_quick = |frame| cluster.dealer.log.holders(frame).unwrap().iter().any(|node| node.0 < 2);
+    // The quick ones are full after 200 frames.
+    assert_eq!((200..600).find(|&frame| !has_quick(frame)), None);
+}
