@@ -32,7 +32,7 @@ The cache of blocks gives way to unsent answers, and to what tasks really hold (
 `tests/regressions/access/test_deaf_member.py` took a node of 128 MiB to 431 before, and passes now. `members.rs` and `serve.rs` have unit tests.
 `tests/regressions/outside/test_loop_memory.py` is one run of `tight`. No test shows holes 1 and 3 alone.
 
-`tight` with 128 lanes broke the promise in 1 of 5 runs just before the fix, and in none of 8 with it, where the worst node took 84% of its allowance.
+`tight` with 128 lanes broke the promise in 1 of 5 runs just before the fix, and in none of 12 with it, where the worst node took 89% of its allowance. `storm` was not run.
 
 ## Cost
 
