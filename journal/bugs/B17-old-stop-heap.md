@@ -41,3 +41,5 @@ Four broke it, and were mended. Each has a test in `crates/formats/tests/main/sp
   A heap from further back than the longest gap no longer counts either.
 
 By reading: an earlier stream that lies within the longest gap of ours, and after its origin, cannot be told from ours. Its stop counts.
+
+The test of the fourth fails with that mend undone.

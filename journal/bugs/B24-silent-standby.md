@@ -33,3 +33,9 @@ That of C27.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Broken and mended. A controller that came back from a pause passed on a standby's notice as old as the pause, if the active gateway happened to ask first. A standby with no link
+was then taken for silent, and what only it had heard became zeros. For 5 s after an outage, old notices and hang-ups now count against nobody. So a standby that has really died is awaited that much longer.
+`test_an_outage_of_the_controller_is_not_held_against_...` lost 160 stretches before. `a_gateway_has_time_to_get_back_...` is in `gateway/pool.rs`.

@@ -38,3 +38,8 @@ If that digitiser rightly jumps while all the others are dead, output trails by 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By reading only. The probes of a neighbour leave empty notices, four at most in an array of three pairs. A reply has room for 16, so they crowd out none that matters.
+The tests' helper got a parameter, whose default is the old three seconds.

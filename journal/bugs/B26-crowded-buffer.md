@@ -31,3 +31,8 @@ A standby with a link takes over when it is 2 MiB ahead, and not 128 KiB.
 ## What was tried and failed
 
 To wait regardless, which the first fix of [B22](B22-gateways-pool-samples.md) did by mistake. The buffer overflowed, and every antenna lost samples.
+
+## Attacks
+
+Only the tests were checked. The one that showed the bug now has a link, and so never fills its buffer. `test_a_buffer_that_hanging_nodes_have_crowded_...` covers that in its place.
+`test_waiting_for_a_standbys_samples_...` has no link, so it fills the buffer as it did before.

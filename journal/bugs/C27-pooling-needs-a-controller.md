@@ -2,7 +2,10 @@
 
 ## Status
 
-Fixed. It came with the fix of [B22](B22-gateways-pool-samples.md), and broke the promise that ingress and output go on without a controller.
+Open for a standby that falls silent while there is no controller, without refusing calls: it is paused, or its machine is dead or cut off. Output then waits at the first missed heap,
+until either is back or the buffer is three quarters full. No fix is possible that loses nothing, since a live standby whose link is cut looks just the same.
+
+Fixed otherwise. It came with the fix of [B22](B22-gateways-pool-samples.md), and broke the promise that ingress and output go on without a controller.
 
 ## How it showed
 
@@ -20,17 +23,17 @@ The link is the usual mutual TLS, but the end that listens may have the right `f
 
 The way through the controller stays, and carries samples only while the link does not work. Without it, a firewall between two gateways would bring B22 back.
 
-With no controller, a gateway that is silent may be dead, or may have lost only the link. Nothing tells these apart, and the one needs zeros where the other needs waiting (`Pool::advance`):
+With no controller, a gateway that is silent may be dead, or may have lost only the link. Only a refusal tells these apart, and the one needs zeros where the other needs waiting (`Pool::advance`):
 
 | the link | the active gateway, at a heap that it has missed |
 |---|---|
 | works | gets the samples, and goes on |
-| worked until the controller went, or later | waits up to 10 s in all, and then goes on without the other, which is [B24](B24-silent-standby.md) |
-| was down while the controller showed the other to be alive | waits for the controller or the link, or until its buffer is three quarters full. The gateways have logged a warning, if they had 10 s for that |
+| is refused, at an address where the other has answered before | waits up to 10 s in all, and then goes on without the other, which has exited |
+| is silent, or never worked | waits for the controller or the link, or until its buffer is three quarters full. Gateways that have had no link for 10 s beside a controller log a warning |
 
 ## Tests
 
-In `tests/regressions/clients/test_gateway_pooling.py`: the three `test_with_no_controller_...`, for a missed heap, a dead standby and a link that is cut for three seconds; one with credentials and a link that opens only one way;
+In `tests/regressions/clients/test_gateway_pooling.py`: the five `test_with_no_controller_...`, for a missed heap, three standbys, a dead standby, a paused one (marked as open) and a link that is cut for 3 or 13 s; one with credentials and a link that opens only one way;
 and two with no link. `gateway/pool.rs` has unit tests of each row, and `crates/net/tests/main/credentials.rs` one of the rights.
 
 `test_waiting_for_a_standbys_samples_does_not_overflow_the_buffer` now runs with no link, since with one its buffer would never fill.
@@ -44,8 +47,16 @@ An active gateway that hears *no* digitiser still needs a takeover, and so a con
 
 - Each gateway listens on a TCP port, and has two more options, `--link` and `--advertise`. A pair exchanges 50 small notices a second.
 - Format: the body of a notice has more fields, so the gateways of a slice must be of one release.
-- If the link is cut for over 10 s in an outage of the controller, heaps that only the standby has become zeros. Before, they waited until the buffer was three quarters full.
+- A firewall that *begins* to reject calls looks like an exit. If it does so both ways for over 10 s in an outage of the controller, heaps that only the standby has become zeros ([B24](B24-silent-standby.md)).
 
 ## What was tried and failed
 
-Nothing.
+To give up any gateway whose link had worked and was silent for 10 s. Output went on beside a dead machine, but a link that was cut for 13 s lost 160 stretches which the standby had.
+
+## Attacks
+
+That loss was staged and mended, and so was [one at the controller's return](B24-silent-standby.md#attacks). Three standbys that each heard one antenna alone lost nothing. The rest was only read:
+
+- A caller needs `feed` or a member's credentials, and the gateway's random id, which only a probe with `feed` for the same run, inputs and slice gives. Seats are counted for each right, so others cannot take them.
+  Without credentials the link keeps to loopback. A hostile holder of `feed` can give a false acknowledged position, and so make a gateway drop samples. It can fence the gateway anyway.
+- A gateway that reaches the first controller over loopback advertises loopback. It can still call the others, which is enough, and they do not take the refusals there for its exit.

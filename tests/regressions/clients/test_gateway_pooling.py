@@ -279,7 +279,38 @@ def test_with_no_controller_output_goes_on_without_a_standby_that_has_died(bed):
     assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
 
 
-def test_with_no_controller_a_link_that_is_cut_for_seconds_loses_nothing(bed):
+def test_with_no_controller_each_of_three_standbys_supplies_what_only_it_has_heard(bed):
+    active, standby, array = start(bed)
+    standbys = [standby, Gateway(bed, "second"), Gateway(bed, "third")]
+    array.routes = to_all(active, *standbys)
+    send_heaps(array, 75)
+    has_passed = pause_the_controller(bed, array)
+
+    array.routes = to_all(active, *standbys) | {antenna: [standbys[antenna]] for antenna in range(3)}
+    send_heaps(array, 25)
+    array.routes = to_all(active, *standbys)
+    end = array.sent + 8 * HEAP
+
+    assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
+    bed.signal(["controller"], signal.SIGCONT)
+    assert_all_is_stored(bed, end)
+
+
+@pytest.mark.open_bug("C27")
+def test_with_no_controller_output_goes_on_without_a_standby_that_is_paused(bed):
+    """To the active gateway this is the same as a link that is cut, or a machine that has lost its power."""
+    active, standby, array = start(bed)
+    has_passed = pause_the_controller(bed, array)
+
+    bed.signal(["standby"], signal.SIGSTOP)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    end = array.sent + 8 * HEAP
+
+    assert eventually(lambda: has_passed(end), 15), "output has stopped"
+
+
+@pytest.mark.parametrize("heaps", [75, 325])
+def test_with_no_controller_a_link_that_is_cut_for_seconds_loses_nothing(bed, heaps):
     ports = [free_port(), free_port()]
     proxies = [Proxy(bed, port) for port in ports]
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
@@ -294,7 +325,7 @@ def test_with_no_controller_a_link_that_is_cut_for_seconds_loses_nothing(bed):
     for proxy in proxies:
         proxy.hold()
     let_only_the_standby_hear_some_heaps(active, standby, array)
-    send_heaps(array, 75)
+    send_heaps(array, heaps)
     for proxy in proxies:
         proxy.holds_new_connections = False
     end = array.sent
@@ -311,5 +342,26 @@ def test_a_pause_of_the_controller_is_not_held_against_a_standby_with_no_link(be
     let_only_the_standby_hear_some_heaps(active, standby, array)
     send_heaps(array, 75)
     bed.signal(["controller"], signal.SIGCONT)
+
+    assert_all_is_stored(bed, array.sent)
+
+
+def test_an_outage_of_the_controller_is_not_held_against_a_standby_that_is_the_last_to_be_back(bed):
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    active, proxy, direct = Gateway(bed, "active", *NO_LINK), Proxy(bed, bed.port), bed.file
+    bed.file = cluster_file(bed, "indirect", [proxy.port])
+    standby, bed.file = Gateway(bed, "standby", *NO_LINK), direct
+    array = Digitisers(bed, to_all(active, standby))
+    array.start()
+    require(eventually(lambda: mark(bed, "ingested") > 50_000, PATIENCE), "samples to flow")
+
+    bed.signal(["controller"], signal.SIGSTOP)
+    proxy.delay = 0.3
+    send_heaps(array, 10)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    send_heaps(array, 300)
+    bed.signal(["controller"], signal.SIGCONT)
+    send_heaps(array, 10)
+    proxy.delay = 0
 
     assert_all_is_stored(bed, array.sent)

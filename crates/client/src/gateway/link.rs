@@ -3,14 +3,15 @@
 //! One gateway *calls* with its notice, and the other answers with its own. Each tries to call the other, so one way
 //! through a firewall is enough. A link has one notice under way at a time, which bounds its memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use bytes::Bytes;
 use retune_formats::spead::Settings;
-use retune_net::{Event, Limits, Listener, Right, Switchboard};
+use retune_net::{Event, Limits, LinkError, Listener, Right, Switchboard};
 use retune_protocol::Message;
 use retune_protocol::block::checksum;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,8 @@ pub(super) struct Links {
     /// Both are by the other gateway's id.
     calls: BTreeMap<u64, Call>,
     callers: BTreeMap<u64, Caller>,
+    /// Those that have ever answered a call. Of any other, a refusal may only mean that its address is wrong.
+    answered: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -94,7 +97,13 @@ impl Links {
         };
         let mut board = Switchboard::new(security, Message::VERSION, limits);
         board.listen(listener, Link::Caller, |_| Right::Feed);
-        Ok(Links { board, contact, calls: BTreeMap::new(), callers: BTreeMap::new() })
+        Ok(Links {
+            board,
+            contact,
+            calls: BTreeMap::new(),
+            callers: BTreeMap::new(),
+            answered: BTreeSet::new(),
+        })
     }
 
     pub fn contact(&self) -> Contact {
@@ -123,6 +132,12 @@ impl Links {
                 }
                 Event::Lost { link, why } => {
                     tracing::debug!(%why, "lost a link to another gateway");
+                    if let (Link::Dialled(id), LinkError::Io(error)) = (link, &why)
+                        && error.kind() == ErrorKind::ConnectionRefused
+                        && self.answered.contains(&id)
+                    {
+                        pool.change(|pool| pool.note_refusal(id));
+                    }
                     self.hang_up(link);
                 }
             }
@@ -135,8 +150,11 @@ impl Links {
         for (_, caller) in self.callers.extract_if(.., |_, caller| now - caller.heard_at > LINK_TIMEOUT) {
             self.board.close(caller.link);
         }
-        // Where both get through, the one with the lower id goes on calling.
-        let is_ours_to_call = |it: &&Contact| self.contact.id < it.id || !self.callers.contains_key(&it.id);
+        self.answered.retain(|&id| pool.contacts().any(|it| it.id == id));
+        // Where both have got through, the one with the lower id goes on calling.
+        let is_ours_to_call = |it: &&Contact| {
+            self.contact.id < it.id || !self.callers.contains_key(&it.id) || !self.answered.contains(&it.id)
+        };
         let contacts: Vec<_> = pool.contacts().filter(is_ours_to_call).collect();
         for (id, _) in self.calls.extract_if(.., |&id, _| contacts.iter().all(|it| it.id != id)) {
             self.board.forget(Link::Dialled(id));
@@ -184,6 +202,7 @@ impl Links {
             }
             self.send(link, from, pool.linked_notice(from));
         } else if let Some(call) = self.calls.get_mut(&from) {
+            self.answered.insert(from);
             let interval = if pool.is_patching_with(from) { PATCH_INTERVAL } else { CALL_INTERVAL };
             *call = Call { due: now + interval, is_awaited: false, warn_at: Some(now + PEER_TIMEOUT) };
         }

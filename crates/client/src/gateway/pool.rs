@@ -36,6 +36,9 @@ const NEWS_TIMEOUT: Duration = Duration::from_millis(500);
 const BRIMFUL_TIMEOUT: Duration = Duration::from_millis(100);
 /// A gateway that has only lost its connection is back within this time. One that is not has exited.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A controller that has not answered for this long was away. Once it is back, the others have so long to reach it.
+const OUTAGE: Duration = Duration::from_secs(1);
+const RETURN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A link on which nothing has come for this long does not work.
 pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -52,6 +55,8 @@ pub(super) struct Pool {
     now: Duration,
     /// When the controller last passed on the others' notices.
     relayed_at: Duration,
+    /// Until then the others may still be on their way back to a controller that was away.
+    lenient_until: Duration,
     peers: BTreeMap<u64, Peer>,
     settings: Settings,
 }
@@ -66,6 +71,8 @@ struct Peer {
     age: Duration,
     /// When it was last heard over a link. `None` if it has been found to be alive without one since.
     linked_at: Option<Duration>,
+    /// Whether nothing listens any more where it used to take our calls.
+    is_refusing: bool,
     /// Until then it was held up by the cluster, or had no way to be heard.
     excused_at: Duration,
 }
@@ -96,6 +103,7 @@ impl Pool {
             ended_at: None,
             now: Duration::ZERO,
             relayed_at: Duration::ZERO,
+            lenient_until: Duration::ZERO,
             peers: BTreeMap::new(),
             settings: settings.clone(),
         }
@@ -107,19 +115,24 @@ impl Pool {
     }
 
     /// While the controller is away, silence may mean no more than that a link is cut. It then counts only against a
-    /// gateway whose link was working, and only while output waits.
+    /// gateway that refuses our calls, and only while output waits.
     pub fn advance(&mut self, step: Duration) {
         let with_controller = step.min((self.relayed_at + UNKNOWN_TIMEOUT).saturating_sub(self.now));
         self.now += step;
         let is_held_up = with_controller < step && self.is_held_up();
         for peer in self.peers.values_mut() {
-            let counted = if is_held_up && peer.linked_at.is_some() { step } else { with_controller };
+            let counted = if is_held_up && peer.is_refusing { step } else { with_controller };
             peer.age += counted;
             if counted < step {
                 peer.excused_at = self.now;
             }
         }
         self.peers.retain(|_, peer| peer.age < PEER_TIMEOUT);
+    }
+
+    /// A call to that gateway was refused, at an address at which it has answered before.
+    pub fn note_refusal(&mut self, id: u64) {
+        self.peers.entry(id).and_modify(|peer| peer.is_refusing = true);
     }
 
     /// Takes the listener's next piece, or `None` after its last.
@@ -181,10 +194,16 @@ impl Pool {
     /// among them is remembered all the same, since the leader may be new.
     pub fn read_relayed(&mut self, notices: &[PostedNotice]) -> u64 {
         let (now, mut supplied) = (self.now, 0);
-        self.relayed_at = now;
+        if now - std::mem::replace(&mut self.relayed_at, now) >= OUTAGE {
+            self.lenient_until = now + RETURN_TIMEOUT;
+        }
         for notice in notices {
             let Some(body) = Body::parse(&notice.body, self.settings.antennas.len()) else { continue };
             let id = body.contact.id;
+            let is_stale = notice.age >= UNKNOWN_TIMEOUT || notice.hung_up_for.is_some();
+            if is_stale && now < self.lenient_until && self.peers.contains_key(&id) {
+                continue;
+            }
             let link_silence = self.peers.get(&id).and_then(|peer| peer.linked_at).map(|then| now - then);
             let silence = notice.age.min(link_silence.unwrap_or(Duration::MAX));
             // One that was heard over a link after it hung up has lost only the controller.
@@ -283,10 +302,17 @@ impl Pool {
             Some(known) if known.body.written_at > body.written_at => known,
             Some(known) => Peer { body, has_patched, ..known },
             None if self.peers.len() >= MAX_PEERS => return supplied,
-            None => {
-                Peer { body, has_patched, silence, age: silence, linked_at: None, excused_at: Duration::ZERO }
-            }
+            None => Peer {
+                body,
+                has_patched,
+                silence,
+                age: silence,
+                linked_at: None,
+                is_refusing: false,
+                excused_at: Duration::ZERO,
+            },
         };
+        peer.is_refusing &= silence >= NEWS_TIMEOUT;
         (peer.silence, peer.age) = (silence, silence);
         if peer.body.is_full {
             peer.excused_at = self.now;
@@ -537,11 +563,39 @@ mod tests {
     }
 
     #[test]
-    fn with_no_controller_a_gateway_is_given_up_only_if_its_link_was_working() {
-        for (has_link, expected) in [(true, PEER_TIMEOUT - UNKNOWN_TIMEOUT), (false, 10 * PEER_TIMEOUT)] {
-            let (mut active, _) = without_controller(has_link);
+    fn with_no_controller_a_gateway_is_given_up_only_if_it_refuses_calls() {
+        let (soon, never) = (PEER_TIMEOUT - UNKNOWN_TIMEOUT, 10 * PEER_TIMEOUT);
+        for (has_link, refuses, expected) in [(true, true, soon), (true, false, never), (false, false, never)]
+        {
+            let (mut active, standby) = without_controller(has_link);
+            if refuses {
+                active.note_refusal(standby.contact.id);
+            }
             active.receive(Some(piece([1, 0])));
             assert_eq!(wait(&mut active), expected);
+        }
+    }
+
+    #[test]
+    fn a_refusal_is_forgotten_once_the_gateway_is_heard() {
+        let (mut active, mut standby) = without_controller(true);
+        active.note_refusal(standby.contact.id);
+        converse(&mut active, &mut standby);
+        active.receive(Some(piece([1, 0])));
+        assert_eq!(wait(&mut active), 10 * PEER_TIMEOUT);
+    }
+
+    #[test]
+    fn a_gateway_has_time_to_get_back_to_a_controller_that_was_away() {
+        for (age, hung_up_for) in [(UNKNOWN_TIMEOUT, None), (PEER_TIMEOUT, None), (STEP, Some(OUTAGE))] {
+            let (mut active, standby) = without_controller(false);
+            active.receive(Some(piece([1, 0])));
+            let returned_at = active.now;
+            while active.decided(0).is_none() {
+                active.read_relayed(&[PostedNotice { age, hung_up_for, ..posted(&standby) }]);
+                active.advance(STEP);
+            }
+            assert_eq!(active.now - returned_at, RETURN_TIMEOUT + STEP);
         }
     }
 
