@@ -28,3 +28,5 @@ both its nodes. A survey takes two damaged copies for an acknowledged block, so 
 **Attacks.** Broken and mended. The note that a group was synced came half a second after the receipt. Both holders were killed within that time, and that block alone
 read wrongly as they restarted: both dropped it. The note now comes first (`test_a_block_that_was_acknowledged_just_before_a_crash_is_not_taken_for_a_torn_write`).
 At 16 MB/s on a busy machine, the median acknowledgement took 142 ms before and 141 ms after. The cost at full rate, or on a disk with slow syncs, was not measured.
+
+A second attack, by reading only, found nothing more. `Store::prove` is an empty group, so it needs no pages for payloads, and a failure leaves the journal in doubt as any failed write does.

@@ -36,3 +36,6 @@ marked down just after they had begun to work again. A disk whose last probe pas
   fault ended a lasting defect, so the disk read well while the observer took it for lost. Defects now outlast other faults, and an emptied folder. 300 seeds pass, and 40 are a test.
 - Held, in the simulator with each of the seven defects: a drain of another node, which is then emptied; a defect that begins while third copies are freed, and then a loss that
   `status` allows; a plain `stop` beside one or two bad disks; a restart of the node, the leader or a source, before and after the node is marked down.
+
+`drawn_faults_beside_a_disk_that_is_bad_for_good` has its first 84 seeds and all seven defects again, and holds.
+The count of single copies was attacked by reading only. It is only shown, so a wrong count decides nothing. One good read clears it until the next bad one.

@@ -40,3 +40,5 @@ Nothing.
 - A guest that hangs was discarded as the last reader of an input, and another took over from the host's end. That held, and is now a test in `tests/python/test_guest_programs.py`.
 - 32 fresh seeds of the scenario, with 18 guests that failed, broke no promise.
 - A plain `stop` still refused after the controller had restarted and a node was lost, after more input and a close, and when the guest's only reader was best-effort.
+
+The simulator's test has twice its first seeds, and asks for twice the failed last readers. It asks for 30 failed guests and not 40, since its 64 seeds have only 38.

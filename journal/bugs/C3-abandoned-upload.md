@@ -38,3 +38,6 @@ The simulator draws such delays itself unless a scenario is calm, and output mus
 
 So the test was wrong. It now runs twice as many seeds calmly, with a limit of 1 s, and again as before with a limit of 5 s, and of 2 s for all but two seeds.
 The worst of 200 calm seeds was 0.88 s. With the chunks in their old order, 13 of the 16 calm seeds were over the limit, by up to 23 s.
+
+That was checked once more, on 24 rough seeds. The worst delay was 1.7 s with abandoned tables, 2.3 s without, and 1.6 s with no updates at all and a lead of 10 s.
+The same seeds were slow each way, so the cause is the simulator's slow messages. The first eight seeds, which were the original test, are held to 2 s again.

@@ -17,3 +17,4 @@ file yet. That alone would not do for nodes that share a file system. `--disk` o
 
 **Attacks.** `test_default_disk.py` fails without the fix, stuck at frame 327 of 600. One hole was found by reading: an `allowance` that could not be read at one start was written over
 with a smaller one. It is now left alone (`an_allowance_that_misreads_at_one_start_is_still_there_at_the_next`). That one start still has only the allowance that the free space gives.
+By reading: an `allowance` whose two copies are both spoilt for good is now never written again, so each start has only what the free space gives. Delete the file, or give `--disk`.

@@ -155,6 +155,11 @@ fn drawn_beside(seed: u64, defects: &[Defect]) -> Scenario {
 
 #[test]
 fn drawn_faults_beside_a_disk_that_is_bad_for_good() {
+    assert!(holds(0..84, |seed| drawn_beside(seed, &Defect::ALL)).bad_disks > 40);
+}
+
+#[test]
+fn drawn_faults_beside_a_disk_that_takes_no_writes() {
     let defects = [Defect::Full, Defect::FailingSyncs, Defect::StuckSyncs, Defect::Dead, Defect::Hung];
     assert!(holds(0..80, |seed| drawn_beside(seed, &defects)).bad_disks > 40);
 }

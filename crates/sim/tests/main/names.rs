@@ -88,7 +88,7 @@ fn the_floor_leaves_its_snapshot_behind_when_the_last_state_has_gone() {
         change(workload, Change::Add, 1, 14_000..15_000, rng);
         scenario
     });
-    assert!(tally.guests >= 24 && tally.retirements >= 8, "{tally:?}");
+    assert!(tally.guests >= 36 && tally.retirements >= 12, "{tally:?}");
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn a_guest_that_fails_harms_only_itself_even_as_the_last_reader_of_an_input() {
         change(workload, Change::Remove { discard_unread: true }, 2, 10_000..15_000, rng);
         scenario
     });
-    assert!(tally.failed_guests >= 20 && tally.failed_last_readers >= 3, "{tally:?}");
+    assert!(tally.failed_guests >= 30 && tally.failed_last_readers >= 6, "{tally:?}");
 }
 
 /// A run whose tables are set once a second.
@@ -132,7 +132,7 @@ fn no_task_runs_without_its_versions_when_the_floor_overtakes_a_best_effort_read
 
 #[test]
 fn tables_that_are_never_uploaded_do_not_hold_up_later_updates() {
-    let sorted_delays = |is_calm| {
+    let delays = |is_calm| {
         let abandoning = |seed| {
             let mut scenario = with_live_tables(seed);
             scenario.programs[0].changes = vec![(ms(500), Change::AbandonTable); 8];
@@ -141,14 +141,14 @@ fn tables_that_are_never_uploaded_do_not_hold_up_later_updates() {
         let tallies: Vec<_> = (0..16).into_par_iter().map(|seed| holds(seed..seed + 1, abandoning)).collect();
         // A few updates state a position that the horizon overtakes.
         assert!(tallies.iter().map(|it| it.table_updates).sum::<u64>() >= 16 * 16, "{tallies:?}");
-        let mut delays: Vec<_> = tallies.iter().map(|it| it.worst_delay).collect();
-        delays.sort();
-        delays
+        Vec::from_iter(tallies.iter().map(|it| it.worst_delay))
     };
-    let (calm, rough) = (sorted_delays(true), sorted_delays(false));
-    assert!(calm[15] < ms(1000), "{calm:?}");
-    // Unless it is calm, the simulator itself may hold up a commit for 1.2 s and each message for 0.8 s. Output waits
-    // for the horizon then, with or without these tables, but seldom for two seconds.
+    let (calm, mut rough) = (delays(true), delays(false));
+    assert!(calm.iter().all(|&delay| delay < ms(1000)), "{calm:?}");
+    assert!(rough[..8].iter().all(|&delay| delay < ms(2000)), "{rough:?}");
+    rough.sort();
+    // Unless it is calm, the simulator itself may hold up a commit for 1.2 s and each message for 0.8 s. Output is
+    // late then, with or without these tables, but seldom by two seconds.
     assert!(rough[13] < ms(2000) && rough[15] < ms(5000), "{rough:?}");
 }
 
