@@ -17,7 +17,7 @@ Gateways knew nothing of each other but the acknowledged position. Each decided 
 ## Fix
 
 Each gateway adds a *notice* to its probe of the controller, and gets those of the others of its slice (`controller/probes.rs`). A notice has the gateway's flags, run-length
-encoded, and which digitisers it hears. The active gateway sends no piece with zeros while another holds samples for them, or has yet to settle them (`gateway/pool.rs`).
+encoded, and which digitisers it hears. The active gateway sends no piece with zeros while another holds samples for them, or has yet to settle them (`gateway/pool/`).
 The standby then adds those samples to its notice, up to 128 KiB at a time. If it has more than that, it takes over, and backs off if it then cannot open its sources.
 
 A notice is state and not an event, so a lost one, or a new leader, needs no recovery. The same rule holds back the gaps that a takeover fills, and the end of the stream.
@@ -27,7 +27,7 @@ Two other ways were weighed on paper. Takeovers alone cannot join a position of 
 
 ## Tests
 
-`tests/regressions/clients/test_gateway_pooling.py` begins with five cases, which all failed before. `gateway/pool.rs` has unit tests of each rule.
+`tests/regressions/clients/test_gateway_pooling.py` begins with five cases, which all failed before. `gateway/pool/` has unit tests of each rule.
 
 Sixteen random runs of 35 s were also made, with two or three gateways and one or two slices. Gateways lost a tenth of their heaps, half their antennas or everything; they were paused for up to 1.5 s,
 stopped and restarted; nodes and the controller were paused. Every heap that had been sent to any gateway was stored.
@@ -51,7 +51,7 @@ Three broke it, and were mended:
 - Gateways of two inputs: [A21](A21-gateways-of-two-inputs.md).
 - One missed heap while the controller was paused made the buffer overflow, and cost every antenna its samples. The buffer never counted as crowded, since the digitisers' clock was read only when a frame was taken.
   It is now read at each batch of packets. The tests are `test_waiting_for_a_standbys_samples_...` and `a_buffer_from_which_nothing_is_taken_...`.
-- If the nodes hung for 10 s, the active gateway stopped waiting for samples that a standby's notice had no room to list. That time no longer counts. The test is `a_long_outage_of_the_nodes_...` in `gateway/pool.rs`.
+- If the nodes hung for 10 s, the active gateway stopped waiting for samples that a standby's notice had no room to list. That time no longer counts. The test is `a_long_outage_of_the_nodes_...` in `gateway/pool/`.
 
 These lost nothing:
 

@@ -16,7 +16,7 @@ The standby was paused, with three heaps in its socket that the active gateway h
 
 ## Cause
 
-The active gateway waits 10 s for samples that a silent gateway has announced, and 2 s for those that it may have heard since (`gateway/pool.rs`). Notices travelled only through the controller.
+The active gateway waits 10 s for samples that a silent gateway has announced, and 2 s for those that it may have heard since (`gateway/pool/`). Notices travelled only through the controller.
 
 ## Fix
 
@@ -38,4 +38,4 @@ Nothing.
 
 Broken and mended. A controller that came back from a pause passed on a standby's notice as old as the pause, if the active gateway happened to ask first. A standby with no link
 was then taken for silent, and what only it had heard became zeros. For 5 s after an outage, old notices and hang-ups now count against nobody. So a standby that has really died is awaited that much longer.
-`test_an_outage_of_the_controller_is_not_held_against_...` lost 160 stretches before. `a_gateway_has_time_to_get_back_...` is in `gateway/pool.rs`.
+`test_an_outage_of_the_controller_is_not_held_against_...` lost 160 stretches before. `a_gateway_has_time_to_get_back_...` is in `gateway/pool/`.

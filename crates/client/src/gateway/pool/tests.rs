@@ -1,0 +1,242 @@
+use super::*;
+
+const STRETCH: usize = 1024;
+const STEP: Duration = Duration::from_millis(50);
+
+/// A gateway of two antennas that has settled these flags, each row as a piece, and hears no more.
+fn gateway(is_active: bool, rows: &[[u8; 2]]) -> Pool {
+    let settings = Settings {
+        antennas: 0..2,
+        heap_antennas: 1,
+        sample_bytes: 2,
+        stretch: STRETCH as u64,
+        frame: STRETCH as u64,
+        origin: 0,
+        wait: STEP,
+        longest_gap: 0,
+        buffer_bytes: 0,
+    };
+    let contact = Contact { id: is_active.into(), address: String::new(), is_member: true };
+    let mut pool = Pool { is_active, ..Pool::new(contact, 0, &settings, usize::MAX) };
+    rows.iter().for_each(|&row| pool.receive(Some(piece(row))));
+    pool.advance(STEP);
+    pool
+}
+
+fn piece(row: [u8; 2]) -> Settled {
+    let samples = (0..4 * STRETCH).map(|byte| row[byte / 2 % 2] * (1 + byte % 251) as u8);
+    Settled { samples: samples.collect(), flags: row.to_vec().into() }
+}
+
+fn posted(from: &Pool) -> PostedNotice {
+    PostedNotice { author: 1, age: Duration::ZERO, hung_up_for: None, body: from.relayed_notice() }
+}
+
+fn tell(from: &Pool, to: &mut Pool) -> u64 {
+    to.read_relayed(&[posted(from)])
+}
+
+#[test]
+fn two_gateways_that_each_missed_an_antenna_make_a_whole_stretch() {
+    let (mut active, mut standby) = (gateway(true, &[[1, 0], [0, 0]]), gateway(false, &[[0, 1], [0, 0]]));
+    tell(&standby, &mut active);
+    assert!(active.decided(0).is_none());
+    tell(&active, &mut standby);
+    assert_eq!(standby.compare(), Comparison::default());
+    assert_eq!(tell(&standby, &mut active), STRETCH as u64);
+    assert_eq!(active.decided(0).unwrap().samples, piece([1, 1]).samples);
+    assert_eq!(*active.decided(0).unwrap().flags, [1, 1]);
+    assert_eq!(*active.decided(STRETCH as u64).unwrap().flags, [0, 0]);
+}
+
+#[test]
+fn of_two_gateways_with_long_gaps_only_the_one_that_has_the_earlier_samples_takes_over() {
+    let rows = |first, then| [vec![first; 100], vec![then; 300]].concat();
+    for (has_earlier, active, standby) in [(true, [0, 0], [1, 1]), (false, [1, 1], [0, 0])] {
+        let (active, mut standby) =
+            (gateway(true, &rows(active, standby)), gateway(false, &rows(standby, active)));
+        tell(&active, &mut standby);
+        assert_eq!(standby.compare().is_far_ahead, has_earlier);
+    }
+}
+
+#[test]
+fn zeros_wait_for_a_gateway_that_still_hears_their_antenna_and_for_no_other() {
+    for (reach, is_awaited) in [([0, u64::MAX], true), ([u64::MAX, 0], false)] {
+        let (mut active, mut standby) = (gateway(true, &[[1, 0]]), gateway(false, &[]));
+        standby.hearing.reach = reach.into();
+        tell(&standby, &mut active);
+        assert_eq!(active.decided(0).is_none(), is_awaited);
+        active.read_relayed(&[PostedNotice { age: UNKNOWN_TIMEOUT, ..posted(&standby) }]);
+        assert!(active.decided(0).is_some());
+    }
+}
+
+#[test]
+fn samples_of_a_silent_gateway_are_given_up_late_and_those_of_one_that_has_exited_soon() {
+    let (mut active, standby) = (gateway(true, &[[0, 0]]), gateway(false, &[[1, 1]]));
+    tell(&standby, &mut active);
+    active.advance(10 * PEER_TIMEOUT);
+    assert!(active.decided(0).is_none(), "it was the controller that was away");
+    let mut silence = UNKNOWN_TIMEOUT;
+    while active.decided(0).is_none() {
+        active.read_relayed(&[]);
+        active.advance(STEP);
+        silence += STEP;
+    }
+    assert_eq!(silence, PEER_TIMEOUT);
+
+    tell(&standby, &mut active);
+    active.read_relayed(&[PostedNotice { hung_up_for: Some(RECONNECT_TIMEOUT), ..posted(&standby) }]);
+    assert!(active.decided(0).is_some());
+}
+
+#[test]
+fn a_long_outage_of_the_nodes_does_not_cost_samples_for_which_a_notice_has_no_room() {
+    let patchy = [[1, 0], [0, 1]].repeat(MAX_HOLDINGS_BYTES / OVERHEAD_BYTES / 2);
+    let (mut active, mut standby) = (gateway(true, &patchy), gateway(false, &patchy));
+    let position = active.backlog.end();
+    active.receive(Some(piece([0, 1])));
+    standby.receive(Some(piece([1, 1])));
+    standby.hearing.reach = vec![u64::MAX; 2];
+    while active.now < 2 * PEER_TIMEOUT {
+        tell(&standby, &mut active);
+        active.advance(10 * STEP);
+    }
+    assert!(active.decided(position).is_none());
+
+    active.backlog.discard_before(position);
+    standby.backlog.discard_before(position);
+    tell(&active, &mut standby);
+    tell(&standby, &mut active);
+    assert_eq!(*active.decided(position).unwrap().flags, [1, 1]);
+}
+
+#[test]
+fn with_a_crowded_buffer_it_waits_only_for_most_of_a_piece() {
+    let (mut active, standby) = (gateway(true, &[[1, 0], [0, 0]]), gateway(false, &[[1, 1], [1, 1]]));
+    active.hearing.is_crowded = true;
+    tell(&standby, &mut active);
+    assert!(active.decided(0).is_some() && active.decided(STRETCH as u64).is_none());
+}
+
+#[test]
+fn the_stream_does_not_end_before_another_gateways_last_samples() {
+    let (mut active, standby) = (gateway(true, &[[1, 1]]), gateway(false, &[[1, 1], [0, 1], [0, 0]]));
+    tell(&standby, &mut active);
+    assert!(active.others_reach(STRETCH as u64) && !active.others_reach(2 * STRETCH as u64));
+}
+
+/// One exchange over a link. Returns how many samples it supplied.
+fn converse(active: &mut Pool, standby: &mut Pool) -> u64 {
+    standby.read_linked(active.contact.id, &active.linked_notice(standby.contact.id)).unwrap();
+    active.read_linked(standby.contact.id, &standby.linked_notice(active.contact.id)).unwrap()
+}
+
+/// A pair whose standby hears both antennas, long after the controller has gone.
+fn without_controller(has_link: bool) -> (Pool, Pool) {
+    let (mut active, mut standby) = (gateway(true, &[]), gateway(false, &[]));
+    standby.hearing.reach = vec![u64::MAX; 2];
+    tell(&standby, &mut active);
+    if has_link {
+        converse(&mut active, &mut standby);
+    }
+    active.advance(10 * PEER_TIMEOUT);
+    (active, standby)
+}
+
+/// How long the first piece waits, up to ten times the longest timeout.
+fn wait(active: &mut Pool) -> Duration {
+    let began = active.now;
+    while active.decided(0).is_none() && active.now - began < 10 * PEER_TIMEOUT {
+        active.advance(STEP);
+    }
+    active.now - began
+}
+
+#[test]
+fn with_no_controller_a_link_carries_patches_and_acknowledgements() {
+    let (mut active, mut standby) = without_controller(true);
+    active.receive(Some(piece([1, 0])));
+    standby.receive(Some(piece([0, 1])));
+    assert!(active.decided(0).is_none());
+    assert_eq!(converse(&mut active, &mut standby), STRETCH as u64);
+    assert_eq!(active.decided(0).unwrap().samples, piece([1, 1]).samples);
+
+    active.acknowledge(STRETCH as u64);
+    converse(&mut active, &mut standby);
+    assert!(standby.backlog.is_empty());
+}
+
+#[test]
+fn with_no_controller_a_gateway_is_given_up_only_if_it_refuses_calls() {
+    let (soon, never) = (PEER_TIMEOUT - UNKNOWN_TIMEOUT, 10 * PEER_TIMEOUT);
+    for (has_link, refuses, expected) in [(true, true, soon), (true, false, never), (false, false, never)] {
+        let (mut active, standby) = without_controller(has_link);
+        if refuses {
+            active.note_refusal(standby.contact.id);
+        }
+        active.receive(Some(piece([1, 0])));
+        assert_eq!(wait(&mut active), expected);
+    }
+}
+
+#[test]
+fn a_refusal_is_forgotten_once_the_gateway_is_heard() {
+    let (mut active, mut standby) = without_controller(true);
+    active.note_refusal(standby.contact.id);
+    converse(&mut active, &mut standby);
+    active.receive(Some(piece([1, 0])));
+    assert_eq!(wait(&mut active), 10 * PEER_TIMEOUT);
+}
+
+#[test]
+fn a_gateway_has_time_to_get_back_to_a_controller_that_was_away() {
+    for (age, hung_up_for) in [(UNKNOWN_TIMEOUT, None), (PEER_TIMEOUT, None), (STEP, Some(OUTAGE))] {
+        let (mut active, standby) = without_controller(false);
+        active.receive(Some(piece([1, 0])));
+        let returned_at = active.now;
+        while active.decided(0).is_none() {
+            active.read_relayed(&[PostedNotice { age, hung_up_for, ..posted(&standby) }]);
+            active.advance(STEP);
+        }
+        assert_eq!(active.now - returned_at, RETURN_TIMEOUT + STEP);
+    }
+}
+
+#[test]
+fn patches_go_through_the_controller_only_once_the_link_is_cut() {
+    let (mut active, mut standby) = (gateway(true, &[]), gateway(false, &[]));
+    converse(&mut active, &mut standby);
+    active.receive(Some(piece([1, 0])));
+    standby.receive(Some(piece([1, 1])));
+    for (silence, supplied) in [(STEP, 0), (LINK_TIMEOUT, STRETCH as u64)] {
+        active.advance(silence);
+        tell(&active, &mut standby);
+        assert_eq!(tell(&standby, &mut active), supplied);
+    }
+    assert!(active.is_only_relayed(standby.contact.id));
+}
+
+#[test]
+fn what_the_controller_last_heard_of_a_gateway_does_not_overrule_its_link() {
+    let (mut active, mut standby) = (gateway(true, &[[1, 0]]), gateway(false, &[]));
+    let old = PostedNotice { age: PEER_TIMEOUT, hung_up_for: Some(PEER_TIMEOUT), ..posted(&standby) };
+    standby.advance(STEP);
+    standby.hearing.reach = vec![u64::MAX; 2];
+    converse(&mut active, &mut standby);
+    active.advance(NEWS_TIMEOUT);
+    active.read_relayed(&[old]);
+    assert!(active.decided(0).is_none());
+}
+
+#[test]
+fn a_crowded_buffer_waits_for_a_link_and_one_about_to_overflow_does_so_briefly() {
+    for (is_brimful, expected) in [(false, LINK_TIMEOUT), (true, BRIMFUL_TIMEOUT)] {
+        let (mut active, mut standby) = without_controller(true);
+        converse(&mut active, &mut standby);
+        active.hearing = Hearing { is_crowded: true, is_brimful, ..Hearing::default() };
+        active.receive(Some(piece([1, 0])));
+        assert_eq!(wait(&mut active), expected);
+    }
+}
