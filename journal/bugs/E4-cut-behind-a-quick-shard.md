@@ -1,0 +1,37 @@
+# E4: the cut lies behind a quick shard, whose heir redoes its work
+
+## Status
+
+Fixed.
+
+## How it showed
+
+In the simulator, beside a slow node, output came in a burst after the cut, and then stopped for 5 to 11 s.
+
+## Cause
+
+The cut was put where the slowest shard was. The quick ones had already answered a window beyond it, and the consumer kept those parts.
+Their heirs had to run from the cut to there before they gave anything new. Nobody fell back on the old plan, since the new one had made a part of each token.
+
+## Fix
+
+The cut lies beyond all that any shard with state can have input and a request for (`controller/switch.rs`, `reach_of_state`). So the carry at the cut is made
+after the cut is known, and can be [kept](E2-state-evicted-in-a-switch.md). In a backlog, a guest must start beyond that too.
+After the loss of a node the cut stays early, since a stall is allowed then, and the damaged plan should go soon.
+
+The reach is reckoned from the present window and the newest answer. If the window has just shrunk, older requests stand beyond it, and a quick shard
+could pass the cut by what it does while the commit is on its way. That was not seen.
+
+## Tests
+
+`a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` (`crates/sim/tests/main/state.rs`). Two of its 100 seeds stalled for 5 s, and 176 tasks with state ran twice.
+Now none does either. It was not staged on real processes.
+
+## Cost
+
+A punctual stream's cut moves by a few frames at most. Behind a backlog, a switch with state takes effect a window later, which is 2.5 s of input:
+5 s if the old plan carries half the load, and 40 s if it carries a sixteenth. A switch away from a slow node, or to mend an overload, is that much later.
+
+## What was tried and failed
+
+Nothing. If nodes reported how far their state has got, the cut could be nearer when no shard is ahead. That was not tried.
