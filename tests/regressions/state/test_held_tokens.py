@@ -20,7 +20,6 @@ def run_bandpass(bed, first, targets):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E5", timing=True)
 def test_switches_do_not_stall_a_program_with_held_tokens(bed):
     """The load takes about half the cores under the slower plan. The forecast for it is too gloomy, so it is forced."""
     run_bandpass(bed, "unfused", [["--layout", "corner-turn"], ["--layout", "unfused", "--force"]])

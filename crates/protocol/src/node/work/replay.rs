@@ -25,7 +25,7 @@ const MIN_STRETCH: usize = 2;
 /// The tasks of one shard of a sequential piece, each of which passes its carry to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::node) struct Chain {
-    epoch: u64,
+    pub epoch: u64,
     piece: usize,
     shard: usize,
 }
