@@ -56,5 +56,5 @@ No span makes that smaller, so the switch was refused for memory.
 - The cluster refuses no plan for units of one frame, however long they take. Beside a node at a fifth of its speed, `slow-shard` had gaps of 0.5 s with or without a switch.
 - A forced switch of `kurtosis` to `unfused` had gaps of 1.3 s and overstepped the memory. The bare switch no longer goes there, but nothing else about it has changed.
 - Spare copies of input are never freed before the floor, so heavy overload still fills the disks. That now costs time only.
-- A plan with state that is run beyond its limit in tight memory can lose the outputs of that state, and replay it for tens of seconds.
+- A plan with state that is run near or beyond its limit can still stall for a little over 500 ms ([E11](bugs/E11-overload-with-state.md)).
 - A node starts only one task beyond its cores. If a replay has been overtaken, a short urgent task then waits for a long one.

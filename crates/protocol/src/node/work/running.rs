@@ -7,7 +7,7 @@ use std::time::Duration;
 use retune_compiler::{Crew, Task};
 use retune_graph::{Fault, Part, Position};
 
-use super::priority::MAX_SHORT_TASK;
+use super::priority::{MAX_BRIDGING_TASK, MAX_SHORT_TASK};
 use super::{Class, Entry, Phase, Priority, Work};
 use crate::node::serve::Asker;
 use crate::node::service::Kind;
@@ -78,9 +78,17 @@ impl Work {
         let all_running = || self.running.values().map(|started| started.priority);
         // A watchers' task gives its core to any other.
         let running = || all_running().filter(|priority| priority.class != Class::Watch);
-        let overdue = self.passed_over(up).filter(|it| can_run(&it)).filter(|&(_, job)| {
-            self.deficit.covers(self.cost(job)) && running().all(|priority| priority.class == Class::Live)
-        });
+        let may_go = |it: &(Priority, Job)| {
+            can_run(&it) && running().all(|other| other.class.gives_turns_to(it.0.class))
+        };
+        // A short task that a reader waits for has earned its turn in time to keep the gap short.
+        let has_earned = |&(priority, job): &(Priority, Job)| {
+            let is_for_a_reader = priority.class < Class::Snapshot && self.is_short(job);
+            self.deficit.covers(self.cost(job))
+                || (is_for_a_reader && self.processor.time_for(self.deficit.wait()) > MAX_SHORT_TASK)
+        };
+        let overdue = self.awaited_by_the_foremost(up).filter(may_go);
+        let overdue = overdue.or_else(|| self.passed_over(up).filter(may_go).filter(has_earned));
         let overdue = overdue.map(|(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
         let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
         let count = running().count();
@@ -92,23 +100,50 @@ impl Work {
     /// The first ready task of the lane that has waited longest for a core, if it has a claim to one. Replay
     /// always has. A live lane has only while the cores serve a reader that is catching up.
     fn passed_over(&self, up: &Uplink) -> Option<(Priority, Job)> {
-        let is_catching_up = self.lanes.iter().any(|(&(epoch, _, class, _), lane)| {
-            let oldest = lane.admitted.first().map(|&task| &self.entries[&Job { epoch, task }]);
-            // What a new plan needs from before its cut ranks at the cut, and is no sign of a reader that lags.
-            let reach = oldest.map(|entry| entry.task.positions.end.max(entry.priority.position));
-            class == Class::Live && reach.is_some_and(|reach| reach <= up.view().marks.delivered)
-        });
+        let is_catching_up = self.is_catching_up(up);
         let heads = self.lanes.iter().filter_map(|(&(epoch, ..), lane)| {
             let mut jobs = lane.admitted.iter().map(|&task| Job { epoch, task });
             let job = jobs.find(|job| self.entries[job].phase == Phase::Ready)?;
             let entry = &self.entries[&job];
             let since = lane.served.max(entry.since);
-            // A kind of task that has never been timed counts as short, or a new plan might never get its first turn.
-            let is_short = || self.processor.time_for(self.cost(job)) < MAX_SHORT_TASK;
-            let is_due = entry.priority.class == Class::Replay || (is_catching_up && is_short());
+            let is_due = entry.priority.class > Class::Live || (is_catching_up && self.is_short(job));
             (is_due && !entry.is_watched()).then_some((since, entry.priority, job))
         });
         heads.min().map(|(_, priority, job)| (priority, job))
+    }
+
+    /// Whether there is live work here for a reader that is behind the foremost one.
+    fn is_catching_up(&self, up: &Uplink) -> bool {
+        self.lanes.iter().any(|(&(epoch, _, class, _), lane)| {
+            let oldest = lane.admitted.first().map(|&task| &self.entries[&Job { epoch, task }]);
+            // What a new plan needs from before its cut ranks at the cut, and is no sign of a reader that lags.
+            let reach = oldest.map(|entry| entry.task.positions.end.max(entry.priority.position));
+            class == Class::Live && reach.is_some_and(|reach| reach <= up.view().marks.delivered)
+        })
+    }
+
+    /// A short task that the foremost reader's very next output waits for, while older work would go ahead of it.
+    ///
+    /// An output may need several tasks in a row, and each would have to earn its turn. So these go first and pay later.
+    /// The next unit has no claim until the controller has heard of this one's output, and all get half a core at most.
+    fn awaited_by_the_foremost(&self, up: &Uplink) -> Option<(Priority, Job)> {
+        let (delivered, frame) = (up.view().marks.delivered, up.outlook.run.as_ref()?.graph.frame);
+        let may_lend = self.processor.time_for(self.deficit.lead()) < MAX_SHORT_TASK / 2;
+        if !may_lend || !self.is_catching_up(up) {
+            return None;
+        }
+        // An output may peek into the frame after its own.
+        let end = Priority { class: Class::Live, position: Position(delivered.0.saturating_add(frame)) };
+        self.ready.iter().copied().take_while(|&(priority, _)| priority <= end).find(|&(priority, job)| {
+            let is_ahead =
+                self.entries[&job].task.positions.end > delivered || priority.position >= delivered;
+            is_ahead && self.processor.time_for(self.cost(job)) < MAX_BRIDGING_TASK
+        })
+    }
+
+    /// A kind of task that has never been timed counts as short, or a new plan might never get its first turn.
+    fn is_short(&self, job: Job) -> bool {
+        self.processor.time_for(self.cost(job)) < MAX_SHORT_TASK
     }
 
     /// Whether the processor seems slow, and has no task by which to show that it has recovered.
@@ -224,8 +259,8 @@ impl Work {
         let done =
             entry.filter(|_| matches!(outcome, Outcome::Made(_))).map(|entry| (entry.kind, entry.work));
         self.processor.finished(processor, done, self.running.is_empty());
-        let is_any_passed_over = self.passed_over(up).is_some();
-        self.deficit.book(priority.class, processor, is_any_passed_over);
+        let passed_over = self.passed_over(up).map(|(priority, _)| priority.class);
+        self.deficit.book(priority.class, processor, passed_over);
         self.tally.busy += processor;
         let Some((kind, work)) = entry.map(|entry| (entry.kind, entry.work)) else {
             self.tally.wasted += processor;

@@ -178,8 +178,10 @@ impl Work {
     pub(super) fn assume(&mut self, up: &mut Uplink, job: Job) {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist are assumed");
         let Some(contest) = &mut entry.contest else { return };
-        let ahead = up.outlook.candidates(contest.frame).into_iter().take_while(|&node| Some(node) != up.me);
-        contest.rival.take_if(|rival| ahead.into_iter().any(|node| node == rival.node));
+        // A bidder may no longer be a candidate at all, as when the floor has passed the frame and its deal is forgotten.
+        let mut behind =
+            up.outlook.candidates(contest.frame).into_iter().skip_while(|&node| Some(node) != up.me);
+        contest.rival.take_if(|rival| !behind.any(|node| node == rival.node));
         if entry.phase == Phase::StandingBy && contest.rival.is_none() {
             self.enter(up, job, Phase::Waiting);
         }
