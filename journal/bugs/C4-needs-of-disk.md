@@ -17,6 +17,7 @@ Snapshots were sized at frame 16, and input was counted from position zero, wher
 
 - `graph/src/backlog.rs` bounds the tokens that each stream keeps at any position. The largest carry and the longest history follow from that.
 - `controller/disks.rs` checks those at `submit` and `add`, and for any plan with longer units than the present ones. The planner passes such plans over.
+  After the loss of a node, the units of a plan that would not fit are cut to a frame.
   A guest is also refused if it would start within a backlog that leaves no room for its snapshots.
 - No input may take the room of snapshots any more (`node/headroom.rs`). The snapshots that a node holds count towards that room.
 - When a saver fails, its successor stores the same snapshot. A later one could have been the third on the other saver's disk.
