@@ -19,7 +19,7 @@ from pathlib import Path
 import record
 import spoil
 import upkeep  # noqa: F401 (it adds its scenes)
-from gateways import ArrayJudge, ArrayTrial
+from gateways import ARRAY_SCENES, ArrayJudge, ArrayTrial
 from judge import Judge
 from scenes import SCENES, draw
 from trial import Trial
@@ -37,7 +37,7 @@ def play(folder, settings):
         os._exit(2)
 
     threading.excepthook = give_up
-    trial = ArrayTrial if settings["scene"] == "array" else Trial
+    trial = ArrayTrial if settings["scene"] in ARRAY_SCENES else Trial
     SCENES[settings["scene"]][0](trial(folder, settings))
     os._exit(0)
 
@@ -66,7 +66,7 @@ def judge(folder, failure=None):
     """What a run recorded before it failed still counts. Records are kept unless all is well."""
     events, verdict = record.load(folder), None
     try:
-        verdict = (ArrayJudge if events[0].scene == "array" else Judge)(events)
+        verdict = (ArrayJudge if events[0].scene in ARRAY_SCENES else Judge)(events)
     except Exception:  # noqa: BLE001
         failure = failure or traceback.format_exc()
     lines = [

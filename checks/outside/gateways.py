@@ -16,6 +16,7 @@ from trial import Trial, eventually
 
 ANTENNAS, HEAP, STRETCH, RATE, PORT = 8, 2048, 64, 50_000, 7148
 PAIRS = [["gateway0", "gateway1"], ["gateway2", "gateway3"]]
+ARRAY_SCENES = ("array", "pooling")
 PROGRAM = f"""frame = 4096
 [parameters]
 sample_rate = {RATE}
@@ -45,6 +46,7 @@ class ArrayTrial(Trial):
         for half, pair in enumerate(PAIRS):
             for name in pair:
                 flags = f"--listen {self.machine.address(name)}:{PORT} --slice antenna={4 * half}..{4 * half + 4} --wait {self.settings.wait}"
+                flags += f" --link {self.machine.address(name)}:{PORT}"  # Where a cut can find it.
                 self.machine.start(
                     name, [*self.machine.retune, "gateway", "antennas", *flags.split(), "--report", "1"]
                 )
@@ -103,6 +105,30 @@ def array(t):
         if fault in faults[:2]:
             t.await_listening(victim, skipped)
         time.sleep(1)
+    t.catches_up()
+
+
+@scene(wait=[0.2, 1], nodes=4, tune=True, seconds=70)
+def pooling(t):
+    """The gateways of a pair hear different antennas, while their link or their way to the controllers fails, or both."""
+    until = time.monotonic() + t.settings.seconds
+    while time.monotonic() < until and t.catches_up():
+        one, other = t.dice.sample(t.dice.choice(PAIRS), 2)
+        links = [("cut", [one], [other]), ("cut", [one], [other], False), ("lossy", [one], [other])]
+        controllers = [
+            ("paused", t.controllers),
+            ("killed", t.controllers),
+            ("cut", [one], t.controllers),
+            ("cut", [one, other], t.controllers),
+        ]
+        link, controller = t.dice.choice(links), t.dice.choice(controllers)
+        antennas = t.dice.choice([0x11, 0x33, 0x55, 0x66])
+        with contextlib.ExitStack() as held:
+            for fault in t.dice.choice([[link], [controller], [controller], [controller, link]]):
+                held.enter_context(t.fault(*fault))
+            with unheard(t, {one: antennas, other: ~antennas}):
+                time.sleep(t.dice.choice([0.3, 1, 1.5]))
+        time.sleep(3)
     t.catches_up()
 
 

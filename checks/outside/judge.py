@@ -44,6 +44,8 @@ class Judge:
             "faults in switches": sum(fault.aimed for fault in self.faults),
         }
         self.counts |= {verb: sum(e.ok for e in self.events[verb]) for verb in ("switch", "set", "add")}
+        for verb in "switch", "add":
+            self.counts[f"{verb} refused"] = sum(not (e.ok or e.unknown) for e in self.events[verb])
 
     def checks(self):
         return [self.bits, self.order, self.removals, self.answers, self.fills, self.stalls, self.processes]

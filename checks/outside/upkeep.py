@@ -99,6 +99,30 @@ def both_copies(t):
     t.finish([24, 37, 51])
 
 
+@scene(
+    nodes=[4, 5],
+    lanes=32,
+    rate=40,
+    disk=[96, 1024],
+    etcd=False,
+    readers="who,plain,loop",
+    how=["paused", "drained", "killed"],
+)
+def doubt(t):
+    """Behind a backlog a node dies for good, and another sleeps or restarts with its disk. Then the sources restart."""
+    dead, other = t.dice.sample(t.nodes, 2)
+    if t.settings.how == "drained":
+        t.expect([48], t.order("drain", other, seconds=25).ok, "drain returns within 25 s")
+    with t.fault("killed", t.readers):
+        time.sleep(12)
+        t.for_good("killed", [dead])
+        with t.fault("paused" if t.settings.how == "paused" else "killed", [other]):
+            time.sleep(4)
+        with t.fault("killed", t.sources):
+            time.sleep(1)
+    t.finish([12, 37])
+
+
 @scene(tune=True, turns=300, nodes=5, readers="who,plain,loop")
 def tuner(t):
     """With no orders the tuner does not thrash. Paused, it keeps its plan beside a slow node, and routes round a dead one."""
