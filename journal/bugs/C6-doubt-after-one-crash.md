@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed. The case in which the second node has restarted is [C34](C34-one-crash-and-a-restart.md), and is open.
 
 ## How it showed
 
