@@ -35,3 +35,10 @@ so it can delay others with that right by the time of one answer.
 ## What was tried and failed
 
 Nothing failed. Bytes that a socket has taken were not used as the sign, because it also takes them for a peer that is dead.
+
+## Attacks
+
+The simulator's test and the unit test in `uplink/peers.rs` fail if progress is not noted.
+Six callers with `read` that read nothing and claim to be `Receiving` stop an honest reader for as long as they go on. That is within what a shared right allows, and `read` can hold output back anyway.
+The same callers with `watch` did not slow it.
+Only read: a dead or stuck peer cannot look alive, since `Receiving` comes from its state machine, a message that gains under 2 KB a second is cut off after 30 s, and a peer that trickles still counts as silent.

@@ -32,3 +32,9 @@ On a node with no time to spare, a viewer sees only what subscribers have had co
 ## What was tried and failed
 
 Nothing failed. Refusing a name that the task does not make was left out: results that have left the cache can be asked for again just as well.
+
+## Attacks
+
+The simulator's test fails if a watcher's urgency is not lowered. Against three real nodes, for about 10 s each, the reader kept its full rate and no node went beyond its memory while a watcher
+asked for and cancelled tasks as fast as it could, and while a watcher or a reader asked for thousands of random units and shards of a program with state.
+The second kept nodes up to 80% busy. Not run: links between nodes that are already full, and kernels that are slow to build for shards that a node does not own.

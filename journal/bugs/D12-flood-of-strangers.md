@@ -28,3 +28,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read, and nothing found.

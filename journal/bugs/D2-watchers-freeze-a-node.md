@@ -31,3 +31,9 @@ Each node unpacks at most 256 MB a second for a watching right, which can slow a
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Cutting a few antennas out of a plain block or a result is not charged for. Watchers that did so kept each node about 50% busy, which was as much as the attacker could read, and output kept its rate.
+Only the allowance for unread answers bounds one turn of it, so a faster attacker may slow a node that has no time to spare.
+Not run: a `dump` against the cap on unpacking, and dropping a million requests. By reading, the caps only delay a request.

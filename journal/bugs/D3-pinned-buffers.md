@@ -18,7 +18,7 @@ A client's answer is a whole block or result, or else a copy (`cut_out` in `node
 
 What watchers hold, and what all clients' connections hold beyond the usual, now comes out of the room for tasks and caches.
 When the rights together hold half of the memory, watchers lose their links, the largest first (`node/clients.rs`).
-One message of `feed` may still be half of `--memory`, and is counted only as the sixteenth in which it arrives.
+One message of `feed` may still be half of `--memory` (D14).
 
 ## Tests
 
@@ -31,3 +31,8 @@ One more copy of each answer that is part of a block or a result, for clients wi
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Callers with `watch`, `feed` and `control`, and then with `read` too, each asked on three connections for nearly whole packed blocks and for tasks, and read nothing.
+For 15 s the reader kept its rate, and nodes of 256 MiB stayed below 140 MiB. Their caches were not full. Unfinished messages of `feed` did go beyond the allowance: see D14.

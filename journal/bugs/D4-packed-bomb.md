@@ -27,3 +27,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read. A source's own body always passes, since it is packed from exactly the block into a buffer of the size that `is_whole` allows, and a body that is cut never comes before `Label::fits`.

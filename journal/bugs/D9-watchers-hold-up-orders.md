@@ -27,3 +27,7 @@ One more thread. While the control store hangs, `/api/tables` answers 503 where 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read. Watchers have seats of their own, so they cannot take all the connections either.

@@ -24,8 +24,10 @@ pub struct Pools {
 impl Pools {
     pub fn new(right: Right, limits: &Limits) -> Pools {
         let (limits, quota) = (limits.for_right(right), Quota::of(right));
+        let outsize_bytes =
+            if right == Right::Member { usize::MAX } else { limits.head_bytes + limits.body_bytes };
         Pools {
-            intake: Intake::new(limits.intake_bytes),
+            intake: Intake::new(limits.intake_bytes, outsize_bytes),
             replies: Arc::default(),
             seats: Arc::new(Semaphore::new(limits.callers)),
             queue: Arc::new(Semaphore::new(quota.queued_messages)),
@@ -36,10 +38,7 @@ impl Pools {
     /// About how much memory its connections and their messages take, without the large bodies that are being sent.
     pub fn bytes(&self) -> usize {
         let connections = self.limits.callers - self.seats.available_permits();
-        connections * CONNECTION_BYTES
-            + self.replies.load(Relaxed)
-            + self.intake.main.used()
-            + self.intake.slow.used()
+        connections * CONNECTION_BYTES + self.replies.load(Relaxed) + self.intake.held.load(Relaxed)
     }
 
     /// Room for one more caller, if there is any.
@@ -59,6 +58,11 @@ impl Pools {
 pub struct Intake {
     main: Lane,
     slow: Lane,
+    /// A message that is larger than the main lane needs its true size here as well. Each lane could take one, and
+    /// a client's may be half of a node's memory.
+    outsize: Lane,
+    /// The true size of all the messages that have room.
+    held: Arc<AtomicUsize>,
     waiting: AtomicUsize,
 }
 
@@ -69,9 +73,17 @@ struct Lane {
 
 /// One message's part of the intake.
 pub struct Room {
-    _permit: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
+    _outsize: Option<OwnedSemaphorePermit>,
+    held: Arc<AtomicUsize>,
     bytes: usize,
     is_in_slow_lane: bool,
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.held.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 impl Room {
@@ -86,10 +98,6 @@ impl Lane {
         Lane { room: Arc::new(Semaphore::new(bytes)), bytes }
     }
 
-    fn used(&self) -> usize {
-        self.bytes - self.room.available_permits()
-    }
-
     /// A message that is larger than the lane takes all of it.
     fn permits(&self, bytes: usize) -> u32 {
         bytes.min(self.bytes) as u32
@@ -101,27 +109,33 @@ impl Lane {
 }
 
 impl Intake {
-    fn new(bytes: usize) -> Intake {
-        Intake { main: Lane::new(bytes), slow: Lane::new(bytes.div_ceil(2)), waiting: AtomicUsize::new(0) }
+    fn new(bytes: usize, outsize_bytes: usize) -> Intake {
+        let [main, slow, outsize] = [bytes, bytes.div_ceil(2), outsize_bytes].map(Lane::new);
+        Intake { main, slow, outsize, held: Arc::default(), waiting: AtomicUsize::new(0) }
     }
 
     pub async fn reserve(&self, bytes: usize) -> Room {
+        // In this order, so that smaller messages pass one that waits for another of its kind.
+        let outsize =
+            if bytes > self.main.bytes { Some(self.enter(&self.outsize, bytes).await) } else { None };
+        let permit = self.enter(&self.main, bytes).await;
+        self.held.fetch_add(bytes, Relaxed);
+        Room { permit, _outsize: outsize, held: self.held.clone(), bytes, is_in_slow_lane: false }
+    }
+
+    async fn enter(&self, lane: &Lane, bytes: usize) -> OwnedSemaphorePermit {
         struct Waiting<'a>(&'a AtomicUsize);
         impl Drop for Waiting<'_> {
             fn drop(&mut self) {
                 self.0.fetch_sub(1, Relaxed);
             }
         }
-        let permit = match self.main.try_reserve(bytes) {
-            Some(permit) => permit,
-            None => {
-                self.waiting.fetch_add(1, Relaxed);
-                let _waiting = Waiting(&self.waiting);
-                let permit = self.main.room.clone().acquire_many_owned(self.main.permits(bytes));
-                permit.await.expect("the intake is never closed")
-            }
-        };
-        Room { _permit: permit, bytes, is_in_slow_lane: false }
+        if let Some(permit) = lane.try_reserve(bytes) {
+            return permit;
+        }
+        self.waiting.fetch_add(1, Relaxed);
+        let _waiting = Waiting(&self.waiting);
+        lane.room.clone().acquire_many_owned(lane.permits(bytes)).await.expect("the intake is never closed")
     }
 
     /// Whether another message is waiting for room.
@@ -132,7 +146,32 @@ impl Intake {
     /// Moves a message to the slow lane. Returns false if that is full.
     pub fn demote(&self, room: &mut Room) -> bool {
         let Some(permit) = self.slow.try_reserve(room.bytes) else { return false };
-        *room = Room { _permit: permit, bytes: room.bytes, is_in_slow_lane: true };
+        (room.permit, room.is_in_slow_lane) = (permit, true);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[tokio::test]
+    async fn the_largest_messages_of_clients_arrive_one_at_a_time_and_count_in_full() {
+        let limits = Limits { intake_bytes: 16 * MIB, client_body_bytes: 128 * MIB, ..Limits::default() };
+        let pools = Pools::new(Right::Feed, &limits);
+        let mut first = pools.intake.reserve(128 * MIB).await;
+        assert!(pools.intake.demote(&mut first));
+        let mut second = pin!(pools.intake.reserve(100 * MIB));
+        assert!(second.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        let small = pools.intake.reserve(MIB).await;
+        assert_eq!(pools.bytes(), 129 * MIB);
+        drop((first, small));
+        let _second = second.await;
+        assert_eq!(pools.bytes(), 100 * MIB);
     }
 }

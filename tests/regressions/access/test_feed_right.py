@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import rogue_caller as rogue
-from testbed import Reader, eventually, noise, require
+from testbed import Call, Reader, eventually, noise, require
 
 FRAME, LANES, FRAMES = 1024, 4, 40
 
@@ -210,3 +210,37 @@ def test_a_packed_block_cannot_take_a_node_beyond_its_memory(bed):
 
 def test_control_the_same_block_packed_in_narrow_rows(bed):
     send_a_packed_block(bed, row_bytes=32)
+
+
+def leave_messages_unfinished(bed, *, connections, frames):
+    """Each connection sends nearly all of the largest message that is allowed, and then trickles."""
+    allowance_mib = 256
+    cluster = bed.start(2, credentials=True, memory=f"{allowance_mib}MiB", disk="1GiB")
+    if frames:
+        cluster.submit(bed.copying(frame=8192, lanes=64), tune=False)
+        cluster.feed("x", noise(frames * 8192, 64))
+    size, address, sent = allowance_mib // 2 << 20, bed.nodes()["n0"]["address"], []
+    head = rogue.encode(rogue.PING, 0)
+
+    def send(link):
+        if link.send(rogue.header(head, size) + head) and all(link.send(bytes(1 << 19)) for _ in range(255)):
+            sent.append(link)
+        while not bed.closing.wait(0.1) and link.send(bytes(1024)):
+            pass
+
+    for _ in range(connections):
+        Call(send, rogue.Link(address, bed.folder / "feed.toml"))
+    require(eventually(lambda: sent, 30), "one message to be taken")
+    eventually(lambda: len(sent) > 1, 4)
+    status = Path(f"/proc/{bed.processes['n0'].pid}/status").read_text()
+    peak_mib = int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
+    assert peak_mib <= allowance_mib, f"the node took {peak_mib} MiB, and its allowance is {allowance_mib} MiB"
+
+
+def test_unfinished_messages_do_not_add_up_beyond_a_nodes_memory(bed):
+    leave_messages_unfinished(bed, connections=3, frames=0)
+
+
+@pytest.mark.open_bug("D14", timing=True)
+def test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory(bed):
+    leave_messages_unfinished(bed, connections=1, frames=100)
