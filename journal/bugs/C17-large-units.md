@@ -28,3 +28,8 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+With the limit on a part lowered to 64 bytes, so that all larger names are divided, the simulator's `the_first_seeds_keep_every_promise` passes.
+At 200 bytes, so did the 26 scripted cases and endings that there was time for. That was a passing change, and is no test.
