@@ -20,29 +20,54 @@ PROGRAMS = {
     "state behind a delay": ('[stages.slow]\nkind = "smooth"\nweight = 0.5\nfrom = "x"\n[stages.wide]\nkind = "add"\nfrom = ["x", { stream = "slow", delay = 65000 }]', 150_000),
     "held tokens": ('[stages.wide]\nkind = "fir"\nfrom = "x"\ntaps = 3\ndecimate = 65000', 200_000),
 }  # fmt: skip
+LONG_CARRIES = ["a loop", "state behind a delay"]
 
 
-def named_mib(folder, text):
+def named_mib(folder, text, nodes):
     folder.mkdir()
     small = Testbed(folder)
     try:
         with pytest.raises(retune.ClusterError, match="would need") as refusal:
-            small.start(3, memory="64MiB", disk="2GiB").submit(load(small, text), tune=False)
+            small.start(nodes, memory="64MiB", disk="2GiB").submit(load(small, text), tune=False)
     finally:
         small.close()
     return int(re.search(r"would need (\d+) MiB", str(refusal.value))[1])
 
 
-@pytest.mark.parametrize("name", PROGRAMS)
-def test_the_memory_that_a_refusal_names_will_do(bed, name):
-    stages, tokens = PROGRAMS[name]
+def run_in_the_named_memory(bed, stages, tokens, nodes):
     text = f'frame = 4096\n[inputs]\nx = "f32[lane={LANES}]"\n{stages}{LAST}'
-    mib = named_mib(bed.folder / "small", text)
+    mib = named_mib(bed.folder / "small", text, nodes)
     program, x = load(bed, text), noise(tokens, LANES)
-    bed.start(3, memory=f"{mib}MiB", disk="2GiB").submit(program, tune=False)
+    bed.start(nodes, memory=f"{mib}MiB", disk="2GiB").submit(program, tune=False)
     expected = program.run(x=x)["out"]
     reader = Reader(bed.cluster, expected=expected)
     Call(bed.cluster.feed, "x", x, close=True)
     require(reader.call.ends_within(120), f"output to reach its end, not {reader.tokens} of {len(expected)}")
     assert reader.tokens == len(expected) and reader.is_exact
-    assert peak_mib(bed) <= 1.5 * mib, f"a node with --memory {mib}MiB has had {peak_mib(bed)} MiB resident"
+    return mib
+
+
+def assert_within(bed, mib):
+    assert peak_mib(bed) <= 1.25 * mib, f"a node with --memory {mib}MiB has had {peak_mib(bed)} MiB resident"
+
+
+@pytest.mark.parametrize("name", [name for name in PROGRAMS if name not in LONG_CARRIES])
+def test_the_memory_that_a_refusal_names_will_do(bed, name):
+    assert_within(bed, run_in_the_named_memory(bed, *PROGRAMS[name], nodes=3))
+
+
+@pytest.mark.parametrize("name", LONG_CARRIES)
+def test_a_long_carry_runs_to_its_end_on_nodes_of_the_named_size(bed, name):
+    run_in_the_named_memory(bed, *PROGRAMS[name], nodes=3)
+
+
+@pytest.mark.open_bug("C15", timing=True)
+@pytest.mark.parametrize("name", LONG_CARRIES)
+def test_the_named_memory_will_do_for_a_long_carry(bed, name):
+    assert_within(bed, run_in_the_named_memory(bed, *PROGRAMS[name], nodes=3))
+
+
+@pytest.mark.open_bug("C15", timing=True)
+def test_the_named_memory_will_do_for_a_carry_that_is_larger_than_any_one_node(bed):
+    stages = PROGRAMS["a loop"][0].replace("65000", "200000")
+    assert_within(bed, run_in_the_named_memory(bed, stages, 400_000, nodes=8))
