@@ -42,3 +42,5 @@ Nothing.
 
 64 fresh seeds with 122 retirements, and 16 with a guest whose kernels panic. It held.
 No program is known that makes a kernel panic, so the case of `--stop-the-world` was run only in the simulator.
+
+The replacement of a plan that stopped the world was read by a second person, who found nothing. Its test was not run without the fix.

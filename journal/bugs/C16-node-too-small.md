@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. A node that restarts with less memory while a plan counts on it still builds what it is asked for, since the stream may depend on it.
+Fixed. A node that restarts with less memory while a plan counts on it is [C35](C35-restart-with-too-little-memory.md).
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Every node built the pieces that go to holders, and the planner planned for all 
 
 ## Tests
 
-Two in `tests/regressions/flow/test_small_node.py`. The first, of memory, failed before.
+Two in `tests/regressions/flow/test_small_node.py`. Both failed before.
 
 ## Cost
 
@@ -29,3 +29,7 @@ While such a node is up, the leader plans for it in vain twice a second, on a th
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Both tests were seen to fail on a build from before the fix. A restart with less memory was staged, and broke the limit: that is [C35](C35-restart-with-too-little-memory.md).

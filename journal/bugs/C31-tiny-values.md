@@ -28,3 +28,7 @@ In little memory, fewer tiny tasks are admitted ahead. The effect on speed was n
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+The test was seen to fail on a build from before the fix, but narrowly: 82 MiB against a limit of 80. Nothing else was staged.

@@ -33,3 +33,9 @@ A very large program or guest that was accepted before may be refused. For plain
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Both tests on a cluster were seen to fail on a build from before the fix. Those in `limits.rs` were not run without it.
+Every shipped program is still accepted, and the guides, `retune demo` and `bench/graphs/large.py` with 10,000 stages ran.
+By reading, the allowance follows from the text alone, so a node or a restarted controller of the same release cannot refuse what was committed.

@@ -32,3 +32,9 @@ A reader or source that claims to be checking can delay an `add` by 20 s for eac
 ## What was tried and failed
 
 Nothing. A file's constants are still computed once for each stage that uses it, within the limits of [D5](D5-cost-of-checking.md).
+
+## Attacks
+
+The test on a cluster was seen to fail on a build from before the fix, with a stall of 2.6 s. The rest was only read, and held:
+- A process whose view is held back goes on beating and hearing the leader, so nobody gives up on the other. It is sent each update once, and a reply that is dropped with its connection is asked for again.
+- A new leader's lease is kept by the store's own thread, so a long check does not depose it.

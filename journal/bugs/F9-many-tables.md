@@ -28,3 +28,7 @@ A program at the limit can have about 300 later versions in force at once. A fur
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Both tests of the limit were seen to fail on a build from before the fix. Nothing else was staged.

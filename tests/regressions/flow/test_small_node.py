@@ -3,6 +3,7 @@
 import time
 
 import numpy as np
+import pytest
 
 from allowances import load
 from testbed import Call, Reader, eventually, require
@@ -27,6 +28,11 @@ out = "detect"
 """
 
 
+def peak_of(bed, name):
+    with open(f"/proc/{bed.processes[name].pid}/status") as lines:
+        return next(int(line.split()[1]) // 1024 for line in lines if line.startswith("VmHWM"))
+
+
 def join_a_small_node(bed, *, large):
     bed.start(large, memory="1GiB", disk="600MiB")
     bed.cluster.submit(load(bed, KESTREL), layout="dealt")
@@ -42,8 +48,7 @@ def join_a_small_node(bed, *, large):
 def test_a_node_that_is_left_out_for_want_of_memory_stays_within_it(bed):
     join_a_small_node(bed, large=2)
     time.sleep(12)
-    with open(f"/proc/{bed.processes['small'].pid}/status") as lines:
-        peak = next(int(line.split()[1]) // 1024 for line in lines if line.startswith("VmHWM"))
+    peak = peak_of(bed, "small")
     assert peak <= 1.25 * 64, f"a node with --memory 64MiB has had {peak} MiB resident; {bed.cluster.why()[-1]['reason']}"
 
 
@@ -55,3 +60,20 @@ def test_a_node_that_is_too_small_keeps_no_later_plan_from_the_others(bed):
     bed.processes[bed.names[0]].kill()
     assert eventually(lambda: any("small stayed out" in it["reason"] for it in bed.cluster.why()), 60), bed.cluster.why()
     assert "no plan fits" not in next(it["reason"] for it in bed.cluster.why() if "small stayed out" in it["reason"])
+
+
+@pytest.mark.open_bug("C35", timing=True)
+def test_a_node_that_restarts_with_too_little_memory_stays_within_it(bed):
+    """It is back before it is missed, so the plan still counts on it."""
+    bed.start(3, memory="1GiB", disk="600MiB")
+    bed.cluster.submit(load(bed, KESTREL), layout="dealt", tune=False)
+    bed.keep_feeding(np.ones((8192, 256, 2), np.int8), times_a_second=1, input="antennas")
+    reader = Reader(bed.cluster)
+    require(eventually(lambda: reader.tokens > 0, 30), "output to flow")
+
+    old = bed.processes["n0"]
+    old.kill()
+    old.wait()
+    bed.spawn("n0", ["64MiB" if argument == "1GiB" else argument for argument in old.args])
+    eventually(lambda: peak_of(bed, "n0") > 1.25 * 64, 12)
+    assert peak_of(bed, "n0") <= 1.25 * 64, f"a node with --memory 64MiB has had {peak_of(bed, 'n0')} MiB resident; {bed.cluster.why()[-1]['reason']}"
