@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target};
+use retune_sim::{Fault, Promise, Return, Scenario, Target, open_bug};
 use retune_stages::random::LONG_MEMORY_SEEDS;
 
-use crate::holds;
+use crate::{breaks_only, holds};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -51,4 +51,18 @@ fn the_smallest_disks_still_do_when_a_node_is_lost_for_good() {
         });
         assert!(tally.disks_destroyed > tally.seeds / 2);
     }
+}
+
+/// Few programs fill their disks so tightly. Each meets several timings, since the stall does not come with all.
+#[test]
+fn the_smallest_disks_still_do_when_sources_restart() {
+    let sweep = breaks_only(Promise::Progress, 0..32, |index| {
+        let mut scenario = on_the_smallest_disks([10, 21, 22, 34][index as usize % 4]);
+        for round in 0..30 {
+            let restart = Fault::RestartSource { feed: round as usize, contradicts: false, zombie: None };
+            scenario.faults.push((When::After(ms(500 + round * (200 + index / 4 * 25))), restart));
+        }
+        scenario
+    });
+    open_bug("C37", || assert!(sweep.failures.is_empty(), "input stopped for good"));
 }
