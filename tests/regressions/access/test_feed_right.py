@@ -16,17 +16,19 @@ FRAME, LANES, FRAMES = 1024, 4, 40
 
 
 def take_over(bed, *, lanes=LANES, extent):
-    """Opens source 0, and says that it found `extent` tokens. Returns the link, and the source and its incarnation."""
+    """Opens source 0, and says that it found `extent` tokens, unless that is None.
+    Returns the link, and the source and its incarnation."""
     run, link = bed.cluster.status()["run"]["id"], rogue.Link(f"127.0.0.1:{bed.port}", bed.folder / "feed.toml")
     opened = link.request(run, rogue.OPEN, 0, 0, lanes, False, rogue.SECRET)
     require(opened, "the source to open")
-    adopted = link.request(run, rogue.ADOPT, *opened, 0, extent, 0, 1 << 40, 0, rogue.SECRET)
-    require(adopted is not None, "the adoption to be accepted")
-    time.sleep(1)
+    if extent is not None:
+        adopted = link.request(run, rogue.ADOPT, *opened, 0, extent, 0, 1 << 40, 0, rogue.SECRET)
+        require(adopted is not None, "the adoption to be accepted")
+        time.sleep(1)
     return link, opened
 
 
-def end_the_stream(bed, *, at):
+def end_the_stream(bed, *, at, adopts=True):
     cluster, tokens = bed.start(3, credentials=True), noise(FRAMES * FRAME, LANES)
     cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
     source = cluster.source("x")
@@ -34,7 +36,7 @@ def end_the_stream(bed, *, at):
     source.flush()
     require(eventually(lambda: cluster.status()["run"]["ingested"] == len(tokens), 10), "all input to be ingested")
 
-    link, opened = take_over(bed, extent=len(tokens))
+    link, opened = take_over(bed, extent=len(tokens) if adopts else None)
     link.request(cluster.status()["run"]["id"], rogue.MARK, *opened, at, "", True, rogue.SECRET)  # It may be refused.
     time.sleep(3)
 
@@ -46,10 +48,11 @@ def end_the_stream(bed, *, at):
     )
 
 
-def test_a_source_cannot_discard_acknowledged_input(bed):
+@pytest.mark.parametrize("adopts", [False, True], ids=["at once", "after adopting"])
+def test_a_source_cannot_discard_acknowledged_input(bed, adopts):
     """40 frames are acknowledged, and nobody has read their output. A caller with only `feed` takes the slice over and
     says that the stream ends at token 0. The subscription must still get the output of all that was acknowledged."""
-    end_the_stream(bed, at=0)
+    end_the_stream(bed, at=0, adopts=adopts)
 
 
 def test_control_a_source_may_end_the_stream_where_it_is(bed):
