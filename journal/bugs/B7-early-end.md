@@ -16,7 +16,7 @@ If that may have been on two nodes, the source must survey again. No stream ends
 
 **Tests.** `tests/regressions/access/test_feed_right.py`. In the simulator a rogue poses as each source and ends it one token early, also while the leader does not
 hear the real one, and as a disk is lost. That case failed with only the check against what the leader knows. `a_rogue_cannot_end_a_stream_before_tokens_whose_holders_are_away`
-failed without the secret. `a_rogue_that_opens_a_source_can_neither_deny_nor_replace_what_was_acknowledged` stages a false `Adopt`; it has not been run without the check.
+failed without the secret. `a_rogue_that_opens_a_source_can_neither_deny_nor_replace_what_was_acknowledged` stages a false `Adopt`, and fails without the check.
 
 **Cost.** Closing a stream takes up to 50 ms and a round trip longer, and needs an answer from all live nodes but one. Nodes that are down are not waited for, or after
 two losses no stream could end. So a source can still disown its *own* last tokens, if it has kept them from the leader and both their holders are away.
@@ -27,3 +27,5 @@ five nodes were lost just before its close: all eight seeds of `a_stream_ends_al
 
 **Attacks.** The sources were cut off from the leader and paused, nodes were killed, and a rogue ended each stream one token early. With two or three of five
 nodes away, eight seeds held. With four away, three of eight lost an acknowledged token, which led to the two later rules.
+A survey and the census before its adoption were compared by reading, for damaged blocks, write-offs and silent nodes. No case was found in which they disagree for ever.
+The test on real processes had come to adopt before it ended the stream. It now also has its first case again, which does not.

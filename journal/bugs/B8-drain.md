@@ -37,4 +37,4 @@ Nothing.
 
 ## Attacks
 
-A drain beside a full host returned, and the drained node and one more were then wiped without loss. The rounds are counted in a unit test, but no test stages the loss that the second prevents.
+A drain beside a full host returned, and the drained node and one more were then wiped without loss. The rounds are counted in a unit test, which fails without the fix, but no test stages the loss that the second prevents.

@@ -30,3 +30,9 @@ It relies on [A20](A20-planted-blocks.md), and makes [A22](A22-two-faced-source.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+In 96 seeds of the simulator, the only holder of overruled blocks came back with an old disk while all other nodes were paused and a reader waited. No output was wrong.
+But such a node frees those blocks before it serves any, so this says nothing of a block that stands only in part. That case was only read,
+and no test guards it: with the limit to what stands taken out of `acknowledged_bytes`, these seeds and 1,000 drawn ones still passed.

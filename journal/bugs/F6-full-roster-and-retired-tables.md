@@ -33,3 +33,8 @@ One more position in the view.
 
 At first the history kept a wholly dropped table unchecked. If that table had got another version after the last save, the history then looked complete without it,
 and `retune reference` would have replayed the wrong table.
+
+## Attacks
+
+The roster's unit test fails without the fix. The rest was only read: a node whose number has gone to another signs no receipt once it has heard of that, its earlier ones
+no longer stand, and everybody dials that number afresh.
