@@ -35,3 +35,10 @@ A punctual stream's cut moves by a few frames at most. Behind a backlog, a switc
 ## What was tried and failed
 
 Nothing. If nodes reported how far their state has got, the cut could be nearer when no shard is ahead. That was not tried.
+
+## Attacks
+
+Only read: whatever a reader reports, the new bound lies no further than just beyond the input, where a punctual stream's cut lay before.
+
+The fix widened `a_reader_that_trails_crosses_the_amendments_long_after_the_others` from 16 seeds to 24 and kept its least counts, which eased it. They have been raised in proportion.
+Of the 24 guests, 7 are refused, each for a start that it had named: three lay behind the input, and four just ahead of it, where the rule has not changed.
