@@ -28,3 +28,7 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read. A task copies its state before any kernel runs (`exec/src/step.rs`), so the shared buffer is never written to.

@@ -44,3 +44,7 @@ The limit can still be passed by one answer for each link that is stuck, and an 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read. Members cannot hold each other up in a cycle: reading a link does not depend on answering, one that has read all is always served, and a node's answers to itself are not counted.

@@ -34,3 +34,7 @@ With over 2,000 states, a replay gathers its input only two units ahead.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Simulator runs with guests, switches and faults in little memory, for [C25](C25-chain-starts-again.md), all ended with exact output if the program was accepted. The rest was only read: a new view reviews every deferred chain, so a rising floor strands none.

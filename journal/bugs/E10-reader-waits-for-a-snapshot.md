@@ -29,3 +29,10 @@ While a trailing reader fills the cores, a snapshot that needs a replay takes up
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Readers of two outputs ran under lasting overload in the simulator, most with a third that trailed. In about 150 seeds no ready task of a snapshot or a replay waited 5 s for a core.
+
+By reading, the tasks that go first for the foremost reader ([E11](E11-overload-with-state.md)) are paid for out of the same quarter of a core. If they took all of it, a snapshot would wait
+until the other reader had caught up or the input had reached its limit. That was not seen.

@@ -36,3 +36,11 @@ A switch can be refused for want of room for the carry. Carry that takes over an
 
 With only a 32nd of the memory safe for carry, the simulator's case still stalled for 10 s.
 When pinned carry could push out the tips of a replay, one seed of the test of C25 never ended. Now it cannot.
+
+## Attacks
+
+The pins do not cure every such stall. Where guests have filled the memory, the oldest of three plans can still start again and again from the snapshot,
+and one switch stalled for 10 s. That is recorded and tested as [C25](C25-chain-starts-again.md). In several hundred seeds with little memory, no node passed an allowance that the planner knew of.
+
+Only read: `delivered_from_state` and `live` follow only reports that need the right to read. A false one can unpin outputs, pin up to a sixth of the memory, or make
+replay count as live. It cannot move the floor.

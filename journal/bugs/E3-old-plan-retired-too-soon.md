@@ -36,3 +36,8 @@ Under heavy overload a third switch in a row can be refused: 3 of that test's 48
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read. A watcher cannot send a reader's report. A reader whose reported position keeps changing can keep an old plan in force, and two such plans now have further switches
+refused, until `--stop-the-world`. That needs the right to read, which can hold up the whole run anyway. On a stream at rest nothing is refused.
