@@ -6,7 +6,7 @@ Open. It is what [C8](C8-slow-links.md) left. Nothing is lost, no answer is wron
 
 ## How it showed
 
-In the outside check's scene `slow_link`, with `victim=plain`: three nodes share one link of 4 kB/s to a reader, which got nothing for 60 s.
+In the outside check's scene `slow_link`, with `victim=plain`: three nodes share one link of 4 kB/s to a reader, which got nothing for 60 s in two runs of six.
 With a relay that has one queue for all nodes, a reader got 1 of 40 frames in 40 s, where the link could carry all in 20 s.
 
 ## Cause
@@ -24,6 +24,7 @@ Both delay the recovery from a partition, which is what the 4 s are for. Or it m
 ## Tests
 
 `test_a_reader_gets_its_output_although_answers_wait_behind_those_of_other_nodes` in `tests/regressions/flow/test_slow_client_link.py`, which is marked as open.
+It fails in only some runs, by the order in which the nodes' bytes enter the queue: three were seen to pass.
 
 ## Cost
 

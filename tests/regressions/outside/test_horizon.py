@@ -19,13 +19,17 @@ def send_by_the_clock(source, seconds):
         source.send(np.ones((FRAME, 4), np.float32))
 
 
-def assert_that_output_outlasts_the_controller(bed, pause):
+def assert_that_output_outlasts_the_controller(bed, pause, is_split=False):
     cluster = bed.start(2)
     (bed.folder / "gain.toml").write_text(PROGRAM)
     cluster.submit(retune.Program.load(bed.folder / "gain.toml"), lead=LEAD)
     source, reader = cluster.source("x"), Reader(cluster)
     send_by_the_clock(source, 2 * LEAD)
-    time.sleep(pause)
+    time.sleep(pause / 2)
+    if is_split:
+        source.send(np.ones((100, 4), np.float32))
+        source.flush()
+    time.sleep(pause / 2)
     send_by_the_clock(source, 2)
     bed.processes["controller"].kill()
     before = source.position
@@ -37,6 +41,12 @@ def assert_that_output_outlasts_the_controller(bed, pause):
 @pytest.mark.timed
 def test_output_outlasts_a_controller_that_dies_after_a_pause(bed):
     assert_that_output_outlasts_the_controller(bed, pause=2.7)
+
+
+@pytest.mark.timed
+@pytest.mark.open_bug("F11", timing=True)
+def test_output_outlasts_a_controller_that_dies_after_a_pause_with_a_few_tokens_in_it(bed):
+    assert_that_output_outlasts_the_controller(bed, pause=2.7, is_split=True)
 
 
 @pytest.mark.timed
