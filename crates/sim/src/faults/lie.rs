@@ -1,4 +1,4 @@
-//! Untrue reports to the controller: a client that says it is far ahead, or a node that understates its memory.
+//! Untrue reports to the controller: a client that says it is far ahead or badly served, or a node that understates its memory.
 
 use retune_protocol::Message;
 use retune_protocol::report::ClientReport;
@@ -16,6 +16,13 @@ impl World {
             (&mut message, self.scenario.declared_memory_bytes)
         {
             profile.memory_bytes = bytes;
+        }
+        if let Message::Watch { report: ClientReport::Consumer(consumer), .. } = &mut message
+            && let Some(trial) = &mut consumer.trial
+            && self.mischief.lying_about_trials.get(&sender).is_some_and(|&until| self.now() < until)
+        {
+            trial.helps = u32::MAX;
+            self.tally.lies += 1;
         }
         if let Message::Watch { report, .. } = &mut message
             && self.mischief.lying.get(&sender).is_some_and(|&until| self.now() < until)

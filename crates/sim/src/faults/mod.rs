@@ -65,6 +65,8 @@ pub enum Fault {
     SlowPreparation(usize, Duration),
     /// A source or consumer reports positions far beyond the stream.
     LieAboutPosition(Target, Duration),
+    /// A consumer reports that every new plan keeps being late.
+    LieAboutTrials(Target, Duration),
     /// The machines read a clock that should never step, but a virtual machine's can.
     StepClock {
         target: Target,
@@ -168,6 +170,7 @@ pub struct Mischief {
     /// Until when each node is slow to prepare, and each client lies.
     unprepared: BTreeMap<usize, Time>,
     lying: BTreeMap<Pid, Time>,
+    lying_about_trials: BTreeMap<Pid, Time>,
     trusting: Option<usize>,
     flipped: Vec<Label>,
     /// For each node whose disk has lost something, the first process number that can know of it.
@@ -322,6 +325,10 @@ impl World {
             Fault::LieAboutPosition(target, duration) => {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
                 self.mischief.lying.insert(pid, until);
+            }
+            Fault::LieAboutTrials(target, duration) => {
+                let (pid, until) = (self.find(target)?, self.lasts(duration));
+                self.mischief.lying_about_trials.insert(pid, until);
             }
             Fault::StepClock { target, is_forward, by } => {
                 let (pid, now) = (self.find(target)?, self.now());
