@@ -33,3 +33,7 @@ A run cannot begin with units of over a frame. `retune switch --plan` gives them
 ## What was tried and failed
 
 Nothing. Only a first plan that splits every frame would avoid the third, at the price of a corner turn for every program.
+
+## Attacks
+
+Only read. The test of long units has its seeds as before, and now excuses no promise.

@@ -32,3 +32,7 @@ A plan can now be committed with a few nodes that have not built its kernels. Ot
 ## What was tried and failed
 
 Nothing. Whether the stall is gone is not known.
+
+## Attacks
+
+Without the bound on rounds, its unit test and its simulator test fail. The bound did not cover a switch that is dropped and begun again: [C33](C33-switch-retried-without-end.md).

@@ -35,3 +35,8 @@ Where the forecast is wrong, [the trial](E7-slow-links.md) takes over.
 ## What was tried and failed
 
 Nothing. The transit leaves out the handover of state, and the history that a new plan's stages peek at.
+
+## Attacks
+
+- With `long_transit` taken out, the two simulator tests of slow frames fail.
+- A plan that is refused without its stragglers was proposed again without end: [C33](C33-switch-retried-without-end.md).

@@ -38,3 +38,11 @@ A trial of four deliveries passed `fetched`, because several frames in a row wer
 
 The trial is evidence, and not proof. A plan that turns uneven later can still leave gaps. So can a wrong forecast, if the old plan's own transit is over 250 ms.
 An output that follows state has the forecast but no trial, since the old plan's state stops at the cut. A leader that is elected in the middle of a trial does not know the way back.
+
+## Attacks
+
+- **A busy machine.** Sixteen tests of `crates/cli` that switch or drain passed on two cores. So did twenty switches on twelve nodes and three short scenarios, all at once on two cores, with 48 busy loops beside them for most of the time.
+- **Pauses.** In the simulator every node was paused at random, again and again. With pauses of up to 0.4 s, none of 40 switches was called off. With pauses of up to 0.8 or 1 s, for 11 to 29% of the time, 3 of 60 were.
+  So a sound plan can be called off where all processes keep stopping for most of a second.
+- A reader that lies has switches called off: [D13](D13-lying-reader-calls-switches-off.md).
+- Only read: a leader that is elected in mid-trial still keeps the old plan standing by, for up to 20 s, but then lets the new one stay however late it is. No request hangs on that.

@@ -29,3 +29,9 @@ A drain can be refused: if fewer nodes would take too long over an output, if bo
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+- A drain that needed nodes which never prepare had no answer: [C33](C33-switch-retried-without-end.md).
+- The changed test of lost nodes has the same nodes, times and assertion, and its former workload lives on in the test of the refusal. Both were read.
+- Only read: the plan after a loss meets no obstacle, so it cannot be refused. A drain tries only the present structure on fewer nodes, and may be refused where another layout would do.

@@ -35,3 +35,7 @@ Living nodes that are silent for over eight timeouts are now marked down each ti
 ## What was tried and failed
 
 Nothing. The stalls with no fault were not looked into.
+
+## Attacks
+
+Without the bound on the detector's patience, its unit test fails. Nothing was run at this size.
