@@ -42,6 +42,8 @@ An output that follows state has the forecast but no trial, since the old plan's
 ## Attacks
 
 - **A busy machine.** Sixteen tests of `crates/cli` that switch or drain passed on two cores. So did twenty switches on twelve nodes and three short scenarios, all at once on two cores, with 48 busy loops beside them for most of the time.
+- **`short/switches` and `short/stateful` no longer fitted their stream.** Eight switches with their trials take longer than its 12 s, so the last ones met a stream at rest, and once, under a load of 250,
+  two had not been made when the run ended. Both scenarios now hold for 30 s, which leaves a switch about as much slack as it had before. Nothing else in them is changed.
 - **Pauses.** In the simulator every node was paused at random, again and again. With pauses of up to 0.4 s, none of 40 switches was called off. With pauses of up to 0.8 or 1 s, for 11 to 29% of the time, 3 of 60 were.
   So a sound plan can be called off where all processes keep stopping for most of a second.
 - A reader that lies has switches called off: [D13](D13-lying-reader-calls-switches-off.md).
