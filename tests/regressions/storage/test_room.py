@@ -215,6 +215,47 @@ def test_control_ingress_goes_on_with_larger_disks(bed):
     accumulate_on_the_smallest_disks(bed, 9, lost="n0", hung_seconds=4, from_mebibytes=40)
 
 
+# Units that do not line up.
+
+
+def switch_to_a_chain_of_pieces(bed, frames_in_units, *, disk):
+    """Each piece copies. It can finish a unit only once the one before has finished the unit in which that ends."""
+    allow(120)
+    program, plan = retune.Program(frame=16), bed.folder / "plan.toml"
+    stream, pieces = program.input("x", f"f32[lane={LANES}]"), []
+    for index, frames in enumerate(frames_in_units):
+        stream = program.stage("copy", stream, name=f"copy{index}")
+        teams = "[{ share = 1, shards = [{ nodes = [0, 1] }] }]"
+        pieces.append(f'[[pieces]]\nstages = ["copy{index}"]\nspan = {16 * frames}\nteams = {teams}\n')
+    program.output("out", stream)
+    plan.write_text("\n".join(pieces))
+    start(bed, 3, disk=disk).submit(program, tune=False)
+    return bed.run("switch", "--plan", plan, "--force", seconds=60)
+
+
+def assert_the_chain_runs(bed, switch):
+    assert switch.returncode == 0, switch.stderr
+    tokens = noise(16 * 400, LANES)
+    reader = Reader(bed.cluster, expected=tokens)
+    Call(bed.cluster.feed, "x", tokens, close=True)
+    assert_all_comes(bed, reader, tokens)
+
+
+def test_there_is_room_for_a_chain_of_units_that_do_not_line_up(bed):
+    """The first output waits for 66 frames, which is more than three of the longest units."""
+    frames = [11, 12, 13, 14, 15, 16]
+    switch = switch_to_a_chain_of_pieces(bed, frames, disk="15MiB")
+    if advice := re.search(r"--disk\W+(\w+)", switch.stderr):
+        kill(bed, "controller", *bed.names)
+        shutil.rmtree(bed._data)
+        switch = switch_to_a_chain_of_pieces(bed, frames, disk=advice[1])
+    assert_the_chain_runs(bed, switch)
+
+
+def test_control_there_is_room_for_a_chain_of_equal_units(bed):
+    assert_the_chain_runs(bed, switch_to_a_chain_of_pieces(bed, [16] * 6, disk="15MiB"))
+
+
 # Copies beyond the second, on disks that are ample for the program.
 
 
