@@ -29,3 +29,8 @@ The least disk is about a tenth larger, and more with four to ten nodes: up to t
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+The simulator's operator excuses a refused `set` only on the least disks, and only for that reason. But there every `set` is refused, so none was tested near the limit.
+30 seeds each on disks 8%, 25% and 60% larger, with a node lost, all held. The first of those is now a test. The check of unequal disks was only read.

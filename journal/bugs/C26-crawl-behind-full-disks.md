@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Open in part. Four causes are mended, but on a very rough network output still trails by more than the 5 s that the test first asked for.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ There were four, and a rough network made each worse.
 ## Tests
 
 `dealing::output_flows_while_all_the_candidates_of_some_frames_are_full` has its limit of 5 s again on its 16 seeds, which now trail by 1.6 s at most.
-On 32 further seeds the full disks may add 5 s. Two of those still trail by more than 5 s in all: seed 19 by 7.2 s and seed 44 by 5.2 s.
+On 32 further seeds the full disks may add 5 s, and the first limit of 5 s in all is kept beside that, marked as this bug. Two of those still trail by more than 5 s in all: seed 19 by 7.2 s and seed 44 by 5.2 s.
 With no fault at all they trail by 5.0 s and 2.5 s. Seed 19 has a plan with state whose 32 requests in flight do not cover that network's delays.
 
 Seed 40 went from 30 s to 4.4 s. It trailed by 14.6 s with no fault at all until the second point was mended, since each of its tasks fetches a dozen frames of history.
@@ -41,3 +41,10 @@ Up to four more small requests for each block while input overflows. Two nodes m
 ## What was tried and failed
 
 The third point alone left seed 40 at 18 s.
+
+## Attacks
+
+The new assertion for seeds 16 to 48 was weaker than the one it replaced, so that is back, under its mark.
+
+Only read: a node that has given way once still stands by when somebody has the result, and its requests for input have their own timeouts.
+So the change can cost work that is done twice, but no answer and no progress.

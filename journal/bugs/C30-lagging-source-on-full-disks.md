@@ -32,3 +32,8 @@ That takes the loss of several nodes, and disks that are not much larger than th
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read. A node's share of the near input goes by the size of its disk, and not by what tables and snapshots leave of it.
+So where those fill most of a small disk among large ones, the shares add up to less than two copies. That matters only after the cluster has shrunk, as under Cost.

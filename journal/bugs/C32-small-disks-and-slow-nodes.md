@@ -31,3 +31,7 @@ Such frames cross the network once more. If one of their holders is late, the bl
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read. The new spare is never an excluded node or a holder, and keeps to the rule about hosts. If it refuses a block, the source goes on to other nodes.

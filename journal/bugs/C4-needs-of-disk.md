@@ -39,3 +39,12 @@ On the very least disks, a program without state takes in three frames for each 
 ## What was tried and failed
 
 A bound for the steady state, together with a measurement at the start, missed a few tokens where a delay follows a stage that is slow to start.
+
+## Attacks
+
+- A chain of pieces whose spans do not line up did stop for ever: [C39](C39-units-that-do-not-line-up.md).
+- The ordinary programs of `room` had been cut from 400 frames to 150, which hid [C36](C36-crawl-on-the-smallest-disks.md). They now run at both lengths.
+- The shipped programs were submitted to four or twelve nodes with small disks, to see what they ask for. The README's asks for 31 MB, and the main job for 561 MB of its 4 GB.
+  The largest is `bandpass`, with 3.2 GB on four nodes and 1.7 GB on twelve. The scenarios themselves were not run.
+- 40 seeds with pages counted for every source refused no source. A first plan's units are no longer than a frame, so it cannot use up their margin.
+- Only read: a failed saver's successor, and `--keep`. That keeps less than before only where the least input is over half the room, and a dump that is too late fails and leaves no file.

@@ -29,3 +29,7 @@ No check can refuse that, since the rate is not known at `submit`.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read. Every interval is a multiple of 16 frames, so a sequential piece's units end on each snapshot however the interval changes.
