@@ -407,3 +407,38 @@ zeros that a sound gateway had heard, and `archive` (440021) found short dumps.
 **Not exercised by checks/outside:** P14, P16, P19, P22, P23, P32, P33, P35, P61, P62, P67, P78, P83, P85 to P87 and P89 to P98. `checks/promises` kept its own forms of P16 and P32.
 P13 was judged only for thrashing, P36 only for a paused plan, P51 without an expulsion, and P99 only for subscriptions. Nothing staged a hostile caller (A20), gateways of two inputs (A21),
 two faults in one pair of gateways (B24, B26), a digitiser's wrong clock (B25), gateways with no controller for long (C27), or a guest that replaces a stage (B27).
+
+## After the fixes of groups C to F
+
+2027-01-05. Again by someone who wrote none of the fixes, with optimised debug builds, on seven cores of a machine under a load of 90 to 430 from other work, and of about 50 at the end.
+**No token was wrong, no acknowledged input was lost, no process died by itself, and no node exceeded its memory or disk** (at worst 97 and 96%). Three new bugs are open: C34, C38 and F11.
+
+`checks/outside` made 107 runs, through every scene: 86 GB of input, 1,331 faults, 459 switches, 1,053 table updates, 247 guests and 116 dumps. It compared 10 million output tokens and 100,000 heaps.
+One switch and six guests were refused. No switch was refused in `calm` or `overload`, of 45. A seed's scene is the one at the seed's remainder in the row's list. Runs that are not named kept every promise.
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| 17c8d1a | 5100000 to 5100003 | `tight storm` | none |
+| 17c8d1a | 5200000 to 5200007 | `doubt full_store both_copies pooling fill hasty slow_link rolling` | none |
+| 17c8d1a | 5300000 to 5300002 | `doubt`, with `how=killed` | all three: P12, P37 (C34) |
+| a83132b | 6100000 to 6100015 | `tight storm hoard storm tight archive storm guests` | none |
+| a83132b | 6200000 to 6200023 | `full_store both_copies array fill hasty slow_link rolling guests tuner pooling second_loss dead_start` | 6200009: P37, P39 (C38). 6200011: P4, P64 |
+| a83132b | 6300000 to 6300014 | `lasting bad_disk deposed deaf_leader etcd_disk members leaderless laggard late signals clocks crowd doubt lasting doubt` | 6300002: P57. 6300006: P41 (F11). 6300012: P12, P37 (C34) |
+| a83132b | 6400000 to 6400002 | `slow_link`, with `victim=plain` | 6400002: P37, P39 (C38) |
+| a83132b | 6500000 | `leaderless` | none |
+| a83132b | 9612024 to 9612047 | `storm tight storm archive hoard tight array pooling members tuner full_store second_loss rolling both_copies lasting bad_disk deposed slow_link doubt fill signals laggard leaderless hasty` | 9612036: P48, P50. 9612042: P12, P37 (C34). 9612046: P41, like F11 |
+| a83132b | 1581213 to 1581215 | `calm overload guests` | none; the longest stall was 0.27 s |
+| a83132b | 6700000 to 6700003 | `calm overload`, one at a time | none; 0.11 s |
+| a83132b | 6300002; 9612036 | `deposed`; `rolling`, again under less load, to look for the cause | none |
+
+`checks/promises` ran once, on a83132b with seed 771204, through seven jobs and 45 faults. It broke its promise 6 once, and kept the rest.
+
+**Four breaches were not traced, and have no number or test.** They stand as broken.
+
+- **P57 and P48.** An `add` had not returned after 30 s, and a `drain` after 25 s, at loads of 250 to 430. In both, plans stayed proposed for 10 to 20 s. Nodes build kernels on a thread
+  of niceness 12, which such a load would starve, but that is inferred. Output flowed, and the drain's plan was committed after 26 s.
+- **P4.** `guests` had four gaps of 0.52 to 0.64 s in switches, at a load of over 300 and with seven runs on its cores. The sleeper hardly overslept. Workers are niced, and it is not.
+- **Promise 6 of `checks/promises`.** In the job `trailing`, one switch to `fetched` behind a backlog had a least rate of 11%, with a stall of 0.03 s. Other runs shared its cores.
+
+**What changed in the check.** The scenes `doubt` and `pooling` are new. Gateways have a fixed `--link`, so that cuts reach it. Refused switches and guests are counted. No limit was changed.
+The promises that it does not exercise are the same as before. Nothing staged the smallest disks (C4), a hostile caller (group D), or a paused standby with no controller (C27).
