@@ -12,12 +12,23 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [A22](A22-two-faced-source.md) | A hostile source can give two contents to tokens that it writes itself |
 | [B24](B24-silent-standby.md) | A standby that is silent for seconds cannot supply what only it has heard |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock |
+| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again |
+| [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled |
 | [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |
+| [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |
+| [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it |
+| [C36](C36-crawl-on-the-smallest-disks.md) | On the smallest disks that are accepted, input crawls |
+| [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts can stop input for good |
+| [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets almost nothing |
+| [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state takes effect only beyond the backlog |
+| [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
+| [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |
+| [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortens the lead |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
 
@@ -85,7 +96,6 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C12](C12-exit-in-a-takeover.md) | A gateway exited in the middle of a takeover |
 | [C13](C13-split-generator.md) | A stage with no `Read` killed every node when it was split |
 | [C14](C14-large-ports-little-work.md) | A one-line written stage took gigabytes and half a minute to compile |
-| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
 | [C16](C16-node-too-small.md) | A node that was too small built the kernels all the same, and blocked every later plan |
 | [C17](C17-large-units.md) | A unit with over 1 GiB of output was never delivered |
 | [C18](C18-add-at-rest.md) | `add` never returned if the stream rested with three plans in force |
@@ -95,11 +105,13 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C22](C22-many-states.md) | With thousands of states, a switch froze every node |
 | [C23](C23-idle-state.md) | A state that seldom changed was copied for every unit |
 | [C24](C24-unread-answers-of-members.md) | Under a feedback loop and faults, a node went to four times its memory |
-| [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled |
 | [C28](C28-restart-behind-full-disks.md) | Behind full disks, output stopped if one holder was lost and the other restarted |
 | [C30](C30-lagging-source-on-full-disks.md) | With state and too few disks left, a lagging source held ingress |
 | [C31](C31-tiny-values.md) | Tasks with tiny values took a node beyond its memory |
 | [C32](C32-small-disks-and-slow-nodes.md) | On small disks, output waited for slow nodes although the quick ones could carry the load |
+| [C33](C33-switch-retried-without-end.md) | A switch that needed a node which never prepared was retried without end |
+| [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks |
+| [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory |
