@@ -433,7 +433,7 @@ One switch and six guests were refused. No switch was refused in `calm` or `over
 
 `checks/promises` ran once, on a83132b with seed 771204, through seven jobs and 45 faults. It broke its promise 6 once, and kept the rest.
 
-**Four breaches were not traced, and have no number or test.** They stand as broken.
+**Four breaches were not traced, and have no test.** They stand as broken, as [G12](bugs/G12-orders-on-starved-cores.md) and [G13](bugs/G13-switches-on-starved-cores.md).
 
 - **P57 and P48.** An `add` had not returned after 30 s, and a `drain` after 25 s, at loads of 250 to 430. In both, plans stayed proposed for 10 to 20 s. Nodes build kernels on a thread
   of niceness 12, which such a load would starve, but that is inferred. Output flowed, and the drain's plan was committed after 26 s.

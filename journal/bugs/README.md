@@ -31,6 +31,8 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortens the lead |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
+| [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s |
+| [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |
 
 ## Fixed
 
