@@ -40,3 +40,5 @@ Nothing. The transit leaves out the handover of state, and the history that a ne
 
 - With `long_transit` taken out, the two simulator tests of slow frames fail.
 - A plan that is refused without its stragglers was proposed again without end: [C33](C33-switch-retried-without-end.md).
+- The two timed tests that had once failed under load passed twice each, with stalls of 0.21 and 0.04 s at worst.
+- `tuner/slow-node`, cut down to four nodes and 22 s from the corner turn: the tuner left the slow node in one switch, with a stall of 70 ms.

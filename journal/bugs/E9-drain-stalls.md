@@ -35,3 +35,4 @@ Nothing.
 - A drain that needed nodes which never prepare had no answer: [C33](C33-switch-retried-without-end.md).
 - The changed test of lost nodes has the same nodes, times and assertion, and its former workload lives on in the test of the refusal. Both were read.
 - Only read: the plan after a loss meets no obstacle, so it cannot be refused. A drain tries only the present structure on fewer nodes, and may be refused where another layout would do.
+- `faults/rolling-restart`, cut down to four nodes under the corner turn: each node was planned out and in again. The run was stopped before its outputs had been checked.
