@@ -9,9 +9,18 @@ retune bench scenarios/main.toml --seed 9401 --undisturbed --rate flat-out --war
 The machine was an EPYC of 32 virtual cores without AVX-512. Nothing else ran on it, but its host had other tenants. The two commits ran in turn, three times each,
 and every output matched. The figures are MB/s, in the order of the runs.
 
-| data folders | a789985 | 6ced563 | ratio in each pair |
-|---|---|---|---|
-| in memory | 1,731; 1,463; 1,882 | 1,423; 1,627; 1,903 | 0.82; 1.11; 1.01 |
-| on disk | 1,718; 1,325; 2,003 | 1,221; 1,436; 1,862 | 0.71; 1.08; 0.93 |
+| data folders | a789985 | 0084f2b | ratio of the medians |
+|---|---|---|--:|
+| in memory | 1,604; 1,842; 1,768 | 1,825; 1,725; 1,711 | 0.98 |
+| on disk | 1,668; 1,852; 1,745 | 1,728; 1,849; 1,577 | 0.99 |
 
-6ced563 has most fixes of groups A and B. The host's noise is larger than any difference. In the last pair, the only quiet one, the fixes cost nothing in memory and 7% on disk.
+Both differences are well within the spread of the runs. So a cost of a few percent is possible, and none was shown. The sustained rate under drift was not measured again.
+
+An earlier sitting timed 6ced563, which has most fixes of groups A and B, on a noisier host:
+
+| data folders | a789985 | 6ced563 | ratio of the medians |
+|---|---|---|--:|
+| in memory | 1,731; 1,463; 1,882 | 1,423; 1,627; 1,903 | 0.94 |
+| on disk | 1,718; 1,325; 2,003 | 1,221; 1,436; 1,862 | 0.84 |
+
+In its last pair, the only quiet one, the ratios were 1.01 and 0.93.
