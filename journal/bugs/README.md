@@ -137,6 +137,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [E9](E9-drain-stalls.md) | A drain skipped every check of a switch |
 | [E10](E10-reader-waits-for-a-snapshot.md) | A reader that is behind another waits for a snapshot's replay |
 | [E12](E12-first-plans.md) | The gaps of a first plan fell into the first switch |
+| [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off |
 | [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted |
 | [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster |
 | [F3](F3-after-a-guest.md) | After a guest, a history could not replay the host, and a best-effort reader was not told what it missed |
