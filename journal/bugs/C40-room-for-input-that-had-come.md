@@ -14,16 +14,19 @@ A node kept room for its share of the input near the floor, less what it held of
 
 ## Fix
 
-Room is kept only for the near frames that are not yet acknowledged (`node/headroom.rs`).
+Input that has no gap before it may borrow that room (`node/headroom.rs`). By the time that the floor needs more input, it has been freed or is itself near.
+Only input that is ahead of a missing frame must leave the room free.
 
 ## Tests
 
 `a_long_stream_stays_within_the_allowances` in `crates/cli` failed five times of five without the fix. It is unchanged.
+The second test of `tests/regressions/storage/test_lagging_source.py` guards against the failed fix below.
 
 ## Cost
 
-None.
+Once a disk has only that room left, it takes one frame for each commit of the controller.
 
 ## What was tried and failed
 
-Nothing else.
+To keep room only for the near frames that were not yet acknowledged. An attack brought C30 back with it, in three runs of three: where the near frames had packed into
+almost nothing, the floor rose and freed no room for the next. The present fix passed that case six times of six, and has not been attacked further.

@@ -29,3 +29,7 @@ The old plan leaves about a second later.
 ## What was tried and failed
 
 Nothing else.
+
+## Attacks
+
+By reading, the old plan stays for at most 20 s after the last switch. But a stuck reader could have held up a following `--stop-the-world` for that long. That is mended, with no test.

@@ -3,28 +3,37 @@
 import time
 
 import numpy as np
-import pytest
 
 import retune
 from durability_kit import start
 from testbed import Call, Reader, eventually, require
 
 LANES = 4096
-WIDE, NARROW = range(3072), range(3072, LANES)
 
 
 def test_there_is_room_for_a_lagging_source_up_to_the_next_snapshot(bed):
     """Four of six nodes are drained. The late source's part of the input between two snapshots exceeds the headroom.
     tests/python/test_full_disks.py has the same without state."""
-    cluster, program = start(bed, 6, disk="16MiB"), retune.Program(frame=16)
+    shrink_while_a_source_lags(bed, nodes=6, early_lanes=3072, zeros=0, least_fill=0.75)
+
+
+def test_there_is_room_for_it_although_the_input_before_the_lag_frees_next_to_none(bed):
+    """Both sources have sent 32 frames of zeros, which pack into almost nothing."""
+    shrink_while_a_source_lags(bed, nodes=8, early_lanes=2048, zeros=32 * 16, least_fill=0.5)
+
+
+def shrink_while_a_source_lags(bed, *, nodes, early_lanes, zeros, least_fill):
+    wide, narrow = range(early_lanes), range(early_lanes, LANES)
+    cluster, program = start(bed, nodes, disk="16MiB"), retune.Program(frame=16)
     x = program.input("x", f"i32[lane={LANES}]")
     program.output("out", program.stage("accumulate", x, overflow="wrap"))
     cluster.submit(program, tune=False)
     tokens = np.random.default_rng(0).integers(-(2**31), 2**31, (4000, LANES), np.int32)
-    early, late = cluster.source("x", WIDE), cluster.source("x", NARROW)
+    tokens[:zeros] = 0
+    early, late = cluster.source("x", wide), cluster.source("x", narrow)
 
-    def feed(source, lanes):
-        source.send(np.ascontiguousarray(tokens[:, lanes]))
+    def feed(source, lanes, first=0):
+        source.send(np.ascontiguousarray(tokens[first:, lanes]))
         source.close()
 
     def is_held():
@@ -37,19 +46,21 @@ def test_there_is_room_for_a_lagging_source_up_to_the_next_snapshot(bed):
     def are_full():
         """Whether both have stopped taking copies, for longer than a sender shuns a node that refused one."""
         before = stored()
-        if len(before) != 2 or min(before) < 0.75 * 2**24:
+        if len(before) != 2 or min(before) < least_fill * 2**24:
             return False
         time.sleep(4)
         return stored() == before
 
-    Call(feed, early, WIDE)
+    Call(feed, early, wide)
+    if zeros:
+        late.send(np.ascontiguousarray(tokens[:zeros, narrow]))
     require(eventually(is_held, 60), "a source to reach the limit")
-    for name in bed.names[:4]:
+    for name in bed.names[:-2]:
         bed.spawn(f"drain-{name}", bed.command("drain", name))
     require(eventually(are_full, 60), "the last two nodes to fill up")
 
     reader = Reader(cluster, expected=tokens.cumsum(axis=0, dtype=np.int32))
-    Call(feed, late, NARROW)
+    Call(feed, late, narrow, zeros)
     while (before := reader.tokens) < len(tokens):
         has_advanced = eventually(lambda: reader.tokens > before, 15)
         require(reader.is_exact, "exact output")

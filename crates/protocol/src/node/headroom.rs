@@ -5,7 +5,7 @@
 //! written, and nothing would ever be freed again.
 //!
 //! So no input takes the room of snapshots. And input that is *far* from the floor leaves room for this node's share
-//! of the input that is *near* and has yet to come. Near input is the least that the program needs at once.
+//! of the input that is *near*, which is the least that the program needs at once.
 
 use std::ops::Range;
 
@@ -64,11 +64,10 @@ impl Headroom {
         let near = 0..least_limit.max(view.marks.first_frame.saturating_add(self.near_frames));
         let leaves = |bytes| self.leaves(bytes, holdings, item.label, 0..0);
         if !near.contains(&frame) {
-            // Frames that are acknowledged have their room, here or elsewhere.
-            let awaited = (view.marks.ingested.0 / run.graph.frame).min(near.end)..near.end;
-            let share = ((awaited.end - awaited.start) as f64 / self.near_frames.max(1) as f64).min(1.0);
+            // Input with no gap before it may borrow that room. It is freed, or near, by the time that more is needed.
+            let is_in_order = frame <= view.marks.ingested.0 / run.graph.frame;
             return leaves(self.disk_bytes / FAR_INPUT_DIVISOR)
-                && self.leaves((share * self.near_bytes as f64) as u64, holdings, item.label, awaited);
+                && (is_in_order || self.leaves(self.near_bytes, holdings, item.label, near));
         }
         // Until a block is settled, nothing can be computed from it.
         leaves(if item.settled < item.label.len { 0 } else { self.disk_bytes / NEAR_COPY_DIVISOR })
