@@ -442,3 +442,13 @@ One switch and six guests were refused. No switch was refused in `calm` or `over
 
 **What changed in the check.** The scenes `doubt` and `pooling` are new. Gateways have a fixed `--link`, so that cuts reach it. Refused switches and guests are counted. No limit was changed.
 The promises that it does not exercise are the same as before. Nothing staged the smallest disks (C4), a hostile caller (group D), or a paused standby with no controller (C27).
+
+**After the last fixes** the unchanged check ran twice more, on fresh seeds: 54 runs, 45 GB of input, 755 faults, 290 switches and 5.2 million tokens compared. No token was wrong, nothing was lost,
+and no node exceeded its memory or disk. In `calm`, `overload` and `guests` the longest stall was 0.21 s.
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| afb3c72 | 8828424 to 8828447 | those of 9612024 to 9612047 above | 8828441: P37, P39 (C38). 8828442: P12, P37 (C34) |
+| afb3c72 | 2605203 to 2605205 | `calm overload guests` | none |
+| 8c5ce66 | 21306768 to 21306791 | those of 9612024 to 9612047 above | none, though C34 and C38 are still open |
+| 8c5ce66 | 1227846 to 1227848 | `calm overload guests` | none |
