@@ -33,6 +33,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |
+| [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch |
 
 ## Fixed
 

@@ -20,16 +20,19 @@ def run_bandpass(bed, first, targets):
 
 
 @pytest.mark.timed
+@pytest.mark.open_bug("G14", timing=True)
 def test_switches_do_not_stall_a_program_with_held_tokens(bed):
     """The load takes about half the cores under the slower plan. The forecast for it is too gloomy, so it is forced."""
     run_bandpass(bed, "unfused", [["--layout", "corner-turn"], ["--layout", "unfused", "--force"]])
 
 
 @pytest.mark.timed
+@pytest.mark.open_bug("G14", timing=True)
 def test_control_held_tokens_flow_when_unfused(bed):
     run_bandpass(bed, "unfused", [])
 
 
 @pytest.mark.timed
+@pytest.mark.open_bug("G14", timing=True)
 def test_control_held_tokens_flow_under_the_corner_turn(bed):
     run_bandpass(bed, "corner-turn", [])

@@ -21,6 +21,7 @@ def add(bed, seconds, stage):
 
 @pytest.mark.parametrize("stage", ["grind", "search"], ids=["known cost", "unknown cost"])
 @pytest.mark.timed
+@pytest.mark.open_bug("G14", timing=True)
 def test_adding_a_guest_does_not_stall_the_host(bed, stage):
     """A frame of the guest takes one core 1.6 s."""
     add(bed, 1.6, stage)
