@@ -19,6 +19,7 @@ At d80ad6d, with nothing else running in the virtual machine. The same tests had
 
 Not traced. The first four ran at about the same time, and their loads are fixed by the clock, so a host that slowed down would explain them.
 The two changes in between, [C40](C40-room-for-input-that-had-come.md) and [E14](E14-called-off-plan-lost-its-stand-in.md), concern nearly full disks and switches that are called off. These tests should meet neither.
+Minutes later the `bandpass` tests still failed, also with their folders in memory. So did their controls with a build from before the last change to C40.
 
 ## Fix
 
@@ -35,4 +36,4 @@ None.
 
 ## What was tried and failed
 
-No fix was tried.
+Data folders in memory did not cure it.
