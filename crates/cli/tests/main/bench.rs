@@ -92,23 +92,44 @@ fn parts_started_one_by_one_give_the_same_report() {
     assert!(
         retune().args(["up", "--nodes=3", "--dir"]).arg(cluster.0.path()).output().unwrap().status.success()
     );
-    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 8;
-    let part = |folder: &str, words: &[&str]| {
+    let retune_there = || {
         let mut command = retune();
-        command.arg("-c").arg(cluster.0.path().join("cluster.toml")).arg("bench").arg(scenario("small"));
-        command.args(["--hold=2", &format!("--start={start}"), "--records"]).arg(records.path().join(folder));
-        command.args(words).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        command.arg("-c").arg(cluster.0.path().join("cluster.toml"));
+        command
+    };
+    let part = |folder: &str, words: &[&str]| {
+        let mut command = retune_there();
+        command.arg("bench").arg(scenario("small")).args(["--hold=2", "--records"]);
+        command.arg(records.path().join(folder)).args(words);
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     };
     let finish = |parts: Vec<Child>| {
         for output in parts.into_iter().map(|part| part.wait_with_output().unwrap()) {
             assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         }
     };
-    let roles = ["conductor", "source0", "source1", "source2", "consumer0", "consumer1"];
-    let mut parts = Vec::from(roles.map(|role| part(role, &["--seed=1", "--role", role])));
-    parts
-        .push(part("meter", &["--seed=1", "--role=meter", &format!("--watch=node0={}", std::process::id())]));
-    finish(parts);
+    // Nodes touch their memory before a submit returns, and nobody can say how long a machine takes for that. So we
+    // do as the conductor advises. The first start leaves no time at all, so that this is always tried.
+    let has_run = [0, 8, 32, 128].into_iter().any(|seconds| {
+        let start = format!("--start={}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + seconds);
+        let play = |role| part(role, &["--seed=1", &start, "--role", role]);
+        let conductor = play("conductor");
+        let mut others = Vec::from(["source0", "source1", "source2", "consumer0", "consumer1"].map(play));
+        let watch = format!("--watch=node0={}", std::process::id());
+        others.push(part("meter", &["--seed=1", &start, "--role=meter", &watch]));
+        let conducted = conductor.wait_with_output().unwrap();
+        if conducted.status.success() {
+            finish(others);
+            return true;
+        }
+        others.iter_mut().for_each(|part| _ = part.kill().and_then(|()| part.wait()));
+        let complaint = String::from_utf8_lossy(&conducted.stderr);
+        assert!(complaint.contains("give a later --start"), "{complaint}");
+        assert!(retune_there().args(["stop", "--discard-unread"]).output().unwrap().status.success());
+        std::fs::remove_dir_all(records.path()).unwrap();
+        false
+    });
+    assert!(has_run, "the program was never submitted in time");
     let check =
         |seed| ["0/2", "1/2"].map(|share| part("checkers", &[seed, "--role=checker", "--share", share]));
     let report = || part("", &["--seed=1", "--role=report", "--json"]).wait_with_output().unwrap();
