@@ -24,7 +24,7 @@ The last two were thought through and not built. The rules that came with the fi
   64 MiB for voltages. So a node holds one task's buffers, one more set for each task that was passed, and 1 MiB for each helper.
   The compiler still counts one set. Letting a second task fill the gaps gained nothing that we could measure.
 - **A task that builds a kernel, or waits for one, gives its core up,** and an abandoned one unwinds without a core.
-  Builds for coming plans keep their thread of low priority, which gets a sixth of a busy core.
+  Builds for coming plans keep their thread of low priority, which gets a sixth of a busy core ([unless others starve it](bugs/G12-orders-on-starved-cores.md)).
 - **Helpers move to processors of their own.** A trace showed three new threads on one processor for a whole phase. With the move,
   a frame on four crowded cores took 31 to 37 ms by the clock, against 39 to 45 (medians of 15, six runs of each in turn).
 

@@ -4,18 +4,22 @@
 //!                        ┌─► writer     groups of blocks, two syncs each
 //! sockets ◄─► the shell ─┼─► reader     blocks that are no longer in memory
 //!                 ▲      ├─► workers    the most urgent task, on all cores, at a lower priority
-//!                 │      └─► preparer   the kernels of coming plans, at a lower one still
+//!                 │      └─► preparer   the kernels of coming plans, mostly at a lower one still
 //!                 └── events ──┘
 //! ```
 //!
 //! The shell's thread never waits for anything but its next event. The queues between threads have no bound
 //! of their own, because all that is in them is charged to the state machine's memory budget.
+//!
+//! A thread that waits must sleep at once, as it does on the standard library's channels. Others yield a few times
+//! first. On a core that is shared each yield costs a whole turn, and no message can wake a thread that is not asleep.
 
 mod affinity;
 mod allowance;
 mod cores;
 mod meters;
 mod pool;
+mod preparer;
 mod reader;
 mod settings;
 mod shell;

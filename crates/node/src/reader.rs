@@ -1,7 +1,8 @@
 //! The thread that reads blocks, so that a read never waits for a sync.
 
+use std::sync::mpsc::{Sender, channel};
+
 use bytes::Bytes;
-use crossbeam_channel::Sender;
 use retune_protocol::block::Label;
 use retune_protocol::node::{Event, ReadError};
 use retune_store::{Error, Reader};
@@ -9,7 +10,7 @@ use retune_store::{Error, Reader};
 use crate::{Events, spawn};
 
 pub fn start(store: Reader, events: Events) -> Sender<Label> {
-    let (reads, queue) = crossbeam_channel::unbounded();
+    let (reads, queue) = channel();
     spawn("reader", move || {
         for label in queue {
             let _ = events.send(Event::Read(label, read(&store, &label)));

@@ -1,9 +1,9 @@
 //! The loop round the state machine: events in, effects out.
 
 use std::convert::Infallible;
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Sender;
 use retune_net::{Listener, Security};
 use retune_protocol::ReceiptKey;
 use retune_protocol::StateMachine;
@@ -187,7 +187,7 @@ impl Shell {
         if self.links.now() < self.node.next_tick() {
             return;
         }
-        self.workers.free_idle_scratch();
+        self.workers.tick();
         self.node.meter_client_links(self.links.client_bytes());
         let traffic = self.links.total();
         self.node.meter(Meters {
