@@ -113,25 +113,27 @@ impl<'a> Bench<'a> {
 
         // Clients read the scenario from a file, so the trial is made from that same file.
         let folder = Bench::folder(self.records, self.done.len());
-        let load = Load { rate: Offer::Fixed(rate), ..scenario.load.clone() };
+        let overtime = if manner == Manner::Complete { scenario.load.overtime } else { 0.0 };
+        let load = Load { rate: Offer::Fixed(rate), overtime, ..scenario.load.clone() };
         std::fs::create_dir_all(self.records)?;
         std::fs::create_dir(&folder)
             .with_context(|| format!("cannot make {}; name a new folder", folder.display()))?;
-        std::fs::write(
-            record::scenario_file(&folder),
-            toml::to_string(&Scenario { load, ..scenario.clone() })?,
-        )?;
-        let trial =
-            Trial::new(Scenario::read(&record::scenario_file(&folder))?, self.job.clone(), self.seed)?;
+        let write_trial = |load| {
+            let file = record::scenario_file(&folder);
+            std::fs::write(&file, toml::to_string(&Scenario { load, ..scenario.clone() })?)?;
+            Trial::new(Scenario::read(&file)?, self.job.clone(), self.seed)
+        };
+        let trial = write_trial(load.clone())?;
 
         // The nodes may swamp the disk, and a client that waited for it to take a line would spoil the timing.
         let live = TempDir::with_prefix_in("retune-live-", IN_MEMORY).or_else(|_| TempDir::new())?;
         folder::copy(&folder, live.path())?;
         let outcome = conduct(&trial, manner, self.machine, live.path(), self.observer);
-        folder::copy(live.path(), &folder).and(outcome)?;
+        let hold = folder::copy(live.path(), &folder).and(outcome)?;
+        let trial = write_trial(Load { hold, ..load })?;
         let record = record::merge(&folder)?;
         let history = History::new(&trial, &record);
-        let (delivered_rate, hold) = (history.delivered_rate(), scenario.load.hold);
+        let delivered_rate = history.delivered_rate();
         let shortfalls = if manner == Manner::Probe { vec![] } else { Measures::of(&history).shortfalls };
         let attempt = Attempt { offered_rate, delivered_rate, hold, shortfalls };
         self.observer.tell(Progress::Outcome(attempt.to_string()));

@@ -77,6 +77,16 @@ scenarios![
     privileged_deaf_leader,
 ];
 
+#[test]
+fn input_goes_on_until_the_switches_and_updates_are_through() {
+    for name in ["switches", "updates"] {
+        let words = ["--seed=1", "--json", "--undisturbed", "--hold=1"];
+        let output = retune().arg("bench").arg(scenario(name)).args(words).output().unwrap();
+        assert_sound(&output);
+        assert!(report_in(&output)["hold"].as_f64().unwrap() > 5.0);
+    }
+}
+
 /// Brings its cluster down when dropped.
 struct Cluster(TempDir);
 
@@ -149,6 +159,8 @@ fn the_demo_finds_the_pulse() {
     let folder = TempDir::new().unwrap();
     let output = retune().arg("demo").current_dir(&folder).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    assert!(String::from_utf8_lossy(&output.stdout).contains("305 of 305 outputs matched"));
+    // There are more if the machine is so slow that the input has to go on for the switch.
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!((305..2000).any(|all| said.contains(&format!("\n{all} of {all} outputs matched"))), "{said}");
     assert!(std::fs::read(folder.path().join("pulse.png")).unwrap().starts_with(b"\x89PNG"));
 }

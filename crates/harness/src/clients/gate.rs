@@ -1,4 +1,4 @@
-//! Closes the loop in a probe: a file that tells the sources how many frames they may have sent.
+//! Files by which the conductor steers the sources.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,11 @@ use anyhow::Result;
 
 use crate::timetable::sleep;
 
+/// Closes the loop in a probe: how many frames the sources may have sent.
 pub struct Gate(PathBuf);
+
+/// How many frames the stream has at least, and whether that is all. Without it the scenario says.
+pub struct Length(PathBuf);
 
 impl Gate {
     pub fn of(records: &Path) -> Gate {
@@ -15,9 +19,7 @@ impl Gate {
     }
 
     pub fn open_to(&self, frames: u64) -> Result<()> {
-        let draft = self.0.with_extension("new");
-        fs::write(&draft, frames.to_string())?;
-        Ok(fs::rename(draft, &self.0)?)
+        replace(&self.0, frames.to_string())
     }
 
     /// Returns at once in any trial but a probe.
@@ -27,4 +29,32 @@ impl Gate {
             sleep(0.005).await;
         }
     }
+}
+
+impl Length {
+    pub fn of(records: &Path) -> Length {
+        Length(records.join("length"))
+    }
+
+    pub fn set(&self, frames: u64, is_final: bool) -> Result<()> {
+        replace(&self.0, serde_json::to_string(&(frames, is_final))?)
+    }
+
+    /// For a frame beyond those of the scenario. It waits until that is decided, so that all sources end alike.
+    pub async fn includes(&self, frame: u64) -> Result<bool> {
+        while self.0.exists() {
+            let (frames, is_final): (u64, bool) = serde_json::from_slice(&fs::read(&self.0)?)?;
+            if frame < frames || is_final {
+                return Ok(frame < frames);
+            }
+            sleep(0.005).await;
+        }
+        Ok(false)
+    }
+}
+
+fn replace(path: &Path, text: String) -> Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, text)?;
+    Ok(fs::rename(draft, path)?)
 }

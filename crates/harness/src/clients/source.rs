@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use retune_client::{Client, ClusterFile, Packing, Source, SourceOptions};
 
-use super::gate::Gate;
+use super::gate::{Gate, Length};
 use super::{persist, recollect};
 use crate::job::Tap;
 use crate::judge::DEADLINE;
@@ -67,7 +67,7 @@ impl Sender<'_> {
 
     async fn send_all(&self, handle: &mut Source) -> Result<()> {
         let (Trial { job, timetable, .. }, gate) = (self.trial, Gate::of(self.records));
-        let frames = job.frame_of(self.tap(), handle.position())..self.trial.frames();
+        let frames = job.frame_of(self.tap(), handle.position())..;
         let first = handle.position();
         let tokens = |frame| {
             let Range { start, end } = job.tokens_in(self.tap(), frame);
@@ -75,6 +75,9 @@ impl Sender<'_> {
         };
         let mut next = self.digitise(tokens(frames.start));
         for frame in frames {
+            if frame >= self.trial.frames() && !Length::of(self.records).includes(frame).await? {
+                break;
+            }
             let (block, making) = std::mem::replace(&mut next, self.digitise(tokens(frame + 1))).await?;
             self.log.clock.until(timetable.due((frame + 1) * job.graph().frame)).await;
             gate.pass(frame).await;

@@ -12,6 +12,7 @@ use retune_client::status::Status;
 use retune_client::{Client, SourceOptions};
 
 use super::follower::Follower;
+use super::overtime::Overtime;
 use super::{Conductor, submit};
 use crate::clients::gate::Gate;
 use crate::progress::{Observer, Progress};
@@ -36,14 +37,14 @@ pub enum Manner {
     Probe,
 }
 
-/// Leaves the record in `records`, where the trial's scenario must already be.
+/// Leaves the record in `records`, where the trial's scenario must already be. Returns the hold, with any overtime.
 pub fn conduct(
     trial: &Trial,
     manner: Manner,
     machine: &Machine,
     records: &Path,
     observer: &Observer,
-) -> Result<()> {
+) -> Result<f64> {
     let work = || {
         let rig = Rig::new(trial, machine, records)?;
         let local = Local { trial, manner, rig: &rig, records, observer };
@@ -63,11 +64,11 @@ struct Local<'a> {
 }
 
 impl Local<'_> {
-    async fn run(&self) -> Result<()> {
+    async fn run(&self) -> Result<f64> {
         self.rig.start_cluster()?;
         let client = tokio::select! {
             client = self.assemble() => client?,
-            failure = self.guard_start() => return failure,
+            Err(failure) = self.guard_start() => return Err(failure),
         };
         if self.manner == Manner::Probe {
             Gate::of(self.records).open_to(0)?;
@@ -77,16 +78,18 @@ impl Local<'_> {
         let log = Log::open(self.records, CONDUCTOR, Clock::starting_at(start))?;
         log.note(Event::Began { unix_time: start });
         log.note(self.rig.setting());
+        let mut overtime = Overtime::new(self.trial, self.records)?;
         self.rig.start_clients(start)?;
 
         let conductor = Conductor::new(self.trial, &client, &log);
-        let (switched, struck) = (Cell::new(None), Cell::new(None));
+        let (switched, updated, struck) = (Cell::new(None), Cell::new(None), Cell::new(None));
         let agenda = async {
             let switches =
                 async { conductor.request_switches().await.map(|()| switched.set(Some(log.clock.now()))) };
             let faults = try_join_all(self.rig.saboteurs().map(|saboteur| saboteur.run(&conductor)));
             let faults = async { faults.await.map(|_| struck.set(Some(log.clock.now()))) };
-            tokio::try_join!(switches, conductor.request_updates(), faults, self.rig.disturb(&log))?;
+            let updates = async { conductor.request_updates().await.map(|last| updated.set(Some(last))) };
+            tokio::try_join!(switches, updates, faults, self.rig.disturb(&log))?;
             std::future::pending().await
         };
         let statuses = File::create(self.records.join("statuses.ndjson"))?;
@@ -96,11 +99,11 @@ impl Local<'_> {
         };
         let outcome = tokio::select! {
             failure = agenda => failure,
-            outcome = self.follow(&conductor, &switched, &struck) => outcome,
+            outcome = self.follow(&conductor, &mut overtime, &switched, &updated, &struck) => outcome,
             () = conductor.observe(keep) => Ok(()),
         };
         self.keep_last_words(&client).await?;
-        outcome
+        outcome.map(|()| overtime.load().hold)
     }
 
     async fn assemble(&self) -> Result<Client> {
@@ -152,20 +155,25 @@ impl Local<'_> {
         bail!("the cluster was not ready after {STARTING_PATIENCE} s")
     }
 
-    /// Returns when the trial is over. The cells say when the switches and the faults were all done.
+    /// Returns when the trial is over. The cells say when the switches and the faults were all done, and from where the
+    /// last update holds.
     async fn follow(
         &self,
         conductor: &Conductor<'_>,
+        overtime: &mut Overtime,
         switched: &Cell<Option<f64>>,
+        updated: &Cell<Option<u64>>,
         struck: &Cell<Option<f64>>,
     ) -> Result<()> {
-        let (log, load) = (conductor.log, &self.trial.scenario.load);
+        let log = conductor.log;
         let mut follower = Follower::new(self.trial, self.records);
         let (mut pacer, mut read) = (Pacer::default(), f64::MIN);
         loop {
             self.observer.check_for_interruption()?;
             self.rig.deaths().into_iter().for_each(|death| log.note(death));
             let now = log.clock.now();
+            overtime.review(now, switched.get().and(updated.get()))?;
+            let load = overtime.load();
             for event in follower.catch_up()? {
                 if let Event::Received { .. } = event {
                     conductor.output_came();

@@ -2,6 +2,7 @@
 
 mod follower;
 mod local;
+mod overtime;
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, HashMap};
@@ -161,8 +162,10 @@ impl<'a> Conductor<'a> {
         Ok(())
     }
 
-    pub async fn request_updates(&self) -> Result<()> {
-        let Some(updates) = &self.trial.scenario.updates else { return Ok(()) };
+    /// Returns the furthest position from which one holds.
+    pub async fn request_updates(&self) -> Result<u64> {
+        let Some(updates) = &self.trial.scenario.updates else { return Ok(0) };
+        let mut furthest = 0;
         for number in 1..=updates.count {
             let trial = self.trial.clone();
             let (table, bytes) = tokio::task::spawn_blocking(move || trial.update(number)).await??;
@@ -170,11 +173,15 @@ impl<'a> Conductor<'a> {
             let asked = self.log.clock.now();
             let at = updates.ahead.map(|ahead| Position(self.trial.timetable.position(asked + ahead) as u64));
             match self.client.set_table(&self.trial.job.graph()[table].name, bytes, "a scenario", at).await {
-                Ok(from) => self.log.note(Event::Updated { number, asked, from: at.unwrap_or(from).0 }),
+                Ok(from) => {
+                    let from = at.unwrap_or(from).0;
+                    furthest = furthest.max(from);
+                    self.log.note(Event::Updated { number, asked, from });
+                }
                 Err(error) => self.failed(format!("update {number}"), error),
             }
         }
-        Ok(())
+        Ok(furthest)
     }
 
     /// Returns once the switches have come so far, or further.

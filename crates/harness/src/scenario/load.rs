@@ -26,6 +26,8 @@ pub struct Load {
     pub max_p99: f64,
     pub warm_up: f64,
     pub hold: f64,
+    /// The hold grows by up to so much, if that is what it takes for input to flow through every switch and update.
+    pub overtime: f64,
     pub steps: Vec<Step>,
     /// How long to wait for the rest once the load has ended, the faults are over and nothing moves.
     pub patience: f64,
@@ -62,6 +64,7 @@ impl Default for Load {
             max_p99: DEADLINE,
             warm_up: 10.0,
             hold: FULL_HOLD,
+            overtime: 0.0,
             steps: vec![],
             patience: 30.0,
         }
@@ -80,7 +83,8 @@ impl Load {
             "`load.hold` must be positive, and `warm_up` not negative"
         );
         ensure!(self.max_p99 > 0.0, "`load.max_p99` must be positive");
-        ensure!(self.window().end.is_finite(), "the load must end");
+        ensure!(self.overtime >= 0.0, "`load.overtime` must not be negative");
+        ensure!((self.window().end + self.overtime).is_finite(), "the load must end");
         ensure!(self.steps.is_sorted_by(|a, b| a.at < b.at), "put `load.steps` in order of time");
         ensure!(
             self.steps.iter().all(|step| step.at >= 0.0 && step.times > 0.0),
