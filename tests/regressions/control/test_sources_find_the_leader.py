@@ -42,9 +42,11 @@ def restart_the_controller(bed, *, lateness):
     assert not filled and not feeds[1].error, f"zeros: {filled}; the source was told: {feeds[1].error}"
 
 
+@pytest.mark.timed
 def test_a_source_has_three_seconds_to_find_a_new_leader(bed):
     restart_the_controller(bed, lateness=1.8)
 
 
+@pytest.mark.timed
 def test_control_a_source_that_finds_the_new_leader_at_once_is_not_filled(bed):
     restart_the_controller(bed, lateness=0)

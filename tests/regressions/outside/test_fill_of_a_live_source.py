@@ -44,9 +44,11 @@ def cut_one_source_from_the_controller(bed, **options):
     assert eventually(lambda: reader.tokens == 200 * FRAME, 10) and reader.is_exact
 
 
+@pytest.mark.timed
 def test_a_source_that_keeps_up_is_not_filled(bed):
     cut_one_source_from_the_controller(bed, fill_after=2)
 
 
+@pytest.mark.timed
 def test_control_without_fill_after_the_cut_costs_nothing(bed):
     cut_one_source_from_the_controller(bed)
