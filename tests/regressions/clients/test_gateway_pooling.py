@@ -1,5 +1,6 @@
 """Whatever either of two gateways has heard is stored."""
 
+import os
 import signal
 import socket
 
@@ -59,6 +60,8 @@ def test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing(b
         socket_bytes = 2 * min(int(limit.read()), 256 << 20)
 
     bed.signal(["active"], signal.SIGSTOP)
+    # The thread that reads the socket goes on until another has had a core, and has taken the signal.
+    os.waitid(os.P_PID, active.process.pid, os.WSTOPPED)
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
         for size in [60_000] * (socket_bytes // 50_000) + [1000] * 100:
             stranger.sendto(bytes(size), active.address)
@@ -189,9 +192,9 @@ def test_gateways_with_no_link_pool_through_the_controller(bed):
 
 def crowd_the_buffer(bed, *options):
     """It has room for 512 heaps of each antenna, and fills if a missed heap waits for a paused controller."""
-    active, standby, array = start(bed, "--buffer", "16MiB", *options)
-    bed.signal(["controller"], signal.SIGSTOP)
-    let_only_the_standby_hear_some_heaps(active, standby, array)
+    *gateways, array = start(bed, "--buffer", "16MiB", *options)
+    pause_the_controller(bed, array)
+    let_only_the_standby_hear_some_heaps(*by_role(*gateways), array)
     send_heaps(array, 550)
     bed.signal(["controller"], signal.SIGCONT)
     return array.sent
@@ -231,15 +234,28 @@ def pause_the_controller(bed, array):
     has_passed = lambda position: reader.tokens * CHANNELS * 16 >= position
     require(eventually(lambda: has_passed(50_000), PATIENCE), "output to flow")
 
-    bed.signal(["controller"], signal.SIGSTOP)
-    end = array.sent + 8 * HEAP
-    require(eventually(lambda: has_passed(end), PATIENCE), "output to go on while nothing is missed")
-    return has_passed
+    incarnations = lambda: [source["incarnation"] for source in mark(bed, "sources")]
+    while True:
+        before, end = incarnations(), array.sent
+        require(eventually(lambda: has_passed(end), PATIENCE), "output to flow")
+        bed.signal(["controller"], signal.SIGSTOP)
+        end = array.sent + 8 * HEAP
+        if eventually(lambda: has_passed(end), 10):
+            return has_passed
+        # Syncs that take over half a second bring on a takeover, and that needs the controller to its end.
+        bed.signal(["controller"], signal.SIGCONT)
+        require(incarnations() != before, "output to go on while nothing is missed")
+
+
+def by_role(first, second):
+    """The active gateway and then the standby. Slow syncs may have made them change places."""
+    return (first, second) if first.roles[-1] == "active" else (second, first)
 
 
 def test_with_no_controller_output_goes_on_past_a_heap_that_the_active_gateway_missed(bed):
-    active, standby, array = start(bed)
+    *gateways, array = start(bed)
     has_passed = pause_the_controller(bed, array)
+    active, standby = by_role(*gateways)
 
     let_only_the_standby_hear_some_heaps(active, standby, array)
     end = array.sent + 8 * HEAP
@@ -269,10 +285,11 @@ def test_one_way_between_gateways_is_enough_whatever_their_credentials(bed, righ
 
 
 def test_with_no_controller_output_goes_on_without_a_standby_that_has_died(bed):
-    active, standby, array = start(bed)
+    *gateways, array = start(bed)
     has_passed = pause_the_controller(bed, array)
+    active, standby = by_role(*gateways)
 
-    bed.signal(["standby"], signal.SIGKILL)
+    standby.process.kill()
     let_only_the_standby_hear_some_heaps(active, standby, array)
     end = array.sent + 8 * HEAP
 
@@ -296,13 +313,14 @@ def test_with_no_controller_each_of_three_standbys_supplies_what_only_it_has_hea
     assert_all_is_stored(bed, end)
 
 
-@pytest.mark.open_bug("C27")
+@pytest.mark.open_bug("C27", timing=True)
 def test_with_no_controller_output_goes_on_without_a_standby_that_is_paused(bed):
     """To the active gateway this is the same as a link that is cut, or a machine that has lost its power."""
-    active, standby, array = start(bed)
+    *gateways, array = start(bed)
     has_passed = pause_the_controller(bed, array)
+    active, standby = by_role(*gateways)
 
-    bed.signal(["standby"], signal.SIGSTOP)
+    standby.process.send_signal(signal.SIGSTOP)
     let_only_the_standby_hear_some_heaps(active, standby, array)
     end = array.sent + 8 * HEAP
 
