@@ -250,12 +250,15 @@ class Testbed:
 
     def holders(self):
         """The two nodes that have the only block of input so far."""
+        holders = []
 
-        def find():
-            return [name for name, node in self.nodes().items() if node["blocks"]]
+        def are_two():
+            holders[:] = [name for name, node in self.nodes().items() if node["blocks"]]
+            return len(holders) == 2
 
-        require(eventually(lambda: len(find()) == 2, 10), "status to show two nodes with a block")
-        return find()
+        # A slow sync brings in a spare, whose copy goes again after a while.
+        require(eventually(are_two, 60), "status to show two nodes with a block")
+        return holders
 
     def waiting_for(self):
         return self.cluster.status()["waiting_for"][:1]

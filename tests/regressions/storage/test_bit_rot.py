@@ -22,9 +22,13 @@ def lose_the_partner_of_a_block(bed, *, is_rotten):
     # No node keeps a block in memory across a restart.
     kill(bed, *bed.names)
     files = {name: bed._data / name / "blocks" for name in bed.names}
-    places = {name: file.read_bytes().find(tokens[:4].tobytes()) for name, file in files.items()}
-    holders = [name for name in bed.names if places[name] >= 0]
-    require(len(holders) == 2, "two nodes to hold the first block")
+    # A block whose sync was slow is also on a spare.
+    for frame in range(FRAMES):
+        head = tokens[frame * FRAME :][:4].tobytes()
+        places = {name: file.read_bytes().find(head) for name, file in files.items()}
+        if len(holders := [name for name in bed.names if places[name] >= 0]) == 2:
+            break
+    require(len(holders) == 2, "a block that only two nodes hold")
     restart(bed, *bed.names)
     time.sleep(1)
     await_state(bed, "up", *bed.names)
@@ -33,7 +37,7 @@ def lose_the_partner_of_a_block(bed, *, is_rotten):
         with open(files[holders[0]], "r+b") as file:
             file.seek(places[holders[0]])
             file.write(b"rot")
-        eventually(lambda: sum(tokens[:4].tobytes() in it.read_bytes() for it in files.values()) >= 2, 90)
+        eventually(lambda: sum(head in it.read_bytes() for it in files.values()) >= 2, 90)
 
     await_all_clear(bed)
     kill(bed, holders[1], wipe=True)
