@@ -1,30 +1,33 @@
-# C41: just after a burst of input, a switch with state takes effect only beyond the backlog
+# C41: just after a burst of input, a switch with state took effect only beyond the backlog
 
 ## Status
 
-Open. No output is wrong, lost or stalled. It came with the fix of [E4](E4-cut-behind-a-quick-shard.md), whose stall was worse.
+Fixed. No output was wrong, lost or stalled. It came with the fix of [E4](E4-cut-behind-a-quick-shard.md).
 
 ## How it showed
 
 Six minutes of work were fed in two seconds. A switch that was asked for a moment later returned after 10 s, with its cut beyond the end of the stream, in two runs of two.
-It did so without the test's second reader too. Asked for 8 s later, it took effect at once.
+Asked for 8 s later, it took effect at once.
 
 ## Cause
 
-With state, the cut lies a window beyond what has been delivered. A window is 2.5 s of *input* at its recent rate, and after such a burst that is the whole backlog.
+With state, the cut lay beyond all that readers had asked for. They ask for 2.5 s of *input* at its recent rate, and after such a burst that is the whole backlog.
 
 ## Fix
 
-None. Switch again a few seconds after the burst.
+Each node reports how far its state has got. The cut need lie no further than the quickest shard can get in 3 s, which is six times what a commit is allowed
+(`controller/switch.rs`, `reach_at_pace`). It is never later than it was. If no shard has finished a unit for 2 s, no pace is known, and the old rule holds.
 
 ## Tests
 
-`test_a_reader_that_waits_at_the_end_of_the_backlog_does_not_put_a_switch_off` in `tests/python/test_catching_up.py`, unchanged, and marked as open.
+`a_switch_just_after_a_burst_of_input_is_not_put_off_beyond_the_backlog` (`crates/sim/tests/main/state.rs`). Without the fix, a cut lay 1,272 frames ahead in a stream of 1,000.
+`test_a_reader_that_waits_at_the_end_of_the_backlog_does_not_put_a_switch_off` in `tests/python/test_catching_up.py` is unchanged, failed before, and passes. So does the test of E4.
 
 ## Cost
 
-None.
+A node's report has one more number, so the protocol's version has changed.
+A shard that becomes over six times as quick just as the switch is committed can pass the cut, by half a second of its work at most. That was not seen.
 
 ## What was tried and failed
 
-Nothing was tried. The window of a reader that waits for state could be held to a multiple of the rate of delivery, or nodes could report how far their state has got.
+Nothing.

@@ -31,10 +31,11 @@ Now none does either. It was not staged on real processes.
 
 A punctual stream's cut moves by a few frames at most. Behind a backlog, a switch with state takes effect a window later, which is 2.5 s of input:
 5 s if the old plan carries half the load, and 40 s if it carries a sixteenth. A switch away from a slow node, or to mend an overload, is that much later.
+Since the fix of [C41](C41-cut-beyond-a-burst.md), it is no later than the quickest shard gets in 3 s.
 
 ## What was tried and failed
 
-Nothing. If nodes reported how far their state has got, the cut could be nearer when no shard is ahead. That was not tried.
+Nothing.
 
 ## Attacks
 

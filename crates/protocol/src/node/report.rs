@@ -68,6 +68,7 @@ impl Node {
             repaired,
             blocks,
             newest_frame: self.holdings.newest_frame(),
+            state_reached: tally.state_reached,
             single_copies: single_copies + lost_copies,
             unreadable_copies: self.holdings.quarantine().items().count() as u64,
             saved_bytes: self.holdings.saved_bytes(),

@@ -20,6 +20,8 @@ impl World {
         let Some(run) = view.run_id() else { return };
         let frame = self.observer.run(run).graph.frame;
         let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0 / frame);
+        self.tally.furthest_cut =
+            self.tally.furthest_cut.max(cut.saturating_sub(view.marks.delivered.0 / frame));
         let placed = view.placements.0.last().map_or(0, |placement| placement.from_frame);
         let lead = cut.max(placed).saturating_sub(view.marks.ingested.0 / frame);
         self.tally.longest_lead = self.tally.longest_lead.max(lead);

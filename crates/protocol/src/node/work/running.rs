@@ -28,6 +28,8 @@ pub(in crate::node) struct Tally {
     pub busy: Duration,
     pub wasted: Duration,
     pub fault: Option<Fault>,
+    /// The end of the foremost unit with state that has been done in this run.
+    pub state_reached: Position,
 }
 
 pub(in crate::node) struct Made {
@@ -279,6 +281,9 @@ impl Work {
                 usage.cost = self.processor.cost(kind, 1.0).unwrap_or(0.0);
                 self.announce(up, job);
                 let entry = self.remove(up, job);
+                if entry.plan.is_sequential(piece) {
+                    self.tally.state_reached = self.tally.state_reached.max(entry.task.positions.end);
+                }
                 timeline::task(
                     job,
                     entry.contest.as_ref().map(|contest| contest.frame),
