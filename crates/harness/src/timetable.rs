@@ -1,6 +1,7 @@
 //! When each position falls due. Sources send by it and delays are measured from it, so a system that
 //! holds a source up cannot hide the wait.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant, SystemTime};
 
 use crate::scenario::{Load, Step};
@@ -27,6 +28,43 @@ impl Clock {
         match time - self.now() {
             ..=0.0 => tokio::task::yield_now().await,
             left => sleep(left).await,
+        }
+    }
+}
+
+/// The clock by which faults begin and end. It stands still while one of them has to wait.
+pub struct FaultClock {
+    clock: Clock,
+    /// Seconds for which it has stood still, apart from the present halt.
+    behind: Cell<f64>,
+    /// How many faults are waiting, and since when any has.
+    halt: Cell<(usize, f64)>,
+}
+
+impl FaultClock {
+    pub fn new(clock: Clock) -> FaultClock {
+        FaultClock { clock, behind: Cell::default(), halt: Cell::default() }
+    }
+
+    pub fn now(&self) -> f64 {
+        let (waiting, since) = self.halt.get();
+        (if waiting > 0 { since } else { self.clock.now() }) - self.behind.get()
+    }
+
+    pub async fn until(&self, time: f64) {
+        while self.now() < time {
+            sleep(time - self.now()).await;
+        }
+    }
+
+    pub async fn halted_for(&self, wait: impl Future<Output = ()>) {
+        let (waiting, since) = self.halt.get();
+        self.halt.set((waiting + 1, if waiting > 0 { since } else { self.clock.now() }));
+        wait.await;
+        let (waiting, since) = self.halt.get();
+        self.halt.set((waiting - 1, since));
+        if waiting == 1 {
+            self.behind.set(self.behind.get() + self.clock.now() - since);
         }
     }
 }

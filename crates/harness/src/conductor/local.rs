@@ -172,7 +172,9 @@ impl Local<'_> {
             self.observer.check_for_interruption()?;
             self.rig.deaths().into_iter().for_each(|death| log.note(death));
             let now = log.clock.now();
-            overtime.review(now, switched.get().and(updated.get()))?;
+            let may_be_late = self.trial.scenario.faults.iter().any(|fault| fault.when_safe);
+            let is_struck = !may_be_late || struck.get().is_some();
+            overtime.review(now, switched.get().and(updated.get()).filter(|_| is_struck))?;
             let load = overtime.load();
             for event in follower.catch_up()? {
                 if let Event::Received { .. } = event {

@@ -20,7 +20,7 @@ pub use local::{Manner, conduct};
 
 use crate::record::{Event, Log};
 use crate::scenario::{Moment, SwitchStep};
-use crate::timetable::sleep;
+use crate::timetable::{FaultClock, sleep};
 use crate::trial::Trial;
 use crate::who::{Role, Who};
 
@@ -30,6 +30,7 @@ pub struct Conductor<'a> {
     trial: &'a Trial,
     client: &'a Client,
     pub log: &'a Log,
+    pub fault_clock: FaultClock,
     /// The latest requested switch, and how far it has come.
     moment: watch::Sender<(usize, SwitchStep)>,
     leader: Cell<u32>,
@@ -83,6 +84,7 @@ impl<'a> Conductor<'a> {
             trial,
             client,
             log,
+            fault_clock: FaultClock::new(log.clock),
             moment: watch::Sender::new((0, SwitchStep::Retire)),
             leader: Cell::new(0),
         }
@@ -204,6 +206,11 @@ impl<'a> Conductor<'a> {
     /// The process of the controller that last answered.
     pub fn leader(&self) -> u32 {
         self.leader.get()
+    }
+
+    /// Never older than this call.
+    pub async fn status(&self) -> Option<Status> {
+        self.client.status().await.ok()
     }
 
     /// Takes a node out of service, or puts it back.

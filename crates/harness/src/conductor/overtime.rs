@@ -1,4 +1,4 @@
-//! Keeps input flowing until the switches and updates are through, however slow the machine.
+//! Keeps input flowing until the switches, the updates and the faults that may wait are through, however slow the machine.
 
 use std::path::Path;
 
@@ -28,7 +28,7 @@ impl Overtime {
         &self.trial.scenario.load
     }
 
-    /// `needed` is a position that the stream must pass, or `None` while a request is yet to be answered.
+    /// `needed` is a position that the stream must pass, or `None` while one of those is not through.
     pub fn review(&mut self, now: f64, needed: Option<u64>) -> Result<()> {
         if self.load().overtime == 0.0 || now < self.load().window().end - STEP {
             return Ok(());

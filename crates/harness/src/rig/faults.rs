@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
+use retune_client::status::{NodeStatus, Status};
 use retune_local::etcd::Rejoin;
 use tokio::task::spawn_blocking;
 
@@ -20,6 +21,8 @@ use crate::who::{Role, Who};
 /// Seconds until the operator notices that a member of etcd has come back with an old disk.
 const UNNOTICED: f64 = 2.0;
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(60);
+/// After this a fault strikes although it is not safe, so that a repair which never ends shows as a loss.
+const SAFETY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One of the scenario's faults.
 pub struct Saboteur<'a> {
@@ -29,6 +32,16 @@ pub struct Saboteur<'a> {
 }
 
 impl Rig<'_> {
+    /// Whether a disk may be lost now, by a status that knows of each node's present process.
+    fn is_safe(&self, status: &Status) -> bool {
+        let is_current = |node: &NodeStatus| {
+            let pid = node.name.parse().ok().and_then(|who| self.member(who).pid());
+            node.state == "down" || (pid == Some(node.pid) && !node.catching_up)
+        };
+        (status.single_copies, status.stale_nodes, status.unreadable_copies) == (0, 0, 0)
+            && status.nodes.iter().all(is_current)
+    }
+
     pub fn saboteurs(&self) -> impl Iterator<Item = Saboteur<'_>> {
         self.trial.scenario.faults.iter().enumerate().map(|(index, fault)| Saboteur {
             rig: self,
@@ -55,16 +68,16 @@ impl Saboteur<'_> {
                 conductor.reach(*moment).await;
                 sleep(*at).await;
             }
-            None => log.clock.until(*at).await,
+            None => conductor.fault_clock.until(*at).await,
         }
         let leader =
             self.rig.members.iter().find(|(_, member)| member.borrow().pid() == Some(conductor.leader()));
         let leader = leader.map_or(Role::Controller.number(0), |(&who, _)| who);
         let victims = self.rig.trial.victims(self.index, &[leader]);
         let Some(apart) = apart else { return self.strike(victims, leader, conductor).await };
-        let this = &self;
+        let (this, first) = (&self, conductor.fault_clock.now());
         let turns = victims.into_iter().enumerate().map(|(turn, who)| async move {
-            sleep(turn as f64 * apart).await;
+            conductor.fault_clock.until(first + turn as f64 * apart).await;
             this.strike(vec![who], leader, conductor).await
         });
         try_join_all(turns).await.map(drop)
@@ -91,7 +104,16 @@ impl Saboteur<'_> {
 
     async fn strike(&self, on: Vec<Who>, leader: Who, conductor: &Conductor<'_>) -> Result<()> {
         let (fault, kind) = (self.index, &self.fault.kind);
-        let (began, log) = (conductor.log.clock.now(), conductor.log);
+        let (clock, log) = (&conductor.fault_clock, conductor.log);
+        if self.fault.when_safe {
+            let safety = async {
+                while !conductor.status().await.is_some_and(|status| self.rig.is_safe(&status)) {
+                    sleep(0.05).await;
+                }
+            };
+            clock.halted_for(async { _ = tokio::time::timeout(SAFETY_TIMEOUT, safety).await }).await;
+        }
+        let began = clock.now();
         log.note(Event::FaultBegan { fault, kind: kind.clone(), on: on.clone() });
         let network = self.rig.network.as_ref().filter(|_| kind.is_on_network());
         let harms =
@@ -99,7 +121,7 @@ impl Saboteur<'_> {
         try_join_all(on.iter().map(|&who| self.begin(who, conductor))).await?;
 
         let Some(lasting) = self.fault.lasting else { return Ok(()) };
-        log.clock.until(began + lasting).await;
+        clock.until(began + lasting).await;
         network.zip(harms).map(|(network, harms)| network.borrow_mut().heal(&harms)).transpose()?;
         try_join_all(on.iter().map(|&who| self.end(who, conductor))).await?;
         let forgetful = on.iter().filter(|who| who.role == Role::Etcd && kind.disk() != Disk::Intact);

@@ -27,6 +27,9 @@ pub struct Fault {
     pub lasting: Option<f64>,
     /// Strike the targets one after another, so many seconds apart, and not all at once.
     pub apart: Option<f64>,
+    /// If at its time `status` does not allow a disk to be lost, it waits for that, and all other faults stand still.
+    #[serde(default)]
+    pub when_safe: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

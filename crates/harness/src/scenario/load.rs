@@ -26,7 +26,8 @@ pub struct Load {
     pub max_p99: f64,
     pub warm_up: f64,
     pub hold: f64,
-    /// The hold grows by up to so much, if that is what it takes for input to flow through every switch and update.
+    /// The hold grows by up to so much, if that is what it takes for input to flow through every switch and update,
+    /// and every fault that waits until it is safe.
     pub overtime: f64,
     pub steps: Vec<Step>,
     /// How long to wait for the rest once the load has ended, the faults are over and nothing moves.
