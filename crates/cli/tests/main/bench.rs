@@ -7,8 +7,12 @@ use std::time::SystemTime;
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::witness::Witness;
+
 /// A matter of timing, which a busy machine cannot be held to.
 const SWITCH_STALL_PROMISE: usize = 3;
+/// The one time limit of the short scenarios.
+const RESTORING: &str = "slowest restoring of copies";
 
 fn retune() -> Command {
     Command::new(env!("CARGO_BIN_EXE_retune"))
@@ -24,6 +28,11 @@ fn report_in(output: &Output) -> Value {
 }
 
 fn assert_sound(output: &Output) {
+    assert_sound_but_for(output, 0.0);
+}
+
+/// The seconds for which the machine stood still do not count against a time limit.
+fn assert_sound_but_for(output: &Output, standstill: f64) {
     let (report, records) = (report_in(output), String::from_utf8_lossy(&output.stderr));
     for verdict in
         report["promises"].as_array().unwrap().iter().filter(|it| it["number"] != SWITCH_STALL_PROMISE)
@@ -31,7 +40,9 @@ fn assert_sound(output: &Output) {
         assert_ne!(verdict["outcome"], "broken", "{verdict:#}\n{records}");
     }
     for expectation in report["expectations"].as_array().unwrap() {
-        assert_eq!(expectation["met"], true, "{expectation:#}\n{records}");
+        let [measured, limit] = ["measured", "limit"].map(|it| expectation[it].as_f64().unwrap_or(f64::NAN));
+        let is_excused = expectation["what"] == RESTORING && measured <= limit + standstill;
+        assert!(expectation["met"] == true || is_excused, "{expectation:#}\n{records}");
     }
     assert_ne!(report["outputs"]["matched_plain"], 0);
 }
@@ -41,7 +52,9 @@ fn bench(name: &str) {
     records.disable_cleanup(true);
     let mut command = retune();
     command.arg("bench").arg(scenario(&name.replace('_', "-"))).args(["--seed=1", "--json", "--records"]);
-    assert_sound(&command.arg(records.path()).output().unwrap());
+    let witness = Witness::start();
+    let output = command.arg(records.path()).output().unwrap();
+    assert_sound_but_for(&output, witness.seconds_lost());
     records.disable_cleanup(false);
 }
 

@@ -81,9 +81,10 @@ fn a_killed_feed_and_a_killed_reader_go_on_with_nothing_doubled_or_missing() {
 
 #[test]
 fn a_refused_feed_leaves_an_interrupted_one_able_to_go_on() {
-    let local = running("", 1_000_000);
+    let local = running("", 3_000_000);
     excerpt(&local, "other.npy", 1..50_000);
-    let killed = local.start("feed antennas --from in.npy --rate 2MB/s");
+    // It would take a minute and a half, which leaves ample time to interrupt it.
+    let killed = local.start("feed antennas --from in.npy --rate 1MB/s");
     wait_for("some input", || acknowledged(&local) > 0);
     drop(killed);
     assert_refused(&local, "feed antennas --from other.npy --at 0", "other bytes");

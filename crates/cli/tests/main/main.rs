@@ -13,3 +13,4 @@ mod refusals;
 mod security;
 mod trickle;
 mod truthful;
+mod witness;

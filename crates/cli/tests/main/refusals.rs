@@ -65,15 +65,16 @@ fn a_stream_that_has_ended_and_been_read_gives_an_empty_result_only_by_force() {
 
 #[test]
 fn a_file_is_fed_once_however_often_the_command_is_repeated() {
-    let local = running("", 400_000);
+    // The slow feed would take a minute and a half, which leaves ample time to interrupt it.
+    let local = running("", 3_000_000);
     excerpt(&local, "a.npy", 0..40_001);
-    excerpt(&local, "b.npy", 40_001..400_000);
+    excerpt(&local, "b.npy", 40_001..3_000_000);
     local.retune("feed antennas --from a.npy");
     assert_refused(&local, "feed antennas --from a.npy", "--again");
     let killed = local.start("feed antennas --from b.npy --rate 1MB/s");
     wait_for("some of the second file", || acknowledged(&local) > 40_001);
     drop(killed);
-    assert!(acknowledged(&local) < 400_000, "the feed was not interrupted");
+    assert!(acknowledged(&local) < 3_000_000, "the feed was not interrupted");
     assert_refused(&local, "feed antennas --from a.npy", "--again");
     local.retune("feed antennas --from b.npy");
     for file in ["a.npy", "b.npy"] {
