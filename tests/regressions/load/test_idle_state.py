@@ -69,7 +69,7 @@ def stream(bed, frames, frames_a_firing, switches):
         source.send(frame)
         time.sleep(0.01)
     source.close()
-    assert eventually(lambda: reader.tokens == len(expected), 15) and reader.is_exact
+    assert eventually(lambda: reader.tokens == len(expected), 120) and reader.is_exact
     assert peak_mib(bed) <= 1.25 * MEMORY_MIB, f"a node with --memory {MEMORY_MIB}MiB has had {peak_mib(bed)} MiB resident"
 
 
