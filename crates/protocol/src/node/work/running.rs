@@ -7,7 +7,7 @@ use std::time::Duration;
 use retune_compiler::{Crew, Task};
 use retune_graph::{Fault, Part, Position};
 
-use super::priority::{MAX_BRIDGING_TASK, MAX_SHORT_TASK};
+use super::priority::{BRIDGING_TIMEOUT, MAX_BRIDGING_TASK, MAX_SHORT_TASK, is_amended};
 use super::{Class, Entry, Phase, Priority, Work};
 use crate::node::serve::Asker;
 use crate::node::service::Kind;
@@ -48,21 +48,50 @@ impl Work {
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
         while let Some((priority, job)) = self.next_to_start(up, known_until, &tables.index) {
             if self.running.len() > self.cores {
-                return self.abandon_watched(up);
+                return self.free_a_place(up, job);
             }
             self.run(up, job, priority, tables);
         }
     }
 
-    /// Frees the one place beyond the cores, which a watchers' task has kept since it was overtaken.
-    fn abandon_watched(&mut self, up: &mut Uplink) {
-        let is_watched = |(&ticket, started): (&u64, &Started)| {
-            let entry = self.entries.get(&started.job)?;
-            (entry.is_watched() && entry.phase == Phase::Running { ticket }).then_some(started.job)
-        };
-        if let Some(job) = self.running.iter().find_map(is_watched) {
+    /// Frees the one place beyond the cores for `job`. A watchers' task may have kept it since it was overtaken.
+    /// Otherwise `job` is a bridge, and the latest task that is in its way must begin again.
+    fn free_a_place(&mut self, up: &mut Uplink, job: Job) {
+        let wanted = || self.wanted_and_running();
+        let watched = wanted().find(|(_, entry)| entry.is_watched());
+        let is_one_leaving = wanted().count() < self.running.len();
+        let latest = self.in_the_way_of(up, job).max_by_key(|(_, entry)| entry.priority);
+        if let Some((job, _)) = watched.or(latest.filter(|_| !is_one_leaving)) {
             self.enter(up, job, Phase::Ready);
         }
+    }
+
+    /// The tasks that are running and have not been abandoned.
+    fn wanted_and_running(&self) -> impl Iterator<Item = (Job, &Entry)> {
+        self.running.iter().filter_map(|(&ticket, &Started { job, .. })| {
+            Some((job, self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket })?))
+        })
+    }
+
+    /// The running tasks that have proved long, of plans that have amended `job`'s program. A guest's cost may be hidden
+    /// from the forecast, and its tasks may never have been timed, or only before it began.
+    fn in_the_way_of(&self, up: &Uplink, job: Job) -> impl Iterator<Item = (Job, &Entry)> {
+        self.wanted_and_running().filter(move |(other, entry)| {
+            up.now > entry.since + BRIDGING_TIMEOUT && is_amended(up.view(), job.epoch, other.epoch)
+        })
+    }
+
+    /// A *bridge* is an old plan's short task beyond the next cut, which a reader asks for to end a gap in its output.
+    /// Returns one that would wait for long tasks of a guest, which may have gone out of turn or fill every place.
+    fn blocked_bridge(&self, up: &Uplink) -> Option<(Priority, Job)> {
+        self.ready.first().copied().filter(|&(priority, job)| {
+            let Entry { plan, task, .. } = &self.entries[&job];
+            let is_bridge = priority.class == Class::Live && priority.position < task.positions.start;
+            is_bridge
+                && !plan.follows_state(job.task.piece)
+                && self.running.len() >= self.cores
+                && self.in_the_way_of(up, job).next().is_some()
+        })
     }
 
     /// Workers leave a task for a more urgent one, so one more than there are cores is started if it is that.
@@ -77,6 +106,9 @@ impl Work {
             task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
                 && tables.reaches_back_to(plan, task)
         };
+        if let Some((priority, job)) = self.blocked_bridge(up).filter(|it| can_run(&it)) {
+            return Some((Priority { class: Class::Overdue, ..priority }, job));
+        }
         let all_running = || self.running.values().map(|started| started.priority);
         // A watchers' task gives its core to any other.
         let running = || all_running().filter(|priority| priority.class != Class::Watch);
@@ -215,14 +247,9 @@ impl Work {
 
     /// The wanted task that has been running for longest.
     pub fn longest_task(&self, now: Time) -> Option<RunningTask> {
-        self.running.iter().find_map(|(&ticket, &Started { job, .. })| {
-            let entry = self
-                .entries
-                .get(&job)
-                .filter(|entry| entry.phase == Phase::Running { ticket } && !entry.is_watched())?;
-            let (position, elapsed) = (entry.task.positions.start, now.saturating_sub(entry.since));
-            Some(RunningTask { epoch: job.epoch, piece: job.task.piece, position, elapsed })
-        })
+        let (job, entry) = self.wanted_and_running().find(|(_, entry)| !entry.is_watched())?;
+        let (position, elapsed) = (entry.task.positions.start, now.saturating_sub(entry.since));
+        Some(RunningTask { epoch: job.epoch, piece: job.task.piece, position, elapsed })
     }
 
     fn run(&mut self, up: &mut Uplink, job: Job, priority: Priority, tables: &Tables) {
