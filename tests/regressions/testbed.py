@@ -15,13 +15,14 @@ from pathlib import Path
 import numpy as np
 
 import retune
+from witness import TimingFailure
 
 RETUNE = os.environ.get("RETUNE", "retune")
 HERE = Path(__file__).parent
 _PORT_CLAIMS = []
 
 
-class NotStaged(Exception):
+class NotStaged(TimingFailure):
     """The test could not bring about the situation that it is to judge. Mend the test."""
 
 
@@ -224,8 +225,8 @@ class Testbed:
         )
         return retune.Program.load(path)
 
-    def keep_feeding(self, tokens, times_a_second, input="x"):
-        source = self.cluster.source(input)
+    def keep_feeding(self, tokens, times_a_second, input="x", source=None):
+        source = source or self.cluster.source(input)
 
         def feed():
             due = time.monotonic()

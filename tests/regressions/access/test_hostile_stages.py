@@ -10,6 +10,7 @@ import pytest
 
 import retune
 from testbed import RETUNE, Call, Reader, eventually, noise, require
+from witness import assert_in_time
 
 
 def load(folder, program, stages):
@@ -165,13 +166,15 @@ def add_a_guest_with_a_computed_table(bed, *, length):
     bed.keep_feeding(noise(1024, 16), times_a_second=20)
     host = Reader(cluster)
     require(eventually(lambda: host.tokens >= 40 * 1024, 10), "output to flow")
-    add, stall, end = Call(cluster.add, guest, "guest", best_effort=True), 0, time.monotonic() + 30
+    add, waits, end = Call(cluster.add, guest, "guest", best_effort=True), {}, time.monotonic() + 30
     while time.monotonic() < end:
         time.sleep(0.02)
-        stall = max(stall, time.monotonic() - host.last_arrival)
+        since = host.last_arrival
+        waits[since] = time.monotonic()
         if add.ends_within(0):
             end = min(end, time.monotonic() + 3)
-    assert stall - 1 / 20 <= 0.5, f"the host's output stood still for {stall:.2f} s"
+    stalls = [(since, until) for since, until in waits.items() if until - since - 1 / 20 > 0.5]
+    assert_in_time(not stalls, f"the host's output stood still for {[round(until - since, 2) for since, until in stalls]} s", *stalls)
 
 
 @pytest.mark.timed

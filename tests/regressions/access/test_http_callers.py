@@ -12,6 +12,7 @@ import pytest
 
 import retune
 from testbed import Call, eventually, free_port, require
+from witness import assert_in_time
 
 STAGES = 12_000
 
@@ -81,7 +82,7 @@ def order_beside_watchers(bed, *, path):
     is_done = call.ends_within(15)
     seconds = time.monotonic() - began
     outcome = (call.value or call.error) if is_done else "no answer"
-    assert outcome == 200 and seconds < 3, f"after {seconds:.1f} s the order had {outcome}"
+    assert_in_time(outcome == 200 and seconds < 3, f"after {seconds:.1f} s the order had {outcome}", (began, began + seconds))
 
 
 @pytest.mark.timed

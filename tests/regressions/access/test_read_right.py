@@ -6,6 +6,7 @@ import pytest
 
 import rogue_caller as rogue
 from testbed import eventually, require
+from witness import assert_in_time
 
 
 def subscribe_and_then_switch(bed, *, lanes):
@@ -48,4 +49,5 @@ def test_many_subscriptions_without_readers_do_not_spoil_the_cost_model(bed):
     def capacity():
         return cluster.status()["run"]["capacity"]
 
-    assert not eventually(lambda: capacity() < before["capacity"] / 10, 6), f"{before['capacity']:.3g} became {capacity():.3g} B/s"
+    has_fallen = eventually(lambda: capacity() < before["capacity"] / 10, 6)
+    assert_in_time(not has_fallen, f"{before['capacity']:.3g} became {capacity():.3g} B/s")

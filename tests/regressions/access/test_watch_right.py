@@ -11,6 +11,7 @@ import pytest
 import retune
 import rogue_caller as rogue
 from testbed import Call, Reader, eventually, noise, require
+from witness import assert_in_time
 
 SMOOTH = """
 from retune.language import *
@@ -67,10 +68,10 @@ def ask_for_tasks(bed, *, units):
 
     Call(ask)
     time.sleep(3)
-    before = reader.tokens
+    before, began = reader.tokens, time.monotonic()
     time.sleep(15)
     frames = (reader.tokens - before) // frame
-    assert frames >= 75, f"the reader got {frames} of 150 frames in 15 s; waiting for {bed.waiting_for()}"
+    assert_in_time(frames >= 75, f"the reader got {frames} of 150 frames in 15 s; waiting for {bed.waiting_for()}", (began, began + 15))
 
 
 @pytest.mark.timed
@@ -106,8 +107,9 @@ def ask_for_slivers_of_a_block(bed, *, is_packed):
         troubled.update(bed.nodes_that_are("down"))
         return reader.tokens == len(tokens)
 
-    assert eventually(is_read, 15) and not troubled, (
-        f"after 15 s the reader has {reader.tokens} of {len(tokens)} tokens; marked down: {sorted(troubled)}"
+    assert_in_time(
+        eventually(is_read, 15) and not troubled,
+        f"after 15 s the reader has {reader.tokens} of {len(tokens)} tokens; marked down: {sorted(troubled)}",
     )
 
 
@@ -170,10 +172,10 @@ def leave_requests(bed, *, via):
     require(eventually(lambda: reader.tokens >= 10 * frame, 15), "output to flow")
 
     Call(link.send, wants).ends_within(8)
-    before = processor_seconds(node)
+    before, began = processor_seconds(node), time.monotonic()
     time.sleep(10)
     busy = (processor_seconds(node) - before) / 10
-    assert busy < 0.4, f"the node's one core is {busy:.0%} busy, with a stream that needs a few percent"
+    assert_in_time(busy < 0.4, f"the node's one core is {busy:.0%} busy, with a stream that needs a few percent", (began, began + 10))
 
 
 @pytest.mark.timed

@@ -217,6 +217,7 @@ def test_a_buffer_that_hanging_nodes_have_crowded_is_made_whole_as_it_drains(bed
     active, standby, array = start(bed, "--buffer", "8MiB")
 
     bed.signal(bed.names, signal.SIGSTOP)
+    first = array.sent
     send_heaps(array, 100)
     array.routes = to_all(active, standby) | {3: [standby], 4: [active]}
     send_heaps(array, 126)
@@ -224,6 +225,7 @@ def test_a_buffer_that_hanging_nodes_have_crowded_is_made_whole_as_it_drains(bed
     send_heaps(array, 1)
     end, array.routes = array.sent, {}
     bed.signal(bed.names, signal.SIGCONT)
+    require(end - first < 256 * HEAP, "the digitisers to be stopped before the buffer overflows")
 
     assert_all_is_stored(bed, end)
 

@@ -9,6 +9,7 @@ import pytest
 import retune
 from control_plane import through_proxy
 from testbed import Call, Reader, eventually, require
+from witness import assert_in_time
 
 FRAME = 256
 
@@ -30,6 +31,7 @@ def restart_the_controller(bed, *, lateness):
     require(eventually(lambda: reader.tokens > 20 * FRAME, 15), "output to flow")
     require(not cluster.status()["run"]["filled"], "no zeros so far")
 
+    killed = time.monotonic()
     bed.signal(["controller"], signal.SIGKILL)
     bed.processes["controller"].wait()
     proxy.cut()
@@ -39,7 +41,8 @@ def restart_the_controller(bed, *, lateness):
     proxy.heal()
     time.sleep(4)
     filled = cluster.status()["run"]["filled"]
-    assert not filled and not feeds[1].error, f"zeros: {filled}; the source was told: {feeds[1].error}"
+    story = f"zeros: {filled}; the source was told: {feeds[1].error}"
+    assert_in_time(not filled and not feeds[1].error, story, (killed, time.monotonic()))
 
 
 @pytest.mark.timed

@@ -4,11 +4,13 @@ Another node must compute all those frames again, which took under 20 s the firs
 """
 
 import signal
+import time
 
 import pytest
 
 from allowances import load
 from testbed import Call, Reader, eventually, noise, require
+from witness import assert_in_time
 
 FRAME, STAGES = 16, 50
 
@@ -33,12 +35,15 @@ def check(bed, frames):
 
     nodes = sorted((bed.processes[name] for name in bed.names), key=processor_seconds)
     nodes.pop().kill()
+    killed = time.monotonic()
     Call(source.send, noise(FRAME, 1)[:, 0])
     eventually(lambda: reader.tokens > frames * FRAME, 80)
     before = sum(map(processor_seconds, nodes))
-    assert eventually(lambda: reader.tokens > frames * FRAME, 10), (
+    assert_in_time(
+        eventually(lambda: reader.tokens > frames * FRAME, 10),
         f"no output has come 90 s after the kill, and in the last 10 s the nodes used {sum(map(processor_seconds, nodes)) - before:.1f} s "
-        f"of processor time; waiting for {bed.cluster.status()['waiting_for'][1:2]}"
+        f"of processor time; waiting for {bed.cluster.status()['waiting_for'][1:2]}",
+        (killed, time.monotonic()),
     )
 
 

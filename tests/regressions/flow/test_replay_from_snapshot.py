@@ -9,6 +9,7 @@ import pytest
 
 from allowances import load, peak_mib
 from testbed import Call, Reader, eventually, noise, require
+from witness import assert_in_time
 
 
 def kill_one_of_three_under_a_chain(bed, stages):
@@ -24,9 +25,11 @@ def kill_one_of_three_under_a_chain(bed, stages):
 
     bed.processes["n0"].kill()
     Call(source.send, noise(frame, 4))
-    assert eventually(lambda: reader.tokens > frames * frame, 38), (
+    assert_in_time(
+        eventually(lambda: reader.tokens > frames * frame, 38),
         f"the whole stream took {took:.0f} s, but one more frame has not come out 38 s after the kill. "
-        f"A node with --memory 256MiB has had {peak_mib(bed)} MiB. Waiting for {bed.waiting_for()}"
+        f"A node with --memory 256MiB has had {peak_mib(bed)} MiB. Waiting for {bed.waiting_for()}",
+        (began + took, time.monotonic()),
     )
 
 

@@ -2,11 +2,11 @@
 
 import time
 
-import numpy as np
 import pytest
 
 import retune
 from testbed import Call, eventually, noise, require
+from witness import assert_in_time
 
 FRAME = 256
 
@@ -29,8 +29,13 @@ def start_a_chain(bed, stages):
     return arrivals
 
 
+def gaps(arrivals, first, last, over=0):
+    times = [first, *(at for at in arrivals if first < at < last), last]
+    return [(start, end) for start, end in zip(times, times[1:]) if end - start >= over]
+
+
 def longest_gap(arrivals, first, last):
-    return np.diff([first, *(at for at in arrivals if first < at < last), last]).max()
+    return max(end - start for start, end in gaps(arrivals, first, last))
 
 
 def work_off_a_backlog(bed, switch):
@@ -43,8 +48,10 @@ def work_off_a_backlog(bed, switch):
     if switch:
         Call(bed.cluster.switch)
     eventually(lambda: len(arrivals) == frames, 12)
-    gap = longest_gap(arrivals, began, time.monotonic())
-    assert gap < 5, f"no output for {gap:.1f} s. The nodes are {[node['state'] for node in bed.nodes().values()]}"
+    ended = time.monotonic()
+    gap = longest_gap(arrivals, began, ended)
+    states = [node["state"] for node in bed.nodes().values()] if gap >= 5 else []
+    assert_in_time(gap < 5, f"no output for {gap:.1f} s. The nodes are {states}", *gaps(arrivals, began, ended, over=5))
 
 
 @pytest.mark.timed
@@ -66,8 +73,9 @@ def stall_of_a_live_stream(bed, stages, switch):
     if switch:
         bed.cluster.switch()
     time.sleep(6)
-    stall = longest_gap(arrivals, began, time.monotonic()) - 1 / rate
-    assert stall <= 0.5, f"output stalled for {stall:.2f} s"
+    ended = time.monotonic()
+    stall = longest_gap(arrivals, began, ended) - 1 / rate
+    assert_in_time(stall <= 0.5, f"output stalled for {stall:.2f} s", *gaps(arrivals, began, ended, over=0.5 + 1 / rate))
 
 
 @pytest.mark.timed

@@ -7,6 +7,7 @@ import pytest
 
 import retune
 from testbed import Call, Reader, eventually, require
+from witness import assert_in_time
 from two_leaders import SlowLink
 
 FRAME = 1024
@@ -27,6 +28,7 @@ def cut_one_source_from_the_controller(bed, **options):
     link = SlowLink(bed.port)
     bed.write_cluster_file(bed.folder / "remote.toml", link.port)
     near, far = cluster.source("x", range(2)), retune.Cluster(bed.folder / "remote.toml").source("x", range(2, 4))
+    began = time.monotonic()
     sending = [Call(send_by_the_clock, source, 10) for source in (near, far)]
     reader = Reader(cluster, expected=np.ones((200 * FRAME, 4), np.float32))
     require(eventually(lambda: reader.tokens > 20 * FRAME, 5), "output to flow")
@@ -40,7 +42,8 @@ def cut_one_source_from_the_controller(bed, **options):
 
     require(all(call.ends_within(20) for call in sending), "the sources to finish")
     filled = cluster.status()["run"]["filled"]
-    assert not filled and not sending[1].error, f"a source that kept up was told `{sending[1].error}`; zeros: {filled}"
+    story = f"a source that kept up was told `{sending[1].error}`; zeros: {filled}"
+    assert_in_time(not filled and not sending[1].error, story, (began, time.monotonic()))
     assert eventually(lambda: reader.tokens == 200 * FRAME, 10) and reader.is_exact
 
 

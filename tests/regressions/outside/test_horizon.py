@@ -7,6 +7,7 @@ import pytest
 
 import retune
 from testbed import Reader
+from witness import assert_in_time
 
 FRAME, PACE, LEAD = 1024, 50, 5
 PROGRAM = f'frame = {FRAME}\n[inputs]\nx = "f32[lane=4]"\n[tables]\ngains = 1\n[stages.gain]\nfrom = "x"\n[outputs]\nout = "gain"\n'
@@ -35,7 +36,7 @@ def assert_that_output_outlasts_the_controller(bed, pause, is_split=False):
     before = source.position
     send_by_the_clock(source, LEAD + 1)
     seconds = (reader.tokens - before) / FRAME / PACE
-    assert seconds > 0.8 * LEAD, f"output went on for {seconds:.1f} s"
+    assert_in_time(seconds > 0.8 * LEAD, f"output went on for {seconds:.1f} s")
 
 
 @pytest.mark.timed

@@ -5,34 +5,49 @@ import pytest
 
 import retune
 from gaps import HERE, TimedReader, assert_no_stall
+from testbed import eventually, require
 
-FRAMES_A_SECOND = 20
+MAX_FRAMES_A_SECOND = 20
+# Of what the first plan sustains. A gap in `bandpass` is the time for 100 frames, so any overload looks like a stall.
+LOAD = 0.6
+FRAMES_A_BANDPASS = 100
+
+
+def sustained_rate(source, frame, beams):
+    """Sends one bandpass of frames at once, and times the beams once the first have warmed the nodes up."""
+    for _ in range(FRAMES_A_BANDPASS):
+        source.send(frame)
+    # The channelizer peeks into the next frame.
+    require(eventually(lambda: beams.tokens >= FRAMES_A_BANDPASS - 1, 60), "output to flow")
+    (start, first), (end, last) = beams.arrivals[len(beams.arrivals) // 3], beams.arrivals[-1]
+    return (last - first) / (end - start)
 
 
 def run_bandpass(bed, first, targets):
     cluster = bed.start(4, memory="200MiB", disk="2GiB")
     cluster.submit(retune.Program.load(HERE / "programs/bandpass.toml"), tune=False, layout=first, fixed_tables=True)
     frame = np.random.default_rng(0).integers(-20, 20, (65536, 64, 2), np.int8)
-    bed.keep_feeding(frame, FRAMES_A_SECOND, input="antennas")
-    beams = TimedReader(cluster, "beams", 1 / FRAMES_A_SECOND, len(frame))
-    bandpass = TimedReader(cluster, "bandpass", 100 / FRAMES_A_SECOND, 100 * len(frame))
+    source = cluster.source("antennas")
+    beams = TimedReader(cluster, "beams", None, len(frame))
+    bandpass = TimedReader(cluster, "bandpass", None, FRAMES_A_BANDPASS * len(frame))
+    rate = min(MAX_FRAMES_A_SECOND, LOAD * sustained_rate(source, frame, beams))
+    print(f"{rate:.1f} frames a second")
+    beams.spacing, bandpass.spacing = 1 / rate, FRAMES_A_BANDPASS / rate
+    bed.keep_feeding(frame, rate, source=source)
     assert_no_stall(bed, [beams, bandpass], targets, every=2.3, seconds=40, warm_up=0)
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G14", timing=True)
 def test_switches_do_not_stall_a_program_with_held_tokens(bed):
-    """The load takes about half the cores under the slower plan. The forecast for it is too gloomy, so it is forced."""
+    """The forecast for the slower plan is too gloomy, so it is forced."""
     run_bandpass(bed, "unfused", [["--layout", "corner-turn"], ["--layout", "unfused", "--force"]])
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G14", timing=True)
 def test_control_held_tokens_flow_when_unfused(bed):
     run_bandpass(bed, "unfused", [])
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G14", timing=True)
 def test_control_held_tokens_flow_under_the_corner_turn(bed):
     run_bandpass(bed, "corner-turn", [])

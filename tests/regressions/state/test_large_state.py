@@ -59,6 +59,5 @@ def test_switches_do_not_stall_large_state_in_tight_memory(bed):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G14", timing=True)
 def test_control_large_state_flows_in_tight_memory(bed):
     run_search(bed, [])

@@ -12,6 +12,7 @@ import retune
 from durability_kit import allow, await_all_clear, await_state, blocks, disk_fault, kill, restart, start
 from retune.language import Read, State, Table, Write, f32, stage
 from testbed import Call, Reader, eventually, noise, require
+from witness import assert_in_time
 
 LANES = 4096
 
@@ -86,11 +87,13 @@ def feed_steadily_across_snapshots(bed, *, from_mebibytes):
     readers = Reader(cluster), Reader(cluster, "spread")
     bed.keep_feeding(noise(16, LANES), times_a_second=50)
     require(eventually(lambda: readers[0].tokens > 50, 10), "output to flow")
-    longest = 0
+    waits = {}
     while readers[0].tokens < 700:
         time.sleep(0.01)
-        longest = max(longest, time.monotonic() - readers[0].last_arrival)
-    assert longest < 0.25, f"output stood still for {longest:.2f} s"
+        since = readers[0].last_arrival
+        waits[since] = time.monotonic()
+    stalls = [(since, until) for since, until in waits.items() if until - since >= 0.25]
+    assert_in_time(not stalls, f"output stood still for {[round(until - since, 2) for since, until in stalls]} s", *stalls)
 
 
 @pytest.mark.timed

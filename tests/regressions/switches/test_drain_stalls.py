@@ -30,4 +30,4 @@ def test_control_no_drain_has_no_stall(bed):
 
 @pytest.mark.timed
 def test_control_an_ordinary_drain_is_made(bed):
-    assert three_nodes(bed, 0.2, 0.2).through(lambda: drain(bed, "n2"), settle=3, watch=3)
+    three_nodes(bed, 0.2, 0.2).make(lambda: drain(bed, "n2"), settle=3, watch=3)

@@ -8,7 +8,8 @@ from testbed import Call
 PERIOD = 0.8
 
 
-def add(bed, seconds, stage):
+def host_and_guest(bed, seconds, stage):
+    """Returns the host's stream, and the change that adds the guest."""
     cluster = start_on_own_cores(bed, 5)
     guest = grinding(bed, seconds, stage=stage)
 
@@ -16,17 +17,18 @@ def add(bed, seconds, stage):
         cluster.add(guest, "guest")
         Call(list, cluster.read("guest.out"))
 
-    return Stream(bed, grinding(bed, 0), PERIOD, layout="dealt").through(join)
+    return Stream(bed, grinding(bed, 0), PERIOD, layout="dealt"), join
 
 
 @pytest.mark.parametrize("stage", ["grind", "search"], ids=["known cost", "unknown cost"])
 @pytest.mark.timed
-@pytest.mark.open_bug("G14", timing=True)
 def test_adding_a_guest_does_not_stall_the_host(bed, stage):
     """A frame of the guest takes one core 1.6 s."""
-    add(bed, 1.6, stage)
+    stream, join = host_and_guest(bed, 1.6, stage)
+    stream.through(join)
 
 
 @pytest.mark.timed
 def test_control_a_light_guest_is_added(bed):
-    assert add(bed, 0.1, "grind")
+    stream, join = host_and_guest(bed, 0.1, "grind")
+    stream.make(join)

@@ -52,7 +52,7 @@ def test_control_overload_has_no_stall(bed):
 def test_control_a_switch_away_from_whole_frames_is_made(bed):
     start_on_own_cores(bed, 5)
     stream = Stream(bed, grinding(bed, 1.6), 0.8, layout="dealt")
-    assert stream.through(lambda: bed.cluster.switch("corner-turn"), watch=6)
+    stream.make(lambda: bed.cluster.switch("corner-turn"), watch=6)
 
 
 @pytest.mark.parametrize("period", [0.1, 0.035], ids=["light", "overloaded"])
@@ -62,4 +62,4 @@ def test_control_ordinary_switches_are_made(bed, period):
     start_on_own_cores(bed, 5)
     stream = Stream(bed, grinding(bed, 0.2), period, layout="dealt")
     for layout in ["corner-turn", "dealt", "fetched", "unfused", "dealt"]:
-        assert stream.through(lambda: bed.cluster.switch(layout), settle=1, watch=3), f"{layout} was refused"
+        stream.make(lambda: bed.cluster.switch(layout), settle=1, watch=3)

@@ -1,0 +1,71 @@
+"""The witness excuses only a failure of timing, and only where the machine fell short."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from witness import Shortfall, excuse, seconds_of_family
+
+PAUSE = Shortfall(10, 10.2, "a pause")
+
+SUITE = """
+import os, signal, time
+import pytest
+from witness import assert_in_time
+
+pytestmark = pytest.mark.timed
+
+def pause_the_witness():
+    time.sleep(0.5)
+    start = time.monotonic()
+    os.kill(os.getppid(), signal.SIGSTOP)
+    time.sleep(1)
+    os.kill(os.getppid(), signal.SIGCONT)
+    return start, time.monotonic()
+
+def test_late_in_a_pause():
+    assert_in_time(False, "it was late", pause_the_witness())
+
+def test_late_at_another_time_too():
+    assert_in_time(False, "it was late", pause_the_witness(), (-2, -1))
+
+def test_wrong_in_a_pause():
+    pause_the_witness()
+    assert False
+"""
+
+
+def test_shortfalls_must_cover_a_tenth_of_every_span():
+    assert excuse([PAUSE], [(9.5, 10.5)]) == [PAUSE]
+    assert not excuse([PAUSE], [(9, 12)])
+    assert not excuse([PAUSE, PAUSE], [(9, 12)])
+    assert not excuse([PAUSE], [(9.5, 10.5), (20, 21)])
+
+
+def test_a_failure_with_no_span_needs_some_shortfall():
+    assert excuse([PAUSE], []) and not excuse([], [])
+
+
+def test_what_a_test_has_started_does_not_count_as_other_work():
+    spin = "import time\nwhile time.process_time() < 0.3: pass\nprint(flush=True)\ninput()"
+    before = seconds_of_family(os.getpid())
+    with subprocess.Popen([sys.executable, "-c", spin], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+        child.stdout.readline()
+        seconds = seconds_of_family(os.getpid()) - before
+        child.stdin.write(b"\n")
+    assert seconds > 0.25
+
+
+def test_only_lateness_that_the_machine_accounts_for_has_no_verdict(tmp_path):
+    for name in ["conftest.py", "witness.py"]:
+        shutil.copy(Path(__file__).with_name(name), tmp_path)
+    (tmp_path / "test_suite.py").write_text(SUITE)
+    environment = {key: value for key, value in os.environ.items() if not key.startswith("PYTEST_")}
+
+    command = [sys.executable, "-m", "pytest", "-v", "--basetemp", tmp_path / "folders"]
+    said = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True).stdout
+
+    assert "test_late_in_a_pause NO VERDICT" in said and "But the machine fell short" in said, said
+    assert "test_late_at_another_time_too FAILED" in said and "test_wrong_in_a_pause FAILED" in said, said
