@@ -28,11 +28,11 @@ fn report_in(output: &Output) -> Value {
 }
 
 fn assert_sound(output: &Output) {
-    assert_sound_but_for(output, 0.0);
+    assert_sound_but_for(output, Some(0.0));
 }
 
-/// The seconds for which the machine stood still do not count against a time limit.
-fn assert_sound_but_for(output: &Output, standstill: f64) {
+/// The seconds for which the machine stood still do not count against a time limit. Without, that is not judged.
+fn assert_sound_but_for(output: &Output, standstill: Option<f64>) {
     let (report, records) = (report_in(output), String::from_utf8_lossy(&output.stderr));
     for verdict in
         report["promises"].as_array().unwrap().iter().filter(|it| it["number"] != SWITCH_STALL_PROMISE)
@@ -41,21 +41,36 @@ fn assert_sound_but_for(output: &Output, standstill: f64) {
     }
     for expectation in report["expectations"].as_array().unwrap() {
         let [measured, limit] = ["measured", "limit"].map(|it| expectation[it].as_f64().unwrap_or(f64::NAN));
-        let is_excused = expectation["what"] == RESTORING && measured <= limit + standstill;
+        let is_excused =
+            expectation["what"] == RESTORING && standstill.is_none_or(|lost| measured <= limit + lost);
         assert!(expectation["met"] == true || is_excused, "{expectation:#}\n{records}");
     }
     assert_ne!(report["outputs"]["matched_plain"], 0);
 }
 
 fn bench(name: &str) {
-    let mut records = TempDir::with_prefix("retune-records-").unwrap();
-    records.disable_cleanup(true);
-    let mut command = retune();
-    command.arg("bench").arg(scenario(&name.replace('_', "-"))).args(["--seed=1", "--json", "--records"]);
-    let witness = Witness::start();
-    let output = command.arg(records.path()).output().unwrap();
-    assert_sound_but_for(&output, witness.seconds_lost());
-    records.disable_cleanup(false);
+    for _ in 0..6 {
+        let mut records = TempDir::with_prefix("retune-records-").unwrap();
+        records.disable_cleanup(true);
+        let mut command = retune();
+        command.arg("bench").arg(scenario(&name.replace('_', "-"))).args(["--seed=1", "--json", "--records"]);
+        let witness = Witness::start();
+        let output = command.arg(records.path()).output().unwrap();
+        let is_staged = !had_nothing_to_restore(&report_in(&output));
+        assert_sound_but_for(&output, is_staged.then(|| witness.seconds_lost()));
+        records.disable_cleanup(false);
+        if is_staged {
+            return;
+        }
+    }
+    panic!("status never counted a single copy");
+}
+
+/// At a light load the dealer may give a node no input at all. That is so for about one victim in fifteen.
+fn had_nothing_to_restore(report: &Value) -> bool {
+    let list = |value: &'_ Value| value.as_array().unwrap().clone();
+    list(&report["expectations"]).iter().any(|it| it["what"] == RESTORING)
+        && list(&report["faults"]).last().unwrap()["single_copies"] == 0
 }
 
 macro_rules! scenarios {

@@ -18,6 +18,12 @@ const RETIRING: f64 = 0.25;
 const SETTLING: f64 = 2.0;
 /// How long before its commit a switch is taken to begin, if nobody asked for it.
 const UNSEEN_PREPARATION: f64 = 1.0;
+/// Seconds within which `status` has noticed a fault.
+const NOTICING: f64 = 3.0;
+/// Single copies that are counted after so many seconds of none, and for no longer than [`BRIEF`], have a cause of
+/// their own. A node that is taken out for its disk, or that returns, is one.
+const CALM: f64 = 2.0;
+const BRIEF: f64 = 4.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct SwitchMeasure {
@@ -175,14 +181,15 @@ impl History<'_> {
                 _ => None,
             });
             let shown: Vec<_> = shown.collect();
-            let last_counted = shown.iter().rposition(|&(_, single_copies, _)| single_copies > 0);
+            let (single_copies, restored) =
+                restoring(at, &Vec::from_iter(shown.iter().map(|it| (it.0, it.1))));
             let explains = |line: &&String| {
                 let mut words = line.split(|letter: char| !letter.is_alphanumeric());
                 line.contains("position") && words.any(|word| on.iter().any(|who| who.to_string() == word))
             };
             FaultMeasure {
-                single_copies: shown.iter().map(|it| it.1).max().unwrap_or(0),
-                restored: last_counted.and_then(|index| Some(shown.get(index + 1)?.0 - at)),
+                single_copies,
+                restored,
                 explanation: shown.iter().flat_map(|it| it.2).find(explains).cloned(),
                 kind: kind.clone(),
                 on: on.clone(),
@@ -202,4 +209,20 @@ impl History<'_> {
         };
         began.iter().map(measure).collect()
     }
+}
+
+/// The most single copies that a fault left, and how long it was until there were none. `counts` are by time.
+fn restoring(began: f64, mut counts: &[(f64, u64)]) -> (u64, Option<f64>) {
+    let (mut most, mut restored, mut calm_since) = (0, None, began + NOTICING);
+    while let Some(first) = counts.iter().position(|it| it.1 > 0) {
+        let length = counts[first..].iter().take_while(|it| it.1 > 0).count();
+        let (spell, rest) = counts[first..].split_at(length);
+        let (start, end) = (spell[0].0, rest.first().unwrap_or(&spell[length - 1]).0);
+        if start < calm_since + CALM || end > start + BRIEF {
+            most = spell.iter().map(|it| it.1).fold(most, u64::max);
+            (restored, calm_since) = (rest.first().map(|_| end - began), end);
+        }
+        counts = rest;
+    }
+    (most, restored)
 }

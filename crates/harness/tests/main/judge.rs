@@ -219,6 +219,12 @@ fn what_status_showed_is_put_down_to_the_fault() {
     );
     let unmended = fault(&[(30.5, 7, "position 5, asked of node10"), (31.0, 0, "node1"), (32.0, 1, "")]);
     assert_eq!((unmended.restored, unmended.explanation), (None, None));
+
+    let with_later = |later: &[_]| fault(&[&[(30.5, 7, ""), (31.9, 0, "")], later].concat()).restored;
+    assert_eq!(with_later(&[(45.0, 3, ""), (46.0, 0, ""), (50.0, 1, "")]), mended.restored);
+    assert!(close(with_later(&[(45.0, 3, ""), (49.9, 0, "")]).unwrap(), 20.0));
+    assert_eq!(with_later(&[(45.0, 3, ""), (49.9, 3, "")]), None);
+    assert_eq!(fault(&[(45.0, 3, ""), (46.0, 0, "")]).single_copies, 0);
 }
 
 #[test]
