@@ -84,7 +84,8 @@ def test_no_heap_is_lost_when_the_active_gateway_is_paused_deafened_stopped_or_k
 
 def test_the_standby_fills_the_gaps_that_the_active_gateway_left(site):
     active, standby, splitter, array, readers = start(site, nodes=6, frame=2048)
-    for _ in range(20):
+    # About one try in four leaves a gap.
+    for _ in range(100):
         # Frames whose holders are frozen go nowhere for a moment, and later ones do.
         pids, until = site.pids("node0", "node2", "node3"), array.sent + array.rate // 10
         for pid in pids:
