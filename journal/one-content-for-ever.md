@@ -41,7 +41,7 @@ repair loop (`node/repair.rs`) covers lost copies, late cuts, restarts and drain
   before that stands. It also commits what it found, and [all else is overruled](bugs/A8-overruled-blocks.md).
 - **A flush writes a prefix of a frame**, which a longer block later supersedes. Without it a file whose length is
   not a whole number of frames could not be acknowledged and then continued.
-- **A survey comes in pages** of about 1,000 blocks, cut between frames. As one message it passed the limit of 16 MiB at under a million
+- **A survey comes in pages** of about 500 blocks, cut between frames. As one message it passed the limit of 16 MiB at under a million
   blocks on a node. Frames are independent, so pages need not be of one moment, only of one roster.
 
 ## What it costs

@@ -79,7 +79,8 @@ impl Client {
                 build,
                 rand::random(),
                 retune_protocol::Secret(rand::random()),
-            );
+            )
+            .with_right(self.access.security.right());
             Driver::start(&self.access, filler).until(|filler| Ok(filler.failure().cloned())).await
         };
         let failure = match fill.await {

@@ -50,12 +50,20 @@ pub struct Label {
     pub crc: u32,
     /// Of the form in which it travels and rests, which may be packed.
     pub body_crc: u32,
+    /// Of the body, if its source might have made two with the same checksum. See [`Roster::needs_digests`].
+    ///
+    /// [`Roster::needs_digests`]: crate::view::Roster::needs_digests
+    pub digest: Option<Hash>,
 }
 
 impl Label {
     pub fn new(run: RunId, key: Key, incarnation: u32, bytes: &[u8]) -> Label {
         let crc = checksum(bytes);
-        Label { run, key, incarnation, len: bytes.len(), crc, body_crc: crc }
+        Label { run, key, incarnation, len: bytes.len(), crc, body_crc: crc, digest: None }
+    }
+
+    pub fn with_digest(self, body: &[u8]) -> Label {
+        Label { digest: Some(blake3::hash(body).into()), ..self }
     }
 
     pub fn unpack(&self, body: &Bytes, wanted: Range<usize>) -> Bytes {
@@ -76,12 +84,15 @@ impl Label {
         (self.incarnation, self.len) > (other.incarnation, other.len)
     }
 
+    /// For the disk. One without a digest lacks the last byte, as did those of earlier releases.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a label always encodes")
+        let mut bytes = postcard::to_stdvec(self).expect("a label always encodes");
+        bytes.pop_if(|_| self.digest.is_none());
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Label> {
-        postcard::from_bytes(bytes).ok()
+        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
     }
 }
 
@@ -125,4 +136,18 @@ pub enum Refusal {
     Different,
     /// The position has bytes already, and the node could get no copy of them to compare these with.
     NoCopy,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_label_is_read_back_with_its_digest_or_without() {
+        let label = Label::new(RunId(1), Key::Input { frame: 2, source: 3 }, 4, &[]);
+        assert_eq!(label.encode(), [1, 0, 2, 3, 4, 0, 0, 0]);
+        for label in [label, label.with_digest(&[])] {
+            assert_eq!(Label::decode(&label.encode()), Some(label));
+        }
+    }
 }

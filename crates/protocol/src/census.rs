@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::block::SourceId;
-use crate::view::RunId;
+use crate::view::{Adopted, RunId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
@@ -22,6 +22,8 @@ pub struct Question {
     pub known: Vec<u64>,
     /// Tokens that a source says it does not have, and of which the leader needs an exact answer.
     pub probed: Vec<(SourceId, u64)>,
+    /// What sources say that their surveys found.
+    pub claims: Vec<(SourceId, Adopted)>,
     /// A node that has answered takes no new input until it has this version of the view. So the answer stays true
     /// for a decision that is committed in this version or an earlier one.
     pub sealed_until: u64,
@@ -37,6 +39,8 @@ pub struct Answer {
     pub settled: Vec<(SourceId, Range<u64>)>,
     /// Those of the probed tokens that it holds, each with whether it has only a damaged copy.
     pub probed: Vec<((SourceId, u64), bool)>,
+    /// The sources whose claims leave out tokens that it holds, each with whether all such copies are damaged.
+    pub omitted: Vec<(SourceId, bool)>,
     /// The sources that have lately told the node that they are waiting for the cluster.
     pub waiting: Vec<SourceId>,
 }

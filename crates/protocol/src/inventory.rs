@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{Item, Key};
 
-/// A page ends with the frame in which it reaches this many blocks. One takes at most 60 bytes on the wire.
-const MAX_PAGE_BLOCKS: usize = 1024;
+/// A page ends with the frame in which it reaches this many blocks. One takes at most 110 bytes on the wire.
+const MAX_PAGE_BLOCKS: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {

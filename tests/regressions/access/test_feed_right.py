@@ -7,6 +7,7 @@ import struct
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import rogue_caller as rogue
@@ -60,13 +61,16 @@ def test_control_a_source_may_end_the_stream_where_it_is(bed):
     end_the_stream(bed, at=FRAMES * FRAME)
 
 
-def put(link, run, incarnation, plain_bytes, body):
-    """Block 0 of source 0. Returns whether the node stored it."""
-    crc = rogue.crc32c(body)
-    label = rogue.encode(int(run, 16), 0, 0, 0, incarnation, plain_bytes, crc, crc)
+def write(link, label, body):
+    """Returns the node's receipt, unless it refuses. That follows a label, which may be of another block."""
     link.send(rogue.frame(rogue.encode(rogue.WRITE, label, rogue.SECRET), body))
     answer = link.receive(rogue.STORED, rogue.REFUSED)
-    return bool(answer) and answer[0] == rogue.STORED
+    return answer[1:].removeprefix(label) if answer and answer[0] == rogue.STORED else None
+
+
+def put(link, run, incarnation, plain_bytes, body):
+    """Block 0 of source 0. Returns whether the node stored it."""
+    return bool(write(link, rogue.label(run, incarnation, plain_bytes, body), body))
 
 
 def send_other_bytes(bed, *, difference):
@@ -100,10 +104,10 @@ def test_control_other_bytes_with_another_checksum_are_refused(bed):
 
 def plant(bed, node, incarnation, forged):
     """Gives a block to one node, with the word that it is on two. Returns whether the node stored it."""
-    run, crc = bed.cluster.status()["run"]["id"], rogue.crc32c(forged)
+    run = bed.cluster.status()["run"]["id"]
     link = rogue.Link(bed.nodes()[node]["address"], bed.folder / "feed.toml")
     is_stored = put(link, run, incarnation, len(forged), forged)
-    label = rogue.encode(int(run, 16), 0, 0, 0, incarnation, len(forged), crc, crc)
+    label = rogue.label(run, incarnation, len(forged), forged)
     # The versions in which two nodes came up are in the view. To try all the early ones is simpler.
     for versions in itertools.product(range(12), repeat=2):
         receipts = [rogue.encode(number, since, 0, bytes(16)) for number, since in enumerate(versions)]
@@ -170,15 +174,83 @@ def test_a_source_cannot_plant_other_samples_ahead_of_its_successor(bed):
     read_without(bed, ["n1", "n2"], tokens)
 
 
-@pytest.mark.open_bug("A22")
 def test_a_source_cannot_give_its_own_tokens_two_contents(bed):
     cluster, tokens = bed.start(3, credentials=True), noise(FRAME, LANES)
     cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
     link, opened = take_over(bed, extent=0)
-    for node, contents in [("n1", tokens.tobytes()), ("n2", tokens.tobytes()), ("n0", bytes(tokens.nbytes))]:
-        plant(bed, node, 1, contents)
+    for node in ["n1", "n2"]:
+        require(eventually(lambda node=node: plant(bed, node, 1, tokens.tobytes()), 10), "the block to be stored")
+    plant(bed, "n0", 1, bytes(tokens.nbytes))
     link.request(cluster.status()["run"]["id"], rogue.MARK, *opened, FRAME, "", True, rogue.SECRET)
     read_without(bed, ["n1", "n2"], tokens)
+
+
+def begin_as_a_rogue(bed, nodes):
+    """Returns the run, and a link to each node."""
+    cluster = bed.start(nodes, credentials=True)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    take_over(bed, extent=0)
+    links = [rogue.Link(node["address"], bed.folder / "feed.toml") for node in bed.nodes().values()]
+    return cluster.status()["run"]["id"], links
+
+
+def stores(link, label, body):
+    """The receipt, if the node gives one. It may refuse at first, if it has yet to hear of the adoption."""
+    receipts = []
+    eventually(lambda: receipts.append(write(link, label, body)) or receipts[-1], 10)
+    return receipts[-1]
+
+
+def acknowledge(links, run, tokens, *, number, tells=2):
+    """Has a block stored on two nodes, and shows the receipts to the first `tells` of them."""
+    label = rogue.label(run, 1, tokens.nbytes, tokens.tobytes(), number=number)
+    receipts = [stores(link, label, tokens.tobytes()) for link in links]
+    for link in links[:tells] if all(receipts) else []:
+        link.send(rogue.frame(rogue.encode(rogue.ACKNOWLEDGED, label, *receipts)))
+        link.exchange(rogue.frame(rogue.encode(rogue.PING, 0)), rogue.PONG)
+    return all(receipts)
+
+
+@pytest.mark.parametrize("has_digest", [False, True], ids=["no digest", "a false digest"])
+def test_two_of_three_nodes_cannot_be_given_other_bytes_under_one_label(bed, has_digest):
+    """Each would take the other's block for a copy of its own, and compute from it."""
+    (run, links), body = begin_as_a_rogue(bed, 3), noise(FRAME, LANES).tobytes()
+    forged = (int.from_bytes(body, "little") ^ 0x105EC76F1).to_bytes(len(body), "little")
+    require(rogue.crc32c(forged) == rogue.crc32c(body), "the checksums to be equal")
+    require(acknowledge(links[:2], run, noise(FRAME, LANES), number=1), "an honest block to be stored")
+    label = rogue.label(run, 1, len(body), body, has_digest=has_digest)
+    assert not (write(links[0], label, body) and write(links[1], label, forged))
+
+
+def test_a_source_cannot_deny_a_block_beyond_a_gap_whose_output_was_read(bed):
+    """Frame 1 is on two nodes, one of which knows that, and frame 0 is on none. The next incarnation says that it found
+    nothing, so that the other holder would drop its copy."""
+    (run, links), tokens = begin_as_a_rogue(bed, 3), noise(FRAME, LANES)
+    require(acknowledge(links[:2], run, tokens, number=1, tells=1), "the block to be stored")
+    bed.cluster.read("out", subscription="holding")
+    reader = Reader(bed.cluster, expected=tokens, start=FRAME)
+    require(eventually(lambda: reader.tokens == FRAME, 30) and reader.is_exact, "its output to be read")
+    take_over(bed, extent=0)
+    zeros = bytes(tokens.nbytes)
+    label = rogue.label(run, 2, len(zeros), zeros, number=1)
+    assert not all(write(link, label, zeros) for link in links[1:]), "two nodes took other bytes for frame 1"
+
+
+@pytest.mark.open_bug("A22", timing=True)
+def test_a_source_cannot_give_two_pairs_of_nodes_two_contents(bed):
+    (run, links), tokens = begin_as_a_rogue(bed, 4), noise(FRAME, LANES)
+    bed.cluster.read("out", subscription="holding")
+    require(acknowledge(links[:2], run, tokens, number=0), "the block to be stored")
+    acknowledge(links[2:], run, np.zeros_like(tokens), number=0)
+    names, readers = list(bed.nodes()), []
+    for paused in [names[2:], names[:2]]:
+        require(eventually(lambda: bed.nodes_that_are("up") == sorted(names), 30), "all nodes to be up")
+        bed.signal(paused, signal.SIGSTOP)
+        readers.append(Reader(bed.cluster, expected=tokens, subscription=paused[0]))
+        eventually(lambda: readers[-1].tokens == FRAME, 15)
+        bed.signal(paused, signal.SIGCONT)
+    assert eventually(lambda: all(it.tokens == FRAME for it in readers), 15)
+    assert readers[0].is_exact == readers[1].is_exact, "two readers got different output"
 
 
 def send_a_packed_block(bed, *, row_bytes):

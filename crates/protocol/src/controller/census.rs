@@ -24,7 +24,7 @@ use crate::node::beat_interval;
 use crate::outlook::Running;
 use crate::request::Reply;
 use crate::settings::RETRY_INTERVAL;
-use crate::view::{Roster, Standing};
+use crate::view::{Adopted, Roster, Standing};
 use crate::{Link, Message, Time};
 
 /// An operator's request waits this long for the nodes, which outlasts a change of leader, and is then refused.
@@ -33,6 +33,8 @@ const CENSUS_TIMEOUT: Duration = ms(10_000);
 /// too few, it is doubled.
 const MIN_SEALED_VERSIONS: u64 = 2;
 const MAX_SEALED_VERSIONS: u64 = 64;
+/// A census checks no further claim once it has so many stretches to send. The others wait for the next.
+const MAX_CLAIMED_STRETCHES: usize = 4096;
 
 /// The newest census, and whether somebody needs another.
 #[derive(Default)]
@@ -42,6 +44,8 @@ pub(super) struct Censuses {
     is_seal_wanted: bool,
     /// The tokens that the next is to probe.
     to_probe: BTreeSet<(SourceId, u64)>,
+    /// The surveys that it is to check.
+    claims: BTreeMap<SourceId, Adopted>,
     /// The last version for which any census has sealed the nodes.
     sealed_until: u64,
     /// How many versions the last seal was for, while a stop still waits.
@@ -59,6 +63,8 @@ pub(super) struct Census {
     settled: Stretches,
     /// The holders of each probed token, and whether their copies are damaged.
     probed: BTreeMap<(SourceId, u64), BTreeMap<NodeId, bool>>,
+    /// The same for the tokens that each source's claim leaves out.
+    omitted: BTreeMap<SourceId, BTreeMap<NodeId, bool>>,
     waiting: BTreeSet<SourceId>,
 }
 
@@ -94,6 +100,7 @@ impl Census {
             in_doubt: counted.filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node).collect(),
             held: Stretches::default(),
             settled: Stretches::default(),
+            omitted: BTreeMap::new(),
             waiting: BTreeSet::new(),
         }
     }
@@ -104,6 +111,9 @@ impl Census {
             self.settled.add(answer.settled);
             for (token, is_damaged) in answer.probed {
                 self.probed.entry(token).and_modify(|holders| _ = holders.insert(node, is_damaged));
+            }
+            for (source, is_damaged) in answer.omitted {
+                self.omitted.entry(source).or_default().insert(node, is_damaged);
             }
             self.waiting.extend(answer.waiting);
         }
@@ -152,6 +162,20 @@ impl Census {
         self.missing.is_empty() && self.probed[&(source, token)].values().all(|&is_damaged| is_damaged)
     }
 
+    pub fn checks(&self, source: SourceId, claim: &Adopted) -> bool {
+        self.question.claims.iter().any(|(theirs, checked)| *theirs == source && checked == claim)
+    }
+
+    /// Whether a claim that it checks leaves out nothing that can be on two nodes. An honest survey leaves out only the
+    /// blocks of the one node that it missed, or damaged ones. `None` until the live nodes have answered.
+    pub fn confirms(&self, source: SourceId, roster: &Roster) -> Option<bool> {
+        let Some(holders) = self.omitted.get(&source) else { return Some(true) };
+        let is_one_node = holders.len() == 1 && self.uncertain().iter().all(|it| holders.contains_key(it));
+        let are_lost = self.missing.is_empty() && holders.values().all(|&is_damaged| is_damaged);
+        let is_confirmed = is_one_node || are_lost;
+        (is_confirmed || !self.missing().any(|node| roster.is_alive(node))).then_some(is_confirmed)
+    }
+
     /// Whether the source has told a node that it waits for the cluster.
     pub fn is_waiting(&self, source: SourceId) -> bool {
         self.waiting.contains(&source)
@@ -168,6 +192,12 @@ impl Controller {
     pub(super) fn want_probe(&mut self, source: SourceId, token: u64, since: Time) {
         self.flow.censuses.is_wanted |= !self.census(since).is_some_and(|it| it.probes(source, token));
         self.flow.censuses.to_probe.insert((source, token));
+    }
+
+    /// The same, for one that says who holds tokens which `claim` leaves out.
+    pub(super) fn want_check(&mut self, source: SourceId, claim: &Adopted, since: Time) {
+        self.flow.censuses.is_wanted |= !self.census(since).is_some_and(|it| it.checks(source, claim));
+        self.flow.censuses.claims.insert(source, claim.clone());
     }
 
     /// The newest census, if it began at `since` or later. Answers may still be coming.
@@ -247,8 +277,9 @@ impl Controller {
         let (is_wanted, seals) =
             (std::mem::take(&mut censuses.is_wanted), std::mem::take(&mut censuses.is_seal_wanted));
         let to_probe = std::mem::take(&mut censuses.to_probe);
+        let claims = std::mem::take(&mut censuses.claims);
         if is_free && (is_wanted || seals) && self.log.draft.run.is_some() {
-            self.begin_census(seals, to_probe);
+            self.begin_census(seals, to_probe, claims);
         }
         if !self.is_stopping() {
             self.flow.censuses.sealed_versions = 0;
@@ -260,7 +291,12 @@ impl Controller {
         self.ask_nodes();
     }
 
-    fn begin_census(&mut self, seals: bool, to_probe: BTreeSet<(SourceId, u64)>) {
+    fn begin_census(
+        &mut self,
+        seals: bool,
+        to_probe: BTreeSet<(SourceId, u64)>,
+        claims: BTreeMap<SourceId, Adopted>,
+    ) {
         let censuses = &mut self.flow.censuses;
         if seals {
             censuses.sealed_versions =
@@ -268,12 +304,19 @@ impl Controller {
             censuses.sealed_until = censuses.sealed_until.max(self.log.next() + censuses.sealed_versions);
         }
         let (view, run) = (self.view(), self.running());
+        let mut stretches = 0;
+        let claims = claims.into_iter().take_while(|(_, claim)| {
+            let has_room = stretches < MAX_CLAIMED_STRETCHES;
+            stretches += claim.strays.len();
+            has_room
+        });
         let question = Question {
             began: self.now,
             run: run.id,
             version: view.routing().max(self.term_began),
             known: (0..view.sources.len()).map(|source| self.acknowledged(run, source)).collect(),
             probed: to_probe.into_iter().collect(),
+            claims: claims.collect(),
             sealed_until: self.flow.censuses.sealed_until,
         };
         self.flow.censuses.newest = Some(Census::new(question, &view.roster, view.roster.changed));
@@ -333,6 +376,7 @@ mod tests {
             version: 1,
             known: vec![0],
             probed: vec![(0, 22), (0, 25), (0, 30)],
+            claims: Vec::new(),
             sealed_until: 0,
         };
         let mut census = Census::new(question, roster, 1);
@@ -353,6 +397,26 @@ mod tests {
         assert!(!is_conclusive(&roster, &[0, 1, 2]) && is_conclusive(&roster, &[0, 1, 2, 3]));
         roster.0[3].standing = Standing::WrittenOff;
         assert!(is_conclusive(&roster, &[0, 1, 2]));
+    }
+
+    #[test]
+    fn a_claim_may_leave_out_only_the_blocks_of_one_node_or_damaged_ones() {
+        let confirms = |roster: &Roster, silent: &[u32], holders: &[(u32, bool)]| {
+            let mut census = answered_by(roster, &[]);
+            for node in (0..4).filter(|node| !silent.contains(node)) {
+                let omitted = holders.iter().filter(|it| it.0 == node).map(|it| (0, it.1)).collect();
+                census.record(NodeId(node), Answer { began: ms(5), omitted, ..Answer::default() });
+            }
+            census.confirms(0, roster)
+        };
+        let mut roster = four_nodes();
+        assert_eq!(confirms(&roster, &[3], &[]), Some(true));
+        assert_eq!(confirms(&roster, &[3], &[(0, false)]), None);
+        assert_eq!(confirms(&roster, &[], &[(0, false)]), Some(true));
+        assert_eq!(confirms(&roster, &[], &[(0, true), (1, true)]), Some(true));
+        assert_eq!(confirms(&roster, &[], &[(0, true), (1, false)]), Some(false));
+        (roster.0[3].doubt, roster.0[3].state) = (DOUBT, State::Down);
+        assert_eq!(confirms(&roster, &[3], &[(0, false)]), Some(false));
     }
 
     #[test]

@@ -234,7 +234,7 @@ impl Controller {
             ));
         }
         if !is_first {
-            match self.is_first_gap(source, extent, *since.get_or_insert(self.now)) {
+            match self.has_found_all(source, &found, *since.get_or_insert(self.now)) {
                 None => return Ok(None),
                 Some(false) => return Ok(Some(Reply::SurveyAgain)),
                 Some(true) => {}

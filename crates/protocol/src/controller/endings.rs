@@ -10,6 +10,7 @@ use crate::Time;
 use crate::block::SourceId;
 use crate::frames::input_position;
 use crate::request::Request;
+use crate::view::Adopted;
 
 impl Controller {
     /// Stops the run, unless that would discard finished output which nobody has confirmed, or input that is kept for a guest.
@@ -119,9 +120,19 @@ impl Controller {
         }
     }
 
-    /// Whether a survey that asked at `since` is right that `token` was never acknowledged, so that it may be
+    /// Whether a survey that asked at `since` has found all that was ever on two nodes, so that the rest may be
     /// overruled. `None` if it is too early to tell. An honest source is told no only if the nodes have changed.
-    pub(super) fn is_first_gap(&mut self, source: SourceId, token: u64, since: Time) -> Option<bool> {
+    pub(super) fn has_found_all(&mut self, source: SourceId, found: &Adopted, since: Time) -> Option<bool> {
+        self.want_check(source, found, since);
+        if !self.is_first_gap(source, found.extent, since)? {
+            return Some(false);
+        }
+        // Nothing beyond the gap was acknowledged, but a reader that began there may have had its output.
+        self.census(since).filter(|it| it.checks(source, found))?.confirms(source, &self.view().roster)
+    }
+
+    /// The same for whether `token` was never acknowledged.
+    fn is_first_gap(&mut self, source: SourceId, token: u64, since: Time) -> Option<bool> {
         self.want_probe(source, token, since);
         let census = self.census(since).filter(|it| it.probes(source, token) && it.is_conclusive())?;
         let holders = census.holders(source, token);

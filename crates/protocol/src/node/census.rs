@@ -52,7 +52,7 @@ impl Node {
         let first_frame = known.map(|(entry, &known)| frame_of(&run.graph, entry.input, known)).min();
         let synced = self.holdings.held.range(keys(first_frame.unwrap_or(u64::MAX)..u64::MAX));
         let synced = synced.map(|(_, held)| held.item);
-        let all = synced.clone().chain(self.holdings.writing()).chain(self.holdings.quarantine().items());
+        let all = || synced.clone().chain(self.holdings.writing()).chain(self.holdings.quarantine().items());
         let unknown_tokens = |label: Label, len| {
             let Key::Input { frame, source } = label.key else { return None };
             let tokens = block_name(&run.graph, view.sources.get(source)?, frame, len).tokens;
@@ -60,8 +60,9 @@ impl Node {
             (is_news && label.run == run.id).then_some((source, tokens))
         };
         let standing = |item| self.up.outlook.standing_bytes(item);
-        let held = stretches(all.filter_map(|item| unknown_tokens(item.label, standing(item))));
-        let settled = synced.filter_map(|item| unknown_tokens(item.label, item.settled.min(standing(item))));
+        let held = stretches(all().filter_map(|item| unknown_tokens(item.label, standing(item))));
+        let settled =
+            synced.clone().filter_map(|item| unknown_tokens(item.label, item.settled.min(standing(item))));
         let settled = stretches(settled.take(MAX_STRETCHES));
         let damaged = BTreeSet::from_iter(self.holdings.quarantine().damaged().map(|item| item.label));
         let probe = |&(source, token): &(SourceId, u64)| {
@@ -76,6 +77,16 @@ impl Node {
             Some(((source, token), items.filter(has_token).map(|it| damaged.contains(&it.label)).min()?))
         };
         let probed = question.probed.iter().filter_map(probe).collect();
+        let claims = BTreeMap::from_iter(question.claims);
+        let mut omitted = BTreeMap::new();
+        for item in all().filter(|_| !claims.is_empty()) {
+            if let Some((source, tokens)) = unknown_tokens(item.label, standing(item))
+                && claims.get(&source).is_some_and(|claim| claim.omits(tokens))
+            {
+                *omitted.entry(source).or_insert(true) &= damaged.contains(&item.label);
+            }
+        }
+        let omitted = omitted.into_iter().collect();
 
         let (now, respondent) = (self.up.now, &mut self.respondent);
         respondent.sealed_until = respondent.sealed_until.max(question.sealed_until);
@@ -83,7 +94,7 @@ impl Node {
         let waiting = respondent.waiting.keys().copied().collect();
         self.up.send(
             Link::Controller,
-            Message::Counted(Answer { began: question.began, held, settled, probed, waiting }),
+            Message::Counted(Answer { began: question.began, held, settled, probed, omitted, waiting }),
         );
     }
 }

@@ -37,7 +37,7 @@ pub(super) struct Repair {
     worries: BTreeMap<Key, Worry>,
     due: BTreeSet<(Time, Key)>,
     /// Blocks to copy and where to, those that hold up output first.
-    to_copy: BTreeMap<(bool, Key), NodeId>,
+    to_copy: BTreeMap<(bool, Key), (NodeId, Purpose)>,
     copying: BTreeMap<Label, (NodeId, Time)>,
     shunned_until: BTreeMap<NodeId, Time>,
     next_copy: Time,
@@ -50,6 +50,14 @@ struct Worry {
     awaited_until: Time,
     /// The candidates that said they lack it, since it was last compared.
     lacking: Nodes,
+}
+
+/// Why a block is sent to another node.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Copy,
+    /// See [`super::witness`].
+    Witness,
 }
 
 fn frame(key: Key) -> Option<u64> {
@@ -224,9 +232,22 @@ impl Repair {
         self.shunned_until.insert(node, now + REFUSAL_TIMEOUT);
     }
 
+    fn is_shunned(&self, now: Time, node: NodeId) -> bool {
+        self.shunned_until.get(&node).is_some_and(|&until| now < until)
+    }
+
+    /// Which full node to show a block to, if output waits for it. Chance decides, so that one which will not agree
+    /// keeps the block neither from the others nor from being copied.
+    fn witness(&self, up: &mut Uplink, held: &Held, lacking: &[NodeId]) -> Option<NodeId> {
+        let (now, usable) = (up.now, held.item.settled.max(held.witnessed));
+        let is_full = |node: &NodeId| self.is_shunned(now, *node);
+        let is_needed = lacking.iter().any(is_full) && usable < up.outlook.acknowledged_bytes(held.item);
+        is_needed.then(|| up.dice.pick(lacking.iter().copied()))?.filter(is_full)
+    }
+
     /// Where to copy a block, given the candidates that lack it. `None` if it can wait for one that has refused.
     fn destination(&self, up: &Uplink, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
-        let is_willing = |node: &NodeId| self.shunned_until.get(node).is_none_or(|&until| up.now >= until);
+        let is_willing = |node: &NodeId| !self.is_shunned(up.now, *node);
         let mut willing = lacking.iter().copied().filter(is_willing);
         let candidates = up.outlook.candidates(frame);
         let apart = willing.clone().find(|&node| !is_too_near(up, node, &candidates));
@@ -279,7 +300,9 @@ impl Repair {
             match holdings.held.get(&key) {
                 Some(held) if is_safe(up, held, &candidates) => self.forget(key),
                 Some(held) if !lacking.is_empty() => {
-                    if let Some(to) = self.destination(up, held, frame, &lacking) {
+                    let witness = self.witness(up, held, &lacking).map(|to| (to, Purpose::Witness));
+                    let copy = || self.destination(up, held, frame, &lacking).map(|to| (to, Purpose::Copy));
+                    if let Some(to) = witness.or_else(copy) {
                         self.to_copy.insert((!is_urgent(up, held, &candidates), key), to);
                     }
                     self.worry(key, up.now + RETRY_INTERVAL);
@@ -303,7 +326,7 @@ impl Repair {
     }
 
     pub fn copy(&mut self, up: &mut Uplink, holdings: &mut Holdings, me: Holder) {
-        while let Some((&(is_calm, key), &to)) = self.to_copy.first_key_value()
+        while let Some((&(is_calm, key), &(to, purpose))) = self.to_copy.first_key_value()
             && self.copying.keys().map(|label| label.len.max(PAGE)).sum::<usize>() < COPY_BYTES
             && !(is_calm && up.now < self.next_copy)
         {
@@ -314,9 +337,13 @@ impl Repair {
                 let pause = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
                 self.next_copy = self.next_copy.max(up.now.saturating_sub(ms(100))).min(up.now) + pause;
                 self.copying.insert(item.label, (to, up.now));
-                up.send_with(Link::Node(to), Message::Put(item), bytes);
+                let message = match purpose {
+                    Purpose::Copy => Message::Put(item),
+                    Purpose::Witness => Message::Witness { label: item.label },
+                };
+                up.send_with(Link::Node(to), message, bytes);
                 // The receiver would otherwise count its copy as the only one, until it hears from us again.
-                if item.settled == item.label.len {
+                if item.settled == item.label.len && purpose == Purpose::Copy {
                     up.send(Link::Node(to), Message::Settled { label: item.label, holders: [me, me] });
                 }
                 up.watch(to);

@@ -5,6 +5,7 @@
 //! - Only the client that opened the newest incarnation may write, which it proves by its [`Secret`].
 //! - It may write only once the controller has checked and recorded how many tokens it inherited.
 //! - It must repeat those tokens, so a node that lacks them first fetches a copy to compare them with.
+//! - On up to three nodes its labels must have digests, or two holders might take other bytes for the same.
 //!
 //! Nor is a block settled on a source's word. That takes the signed receipts of two nodes.
 
@@ -80,6 +81,7 @@ impl Node {
         self.received(from, label);
         let outcome = match self.check_write(from, label) {
             Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(label, secret) => Err(Refusal::NotNow),
+            Ok(()) if is_intact && !self.is_true_label(from, label, &body) => Err(Refusal::NotNow),
             outcome => outcome,
         };
         if outcome == Err(Refusal::NoCopy) {
@@ -109,6 +111,13 @@ impl Node {
         } else if self.holdings.has(label) {
             self.up.need_view(from, newest);
             self.repair.worry(label.key, self.up.now);
+        }
+    }
+
+    fn is_true_label(&self, from: Link, label: Label, body: &[u8]) -> bool {
+        match label.digest {
+            Some(_) => label == label.with_digest(body),
+            None => !self.clients.contains(from) || !self.up.view().roster.needs_digests(),
         }
     }
 

@@ -26,6 +26,7 @@ impl Draft {
     }
 
     pub(super) fn label(&self, run: RunId, key: Key, incarnation: u32) -> Label {
-        Label { run, key, incarnation, len: self.bytes.len(), crc: self.crc, body_crc: self.body_crc }
+        let (len, crc, body_crc) = (self.bytes.len(), self.crc, self.body_crc);
+        Label { run, key, incarnation, len, crc, body_crc, digest: None }
     }
 }

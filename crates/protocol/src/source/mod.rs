@@ -31,7 +31,7 @@ use crate::report::{ClientReport, SourceReport};
 use crate::rounds::Rounds;
 use crate::uplink::{News, Uplink};
 use crate::view::RunId;
-use crate::{Link, Message, Packing, Secret, Time};
+use crate::{Link, Message, Packing, Right, Secret, Time};
 
 /// A source that a node has fenced waits this long for the view, in order to tell its caller why.
 const FENCE_VIEW_TIMEOUT: Duration = ms(500);
@@ -56,6 +56,7 @@ pub struct Source {
     range: Option<Range<usize>>,
     most_bytes: usize,
     packing: Packing,
+    is_member: bool,
     run: RunId,
     secret: Secret,
     phase: Phase,
@@ -89,6 +90,7 @@ impl Source {
             range,
             most_bytes,
             packing: Packing::default(),
+            is_member: false,
             run,
             secret,
             phase: Phase::Opening(None),
@@ -125,6 +127,11 @@ impl Source {
 
     pub fn with_packing(self, packing: Packing) -> Source {
         Source { packing, ..self }
+    }
+
+    /// Says which right it has. A member is trusted, which spares it some work.
+    pub fn with_right(self, right: Right) -> Source {
+        Source { is_member: right == Right::Member, ..self }
     }
 
     pub fn outlook(&self) -> &Outlook {

@@ -59,8 +59,9 @@ impl Source {
         let Some(Reply::Opened { source, incarnation }) = granted(up, id)? else { return Ok(()) };
         let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());
         let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
+        let (packing, has_digests) = (self.packing, !self.is_member && up.view().roster.needs_digests());
         let id =
-            Identity { run, graph, input, source, incarnation, secret, token_bytes, packing: self.packing };
+            Identity { run, graph, input, source, incarnation, secret, token_bytes, packing, has_digests };
         (self.phase, self.fenced_at) = (Phase::Surveying(id, Survey::default()), None);
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 /// What one survey found.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Adopted {
     /// The new incarnation writes nothing before this frame.
     pub from: u64,
@@ -26,6 +26,11 @@ impl Adopted {
     fn first_missing(&self, start: u64) -> u64 {
         let stray = self.strays.get(self.strays.partition_point(|stray| stray.end <= start));
         stray.filter(|stray| stray.start <= start).map_or(start.max(self.extent), |stray| stray.end)
+    }
+
+    /// Whether it would overrule any of a block with these tokens.
+    pub(crate) fn omits(&self, tokens: Range<u64>) -> bool {
+        self.first_missing(tokens.start) < tokens.end
     }
 
     /// The token after all that was found.

@@ -178,7 +178,8 @@ impl Record {
 /// A disk's blocks of the same place that begin with `bytes`.
 /// A node cannot know of a flipped bit before it reads it, so for some purposes a rotten copy counts.
 fn alike(label: Label, bytes: &[u8], image: &Image, counts_rotten: bool) -> impl Iterator<Item = Label> {
-    let blocks = image.blocks.range(Label { incarnation: 0, len: 0, crc: 0, body_crc: 0, ..label }..);
+    let blocks =
+        image.blocks.range(Label { incarnation: 0, len: 0, crc: 0, body_crc: 0, digest: None, ..label }..);
     blocks
         .take_while(move |(other, _)| (other.run, other.key) == (label.run, label.key))
         .filter(move |(other, theirs)| {
