@@ -240,6 +240,13 @@ impl Observer {
         self.releases.get(&(label, node)).is_some_and(|release| now <= release.asked + RELEASE_TIMEOUT)
     }
 
+    /// The node has decided to free this copy. A request that has lapsed by then excuses nothing.
+    pub fn freeing(&mut self, now: Time, node: usize, label: Label) {
+        if !self.is_releasing(now, node, label) {
+            self.releases.remove(&(label, node));
+        }
+    }
+
     /// Whether the control store says that a later source went on without this block. It is then no copy, even if
     /// that source has sent the same bytes. If all copies of acknowledged input were overruled, [`Self::freed`] tells.
     fn is_overruled(&self, label: Label, view: &View) -> bool {
@@ -373,9 +380,11 @@ impl Observer {
             nodes.filter(|&node| alike(label, bytes, &disks[node].image, counts_rotten).any(stands)).collect()
         };
         let (believed, holders) = (copies(true), copies(false));
+        // Unless a fault has taken one, two copies must stand, whatever else is overruled.
+        let was_no_copy = is_overruled && self.destroyed.contains_key(&(label.run, label.key));
         // A node that has a longer block in its place cannot know that this has rotted since.
         let is_excused =
-            believed.contains(&node) || is_overruled || release.is_some_and(|release| release.is_overtaken);
+            believed.contains(&node) || was_no_copy || release.is_some_and(|release| release.is_overtaken);
         let is_short = holders.is_empty() || (holders.len() < 2 && !is_excused);
         if is_short && record.is_accepted(feed, tokens.clone(), bytes) {
             let what = format!(
