@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It was G6. Nothing is lost, and no answer is wrong. `retune forget` of the dead node, accepting the loss, ends the wait, and status asks for it.
+Open, and it cannot be fixed without breaking P27. It was G6. Nothing is lost, and no answer is wrong. `retune forget` of the dead node, accepting the loss, ends the wait, and status asks for it.
 
 ## How it showed
 
@@ -15,13 +15,21 @@ To the cluster the damaged block looks like an acknowledged one whose other copy
 
 ## Fix
 
-None yet. The block's checksum is known, so a source that sends the same bytes might be let through. But [A16](A16-same-checksum.md) shows that equal checksums do not prove equal bytes.
-If the block *was* acknowledged, its output may have been read, so a wrong guess is a wrong answer, and the wait is only a delay. A safe fix needs a strong hash in every
-block's label, and an adoption that stays open until the source has sent the block again. It would not help a live source, which cannot.
+None is possible. Take two runs in which node b has synced a block, the source and node a then stop, and b's copy rots.
+
+1. Node a had synced it too, and the source was acknowledged. Its word of that reached nobody.
+2. The block never got to a.
+
+Every live process has the same state in both, and a new source must be told where it begins before it shows a byte. If it is told to begin at the block, then in run 1 it begins before what was acknowledged,
+which breaks P27, and a source that cannot repeat its samples replaces some that a may yet bring back (P11, P26). If it is told to begin after the block, then in run 2 the stream has a gap for ever (P3, P7).
+So it must wait for a, or for a person to give a up.
+
+A strong hash in every label would make only another operation safe: one in which a caller offers to repeat that very block. It would not help a live source.
 
 ## Tests
 
 `scripted::a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator` in the simulator. Its mark excuses only that a node had to be forgotten.
+A block is read from the disk there only after its node has restarted, so the test shows [C34](C34-one-crash-and-a-restart.md) too: a node is forgotten in 14 of its 16 seeds, with the damage or without.
 
 ## Cost
 
@@ -29,4 +37,4 @@ None.
 
 ## What was tried and failed
 
-No fix was tried.
+No fix was built, for the reason above.

@@ -15,10 +15,17 @@ A node that has restarted may have an old disk. So a block that was acknowledged
 
 ## Fix
 
-None. Take two runs in which the source, the dead node and the other node stop just after a block was acknowledged on those two, or just before it was sent, and the controller has not heard of it.
-In the first, the other node returns with a copy of its disk from before that block. In the second it returns with its own disk, which has the same bytes. No live node or controller can tell them apart.
-To go on is right in the second, and gives a position two contents in the first. So the wait can be removed only if every acknowledgement, or every output, first waits for a third witness.
-That is a change of protocol, and no output could flow without that witness.
+No complete fix is possible. Take two runs, with no controller in reach at first, and a source and a reader that reach only nodes a and b.
+
+1. The source writes one more block. Input and output must go on (P41, K16), so it is acknowledged and its output is read. The source, the reader, a and b stop. Node b returns with a copy of its disk from just before that block.
+2. They all stop just before that block is sent. Node b returns with its own disk, which has the same bytes as that copy.
+
+A controller is back, a stays away, and a new source opens. Every live process has the same state in both runs, so it does the same in both. To go on is right in run 2.
+In run 1 it begins before what was acknowledged (P27), believes an old disk (P10), and gives a position two contents (P26), although a may only be paused. So it must wait in both.
+A third witness of each acknowledgement would tell the runs apart, but then step 1 could not happen, which breaks P41.
+
+The proof needs a source that *may* have written more than the controller knows. That is so for any source that was killed, or is just idle, as in the test. The wait could be spared where the last incarnation had committed
+that it would write no more. Only ending the stream does that now, and after a power cut there is no such record.
 
 ## Tests
 
@@ -30,4 +37,4 @@ None.
 
 ## What was tried and failed
 
-No fix was tried.
+No fix was built, for the reason above. Nothing on the node's own disk can help, since an old copy has it too.
