@@ -1,14 +1,18 @@
-# B24: a standby that is silent for seconds cannot supply what only it has heard
+# B24: a standby that is silent for long cannot supply what only it has heard
 
 ## Status
 
-Open for a standby that is paused, or cut off from both the controller and the active gateway. No fix is possible for that. Fixed for one that is cut off only from the controller.
+Open for a standby that is paused, or cut off from both the controller and the active gateway, for over a minute or until the active gateway's buffer is three quarters full. No fix is possible for that.
+Fixed for a shorter silence, and for one that is cut off only from the controller. At a high rate the buffer is the limit: the default lasts about a second at 500 MB/s.
 
-Take two runs in which the active gateway misses a heap while its standby is silent. In the first, the standby's machine has died. Output must go on, so the heap becomes zeros after some time T.
-In the second, the standby is paused for longer than T, with the heap in its socket. No other process has the heap, and until T each of them sees just what it saw in the first run. So it becomes zeros here too.
+Take two runs in which the active gateway misses a heap while its standby is silent. In the first, the standby never comes back. Output must go on with nobody's help (P37), so the heap becomes zeros after some time T.
+In the second, the standby comes back just after T, with the heap. No other process has the heap, and until T each of them sees just what it saw in the first run. So it becomes zeros here too.
 By the time the standby wakes, those zeros are acknowledged, and beams may have been made of them, so they cannot be replaced. The zeros are flagged.
 
-Only T can be chosen. To wait until the buffer fills would let a dead standby stop output for that long, which at a low rate is hours, and would keep acknowledged copies from being made of all the antennas meanwhile.
+Only T can be chosen. A second review found that the 2 s which it was put time before samples, and made it a minute. It weighed two more ideas:
+
+- The kernel of a paused process still answers, and that of a dead machine does not. But a process may hang for ever too, so T stays finite for both, and one that is cut off looks like the dead one.
+- To wait until the buffer fills would stop output for hours at a low rate, and for good if the digitisers stop. All that time the other antennas would be only in one gateway's memory.
 
 ## How it showed
 
@@ -16,19 +20,25 @@ The standby was paused, with three heaps in its socket that the active gateway h
 
 ## Cause
 
-The active gateway waits 10 s for samples that a silent gateway has announced, and 2 s for those that it may have heard since (`gateway/pool/`). Notices travelled only through the controller.
+The active gateway waited 10 s for samples that a silent gateway had announced, and 2 s for those that it might have heard since (`gateway/pool/`). Notices travelled only through the controller.
 
 ## Fix
 
 They also take a [link between the gateways](C27-pooling-needs-a-controller.md). A gateway is silent only if it is so both ways.
 
+It is then awaited for a minute, for whatever it holds or may have heard, and that time does not count against it once it is back. If the buffer gets crowded meanwhile, the old limits hold for the rest
+of that silence, so that the buffer drains and has slack again. A gateway that starts also respects another for that minute, and the controller keeps a notice for 90 s.
+
 ## Tests
 
-In `tests/regressions/clients/test_gateway_pooling.py`: `test_a_standby_that_is_cut_off_from_the_controller_...`, and `test_a_standby_that_is_paused_for_long_...`, which is marked as open.
+In `tests/regressions/clients/test_gateway_pooling.py`: `test_a_standby_that_is_cut_off_from_the_controller_...`, and `test_a_standby_that_is_paused_for_long_...`, which failed before.
+So did `a_gateway_that_was_silent_for_most_of_a_minute_...` and `a_silent_gateway_is_given_up_in_the_end_...` in `gateway/pool/`. Three older tests there, and one in `controller/probes.rs`, had the old limits in them, and have the new ones.
+`test_a_standby_that_is_paused_until_the_buffer_is_crowded_...` is marked as open. A standby that is cut off both ways for seconds was run only as a unit test.
 
 ## Cost
 
-That of C27.
+That of C27. Also, in the minute after a gateway of a pair hangs or its machine dies, output waits at the first heap that the other misses, until that minute ends or the buffer is crowded.
+So does the end of the stream, and a gateway that is told to stop with such a heap in hand. A gateway that is killed on a live machine is seen to have exited, and is not awaited.
 
 ## What was tried and failed
 

@@ -5,6 +5,9 @@
 Open for a standby that falls silent while there is no controller, without refusing calls: it is paused, or its machine is dead or cut off. Output then waits at the first missed heap,
 until either is back or the buffer is three quarters full. No fix is possible that loses nothing, since a live standby whose link is cut looks just the same.
 
+A second review upheld that. The paused standby of the marked test has the missed heap, so output could go on only by losing it, which [B24](B24-silent-standby.md) forbids.
+Its kernel still answers, but that is a reason to wait. A dead machine's does not, and neither does one behind a cut link.
+
 Fixed otherwise. It came with the fix of [B22](B22-gateways-pool-samples.md), and broke the promise that ingress and output go on without a controller.
 
 ## How it showed

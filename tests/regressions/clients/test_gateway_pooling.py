@@ -148,7 +148,6 @@ def test_samples_that_are_to_be_pooled_outlast_a_restart_of_the_controller(bed):
     assert_all_is_stored(bed, array.sent)
 
 
-@pytest.mark.open_bug("B24", timing=True)
 def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
     active, standby, array = start(bed)
 
@@ -159,6 +158,20 @@ def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
     send_heaps(array, 1)
     end = array.sent
     eventually(lambda: mark(bed, "ingested") >= end, 20)
+    bed.signal(["standby"], signal.SIGCONT)
+
+    assert_all_is_stored(bed, end)
+
+
+@pytest.mark.open_bug("B24", timing=True)
+def test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard(bed):
+    """The buffer has room for 128 heaps of each antenna."""
+    active, standby, array = start(bed, "--buffer", "4MiB")
+
+    bed.signal(["standby"], signal.SIGSTOP)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    end = array.sent
+    require(eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "output to go on")
     bed.signal(["standby"], signal.SIGCONT)
 
     assert_all_is_stored(bed, end)

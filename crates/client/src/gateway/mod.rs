@@ -40,7 +40,7 @@ use self::link::Links;
 pub use self::listener::Monitor;
 pub(crate) use self::mend::complete_flags;
 use self::note::Note;
-use self::pool::{PEER_TIMEOUT, Pool};
+use self::pool::{PEER_TIMEOUT, Pool, SILENT_PEER_TIMEOUT};
 use self::shared::SharedPool;
 pub use self::socket::bind;
 use self::standby::{Observation, PROBE_INTERVAL, SILENCE_TIMEOUT, Standby};
@@ -158,7 +158,7 @@ impl Gateway {
             let is_alone = probe
                 .notices
                 .iter()
-                .all(|it| it.body.is_empty() || it.hung_up_for.is_some() || it.age >= PEER_TIMEOUT);
+                .all(|it| it.body.is_empty() || it.hung_up_for.is_some() || it.age >= SILENT_PEER_TIMEOUT);
             let progress = post.progress(&probe).filter(|progress| progress.is_live() || !is_alone);
             // Before any source is opened, so that a mistake does not cost a running gateway its place.
             let noted = post.noted_origin();

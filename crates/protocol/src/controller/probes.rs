@@ -15,7 +15,7 @@ use crate::view::RunId;
 use crate::{Link, Time};
 
 /// Longer than any gateway waits for another.
-const NOTICE_LIFETIME: Duration = ms(30_000);
+const NOTICE_LIFETIME: Duration = ms(90_000);
 
 /// The last notice of each gateway, oldest first.
 #[derive(Default)]
@@ -132,6 +132,6 @@ mod tests {
         post(&mut notices, 10, 2, 4..8, "elsewhere");
         notices.lost(ms(20), Link::Caller(1));
         assert_eq!(post(&mut notices, 50, 3, 0..4, ""), [("new".into(), ms(40), Some(ms(30)))]);
-        assert_eq!(post(&mut notices, 40_000, 3, 0..4, ""), []);
+        assert_eq!(post(&mut notices, 100_000, 3, 0..4, ""), []);
     }
 }

@@ -26,9 +26,12 @@ const MAX_LINKED_PATCH_BYTES: usize = 2 << 20;
 const OVERHEAD_BYTES: usize = 16;
 /// Further gateways of a slice are ignored.
 pub(super) const MAX_PEERS: usize = 32;
-/// Output waits this long for samples that a silent gateway is known to hold. It may only be paused.
+/// Output waits this long for samples that a silent gateway holds or may have heard, if the buffer has room. It may
+/// only be paused or cut off, and its samples cannot be replaced. The limit is for a machine that is dead for good.
+pub(super) const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(60);
+/// It waits this long for a gateway that refuses calls, or that speaks but does not settle what it hears.
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(10);
-/// It waits this long for those that a silent gateway may have heard since its last notice.
+/// A gateway whose last notice is this old is silent, and what it has heard since is unknown.
 const UNKNOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// It waits this long for the next notice of one that heard nothing of those antennas, in case that has changed.
 const NEWS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -73,7 +76,9 @@ struct Peer {
     linked_at: Option<Duration>,
     /// Whether nothing listens any more where it used to take our calls.
     is_refusing: bool,
-    /// Until then it was held up by the cluster, or had no way to be heard.
+    /// Whether our buffer has been crowded during its present silence. To go on waiting would leave it no slack.
+    has_outlasted_buffer: bool,
+    /// Until then it was held up by the cluster, was silent, or had no way to be heard.
     excused_at: Duration,
 }
 
@@ -123,11 +128,13 @@ impl Pool {
         for peer in self.peers.values_mut() {
             let counted = if is_held_up && peer.is_refusing { step } else { with_controller };
             peer.age += counted;
-            if counted < step {
+            peer.has_outlasted_buffer |= peer.silence >= UNKNOWN_TIMEOUT && self.hearing.is_crowded;
+            if counted < step || peer.age >= UNKNOWN_TIMEOUT {
                 peer.excused_at = self.now;
             }
         }
-        self.peers.retain(|_, peer| peer.age < PEER_TIMEOUT);
+        self.peers
+            .retain(|_, peer| peer.age < if peer.is_refusing { PEER_TIMEOUT } else { SILENT_PEER_TIMEOUT });
     }
 
     /// A call to that gateway was refused, at an address at which it has answered before.
@@ -211,7 +218,7 @@ impl Pool {
                 it >= RECONNECT_TIMEOUT
                     && link_silence.is_none_or(|silence| silence + RECONNECT_TIMEOUT / 2 >= it)
             });
-            if has_exited || silence >= PEER_TIMEOUT {
+            if has_exited || silence >= SILENT_PEER_TIMEOUT {
                 self.peers.remove(&id);
                 continue;
             }
@@ -309,12 +316,14 @@ impl Pool {
                 age: silence,
                 linked_at: None,
                 is_refusing: false,
+                has_outlasted_buffer: false,
                 excused_at: Duration::ZERO,
             },
         };
         peer.is_refusing &= silence >= NEWS_TIMEOUT;
+        peer.has_outlasted_buffer &= silence >= UNKNOWN_TIMEOUT;
         (peer.silence, peer.age) = (silence, silence);
-        if peer.body.is_full {
+        if peer.body.is_full || silence >= UNKNOWN_TIMEOUT {
             peer.excused_at = self.now;
         }
         self.peers.insert(id, peer);
@@ -351,9 +360,9 @@ impl Pool {
     /// Whether `peer` holds what `ours` lack, or has yet to settle it. We have waited for that `since` then.
     fn can_add(&self, peer: &Peer, ours: &Holdings, since: Duration) -> bool {
         let Body { holdings, reach, .. } = &peer.body;
-        let may_settle =
-            peer.silence < UNKNOWN_TIMEOUT && self.now - since.max(peer.excused_at) < PEER_TIMEOUT;
-        holdings.surplus(ours).next().is_some()
+        let may_settle = !peer.has_outlasted_buffer && self.now - since.max(peer.excused_at) < PEER_TIMEOUT;
+        let may_supply = !peer.has_outlasted_buffer || peer.age < PEER_TIMEOUT;
+        (may_supply && holdings.surplus(ours).next().is_some())
             || (may_settle && ours.lacks(|antenna| holdings.end()..reach[antenna] / self.settings.stretch))
     }
 

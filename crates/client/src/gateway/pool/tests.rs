@@ -67,7 +67,7 @@ fn zeros_wait_for_a_gateway_that_still_hears_their_antenna_and_for_no_other() {
         standby.hearing.reach = reach.into();
         tell(&standby, &mut active);
         assert_eq!(active.decided(0).is_none(), is_awaited);
-        active.read_relayed(&[PostedNotice { age: UNKNOWN_TIMEOUT, ..posted(&standby) }]);
+        active.read_relayed(&[PostedNotice { age: SILENT_PEER_TIMEOUT, ..posted(&standby) }]);
         assert!(active.decided(0).is_some());
     }
 }
@@ -84,11 +84,56 @@ fn samples_of_a_silent_gateway_are_given_up_late_and_those_of_one_that_has_exite
         active.advance(STEP);
         silence += STEP;
     }
-    assert_eq!(silence, PEER_TIMEOUT);
+    assert_eq!(silence, SILENT_PEER_TIMEOUT);
 
     tell(&standby, &mut active);
     active.read_relayed(&[PostedNotice { hung_up_for: Some(RECONNECT_TIMEOUT), ..posted(&standby) }]);
     assert!(active.decided(0).is_some());
+}
+
+/// The active gateway has missed a heap of an antenna that its standby heard when it fell silent.
+fn with_a_silent_standby() -> (Pool, Pool) {
+    let (mut active, mut standby) = (gateway(true, &[[1, 0]]), gateway(false, &[]));
+    standby.hearing.reach = vec![u64::MAX; 2];
+    tell(&standby, &mut active);
+    (active, standby)
+}
+
+/// The controller passes on the standby's last notice as it ages. Returns its age when the first piece is decided.
+fn keep_silent(active: &mut Pool, standby: &Pool, ages: std::ops::Range<Duration>) -> Option<Duration> {
+    (0..).map(|step| ages.start + STEP * step).take_while(|age| ages.contains(age)).find(|&age| {
+        active.advance(STEP);
+        active.read_relayed(&[PostedNotice { age, ..posted(standby) }]);
+        active.decided(0).is_some()
+    })
+}
+
+#[test]
+fn a_gateway_that_was_silent_for_most_of_a_minute_supplies_what_it_heard_meanwhile() {
+    let (mut active, mut standby) = with_a_silent_standby();
+    assert_eq!(keep_silent(&mut active, &standby, STEP..Duration::from_secs(59)), None);
+
+    tell(&standby, &mut active);
+    active.advance(NEWS_TIMEOUT);
+    assert!(active.decided(0).is_none(), "it has yet to read its socket");
+    standby.receive(Some(piece([0, 1])));
+    converse(&mut active, &mut standby);
+    assert_eq!(*active.decided(0).unwrap().flags, [1, 1]);
+}
+
+#[test]
+fn a_silent_gateway_is_given_up_in_the_end_or_once_the_buffer_has_been_crowded() {
+    let (mut active, standby) = with_a_silent_standby();
+    assert_eq!(keep_silent(&mut active, &standby, STEP..Duration::MAX), Some(SILENT_PEER_TIMEOUT));
+
+    let (mut active, standby) = with_a_silent_standby();
+    keep_silent(&mut active, &standby, STEP..PEER_TIMEOUT);
+    for is_crowded in [true, false] {
+        active.hearing.is_crowded = is_crowded;
+        assert_eq!(keep_silent(&mut active, &standby, PEER_TIMEOUT..Duration::MAX), Some(PEER_TIMEOUT));
+    }
+    tell(&standby, &mut active);
+    assert_eq!(keep_silent(&mut active, &standby, STEP..2 * PEER_TIMEOUT), None, "it was heard again");
 }
 
 #[test]
@@ -192,7 +237,7 @@ fn a_refusal_is_forgotten_once_the_gateway_is_heard() {
 
 #[test]
 fn a_gateway_has_time_to_get_back_to_a_controller_that_was_away() {
-    for (age, hung_up_for) in [(UNKNOWN_TIMEOUT, None), (PEER_TIMEOUT, None), (STEP, Some(OUTAGE))] {
+    for (age, hung_up_for) in [(SILENT_PEER_TIMEOUT, None), (STEP, Some(OUTAGE))] {
         let (mut active, standby) = without_controller(false);
         active.receive(Some(piece([1, 0])));
         let returned_at = active.now;
