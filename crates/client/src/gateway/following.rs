@@ -29,13 +29,15 @@ struct Lone {
     vouched: u64,
     /// How far it was ahead of our digitisers when we last heard them. That is an error of its clock.
     error: u64,
-    /// How far they were beyond `vouched` then, and so bore out its jumps.
+    /// How far they were beyond `vouched` then, or our slice was when this gateway started. That bears out its jumps.
     borne_out: u64,
 }
 
+/// Our slice had reached `first` when this gateway started.
 pub(super) async fn follow_others(
     client: &Client,
     input: usize,
+    first: u64,
     settings: &Settings,
     monitor: &Monitor,
 ) -> Infallible {
@@ -44,6 +46,9 @@ pub(super) async fn follow_others(
     loop {
         let others = other_slices(client, input, settings);
         update_lones(&mut lones, client, &others, settings).await;
+        for lone in lones.values_mut().filter(|lone| lone.vouched > 0) {
+            lone.borne_out = lone.borne_out.max(first.saturating_sub(lone.vouched));
+        }
         let (heaps, agreed) = (monitor.counts().heaps, monitor.hearing().agreed);
         sleep(FOLLOW_EVERY).await;
         let (is_moving, is_used) = (agreed != monitor.hearing().agreed, heaps != monitor.counts().heaps);

@@ -28,8 +28,8 @@ pub(super) struct Clock {
     /// The furthest that a quorum has agreed on.
     pub agreed: u64,
     overdue: u64,
-    /// How far the only digitiser has jumped, with no other to bear it out, and when it last did.
-    lone_jump: Option<(u64, Duration)>,
+    /// How far the only digitiser has jumped. Its own gateway has no choice but to follow it, and others should not.
+    pub doubt: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,7 +73,7 @@ impl Clock {
             position,
             agreed: 0,
             overdue: position,
-            lone_jump: None,
+            doubt: 0,
         }
     }
 
@@ -89,7 +89,7 @@ impl Clock {
         let skipped = sender.position().saturating_sub(before.max(self.position) + length);
         if skipped > if before == 0 { 0 } else { MAX_SKIPPED_HEAPS * length } {
             (sender.jump, sender.jumped_at) = (sender.jump + skipped, now);
-            self.lone_jump = is_alone.then(|| (self.lone_jump.map_or(0, |(jump, _)| jump) + skipped, now));
+            self.doubt += if is_alone { skipped } else { 0 };
         }
         sender.concede(self.position);
     }
@@ -108,10 +108,18 @@ impl Clock {
         }
     }
 
-    /// How much of `position` others should not believe yet. A lone digitiser's own gateway has no choice but to follow it.
-    pub fn doubt(&mut self, now: Duration, can_wait: bool) -> u64 {
-        self.lone_jump.take_if(|(_, then)| !can_wait || now.saturating_sub(*then) >= LONE_JUMP_TIMEOUT);
-        self.lone_jump.map_or(0, |(jump, _)| jump)
+    /// Takes on the doubt of the slice's other gateways, which vouch for no more than `vouched`.
+    pub fn inherit_doubt(&mut self, vouched: u64) {
+        if self.senders.len() == 1 {
+            self.doubt = self.position.saturating_sub(vouched);
+        }
+    }
+
+    /// Whether the digitisers have stopped for so long that a lone one's jump is to be believed.
+    ///
+    /// While it sends, doubt only delays output by the jump. Once it has stopped, its last samples would never come out.
+    pub fn has_long_stopped(&self, now: Duration) -> bool {
+        self.heard_at.is_some_and(|then| now.saturating_sub(then) >= LONE_JUMP_TIMEOUT)
     }
 
     /// The position that the senders had passed `wait` ago.

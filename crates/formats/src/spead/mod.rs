@@ -117,6 +117,11 @@ impl Receiver {
         self.window.hearing(now)
     }
 
+    /// Tells a new receiver the furthest [`Hearing::vouched`] of the gateways that had its slice before it.
+    pub fn inherit_doubt(&mut self, vouched: u64) {
+        self.window.inherit_doubt(vouched);
+    }
+
     /// Tells it how far other digitisers of the array have got, which matters when all of ours are silent.
     pub fn follow(&mut self, now: Duration, position: u64) {
         self.window.follow(now, position);

@@ -297,7 +297,7 @@ fn a_buffer_from_which_nothing_is_taken_is_crowded_before_it_overflows() {
 }
 
 #[test]
-fn a_lone_digitisers_jump_is_vouched_for_after_a_minute_or_once_the_buffer_fills() {
+fn a_lone_digitisers_jump_is_vouched_for_a_minute_after_it_stops_or_once_the_buffer_fills() {
     let doubt = |array: &mut Array| {
         let hearing = array.receiver.hearing(array.now());
         hearing.agreed.saturating_sub(hearing.vouched) / HEAP
@@ -309,9 +309,10 @@ fn a_lone_digitisers_jump_is_vouched_for_after_a_minute_or_once_the_buffer_fills
         array.run(100, |_| Some(500));
         assert!((499..=500).contains(&doubt(&mut array)));
         if is_taken {
-            array.run(59_000, |_| Some(500));
+            array.run(70_000, |_| Some(500));
+            array.run(59_000, |_| None);
             assert!(doubt(&mut array) > 0);
-            array.run(1000, |_| Some(500));
+            array.run(1100, |_| None);
         }
         while doubt(&mut array) > 0 {
             assert!(!is_taken && !array.receiver.hearing(array.now()).is_crowded);
