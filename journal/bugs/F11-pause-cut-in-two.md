@@ -1,8 +1,8 @@
-# F11: a pause with a few tokens in its middle shortens the lead
+# F11: a pause with a few tokens in its middle shortened the lead
 
 ## Status
 
-Open. It is what [F4](F4-lead-after-a-pause.md) left. It costs only time, and only if every controller is lost within two leads of the pause.
+Fixed. It was what [F4](F4-lead-after-a-pause.md) left.
 
 ## How it showed
 
@@ -10,20 +10,22 @@ In the outside check's scene `leaderless`, with a lead of 5 s and a pause of 2.5
 
 ## Cause
 
-`Trail::pause_since` leaves a gap out of the pace only if it is over twice as long as any other. The last 764 tokens before the pause did not fill a frame, and were counted as ingested 1.2 s into it. That made two like gaps.
+`Trail::pause_since` left a gap out of the pace only if it was over twice as long as any other. The last 764 tokens before the pause did not fill a frame, and were counted as ingested 1.2 s into it. That made two like gaps.
 
 ## Fix
 
-None yet. Long gaps that follow each other with less than a frame between them might count as one.
+A pause is the longest gap together with the steps on either side over which the stream moved at under a quarter of its mean pace. So it does not matter how many pieces it is cut into.
+
+As before, two like pauses with a real stretch of the stream between them are part of the pace. So are a few tokens between two rests of over 3 s each, after which the lead is halved.
 
 ## Tests
 
-`test_output_outlasts_a_controller_that_dies_after_a_pause_with_a_few_tokens_in_it` in `tests/regressions/outside/test_horizon.py`, which is marked as open.
+`the_lead_outlasts_a_pause_with_a_few_tokens_in_it` in `controller/trail.rs`, which fails without the fix, and `test_output_outlasts_a_controller_that_dies_after_a_pause_with_a_few_tokens_in_it` in `tests/regressions/outside/test_horizon.py`.
 
 ## Cost
 
-None.
+If the input slows to a trickle, the lead keeps the earlier pace for up to two leads, as it does after a pause.
 
 ## What was tried and failed
 
-No fix was tried.
+Nothing.

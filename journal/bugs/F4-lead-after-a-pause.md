@@ -1,6 +1,6 @@
 # F4: after a pause of the input, output outlasted the controller by less than the lead
 
-**Status.** Fixed. A pause that a few tokens cut in two is [F11](F11-pause-cut-in-two.md), and is open.
+**Status.** Fixed. A pause that a few tokens cut in two was [F11](F11-pause-cut-in-two.md).
 
 **How it showed.** With a lead of 5 s, a pause of 2.7 s and then 2 s of input, output went on for less than 4 s without a controller.
 

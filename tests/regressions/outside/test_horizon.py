@@ -45,7 +45,6 @@ def test_output_outlasts_a_controller_that_dies_after_a_pause(bed):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("F11", timing=True)
 def test_output_outlasts_a_controller_that_dies_after_a_pause_with_a_few_tokens_in_it(bed):
     assert_that_output_outlasts_the_controller(bed, pause=2.7, is_split=True)
 

@@ -13,6 +13,8 @@ use crate::view::Marks;
 
 /// A shorter gap in the input is ordinary jitter.
 const MIN_PAUSE: Duration = ms(250);
+/// A pause lasts for as long as the stream is this many times slower than its mean pace.
+const SLOWDOWN_IN_A_PAUSE: u128 = 4;
 
 #[derive(Default)]
 pub(super) struct Trail {
@@ -74,12 +76,26 @@ impl Trail {
         at_pace(moved, time).max(unbroken.unwrap_or(0))
     }
 
-    /// The time and the positions of the one step since `then` that took far longer than any other, if there is one.
+    /// The time and the positions of the one pause since `then` that was far longer than any other gap, if there is one.
+    ///
+    /// It is the longest step, together with the steps on either side over which the stream hardly moved. The last
+    /// tokens before a pause may be counted well into it.
     fn pause_since(&self, then: Time) -> Option<(Duration, u64)> {
-        let steps = self.steps.range(self.steps.partition_point(|&(time, _)| time < then)..);
-        let lengths = steps.clone().zip(steps.skip(1)).map(|(from, to)| (to.0 - from.0, to.1 - from.1));
-        let longest = lengths.clone().max().filter(|&(time, _)| time >= MIN_PAUSE)?;
-        (lengths.filter(|&(time, _)| time * 2 > longest.0).count() == 1).then_some(longest)
+        let steps: Vec<_> =
+            self.steps.range(self.steps.partition_point(|&(time, _)| time < then)..).collect();
+        let length = |from: usize, to: usize| (steps[to].0 - steps[from].0, steps[to].1 - steps[from].1);
+        let last = steps.len().checked_sub(1)?;
+        let longest = (0..last).max_by_key(|&step| length(step, step + 1))?;
+        let (all_time, all_moved) = length(0, last);
+        let idleness = |(time, moved): (Duration, u64)| {
+            let at_pace = all_time.as_nanos() * u128::from(moved) / u128::from(all_moved);
+            time.as_nanos() as i128 - (SLOWDOWN_IN_A_PAUSE * at_pace) as i128
+        };
+        let from = (0..=longest).max_by_key(|&from| idleness(length(from, longest)))?;
+        let to = (longest + 1..=last).max_by_key(|&to| idleness(length(longest + 1, to)))?;
+        let pause = length(from, to);
+        let is_alone = (0..from).chain(to..last).all(|step| length(step, step + 1).0 * 2 <= pause.0);
+        (length(longest, longest + 1).0 >= MIN_PAUSE && is_alone).then_some(pause)
     }
 }
 
@@ -145,6 +161,18 @@ mod tests {
             let trail = &mut Trail::default();
             follow(trail, 0, steady(0..20_000));
             let leads = follow(trail, 0, steady(20_000..40_000).map(|(time, at)| (time + pause, at)));
+            assert!(leads.iter().all(|lead| lead.abs_diff(5000) <= 1), "{leads:?}");
+        }
+    }
+
+    #[test]
+    fn the_lead_outlasts_a_pause_with_a_few_tokens_in_it() {
+        for crumbs in [&[1350][..], &[900, 1800], &[1300, 1350, 1400], &[400, 800, 1200, 1600, 2000, 2400]] {
+            let trail = &mut Trail::default();
+            follow(trail, 0, steady(0..20_001));
+            let crumbs = crumbs.iter().zip(1..).map(|(time, count)| (20_000 + time, 20_000 + 5 * count));
+            let rest = steady(20_050..40_000).map(|(time, at)| (time + 2700, at));
+            let leads = follow(trail, 0, crumbs.chain(rest));
             assert!(leads.iter().all(|lead| lead.abs_diff(5000) <= 1), "{leads:?}");
         }
     }
