@@ -27,5 +27,11 @@ None.
 
 ## What was tried and failed
 
-No code was tried. A vote of the readers would leave an honest one stalled if only its output or slice is late, and a liar can be many readers.
-Nor can the nodes bear a reader out by the work that they did for the old plan, since a liar can ask for that work. They would have to time the new plan's answers themselves.
+No code was tried. These were weighed, and each would let a slow plan stall an honest reader (P4), which is worse than the bug:
+
+- **A vote of the readers.** Only one reader's output or slice may be late, and a liar can be many readers. Even a reader of the same slice is no witness: one that trails gets results that are already made, and passes any plan.
+- **The nodes' work for the old plan.** A liar can ask for that work.
+- **The nodes' timing of the new plan.** A reader that has had help cancels the late task, so a node sees it last only a few hundred milliseconds, as tasks of sound plans do. Nor does a node see the time on a reader's link.
+
+No fix can be whole. A reader can take the new plan's answers slowly, or load its nodes with requests, and then every other process sees just what it would if that plan were too slow for an honest reader.
+The right `read` can also stop the whole stream, by confirming nothing.
