@@ -1,8 +1,9 @@
-# C38: a reader behind one slow link with a long queue gets almost nothing
+# C38: a reader behind one slow link with a long queue gets only a part of what it could carry
 
 ## Status
 
-Open. It is what [C8](C8-slow-links.md) left. Nothing is lost, no answer is wrong, and the reader goes on as soon as the link is faster. Meanwhile its subscription holds output, as any slow reader's does.
+Open in part. A reader no longer gets almost nothing, but each answer may cross up to three times, so it may get only a third of what its link could carry.
+Nothing is lost, and no answer is wrong. It is what [C8](C8-slow-links.md) left.
 
 ## How it showed
 
@@ -11,25 +12,37 @@ With a relay that has one queue for all nodes, a reader got 1 of 40 frames in 40
 
 ## Cause
 
-Progress is judged for each node alone (`uplink/peers.rs`). While one node's answers fill the queue, no byte comes from another, and after 4 s the reader hangs up on it and asks again.
-What was sent on the old connection still has to cross, so the queue grows, and the new connection is hung up on in turn. `ss` showed closed connections with tens of kilobytes each to send, and a queue of 16 to 22 s.
+Progress was judged for each node alone (`uplink/peers.rs`). While one node's answers filled the queue, no byte came from another. After 200 ms the reader asked for all of that one's work elsewhere, and after 4 s it hung up and asked again.
+What had been sent still had to cross, so the queue grew, and the new connection was hung up on in turn. `ss` showed closed connections with tens of kilobytes each to send, and a queue of 16 to 22 s.
 
 It takes a queue of over 4 s that several nodes share. The tests of C8 give each connection a link of its own.
 
+What is left has another cause. A request stands at all three candidates of a frame, and a reader cancels it only once it has the answer. If that takes over 800 ms,
+the next candidate makes and sends the answer too (`ANSWER_TIMEOUT` in `node/work/takeover.rs`).
+
 ## Fix
 
-None yet. A reader might keep a connection while answers come from other nodes, and wait twice as long after each hang-up that brought nothing.
-Both delay the recovery from a partition, which is what the 4 s are for. Or it might ask for no more at once than its link has lately carried in a second or two.
+A client blames a node only for what its own link does not explain (`uplink/downlink.rs`).
+
+- It does not hang up while answers still come, from any node, to requests that are older than its unanswered ping, or while a long message gets further. Those are finite, and an answer to a newer request excuses nothing.
+- When a ping is 100 ms old, it pings three other nodes as *witnesses*. The node counts as silent only once one of them has answered, or nothing has come for a second.
+
+For the rest, a reader whose witnesses are slow might withdraw its requests from all but the first candidate. That was not tried: it would also stop takeovers whenever the nodes are slow to answer pings.
 
 ## Tests
 
-`test_a_reader_gets_its_output_although_answers_wait_behind_those_of_other_nodes` in `tests/regressions/flow/test_slow_client_link.py`, which is marked as open.
-It fails in only some runs, by the order in which the nodes' bytes enter the queue: three were seen to pass.
+`a_reader_gets_its_output_although_answers_wait_behind_those_of_other_nodes` in the simulator's `slow_links.rs`, whose nodes can now share a queue. Output that crosses in 20 s took 29 s on average, and takes 21 s.
+With a queue of 40 s the old code broke a promise. Two unit tests in `uplink/peers.rs` also fail without the fix. The outside check's scene held in two runs, one with the seed that had failed.
+
+The test of the same name in `tests/regressions/flow/test_slow_client_link.py` allows for two copies, and is still marked as open. On starved cores it failed in 4 runs of 23, with 24 to 36 of its 40 frames.
+There the first answers took over 800 ms to make, so copies got in between them.
+
+A source whose small blocks share one slow link to several nodes was not run. Neither was a queue of over 30 s on real connections, where a message that stands still for so long ends its connection.
 
 ## Cost
 
-None.
+A few more pings. If no node answers at all, a client turns to others after 1 s and not 200 ms. While the stream flows, it hangs up on a node that is cut off later, by the time that its standing requests take to be answered.
 
 ## What was tried and failed
 
-No fix was tried.
+The first rule alone left a mean of about 30 s in the simulator, since copies got ahead of first answers. To hold back hedged requests too made almost no difference, and was dropped.

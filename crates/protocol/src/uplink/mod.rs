@@ -3,6 +3,7 @@
 mod checking;
 mod controller;
 mod dealing;
+mod downlink;
 mod outbox;
 mod peers;
 mod views;
@@ -117,6 +118,9 @@ impl Uplink {
 
     /// Nothing goes to a node whose link is lost, until [`News::Back`].
     pub fn send_with(&mut self, link: Link, message: Message, body: Bytes) {
+        if let (Message::Want(want), None) = (&message, self.me) {
+            self.peers.downlink.note_request(want.id);
+        }
         match (link, self.me) {
             (MYSELF, Some(me)) => self.loopback.push_back((Link::Node(me), message, body)),
             (Link::Node(node), Some(me)) if node == me => self.loopback.push_back((MYSELF, message, body)),
@@ -141,6 +145,9 @@ impl Uplink {
     }
 
     fn ping(&mut self, node: NodeId) {
+        if self.me.is_none() {
+            self.peers.downlink.note_ping(self.now, node);
+        }
         let message = Message::Ping { version: self.view().version() };
         self.out.push_back(Net::Send { link: Link::Node(node), message, body: Bytes::new() });
     }
@@ -148,6 +155,11 @@ impl Uplink {
     /// Returns the message unless it was the uplink's own business.
     pub fn receive(&mut self, now: Time, link: Link, message: Message) -> Option<Message> {
         self.advance(now);
+        match (link, &message, self.me) {
+            (Link::Node(_), Message::Answer { id, .. }, None) => self.peers.note_traffic(self.now, Some(*id)),
+            (Link::Node(node), Message::Pong { .. }, _) => self.peers.downlink.note_pong(node),
+            _ => {}
+        }
         match link {
             Link::Node(_) | Link::Controller if matches!(message, Message::Receiving) => {
                 self.note_progress(link);
@@ -203,6 +215,9 @@ impl Uplink {
     }
 
     fn note_progress(&mut self, link: Link) {
+        if self.me.is_none() {
+            self.peers.note_traffic(self.now, None);
+        }
         match link {
             Link::Node(node) => self.peers.note_progress(self.now, node),
             Link::Controller => self.controller.note_progress(self.now),
@@ -242,6 +257,11 @@ impl Uplink {
         for chore in self.peers.tick(self.now, lull, |node| roster.is_readable(node)) {
             match chore {
                 Chore::Ping(node) => self.ping(node),
+                Chore::PingWitnesses => self
+                    .peers
+                    .witnesses(self.view().roster.serving())
+                    .into_iter()
+                    .for_each(|it| self.ping(it)),
                 Chore::HangUp(node) => self.hang_up(Link::Node(node)),
                 Chore::FellSilent(node) => self.news.push_back(News::Silent(node)),
             }

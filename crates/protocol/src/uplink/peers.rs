@@ -5,12 +5,17 @@
 //!
 //! A peer whose answer to a ping waits behind a long message is *silent*, so its work is asked of others too. But while
 //! that message gets further, the peer is neither hung up on nor accused.
+//!
+//! At a client, it may also wait behind what other peers have sent (see [`super::downlink`]). While that still comes
+//! in, the peer is not hung up on, and it is silent only once a witness has answered.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use retune_compiler::NodeId;
 
+use super::downlink::Downlink;
 use crate::machine::{Time, ms};
 use crate::settings::{MIN_SILENCE_TIMEOUT, TRANSFER_TIMEOUT};
 
@@ -26,6 +31,8 @@ const ABSENT: Duration = ms(1000);
 /// After a partition TCP can take minutes to try again; a fresh connection does not.
 const HOPELESS: Duration = ms(4000);
 const REDIAL: Duration = ms(200);
+/// One is enough, but it may have failed together with the peer that is in question.
+const WITNESSES: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -34,6 +41,7 @@ pub(crate) struct Peers {
     uneasy: BTreeSet<NodeId>,
     /// How long a ping usually takes, whoever answers it.
     usual: Duration,
+    pub downlink: Downlink,
 }
 
 #[derive(Default)]
@@ -42,6 +50,10 @@ struct Peer {
     /// When a long message last got further on its link, in either direction.
     progressed: Option<Time>,
     pinged: Option<Time>,
+    /// The newest request that went to any peer before that ping.
+    pinged_after: u64,
+    /// When something last came from another peer that the answer to that ping may be waiting behind.
+    queued: Time,
     /// When to dial again.
     lost: Option<Time>,
     silent_since: Option<Time>,
@@ -57,6 +69,7 @@ impl Peer {
 
 pub(crate) enum Chore {
     Ping(NodeId),
+    PingWitnesses,
     HangUp(NodeId),
     FellSilent(NodeId),
 }
@@ -83,6 +96,18 @@ impl Peers {
 
     pub fn note_progress(&mut self, now: Time, node: NodeId) {
         self.peers.entry(node).or_default().progressed = Some(now);
+    }
+
+    /// A link that all peers may share has carried the answer to this request, or part of some long message.
+    ///
+    /// An answer to a request that is newer than a ping has overtaken it, so it is no excuse for that peer.
+    pub fn note_traffic(&mut self, now: Time, request: Option<u64>) {
+        for node in &self.uneasy {
+            let peer = self.peers.get_mut(node).expect("an uneasy peer is a peer");
+            if request.is_none_or(|id| id <= peer.pinged_after) {
+                peer.queued = now;
+            }
+        }
     }
 
     /// Whether its link is busy with a long message. To send or fetch a block again would only lengthen the queue.
@@ -133,7 +158,18 @@ impl Peers {
         (self.usual * 6).clamp(SILENT, SILENT_IN_A_CROWD)
     }
 
+    /// Those of `nodes` that are likeliest to answer a ping.
+    pub fn witnesses(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = nodes.filter(|&node| !self.is_silent(node)).collect();
+        nodes.sort_by_key(|node| {
+            (self.uneasy.contains(node), Reverse(self.peers.get(node).map(|it| it.heard)))
+        });
+        nodes.truncate(WITNESSES);
+        nodes
+    }
+
     pub fn lose(&mut self, now: Time, node: NodeId) {
+        self.downlink.lose(node);
         let peer = self.peers.entry(node).or_default();
         *peer = Peer {
             lost: Some(now + REDIAL),
@@ -156,7 +192,7 @@ impl Peers {
         let peer = self.peers.entry(node).or_default();
         let ping = peer.pinged.is_none() && peer.lost.is_none() && now >= peer.heard.max(since) + QUIET;
         if ping {
-            peer.pinged = Some(now);
+            (peer.pinged, peer.pinged_after) = (Some(now), self.downlink.newest_request());
             self.uneasy.insert(node);
         }
         ping
@@ -169,9 +205,18 @@ impl Peers {
             let peer = self.peers.get_mut(&node).expect("an uneasy peer is a peer");
             peer.progressed = peer.progressed.map(|at| now.min(at + lull));
             peer.pinged = peer.pinged.map(|at| now.min(at + lull));
+            peer.queued = now.min(peer.queued + lull);
             if let Some(pinged) = peer.pinged {
-                if now >= peer.still_since(pinged) + HOPELESS.max(patience * 4) {
+                if now >= peer.still_since(pinged).max(peer.queued) + HOPELESS.max(patience * 4) {
                     chores.push(Chore::HangUp(node));
+                } else if peer.silent_since.is_none()
+                    && self.downlink.may_hold(pinged)
+                    && now < pinged.max(peer.queued) + ABSENT
+                {
+                    // Witnesses are pinged early, so that a dead peer is passed over no later than without them.
+                    if now >= pinged + patience / 2 && self.downlink.probe(now, pinged) {
+                        chores.push(Chore::PingWitnesses);
+                    }
                 } else if now >= pinged + patience && peer.silent_since.is_none() {
                     peer.silent_since = Some(now);
                     chores.push(Chore::FellSilent(node));
@@ -181,7 +226,7 @@ impl Peers {
                     chores.push(Chore::FellSilent(node));
                 }
             } else if peer.lost.is_some_and(|redial| now >= redial) && is_needed(node) {
-                peer.pinged = Some(now);
+                (peer.pinged, peer.pinged_after) = (Some(now), self.downlink.newest_request());
                 chores.push(Chore::Ping(node));
             }
         }
@@ -209,5 +254,50 @@ mod tests {
         }
         assert_eq!(peers.accused(ms(33_500)), [NODE]);
         assert!(hangs_up(&mut peers, ms(34_000)));
+    }
+
+    #[test]
+    fn a_clients_peer_is_silent_once_a_witness_has_answered_or_nothing_comes_at_all() {
+        const WITNESS: NodeId = NodeId(1);
+        for (answered_at, traffic_until, silent_at) in
+            [(1110, 9000, 1200), (7000, 9000, 7000), (0, 9000, 10_000), (0, 0, 2000)]
+        {
+            let mut peers = Peers::default();
+            peers.downlink.note_request(1);
+            peers.downlink.note_ping(ms(900), WITNESS);
+            assert!(peers.watch(ms(1000), NODE, Time::ZERO));
+            peers.downlink.note_pong(WITNESS);
+            let fell_silent = (1000..20_000).step_by(10).find(|&now| {
+                if now <= traffic_until {
+                    peers.note_traffic(ms(now), Some(1));
+                }
+                if now == answered_at {
+                    peers.downlink.note_pong(WITNESS);
+                }
+                if let [Chore::PingWitnesses] = peers.tick(ms(now), Duration::ZERO, |_| true)[..] {
+                    assert_eq!((now, peers.witnesses([NODE, WITNESS].into_iter())[0]), (1100, WITNESS));
+                    peers.downlink.note_ping(ms(now), WITNESS);
+                }
+                peers.is_silent(NODE)
+            });
+            assert_eq!(fell_silent, Some(silent_at));
+        }
+    }
+
+    #[test]
+    fn a_peer_is_not_given_up_while_its_answer_may_wait_behind_those_of_others() {
+        for (request, is_ahead) in [(Some(7), true), (None, true), (Some(8), false)] {
+            let mut peers = Peers::default();
+            peers.downlink.note_request(7);
+            assert!(peers.watch(ms(1000), NODE, Time::ZERO));
+            peers.downlink.note_request(8);
+            let hung_up_at = (2..60).find(|&second| {
+                if second <= 30 {
+                    peers.note_traffic(ms(1000 * second), request);
+                }
+                hangs_up(&mut peers, ms(1000 * second))
+            });
+            assert_eq!(hung_up_at, Some(if is_ahead { 34 } else { 5 }));
+        }
     }
 }

@@ -58,6 +58,8 @@ pub struct Network {
     /// Connection n has the ends 2n, which dialled, and 2n + 1.
     ends: Vec<End>,
     stalled: BTreeSet<usize>,
+    /// When the queue that nodes share towards each client will be empty.
+    busy_until: BTreeMap<Host, Time>,
 }
 
 struct End {
@@ -306,11 +308,21 @@ impl World {
         }
         let incoming = &mut self.network.ends[to].incoming;
         let (last, mut arrival) = (incoming.back().map(|&(last, _)| last), self.agenda.now + delay);
-        if let (Packet::Message(_, body), Some(bandwidth)) = (&packet, self.scenario.client_bandwidth)
+        let shared_bandwidth = self
+            .scenario
+            .shared_bandwidth
+            .filter(|_| matches!((from_host, to_host), (Host::Node(_), Host::Client(_))));
+        if let Packet::Message(_, body) = &packet
+            && let Some(bandwidth) = shared_bandwidth.or(self.scenario.client_bandwidth)
             && [from_host, to_host].iter().any(|host| matches!(host, Host::Client(_)))
         {
-            let start = arrival.max(last.unwrap_or_default());
+            let queue = shared_bandwidth.map(|_| self.network.busy_until.entry(to_host).or_default());
+            let start = arrival.max(queue.as_deref().copied().or(last).unwrap_or_default());
             arrival = start + Duration::from_secs_f64(body.len() as f64 / bandwidth);
+            if let Some(busy_until) = queue {
+                *busy_until = arrival;
+                self.tally.longest_shared_wait = self.tally.longest_shared_wait.max(start - self.agenda.now);
+            }
             self.tally.longest_transfer = self.tally.longest_transfer.max(arrival - start);
             let ticks = (1..).map(|tick| start + PROGRESS_INTERVAL * tick).take_while(|&at| at < arrival);
             ticks.for_each(|at| self.agenda.at(at, Event::Arriving(to)));

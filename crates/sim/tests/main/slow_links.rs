@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use retune_graph::Position;
 use retune_protocol::frames::position_bytes;
 use retune_sim::Scenario;
 use retune_stages::random::Case;
 
 use crate::holds;
+use crate::switches::steady;
 
 #[test]
 fn clients_whose_blocks_and_answers_take_many_seconds_get_them_through() {
@@ -22,4 +24,28 @@ fn clients_whose_blocks_and_answers_take_many_seconds_get_them_through() {
         Scenario { client_bandwidth: Some(bandwidth), is_calm: false, ..scenario }
     });
     assert!(tally.longest_transfer.as_secs_f64() >= SECONDS_PER_FRAME, "no message was slow");
+}
+
+/// Three nodes answer at once, into one queue that needs `crossing` for all the output.
+fn behind_one_queue(index: u64, crossing: Duration) -> Scenario {
+    const FRAMES: u64 = 40;
+    let mut scenario = steady(index, 3, |graph| !graph.is_sequential(), 1, Duration::from_millis(10));
+    let workload = &mut scenario.programs[0];
+    workload.lengthen(FRAMES, workload.period);
+    workload.readings[0].buffered_bytes = 1 << 30;
+    let graph = Case::new(workload.case).graph;
+    let tokens = graph.output_before(&graph.front(Position(FRAMES * graph.frame), &graph.open_ends()), 0);
+    let bytes = tokens as f64 * graph[graph.outputs[0].stream].shape.bytes() as f64;
+    Scenario { shared_bandwidth: Some(bytes / crossing.as_secs_f64()), is_calm: false, ..scenario }
+}
+
+#[test]
+fn a_reader_gets_its_output_although_answers_wait_behind_those_of_other_nodes() {
+    const SEEDS: u32 = 16;
+    for crossing in [20, 40].map(Duration::from_secs) {
+        let tally = holds(0..SEEDS.into(), |index| behind_one_queue(index, crossing));
+        assert!(tally.longest_shared_wait > crossing / 2, "the queue was short");
+        let mean = tally.simulated / SEEDS;
+        assert!(mean < crossing * 13 / 10, "{mean:?} for output that crosses in {crossing:?}");
+    }
 }
