@@ -37,5 +37,6 @@ resumed, and left as it is.
 A stage that reads streams of different times has no one true time, so there the rule of `docs/formats.md` is a convention. So it is for
 a written stage, or a `select` from a `stack`, which count as made from all that they read.
 
-By reading, a program can still shift the band on purpose with stages that keep frequencies: `decimate` by two, `resample` back with a single tap, and `subtract` from the
-original. That is aliasing, which the labels do not describe. It was not run.
+A program could also shift the band with stages that kept frequencies: `decimate` by two, `resample` back with a single tap, and `subtract` the original. A higher rate makes
+images of the band, so `repeat` now keeps no frequencies, and `resample` only if `up` is 1 or it has its usual low-pass. Two new cases of `test_labels.py` failed without that.
+Labels still do not describe what a lower rate folds into the band, nor coefficients that are replaced during a run.

@@ -55,6 +55,7 @@ const KINDS: &[(&str, Kind)] = &[
 /// These only move, filter or add up samples, so they may come before a `channelize` whose channels have frequencies.
 /// Others may not: `conjugate` mirrors the band, `multiply` can shift it, and a written stage can do anything.
 /// `split` and `join` say so themselves, and only along an axis: in time they can negate every other sample.
+/// A higher rate makes images of the band, which can take its place. So `repeat` is not here, and `resample` says for itself.
 const KEEP_FREQUENCIES: &[&str] = &[
     "accumulate",
     "add",
@@ -65,8 +66,6 @@ const KEEP_FREQUENCIES: &[&str] = &[
     "fir",
     "gain",
     "mean",
-    "repeat",
-    "resample",
     "reshape",
     "scale",
     "select",

@@ -148,7 +148,20 @@ def negate_every_other(stage, x):
     return stage("join", ways[0], stage("scale", ways[1], by=-1, overflow="saturate"))
 
 
+def down_and_up(stage, x, **options):
+    even = stage("cast", stage("decimate", x, by=2), type="cf32")
+    return stage("cast", stage("resample", even, up=2, down=1, **options), type="ci8", overflow="saturate")
+
+
+def keep_the_image(stage, x):
+    """Twice the even samples, less all samples, is the band shifted by half."""
+    return stage("subtract", down_and_up(stage, x, taps=1), x, type="ci8", overflow="saturate")
+
+
 BEFORE_A_CHANNELIZER = {
+    "an image in place of the band": (keep_the_image, False),
+    "repeated": (lambda stage, x: stage("repeat", stage("decimate", x, by=2), times=2), False),
+    "resampled": (down_and_up, True),
     "shifted by half the band": (negate_every_other, False),
     "antennas swapped": (lambda stage, x: stage("join", (ways := stage("split", x, axis="antenna", ways=2))[1], ways[0], axis="antenna"), True),
     "mirrored": (lambda stage, x: stage("conjugate", x, overflow="saturate"), False),

@@ -27,7 +27,13 @@ pub(crate) fn resample(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let (up, down): (usize, usize) = (site.get("up")?, site.get("down")?);
     let (up, down) = (up / up.gcd(&down), down / up.gcd(&down));
     let taps = site.optional("taps")?.or(site.listed_len("coefficients"));
-    Filter { up, down, taps: taps.unwrap_or(16 * up.max(down) + 1) }.define(site)
+    let usual_taps = 16 * up.max(down) + 1;
+    let definition = Filter { up, down, taps: taps.unwrap_or(usual_taps) }.define(site)?;
+    // Only the usual low-pass is known to remove the images of the band that the zeros make.
+    let is_usual = !site.has("coefficients")
+        && site.listed_len("coefficients").is_none()
+        && taps.is_none_or(|taps| taps >= usual_taps);
+    Ok(if up == 1 || is_usual { definition.keeping_frequencies() } else { definition })
 }
 
 impl Filter {
