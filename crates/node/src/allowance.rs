@@ -9,10 +9,12 @@ use retune_store::{Lock, Memo};
 
 /// The larger of `bytes` and the most that this function has returned for the folder before.
 pub fn lasting_disk_allowance(dir: &Path, bytes: u64) -> u64 {
-    let memo = Memo::named(dir, "allowance");
-    // A file that cannot be read now may be read at the next start, so it is not written over.
-    let Ok(saved) = (if dir.is_dir() { memo.load() } else { Ok(None) }) else { return bytes };
-    let saved = saved.and_then(|bytes| Some(u64::from_le_bytes(bytes.try_into().ok()?))).unwrap_or(0);
+    // A file that cannot be read now may be read at the next start, so it is not written over. A spare takes its place.
+    let [first, spare] = ["allowance", "allowance-spare"].map(|name| Memo::named(dir, name));
+    let [in_first, in_spare] = [&first, &spare].map(|memo| if dir.is_dir() { memo.load() } else { Ok(None) });
+    let memo = if in_first.is_ok() { first } else { spare };
+    let sizes = [in_first, in_spare].into_iter().filter_map(|saved| saved.ok()??.try_into().ok());
+    let saved = sizes.map(u64::from_le_bytes).max().unwrap_or(0);
     // Whatever is wrong with the folder is reported when the store is opened.
     if bytes > saved
         && let Ok(_lock) = Lock::take(dir)
@@ -47,5 +49,14 @@ mod tests {
         assert_eq!(lasting_disk_allowance(dir, 60), 60);
         flip_all();
         assert_eq!(lasting_disk_allowance(dir, 60), 100);
+    }
+
+    #[test]
+    fn an_allowance_is_remembered_again_after_its_files_were_spoilt_for_good() {
+        let dir = tempfile::tempdir().unwrap();
+        for name in ["allowance", "allowance-spare"] {
+            std::fs::write(dir.path().join(name), [7; 64]).unwrap();
+            assert_eq!([100, 60].map(|bytes| lasting_disk_allowance(dir.path(), bytes)), [100, 100]);
+        }
     }
 }
