@@ -2,7 +2,7 @@
 
 ## Status
 
-Open for one message on a node whose caches are full. Several no longer add up. It takes a hostile caller with `feed`, and nothing is lost.
+Fixed.
 
 ## How it showed
 
@@ -16,20 +16,24 @@ Besides, its buffer is taken before the caches have heard of it, and the pool of
 
 ## Fix
 
-Clients' messages that are larger than the main lane share one more allowance, the size of the largest (`Intake` in `net/src/pools.rs`), and smaller ones pass them.
-Every message counts in full against the room for tasks and caches. So `feed` can add half of `--memory` at most, where it could add all of it.
-
-What is left needs the caches to shrink before the buffer is taken, or a limit on bodies that follows the largest block of the run.
+- Clients' messages that are larger than the main lane share one more allowance, the size of the largest (`Intake` in `net/src/pools.rs`), and smaller ones pass them.
+  Every message counts in full against the room for tasks and caches.
+- Such a message takes its buffer only after the node's next tick has counted it, and so has shrunk the caches.
+- That would not help a node that is full of kernels. So a body from `feed` that is larger than the lane, and than any block of the run, is read and thrown away
+  (`net/src/reader.rs`). A hostile source can then take no more than an honest one.
 
 ## Tests
 
-`test_unfinished_messages_do_not_add_up_beyond_a_nodes_memory` in `tests/regressions/access/test_feed_right.py`, and a unit test in `pools.rs`.
-`test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory` is marked as open.
+`test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory` in `tests/regressions/access/test_feed_right.py` reached 338 MiB without the fix.
+Its body is now thrown away, as are those of the test before it and of the bomb of [D4](D4-packed-bomb.md). So only the unit tests in `pools.rs` show that large messages
+wait for each other and for the tick, and `net/tests/main/quotas.rs` that a link goes on afterwards. The two new ones use new functions, so they were not run without the fix.
+No cluster was attacked while its run had blocks of over a sixteenth of `--memory`.
 
 ## Cost
 
-Blocks of over a sixteenth of `--memory` wait for each other if together they are over half of it. A hostile source that trickles one can keep such blocks out.
+Blocks of over a sixteenth of `--memory` wait for a tick, which is up to 20 ms, and for each other if together they are over half of it.
+A hostile source that trickles one can keep such blocks out. Tasks that are running do not give way to a block, as caches do.
 
 ## What was tried and failed
 
-Counting the message in full was meant to cure the full node too, but comes too late. Neither of the other two cures was tried.
+Counting the message in full was meant to cure the full node too, but came too late.

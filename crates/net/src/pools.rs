@@ -1,10 +1,10 @@
 //! What the connections with one right share. Each right has pools of its own, so none can starve another.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use retune_rights::limits::Quota;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::{Limits, Right};
 
@@ -17,6 +17,8 @@ pub struct Pools {
     pub intake: Intake,
     /// The bytes of replies that have yet to be read.
     pub replies: Arc<AtomicUsize>,
+    /// A larger body is read and thrown away, unless it fits the main lane of the intake.
+    pub useful_body_bytes: AtomicUsize,
     seats: Arc<Semaphore>,
     queue: Arc<Semaphore>,
 }
@@ -29,6 +31,7 @@ impl Pools {
         Pools {
             intake: Intake::new(limits.intake_bytes, outsize_bytes),
             replies: Arc::default(),
+            useful_body_bytes: AtomicUsize::new(usize::MAX),
             seats: Arc::new(Semaphore::new(limits.callers)),
             queue: Arc::new(Semaphore::new(quota.queued_messages)),
             limits,
@@ -36,9 +39,17 @@ impl Pools {
     }
 
     /// About how much memory its connections and their messages take, without the large bodies that are being sent.
-    pub fn bytes(&self) -> usize {
+    ///
+    /// From the first call on, an outsize message waits for the next call, so that its owner can make room for it.
+    pub fn meter(&self) -> usize {
+        self.intake.is_metered.store(true, Relaxed);
+        self.intake.metered.notify_waiters();
         let connections = self.limits.callers - self.seats.available_permits();
         connections * CONNECTION_BYTES + self.replies.load(Relaxed) + self.intake.held.load(Relaxed)
+    }
+
+    pub fn has_use_for(&self, body_bytes: usize) -> bool {
+        body_bytes <= self.useful_body_bytes.load(Relaxed).max(self.intake.main.bytes)
     }
 
     /// Room for one more caller, if there is any.
@@ -64,6 +75,9 @@ pub struct Intake {
     /// The true size of all the messages that have room.
     held: Arc<AtomicUsize>,
     waiting: AtomicUsize,
+    /// See [`Pools::meter`].
+    is_metered: AtomicBool,
+    metered: Notify,
 }
 
 struct Lane {
@@ -111,7 +125,8 @@ impl Lane {
 impl Intake {
     fn new(bytes: usize, outsize_bytes: usize) -> Intake {
         let [main, slow, outsize] = [bytes, bytes.div_ceil(2), outsize_bytes].map(Lane::new);
-        Intake { main, slow, outsize, held: Arc::default(), waiting: AtomicUsize::new(0) }
+        let (held, waiting, is_metered, metered) = Default::default();
+        Intake { main, slow, outsize, held, waiting, is_metered, metered }
     }
 
     pub async fn reserve(&self, bytes: usize) -> Room {
@@ -120,7 +135,11 @@ impl Intake {
             if bytes > self.main.bytes { Some(self.enter(&self.outsize, bytes).await) } else { None };
         let permit = self.enter(&self.main, bytes).await;
         self.held.fetch_add(bytes, Relaxed);
-        Room { permit, _outsize: outsize, held: self.held.clone(), bytes, is_in_slow_lane: false }
+        let room = Room { permit, _outsize: outsize, held: self.held.clone(), bytes, is_in_slow_lane: false };
+        if bytes > self.main.bytes && self.is_metered.load(Relaxed) {
+            self.metered.notified().await;
+        }
+        room
     }
 
     async fn enter(&self, lane: &Lane, bytes: usize) -> OwnedSemaphorePermit {
@@ -169,9 +188,21 @@ mod tests {
         let mut second = pin!(pools.intake.reserve(100 * MIB));
         assert!(second.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
         let small = pools.intake.reserve(MIB).await;
-        assert_eq!(pools.bytes(), 129 * MIB);
+        assert_eq!(pools.intake.held.load(Relaxed), 129 * MIB);
         drop((first, small));
         let _second = second.await;
-        assert_eq!(pools.bytes(), 100 * MIB);
+        assert_eq!(pools.meter(), 100 * MIB);
+    }
+
+    #[tokio::test]
+    async fn an_outsize_message_takes_no_memory_until_its_owner_has_counted_it() {
+        let pools = Pools::new(Right::Feed, &Limits { intake_bytes: 16 * MIB, ..Limits::default() });
+        assert_eq!(pools.meter(), 0);
+        drop(pools.intake.reserve(16 * MIB).await);
+        let (mut room, mut context) =
+            (pin!(pools.intake.reserve(100 * MIB)), Context::from_waker(Waker::noop()));
+        assert!(room.as_mut().poll(&mut context).is_pending());
+        assert_eq!(pools.meter(), 100 * MIB);
+        assert!(room.as_mut().poll(&mut context).is_ready());
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -186,9 +187,18 @@ where
     }
 
     /// About how much memory the links of clients take, without the large bodies that are being sent to them.
+    ///
+    /// Call it regularly or never: a client's message that is larger than the intake waits until a call has counted it.
+    /// The caller can then make room before it next lets the runtime run.
     pub fn client_bytes(&self) -> usize {
         let clients = Right::ALL.into_iter().filter(|&right| right != Right::Member);
-        clients.map(|right| self.exchange.pools(right).bytes()).sum()
+        clients.map(|right| self.exchange.pools(right).meter()).sum()
+    }
+
+    /// A body from a peer with `right` that is larger than this, and than the intake, never comes into memory. Its message
+    /// arrives without it. The link stays, as the body may be an honest block of a run that has just ended.
+    pub fn discard_bodies_over(&self, right: Right, bytes: usize) {
+        self.exchange.pools(right).useful_body_bytes.store(bytes, Relaxed);
     }
 
     fn dial(&mut self, link: L) {

@@ -119,6 +119,7 @@ struct Shell {
 impl Shell {
     async fn run(mut self) -> Infallible {
         loop {
+            self.links.discard_blocks_over(self.node.largest_block_bytes());
             let from_network = tokio::select! {
                 event = self.links.next(self.node.next_tick()) => event,
                 Some(event) = self.events.recv() => {

@@ -316,6 +316,5 @@ def test_unfinished_messages_do_not_add_up_beyond_a_nodes_memory(bed):
     leave_messages_unfinished(bed, connections=3, frames=0)
 
 
-@pytest.mark.open_bug("D14", timing=True)
 def test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory(bed):
     leave_messages_unfinished(bed, connections=1, frames=100)

@@ -27,6 +27,23 @@ async fn a_body_beyond_the_quota_is_refused_with_the_reason() {
 }
 
 #[tokio::test]
+async fn a_body_that_is_of_no_use_is_thrown_away_and_the_link_goes_on() {
+    let (authority, limits) =
+        (Authority::generate().unwrap(), Limits { intake_bytes: 10_000, ..Limits::default() });
+    let (mut server, address) = server(with_right(&authority, Right::Member), limits).await;
+    server.discard_bodies_over(Right::Feed, 70_000);
+    let mut source = client(with_right(&authority, Right::Feed), &address);
+    let sizes = || SIZES.into_iter().chain(SIZES.into_iter().rev());
+    sizes().for_each(|bytes| source.send(Link::Server, &10, body(bytes)));
+    for bytes in sizes() {
+        assert!(
+            next(&mut server).await.unwrap().2 == body(if bytes > 70_000 { 0 } else { bytes }),
+            "{bytes}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_crowd_with_one_right_leaves_room_for_every_other() {
     let authority = Authority::generate().unwrap();
     let address =
