@@ -16,10 +16,12 @@ Want of memory could always cause that. Since [E6](E6-slow-frames-on-one-core.md
 ## Fix
 
 The controller remembers when and why a switch was last dropped in this way. A `switch`, `add` or `drain` that had waited 50 s by then is refused with that reason, which is after its third attempt.
+The dropped switch must be its own. At first any counted, so by reading a request that had only waited behind another was refused for nodes that it might not need.
 
 ## Tests
 
 In the simulator, `a_switch_that_needs_nodes_which_never_prepare_is_refused_in_the_end` and the same for a drain. Both fail without the fix. `add` has the same check, and no test.
+Only a unit test in `controller/preparation.rs` shows that another request's attempts do not count. Two requests at once were not staged.
 
 ## Cost
 

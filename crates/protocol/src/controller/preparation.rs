@@ -17,6 +17,25 @@ const MAX_PATIENCE: Duration = ms(20_000);
 const BUSY_BUILD_FACTOR: u32 = 5;
 /// After so many proposals of one switch, stragglers stay in the plan. Others stand in for them, as for any slow node.
 const MAX_ROUNDS: u32 = 3;
+/// Time for two attempts at a switch to run out. The third is the last.
+const ATTEMPTS_TIMEOUT: Duration = ms(50_000);
+
+/// The last switch that was dropped for nodes that it needed, and that never got ready.
+pub(super) struct Unprepared {
+    /// The epoch with which it began.
+    pub attempt: u64,
+    pub at: Time,
+    pub why: String,
+}
+
+impl Unprepared {
+    /// A switch that was dropped is begun again. This ends that for a request that was made at `since`, if its own
+    /// attempts have been timing out. One that has only waited behind them may need none of those nodes.
+    pub fn check(&self, last_attempt: Option<u64>, since: Time) -> Result<(), String> {
+        let is_last = last_attempt == Some(self.attempt) && self.at >= since + ATTEMPTS_TIMEOUT;
+        if is_last { Err(self.why.clone()) } else { Ok(()) }
+    }
+}
 
 /// The nodes of a proposed plan, counted by how far they are.
 #[derive(Clone, Copy, Default)]
@@ -120,6 +139,13 @@ mod tests {
         let one_is_silent =
             |round| Readiness { ready: 999, undecided: usize::from(round == 1), ..Readiness::default() };
         assert_eq!(committed(one_is_silent), Some(21));
+    }
+
+    #[test]
+    fn a_request_is_refused_only_for_attempts_of_its_own() {
+        let dropped = Unprepared { attempt: 7, at: ms(60_000), why: "never got ready".into() };
+        assert!(dropped.check(Some(7), Time::ZERO).is_err() && dropped.check(Some(7), ms(40_000)).is_ok());
+        assert!(dropped.check(None, Time::ZERO).is_ok() && dropped.check(Some(6), Time::ZERO).is_ok());
     }
 
     #[test]
