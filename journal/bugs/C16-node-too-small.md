@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. A node that restarts with less memory while a plan counts on it is [C35](C35-restart-with-too-little-memory.md).
+Fixed. A node that restarts with less memory while a plan counts on it is [C35](C35-restart-with-too-little-memory.md), whose fix also keeps tasks from a newcomer that is too small.
 
 ## How it showed
 

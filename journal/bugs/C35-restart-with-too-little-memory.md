@@ -2,7 +2,8 @@
 
 ## Status
 
-Open. It is what [C16](C16-node-too-small.md) left. To be safe, drain a node before lowering its `--memory`, or leave it down until a plan does without it.
+Fixed. If *every* node of the plan comes back with too little, they run it all the same, since the stream comes first. They then go beyond `--memory`,
+until another plan has taken over or, if none fits, for good. `why` says so.
 
 ## How it showed
 
@@ -15,16 +16,24 @@ By reading, it is no newcomer either, so no later plan fits until it is drained 
 
 ## Fix
 
-None yet. The controller would have to plan without such a node, and the node to turn its tasks down until then, unless no other can run them.
+- The roster notes when a node comes back with less memory (`Member::shrunk`). Until a plan is known to fit it, the node is *spared* that plan's tasks (`View::is_spared`):
+  nobody asks it, not even as a stand-in, it sets aside requests from older views, and it builds no kernels that exceed its budget. It still holds and serves blocks.
+- The controller plans again at once, as for a lost node. If the present plan fits, the node goes back to work. If not, there is another plan, with the node or without it.
+  A plan that was being made from the old figures is dropped.
+- A newcomer that is left out, and is smaller than every node in use, is spared too. As a frame's third candidate it could run a task, which C16 had missed.
+- The buffers that a node touches in advance are at most its budget. They were three quarters of `--memory`, with the process on top.
 
 ## Tests
 
-`test_a_node_that_restarts_with_too_little_memory_stays_within_it` in `tests/regressions/flow/test_small_node.py`, which is marked as open.
+`test_a_node_that_restarts_with_too_little_memory_stays_within_it` in `tests/regressions/flow/test_small_node.py` reached 88 MiB without the fix. It now also demands a decision, and output.
+`crates/sim/tests/main/shrunk.rs` has one and two nodes that are too small, one that still has enough, and all four with less. Those were not run without the fix,
+and have no other fault and no switch. No test shows the newcomer as a candidate.
 
 ## Cost
 
-None.
+The view has one more field for each node, so the protocol's version and the control store's format have changed.
+A node that restarts with less memory, but with enough, gets no tasks until the controller has checked the plan.
 
 ## What was tried and failed
 
-No fix was tried. Leaving the kernels out would not be enough, since a task builds what it lacks.
+Nothing.

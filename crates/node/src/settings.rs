@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use retune_compiler::{PROCESS_BYTES, budget};
 use retune_graph::Graph;
 use retune_net::{ClusterFile, Limits};
 use retune_protocol::Footprint;
@@ -57,7 +58,7 @@ impl Settings {
             (position_bytes(graph) * graph.frame as f64) as u64 * FRAMES_IN_FLIGHT * self.cores as u64;
         let tables: u64 = graph.tables.iter().map(|table| table.shape.bytes() as u64).sum();
         (
-            (frames + tables).min(self.memory_bytes / 4 * 3) as usize,
+            (frames + tables).min(budget(self.memory_bytes - PROCESS_BYTES)) as usize,
             (frames + tables).min(self.disk_bytes / 2),
         )
     }
@@ -92,7 +93,7 @@ impl Settings {
             dir: std::path::absolute(&self.dir).unwrap_or(self.dir.clone()).display().to_string(),
             cores: self.cores,
             // It leaves a quarter of its memory unspoken for, which covers the intake and idle buffers.
-            memory_bytes: self.memory_bytes - retune_compiler::PROCESS_BYTES,
+            memory_bytes: self.memory_bytes - PROCESS_BYTES,
             disk_bytes: self.disk_bytes - journal,
             footprint: Footprint {
                 page_bytes: retune_buffer::PAGE as u32,

@@ -186,10 +186,11 @@ impl Router<'_> {
 
     fn jobs(&self, epoch: u64, tasks: Vec<(TaskId, Name)>) -> Vec<Route> {
         let (plan, roster) = (&self.run.plans[&epoch], &self.outlook.view.roster);
+        let may_run = |node: &NodeId| roster.is_alive(*node) && !self.outlook.view.is_spared(*node, epoch);
         let routes = tasks.into_iter().map(|(task, name)| {
             let via = Some(Via::Job(Job { epoch, task }));
             if let Some(nodes) = plan.nodes(task) {
-                let nodes = nodes.iter().copied().filter(|&node| roster.is_alive(node)).collect();
+                let nodes = nodes.iter().copied().filter(may_run).collect();
                 let width = if plan.is_mirrored(task.piece) && self.run.hedging { 2 } else { 1 };
                 return Route { name, via, nodes, width, undealt: None };
             }
@@ -197,7 +198,8 @@ impl Router<'_> {
             let undealt = self.undealt(frame);
             match self.outlook.is_routable(frame) {
                 true => {
-                    Route { name, via, nodes: self.outlook.candidates(frame), width: CANDIDATES, undealt }
+                    let nodes = self.outlook.candidates(frame).into_iter().filter(may_run).collect();
+                    Route { name, via, nodes, width: CANDIDATES, undealt }
                 }
                 false => Route::unknown(name, undealt),
             }

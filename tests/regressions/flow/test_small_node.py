@@ -62,7 +62,6 @@ def test_a_node_that_is_too_small_keeps_no_later_plan_from_the_others(bed):
     assert "no plan fits" not in next(it["reason"] for it in bed.cluster.why() if "small stayed out" in it["reason"])
 
 
-@pytest.mark.open_bug("C35", timing=True)
 def test_a_node_that_restarts_with_too_little_memory_stays_within_it(bed):
     """It is back before it is missed, so the plan still counts on it."""
     bed.start(3, memory="1GiB", disk="600MiB")
@@ -77,3 +76,7 @@ def test_a_node_that_restarts_with_too_little_memory_stays_within_it(bed):
     bed.spawn("n0", ["64MiB" if argument == "1GiB" else argument for argument in old.args])
     eventually(lambda: peak_of(bed, "n0") > 1.25 * 64, 12)
     assert peak_of(bed, "n0") <= 1.25 * 64, f"a node with --memory 64MiB has had {peak_of(bed, 'n0')} MiB resident; {bed.cluster.why()[-1]['reason']}"
+
+    assert eventually(lambda: any("n0 came back with less memory" in it["reason"] for it in bed.cluster.why()), 60), bed.cluster.why()
+    before = reader.tokens
+    assert eventually(lambda: reader.tokens > before, 60), "output has stopped"

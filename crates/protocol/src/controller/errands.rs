@@ -64,9 +64,10 @@ pub(super) enum Prepared {
     Obstructed(String),
 }
 
-/// What an errand takes for granted: the run and its revision, the last epoch that was proposed, and whether that is still a proposal.
+/// What an errand takes for granted: the run and its revision, the last epoch that was proposed, whether that is still
+/// a proposal, and when a node last came back with less memory.
 #[derive(Clone, Copy, PartialEq)]
-struct Premise(Option<RunId>, usize, u64, bool);
+struct Premise(Option<RunId>, usize, u64, bool, Option<u64>);
 
 #[derive(Default)]
 pub(super) struct Errands {
@@ -106,6 +107,7 @@ impl Premise {
             view.amendments.log.len(),
             view.plans.last_epoch,
             view.plans.proposed.is_some(),
+            view.roster.0.iter().map(|member| member.shrunk).filter(|&version| version > 0).max(),
         )
     }
 }

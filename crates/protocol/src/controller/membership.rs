@@ -59,8 +59,12 @@ impl Controller {
                 "joined"
             );
             // It may have come back with an old or empty disk, and there is no telling.
-            let doubt = old.filter(Member::is_relied_on).and_then(|_| self.doubt(true));
-            let member = Member { doubt, ..Member::new(profile, boot, self.log.next()) };
+            let doubt = old.as_ref().filter(|old| old.is_relied_on()).and_then(|_| self.doubt(true));
+            let shrunk = match old {
+                Some(old) if profile.memory_bytes < old.profile.memory_bytes => self.log.next(),
+                old => old.map_or(0, |old| old.shrunk),
+            };
+            let member = Member { doubt, shrunk, ..Member::new(profile, boot, self.log.next()) };
             let members = &mut edit!(self, roster).0;
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,

@@ -30,8 +30,8 @@ pub(super) struct Kernels {
     failures: BTreeMap<(Option<RunId>, u64), Fault>,
     /// The epochs whose kernels have been built at least once.
     successes: BTreeSet<(Option<RunId>, u64)>,
-    /// Whether some plan was too large for us, so that its kernels were left out.
-    has_left_out: bool,
+    /// The epochs whose plans were too large for us, so that their kernels were left out.
+    left_out: Vec<u64>,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
     /// While a new kernel is built, some of its tables lie in memory beside it.
@@ -109,10 +109,12 @@ impl Kernels {
         };
         let epochs = entries.map(|entry| entry.epoch).filter(can_build).collect();
         let order = Order { run: view.run_id(), epochs, tables: tables.index.clone() };
-        let is_counted_on = view.plans.basis.binary_search(&me).is_ok();
+        let is_in_use = view.plans.basis.binary_search(&me).is_ok()
+            && !view.plans.log.last().is_some_and(|newest| view.is_spared(me, newest.epoch));
+        let is_counted_on = |epoch: &u64| is_in_use && !view.is_spared(me, *epoch);
         // Kernels are not thrown away just because one table is being fetched.
         if self.building.is_some()
-            || (order == self.built && !(self.has_left_out && is_counted_on))
+            || (order == self.built && !self.left_out.iter().any(is_counted_on))
             || (tables.missing_from.is_some() && order.run == self.built.run)
         {
             return None;
@@ -121,8 +123,9 @@ impl Kernels {
         self.plans = order.epochs.iter().filter_map(plan).collect();
         // The controller gives no work to a node that is too small for it. One that it counts on must do what it can.
         let room = budget(view.roster[me].profile.memory_bytes);
-        let left_out = self.plans.extract_if(.., |(_, plan)| !is_counted_on && kernel_bytes(plan, me) > room);
-        self.has_left_out = left_out.count() > 0;
+        let left_out =
+            self.plans.extract_if(.., |(epoch, plan)| !is_counted_on(epoch) && kernel_bytes(plan, me) > room);
+        self.left_out = left_out.map(|(epoch, _)| epoch).collect();
         let shards: Vec<_> = self
             .plans
             .iter()

@@ -141,6 +141,28 @@ sections! {
 }
 
 impl View {
+    /// The nodes that the newest plan counts on for more memory than they may have.
+    pub(crate) fn shrunk_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let has_shrunk =
+            |&node: &NodeId| self.plans.log.last().is_some_and(|it| self.roster.has_shrunk(node, it));
+        self.plans.basis.iter().copied().filter(has_shrunk)
+    }
+
+    /// Whether a node is to be spared the tasks of a plan, for which it may have too little memory. That is so if it has
+    /// shrunk, or is smaller than all that the newest plan counts on. But if none of those is left, the stream comes first.
+    pub(crate) fn is_spared(&self, node: NodeId, epoch: u64) -> bool {
+        let (roster, Plans { log, basis, .. }) = (&self.roster, &*self.plans);
+        let Some(plan) = log.iter().find(|entry| entry.epoch == epoch) else { return false };
+        let memory = |node| roster.get(node).map(|member| member.profile.memory_bytes);
+        let is_small_outsider = || {
+            log.last().is_some_and(|newest| newest.epoch == epoch)
+                && basis.binary_search(&node).is_err()
+                && basis.iter().all(|&other| memory(other) > memory(node))
+        };
+        (roster.has_shrunk(node, plan) || is_small_outsider())
+            && basis.iter().any(|&other| roster.serves(other) && !roster.has_shrunk(other, plan))
+    }
+
     pub fn head(&self) -> Head {
         self.lineage.head(self.version())
     }

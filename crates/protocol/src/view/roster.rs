@@ -6,6 +6,7 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 use serde::{Deserialize, Serialize};
 
+use super::PlanEntry;
 use crate::Footprint;
 use crate::block::Holder;
 
@@ -43,6 +44,8 @@ pub struct Member {
     pub standing: Standing,
     /// Whether it was drained when it went down. Unless it has been restarted, it then comes back drained.
     pub was_drained: bool,
+    /// Plans that were proposed in this version or earlier may count on more memory than it has now.
+    pub shrunk: u64,
     /// The version in which any of the above last changed.
     pub changed: u64,
 }
@@ -83,6 +86,7 @@ impl Member {
             doubt: None,
             standing: Standing::Member,
             was_drained: false,
+            shrunk: 0,
             changed: since,
         }
     }
@@ -186,6 +190,11 @@ impl Roster {
     /// Whether this holder's word still stands.
     pub fn vouches_for(&self, holder: Holder) -> bool {
         self.is_alive(holder.node) && self.get(holder.node).is_some_and(|member| member.since == holder.since)
+    }
+
+    /// Whether it has come back with less memory since that plan was made, and the plan is not known to fit in that.
+    pub fn has_shrunk(&self, node: NodeId, plan: &PlanEntry) -> bool {
+        self.get(node).is_some_and(|member| member.shrunk >= plan.since)
     }
 
     pub fn share_a_host(&self, a: NodeId, b: NodeId) -> bool {

@@ -63,6 +63,8 @@ pub enum Fault {
     SlowNode(usize, u32, Duration),
     /// It finishes no kernels for a new plan until the end of this time.
     SlowPreparation(usize, Duration),
+    /// The node has so many bytes of memory from its next start on.
+    Memory(usize, u64),
     /// A source or consumer reports positions far beyond the stream.
     LieAboutPosition(Target, Duration),
     /// A consumer reports that every new plan keeps being late.
@@ -167,6 +169,8 @@ pub struct Mischief {
     forgetting: BTreeMap<usize, (bool, Time)>,
     /// By how much each node is slowed, and until when.
     slow: BTreeMap<usize, (u32, Time)>,
+    /// The nodes that start with another memory than the scenario's.
+    pub memory_bytes: BTreeMap<usize, u64>,
     /// Until when each node is slow to prepare, and each client lies.
     unprepared: BTreeMap<usize, Time>,
     lying: BTreeMap<Pid, Time>,
@@ -322,6 +326,7 @@ impl World {
                 let until = self.lasts(duration);
                 self.mischief.unprepared.insert(node % self.disks.len(), until);
             }
+            Fault::Memory(node, bytes) => _ = self.mischief.memory_bytes.insert(node, bytes),
             Fault::LieAboutPosition(target, duration) => {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
                 self.mischief.lying.insert(pid, until);
