@@ -2,10 +2,8 @@
 
 ## Status
 
-Open in part. Initial tokens, rare firings and held tokens are refused unless they fit, and then stay within `--memory`.
-A long carry can still take a node beyond a `--memory` that only just suffices: to 128% with a carry of 64 MiB on three nodes, and to 149% with one of 195 MiB on eight.
-The output was exact. To be safe, give each node the size that a refusal names, and the size of the whole carry on top. That rule was not run.
-By reading, a plan counts neither the carry that is kept for the next snapshot nor that a saver gathers all of it, however many nodes share the state.
+Fixed. On exactly the size that a refusal names, a long carry peaked at 83% to 101% of `--memory` in twelve runs, where it had reached 149%.
+So that size has no slack to speak of. With one of eight nodes killed, its stand-in reached 107% in one run. The tests allow 125%, as all such tests do.
 
 ## How it showed
 
@@ -18,33 +16,42 @@ A plan's memory was that of an average unit, with states and held tokens. But th
 
 The size in a refusal would not have done either. It left out the 20 MiB that a node's process takes, and was rounded to the nearest.
 
+A long carry went beyond it for three more reasons. A saver gathered the whole snapshot at once, however many nodes shared the state. Nodes set aside twice the
+history for each tape, which left no room to keep the carry for the next snapshot, so that had to be replayed. And the replay ran beside the live chain, each with a tape and a new carry.
+
 ## Fix
 
 - `compiler/src/cost/peak.rs` names the real first units, also of guests, and the units of the sixteen largest rare firings. Each piece counts its largest. A first unit counts only until the floor has passed it.
 - The carry counts at the bound that disks are sized by (`graph/src/backlog.rs`), two and a half times: coming in, going out, and half of the tape between.
 - A refusal names a `--memory` in whole MiB, for the neediest node. Choices depend on memory, so the search is run again at that size until it finds a plan. `retune plan --memory` now means the same as a node's.
-- A tape that is mostly history is made at its size, and no longer grows to twice that (`exec/src/schedule.rs`).
+- A tape that is mostly history is made at its size, and no longer grows to twice that (`exec/src/schedule.rs`). Nodes now reckon with that size too (`compiler/src/segment.rs`).
+- A saver has a sixteenth of its memory on the way, or two chunks (`node/snapshots.rs`). Chunks are 4 MiB, and are cut between tokens if the first axis is too short.
+  It asks every shard for one element at once, so that those which must replay do so together.
+- While a task with carry runs, another starts only if its new carry fits too (`node/work/running.rs`).
 
 ## Tests
 
 `compiler/tests/main/memory.rs`. On a cluster, two each in `tests/regressions/computation/test_delays.py` and `tests/regressions/flow/test_long_memory_programs.py`, which failed before.
-`tests/regressions/flow/test_named_memory.py` runs six programs to their ends on the size that was named. The three without a long carry peaked at 60% to 68% of it, and the others are marked as open.
-For tapes, `a_long_history_takes_its_own_size_on_a_tape_and_no_more` in `exec/src/schedule.rs`, which was not run without the fix. No random programs were tried, and no faults.
+`tests/regressions/flow/test_named_memory.py` runs six programs to their ends on the size that was named. The three without a long carry peaked at 60% to 68% of it.
+The one on eight nodes reached 143% without the last three changes. The two long carries on three nodes reached 97% and 109% in that run, so they do not show the bug every time.
+For tapes, `a_long_history_takes_its_own_size_on_a_tape_and_no_more` in `exec/src/schedule.rs`, which was not run without the fix. No random programs were tried, and no test has a fault, or a chunk that is cut between tokens.
 
 ## Cost
 
 Some programs that ran, in more memory than they were allowed, are refused. A search that nothing fits takes two or more times as long.
+Snapshots are cut in other places, so the protocol's version and the control store's format have changed. A large one is stored a few chunks at a time.
+In little memory, tasks with carry take turns, even if cores are idle. Neither was measured.
 
 ## What was tried and failed
 
 Counting the carry three times left the overshoot at 10%, since caches fill whatever room there is. It also refused two programs that the simulator runs within their memory.
 
 Letting a saver have only half its budget of chunks on the way to disk left eight nodes at 149%, against 137% in an earlier run without it. That was undone.
-The figures of 128% and 149% are from that build. The smaller tapes alone took three nodes from 112–118% to 66–108%, before [E2](E2-state-evicted-in-a-switch.md) kept more carry.
+The smaller tapes alone took three nodes from 112–118% to 66–108%, before [E2](E2-state-evicted-in-a-switch.md) kept more carry.
 
 ## Attacks
 
-The test of the named size had allowed 1.5 times `--memory`. It now allows 1.25, as the others do, and its cases with a long carry are marked as open.
+The test of the named size had allowed 1.5 times `--memory`. It now allows 1.25, as the others do.
 Its five first cases, and the four tests above, were seen to fail on a build from before the fix. The compiler's tests were not.
 
 `retune plan` still finds or accepts the plans of every scenario on that scenario's nodes, and a plan for each shipped program on four nodes of 4 GiB. On 1 GiB only `kurtosis.toml` is newly refused: it names 1,110 MiB.

@@ -35,11 +35,15 @@ pub(crate) fn resident_bytes(graph: &Graph, piece: &Piece, slice: &Slice, segmen
     segments.iter().map(|it| it.table_bytes(graph, slice) + it.worker_bytes(graph, slice, piece)).sum()
 }
 
-/// The most tokens of a stream that a reader within the piece looks back over. `None` if it has no reader there.
-pub(crate) fn history(graph: &Graph, piece: &Piece, stream: StreamId) -> Option<u64> {
+/// The tokens of a stream that its tape has room for because readers within the piece look back. `None` if it has no
+/// reader there. That is their history twice over, but a carry that is longer than a unit is there once, with the unit.
+pub(crate) fn history_on_tape(graph: &Graph, piece: &Piece, stream: StreamId) -> Option<u64> {
     let ours = graph[stream].readers.iter().filter(|it| piece.stages.binary_search(it).is_ok());
     let reads = ours.flat_map(|&stage| &graph[stage].reads);
-    reads.filter(|read| read.stream == stream).map(|read| read.peek + read.delay).max()
+    let history = reads.filter(|read| read.stream == stream).map(|read| read.peek + read.delay).max()?;
+    let is_carried = graph.writer(stream).is_some_and(|stage| graph[stage].is_sequential());
+    let unit = if is_carried { graph[stream].rate.count_in(piece.span).saturating_add(1) } else { u64::MAX };
+    Some(history.saturating_add(history.min(unit)))
 }
 
 /// Covers a piece's stages with the longest kernels on offer, writers before readers. None goes on past
@@ -126,8 +130,8 @@ impl Segment {
             }
         };
         let tapes = graph[self.last()].writes.iter().map(|write| {
-            history(graph, piece, write.stream).map_or(0, |history| {
-                bytes(write.stream, firings.saturating_mul(write.push).saturating_add(2 * history))
+            history_on_tape(graph, piece, write.stream).map_or(0, |history| {
+                bytes(write.stream, firings.saturating_mul(write.push).saturating_add(history))
             })
         });
         tapes.fold(scratch, usize::saturating_add)

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use retune_graph::{Graph, Position, Slice, Stage, StageId, StreamId};
 
 use super::unit::{Sampler, fraction, steady_position};
-use crate::segment::history;
+use crate::segment::history_on_tape;
 use crate::{Compiled, Piece};
 
 /// Each costs a few passes over the graph, so only the largest are looked at.
@@ -75,7 +75,7 @@ pub(super) fn carry_bytes(graph: &Graph, piece: &Piece, id: StageId, slice: &Sli
         let most = graph[write.stream].most_kept;
         // Held tokens are passed on in chunks. Others are copied from the carry to a tape, and from there to the next.
         // The tape lasts only while the task runs, so half of it is left to the node's reserve.
-        let on_tape = history(graph, piece, write.stream).unwrap_or(0).saturating_mul(2);
+        let on_tape = history_on_tape(graph, piece, write.stream).unwrap_or(0);
         let copied = (most.saturating_mul(5) / 2).saturating_sub(on_tape);
         let tokens = if stage.is_held { most.max(stage.tokens_held) } else { copied };
         bytes(graph, write.stream, tokens, slice)

@@ -1,4 +1,6 @@
 //! Storing a snapshot is pulling the carry by name, as a consumer would, and writing it down as blocks.
+//!
+//! Many nodes may share the carry, so it can be far larger than the memory of one. A saver has only a few chunks on their way.
 
 use std::collections::BTreeMap;
 
@@ -9,11 +11,14 @@ use super::holdings::Holdings;
 use super::work::Tag;
 use crate::Urgency;
 use crate::block::{Item, Key, Label};
-use crate::frames::snapshot_names;
+use crate::frames::{SNAPSHOT_CHUNK, snapshot_names};
 use crate::outlook::Running;
 use crate::pull::Puller;
 use crate::route::Origin;
 use crate::uplink::Uplink;
+
+/// The chunks that are being pulled or written may fill one of so many parts of the memory, or else two of the largest.
+const MEMORY_PARTS: usize = 16;
 
 pub(super) fn chunk_name(run: &Running, position: Position, chunk: usize) -> Option<Name> {
     snapshot_names(&run.graph, position, &run.bounds.ends).into_iter().nth(chunk)
@@ -23,10 +28,12 @@ pub(super) fn chunk_name(run: &Running, position: Position, chunk: usize) -> Opt
 pub(super) struct Snapshots {
     /// The chunks that are being pulled, and their parts so far.
     pulling: BTreeMap<Key, (Name, Vec<Part>)>,
+    /// The first chunk of the snapshot whose makers have been prompted.
+    prompted: Option<Key>,
 }
 
 impl Snapshots {
-    /// Pulls whatever is missing of the snapshot that the controller has asked this node for.
+    /// Pulls more of what is missing of the snapshot that the controller has asked this node for.
     pub fn pull(&mut self, up: &mut Uplink, puller: &mut Puller<Tag>, holdings: &Holdings) {
         let saving =
             up.view().marks.saving.as_ref().filter(|(_, nodes)| up.me.is_some_and(|me| nodes.contains(&me)));
@@ -36,18 +43,34 @@ impl Snapshots {
         for (key, _) in self.pulling.extract_if(.., is_over) {
             puller.cancel(up, Tag::Snapshot(key));
         }
-        let (Some(position), Some(run)) = (position, &up.outlook.run) else { return };
-        for (chunk, name) in snapshot_names(&run.graph, position, &run.bounds.ends).into_iter().enumerate() {
-            let key = view.snapshot_key(position, chunk);
-            if holdings.latest(key).is_none() && !self.pulling.contains_key(&key) {
-                puller.want(
-                    up,
-                    Tag::Snapshot(key),
-                    Origin::Carry { position, epoch: None, urgency: Urgency::Replay },
-                    &name,
-                );
-                self.pulling.insert(key, (name, Vec::new()));
+        let first = position.map(|position| view.snapshot_key(position, 0));
+        if self.prompted.take_if(|key| Some(*key) != first).is_some() {
+            puller.cancel(up, Tag::Prompt);
+        }
+        let (Some(position), Some(run), Some(me)) = (position, &up.outlook.run, up.me) else { return };
+        let (graph, ends) = (run.graph.clone(), run.bounds.ends.clone());
+        let names = snapshot_names(&graph, position, &ends).into_iter().enumerate();
+        let (begun, waiting): (Vec<_>, Vec<_>) = names
+            .map(|(chunk, name)| (view.snapshot_key(position, chunk), name))
+            .filter(|(key, _)| !holdings.held.contains_key(key))
+            .partition(|(key, _)| holdings.latest(*key).is_some() || self.pulling.contains_key(key));
+        let most_bytes =
+            (view.roster[me].profile.memory_bytes as usize / MEMORY_PARTS).max(2 * SNAPSHOT_CHUNK);
+        let mut bytes: usize = begun.iter().map(|(_, name)| graph.bytes(name)).sum();
+        let origin = Origin::Carry { position, epoch: None, urgency: Urgency::Replay };
+        for (key, name) in waiting {
+            if bytes > 0 && bytes + graph.bytes(&name) > most_bytes {
+                // Shards that have to replay for their carry would otherwise do so one after another.
+                if position > view.marks.floor && std::mem::replace(&mut self.prompted, first).is_none() {
+                    for name in graph.carry(&graph.front(position, &ends)) {
+                        puller.prompt(up, Tag::Prompt, origin, &name);
+                    }
+                }
+                break;
             }
+            bytes += graph.bytes(&name);
+            puller.want(up, Tag::Snapshot(key), origin, &name);
+            self.pulling.insert(key, (name, Vec::new()));
         }
     }
 

@@ -40,13 +40,14 @@ pub(in crate::node) struct Made {
 }
 
 impl Work {
-    pub fn start(&mut self, up: &mut Uplink, tables: &Tables) {
+    /// `room` is all the memory that tasks could have, if the caches gave way.
+    pub fn start(&mut self, up: &mut Uplink, tables: &Tables, room: usize) {
         let view = up.view();
         // Unlike a stale plan, a stale table would be wrong.
         let horizon =
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
-        while let Some((priority, job)) = self.next_to_start(up, known_until, &tables.index) {
+        while let Some((priority, job)) = self.next_to_start(up, known_until, &tables.index, room) {
             if self.running.len() > self.cores {
                 return self.free_a_place(up, job);
             }
@@ -100,10 +101,13 @@ impl Work {
         up: &Uplink,
         known_until: Position,
         tables: &TableIndex,
+        room: usize,
     ) -> Option<(Priority, Job)> {
+        let room_for_carry = self.room_for_carry(room);
         let can_run = |(_, job): &&(Priority, Job)| {
-            let Entry { plan, task, .. } = &self.entries[job];
+            let entry @ Entry { plan, task, .. } = &self.entries[job];
             task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
+                && room_for_carry.is_none_or(|room| entry.carry_out_bytes() <= room)
                 && tables.reaches_back_to(plan, task)
         };
         if let Some((priority, job)) = self.blocked_bridge(up).filter(|it| can_run(&it)) {
@@ -129,6 +133,16 @@ impl Work {
         let overtakes = count == self.cores && running().any(|other| priority < other);
         let is_barred = priority.class == Class::Watch && all_running().count() > count;
         ((count < self.cores || overtakes) && !is_barred).then_some((priority, job))
+    }
+
+    /// The most carry that a further task may give out, if one that gives out carry is running.
+    ///
+    /// Each lane may admit a task whatever the memory, but a plan counts on only one at a time making a new carry.
+    /// So a replay and the live chain take turns if they do not fit together.
+    fn room_for_carry(&self, room: usize) -> Option<usize> {
+        let mut running = self.running.values().filter_map(|started| self.entries.get(&started.job));
+        let has_carry = running.any(|entry| !entry.task.carry_out.is_empty() && !entry.is_watched());
+        has_carry.then(|| room.saturating_sub(self.held_bytes()))
     }
 
     /// The first ready task of the lane that has waited longest for a core, if it has a claim to one. Replay
