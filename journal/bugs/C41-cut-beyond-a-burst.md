@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. No output was wrong, lost or stalled. It came with the fix of [E4](E4-cut-behind-a-quick-shard.md).
+Open on crowded cores, and fixed otherwise. No output was wrong, lost or stalled. It came with the fix of [E4](E4-cut-behind-a-quick-shard.md).
 
 ## How it showed
 
@@ -21,7 +21,8 @@ Each node reports how far its state has got. The cut need lie no further than th
 ## Tests
 
 `a_switch_just_after_a_burst_of_input_is_not_put_off_beyond_the_backlog` (`crates/sim/tests/main/state.rs`). Without the fix, a cut lay 1,272 frames ahead in a stream of 1,000.
-`test_a_reader_that_waits_at_the_end_of_the_backlog_does_not_put_a_switch_off` in `tests/python/test_catching_up.py` is unchanged, failed before, and passes. So does the test of E4.
+`test_a_reader_that_waits_at_the_end_of_the_backlog_does_not_put_a_switch_off` in `tests/python/test_catching_up.py` is unchanged, failed before, and passes on quiet cores. So does the test of E4.
+With six copies on eight busy cores it still failed 2 times of 30, with the cut beyond the end, so it is marked as open. Probably no pace was known then; that was not traced.
 
 ## Cost
 
