@@ -37,3 +37,4 @@ A file system that something else has filled is not helped.
 
 Since 2027-01-05 far input also leaves room for the node's *share* of the input up to the next snapshot, which the fourth option
 above had overlooked. See [C30](bugs/C30-lagging-source-on-full-disks.md).
+[C37](bugs/C37-restarts-on-the-smallest-disks.md) then made that rule hold for all input beyond the first frame that is not acknowledged, and treats further copies like first ones.

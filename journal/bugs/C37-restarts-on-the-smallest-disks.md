@@ -1,36 +1,56 @@
-# C37: on the smallest disks, a source that restarts can stop input for good
+# C37: on the smallest disks, a source that restarts could stop input for good
 
 ## Status
 
-Open. Nothing acknowledged is lost, and no output is wrong. It has been seen only in the simulator, on the least disks that `submit` accepts. Larger ones were not measured.
+Fixed. Nothing acknowledged was lost, and no output was wrong. It was seen only in the simulator. One corner is left, under Cost.
 
 ## How it showed
 
 The disks are full behind a slow reader, and sources restart. From then on the nodes refuse the next block, and the floor cannot rise without it.
-With 30 restarts and no other fault, 3 of 48 seeds stalled. With three restarts and one node that crashes, 5 of 272 did.
+On the four programs that fill their disks most tightly, 30 restarts stalled 17 seeds of 64.
 
 ## Cause
 
-It has not been traced to the end, and there may be several.
+The disks of those 17 were listed at the stall. The least size allowed for two copies of each block, and they held up to six.
 
-- A new incarnation writes again the blocks that it adopts, and goes no further until two nodes have them. A holder needs room for the old block and the new one at once.
-  If it has none, the block goes to other nodes, and the old copies stay. The least size of a disk allows for neither.
-- Since [A20](A20-planted-blocks.md), a node that lacks the block must first store the old one too, to compare the two. In one trace four nodes had room for the new block,
-  but refused the old one, as a further copy may not take the last of a disk (`node/headroom.rs`). With that comparison switched off, 4 of those 320 seeds stalled, and not 8.
-- In two others a source lagged, and the disks had filled with later input of the rest, as in [C30](C30-lagging-source-on-full-disks.md), although only one node had crashed.
+1. Spares, repair, the copies that [A20](A20-planted-blocks.md) fetches, and blocks that a new incarnation wrote elsewhere all make further copies. Those of later frames took the room of the next one.
+   None can be freed before its frame is acknowledged.
+2. A holder with no room for one more block could not take the block that replaces its own. The copy to compare with was also refused sooner than the block itself.
+3. Further copies were freed only if two candidates had the block, and never on the two best candidates.
+
+A fourth showed once the first was mended. A new incarnation wrote nothing before its strays were on two nodes, but a stray may find no room until the gap before it is filled.
 
 ## Fix
 
-None. A node could compare with a copy that it keeps only in memory, and the least size of a disk could allow for the blocks that a source may have in flight. Neither has been tried.
+`node/headroom.rs` has the argument that two nodes always come to have room for the first frame that is not acknowledged, the *front*.
+
+1. A block beyond the front leaves room for each frame that will be the front before it does. This replaces the rules of [C30](C30-lagging-source-on-full-disks.md) and [C40](C40-room-for-input-that-had-come.md).
+   A node's share now provides for the loss of one more node, as `submit` does.
+2. Room for one block is kept for replacements, and a copy is taken whenever the block would be.
+3. A node that has refused the front for half a second asks beyond the candidates, and lets go of a block that any two better nodes keep (`node/surplus.rs`). What a keeper must check is unchanged.
+4. Once nodes refuse its strays, a source goes on without waiting for them. A gateway takes such strays from its source, and sends flags as their samples are acknowledged, and not after the last.
 
 ## Tests
 
-`room::the_smallest_disks_still_do_when_sources_restart` in the simulator, which is marked as open. It may break no promise but that of progress.
+In the simulator's `room`: `the_smallest_disks_still_do_when_sources_restart`, which has lost its mark, and two more with paused nodes and absent sources. There are unit tests in `headroom.rs` and `surplus.rs`.
+The least disk has grown, so each point was also switched off alone, on the new least disks.
+
+| without | stalls |
+|---|---|
+| the first | 2 of 144 seeds with stuck disks and a lost node |
+| the fourth | 2 of the first test's 32 seeds |
+| the second, or the third | none in 120 and in 48 seeds. They close cases that the argument needs. With the first off too, the third cured 5 stalls of 21 |
+
+The changes to the gateway have no test of their own.
 
 ## Cost
 
-None.
+- From about five nodes on, the least disk is larger by up to two frames. With three or four it is the same.
+- Protocol: an offer has the version of its source's view, and there is a refusal `NoRoom`.
+- On nearly full disks, a source can get less far ahead of one that lags.
+- A fill cannot begin or end before the strays are on two nodes, so for an absent source they may take the room of the front. The argument does not cover that. No seed of 200 stalled on it.
+- Nor does it cover several nodes that are lost behind a full backlog, as C30 says.
 
 ## What was tried and failed
 
-Only the switching off of the comparison, which cured half of the stalls and brings A20 back.
+The first three points without the fourth stalled 85 seeds of 256.

@@ -136,6 +136,8 @@ pub enum Refusal {
     Different,
     /// The position has bytes already, and the node could get no copy of them to compare these with.
     NoCopy,
+    /// What is left of the disk is kept for earlier input. That changes as the marks move.
+    NoRoom,
 }
 
 #[cfg(test)]

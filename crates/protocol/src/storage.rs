@@ -16,6 +16,9 @@ const DISK_SHARE: f64 = 0.93;
 const MIN_RESERVE: f64 = 1.0 / 12.0;
 /// Advice on the size of disks leaves the rest of them to spare.
 const ADVISED_FILL: f64 = 0.75;
+/// Beside its share, a disk needs room for so many whole frames. One is kept for the next frame that is wanted, whose
+/// copies may fall anywhere. Without the other, input would come in a frame at a time.
+const WHOLE_FRAMES: f64 = 2.0;
 /// The part of a node's memory that keeping track of its blocks may take. Plans leave twice this unused.
 const INDEX_SHARE: f64 = 0.125;
 
@@ -34,8 +37,12 @@ pub(crate) struct StorageNeeds {
     memory_per_position: f64,
     /// For tables and snapshots, on each node.
     fixed_disk: f64,
-    /// What a disk may lose since blocks come whole: the largest, and a frame of each input that often has none.
-    lumps: f64,
+    /// What a disk may lose since blocks come whole: a frame of each input that often has none.
+    rare: f64,
+    /// The most that a frame takes.
+    pub frame_bytes: u64,
+    /// A block that replaces another needs room beside it for a moment.
+    pub largest_block: u64,
 }
 
 impl StorageNeeds {
@@ -49,7 +56,7 @@ impl StorageNeeds {
         let sources = view.sources.iter().map(|source| (source.input, source.range.len())).chain(newcomer);
         let footprints = view.roster.0.iter().map(|member| member.profile.footprint);
         let footprint = footprints.fold(Footprint::default(), Footprint::max);
-        let (mut disk, mut blocks, mut largest, mut rare) = (0.0, 0.0, 0.0_f64, 0.0);
+        let (mut disk, mut blocks, mut rare, mut frame_bytes, mut largest_block) = (0.0, 0.0, 0.0, 0_u64, 0);
         for (input, endpoint) in graph.inputs.iter().enumerate() {
             let (stream, width) = (&graph[endpoint.stream], input_width(graph, input));
             let tokens_per_frame = graph.frame as f64 * stream.rate.count as f64 / stream.rate.per as f64;
@@ -65,13 +72,12 @@ impl StorageNeeds {
             };
             for (count, width) in widths.map(|width| (1, width)).chain([assumed]) {
                 let rate = count as f64 * blocks_per_source;
-                let block = footprint.on_disk(width * bytes_per_index) as f64;
-                disk += rate * block;
+                let block = footprint.on_disk(width * bytes_per_index);
+                disk += rate * block as f64;
                 blocks += rate;
-                match tokens_per_frame < 1.0 {
-                    true => rare += count as f64 * block,
-                    false => largest = largest.max(block),
-                }
+                rare += if tokens_per_frame < 1.0 { count as f64 * block as f64 } else { 0.0 };
+                frame_bytes = frame_bytes.saturating_add(block.saturating_mul(count as u64));
+                largest_block = largest_block.max(if count > 0 { block } else { 0 });
             }
         }
         let tables = view.tables.iter().filter(|entry| !entry.expired);
@@ -80,7 +86,9 @@ impl StorageNeeds {
             disk_per_position: disk,
             memory_per_position: blocks * f64::from(footprint.index_bytes),
             fixed_disk: tables + footprint.of_snapshots(graph) as f64,
-            lumps: largest + rare,
+            rare,
+            frame_bytes,
+            largest_block,
         }
     }
 
@@ -115,14 +123,12 @@ impl StorageNeeds {
         lost: usize,
     ) -> Result<(), String> {
         let positions = positions as f64;
-        let room = |profile: &Profile| self.on_disk(profile.disk_bytes as f64 * DISK_SHARE - self.lumps);
-        let mut rooms: Vec<f64> = nodes.clone().map(room).collect();
-        rooms.sort_by(|a, b| b.total_cmp(a));
-        // A block needs two nodes, so ingress is stuck once all but one are full, however empty that one is.
-        let filled = rooms.get(1 + lost.min(rooms.len().saturating_sub(2))..).unwrap_or_default();
+        let filled = self.rooms_to_fill(positions, nodes.clone(), lost);
         let two_hold_all = filled.first().is_some_and(|&second| second >= positions);
         if !two_hold_all && filled.iter().sum::<f64>() < 2.0 * positions {
-            let each = self.bytes(positions * share_of_copies(filled.len()));
+            let share = self.bytes(positions * share_of_copies(filled.len()))
+                + WHOLE_FRAMES * self.frame_bytes as f64;
+            let each = share.min(self.bytes(positions));
             let megabytes = ((each + self.fixed_disk) / ADVISED_FILL / 1e6).ceil();
             return Err(format!(
                 "the nodes' disks are too small for this program; give each --disk {megabytes}MB or more"
@@ -136,9 +142,37 @@ impl StorageNeeds {
         Ok(())
     }
 
-    /// The disk that one copy of so many positions takes.
-    pub fn bytes(&self, positions: f64) -> f64 {
-        positions * self.disk_per_position + self.lumps
+    /// The disk that one of `nodes` must have for its share of so many positions, if two of them are always to have
+    /// room left. As far as its disk allows, that provides for the loss of a node.
+    pub fn share<'a>(&self, positions: u64, node: &Profile, nodes: impl Iterator<Item = &'a Profile>) -> f64 {
+        let positions = positions as f64;
+        let (room, filled) = (self.room(positions, node), self.rooms_to_fill(positions, nodes, 1));
+        (positions * (2.0 * room / filled.iter().sum::<f64>()).min(1.0)).min(room) * self.disk_per_position
+    }
+
+    /// A block needs two nodes, so ingress is stuck once all but one are full, however empty that one is.
+    /// Returns the room of those, without the `lost` largest, from large to small.
+    fn rooms_to_fill<'a>(
+        &self,
+        positions: f64,
+        nodes: impl Iterator<Item = &'a Profile>,
+        lost: usize,
+    ) -> Vec<f64> {
+        let mut rooms: Vec<f64> = nodes.map(|profile| self.room(positions, profile)).collect();
+        rooms.sort_by(|a, b| b.total_cmp(a));
+        rooms.split_off(rooms.len().min(1 + lost.min(rooms.len().saturating_sub(2))))
+    }
+
+    /// How large a share of `positions` a node can take. One that has room for them all needs no whole frames beside them.
+    fn room(&self, positions: f64, profile: &Profile) -> f64 {
+        let disk_bytes = profile.disk_bytes as f64 * DISK_SHARE - self.bytes(0.0);
+        let beside_frames = self.on_disk(disk_bytes - WHOLE_FRAMES * self.frame_bytes as f64);
+        if self.on_disk(disk_bytes) >= positions { beside_frames.max(positions) } else { beside_frames }
+    }
+
+    /// The disk that one copy of so many positions takes, and the replacement of any block.
+    fn bytes(&self, positions: f64) -> f64 {
+        positions * self.disk_per_position + self.rare + self.largest_block as f64
     }
 
     fn on_disk(&self, disk_bytes: f64) -> f64 {
@@ -171,8 +205,14 @@ mod tests {
 
     /// The part of the disks' total size that a backlog may take, counted once and unpacked.
     fn backlog(nodes: usize, saved: f64) -> f64 {
-        let needs =
-            StorageNeeds { disk_per_position: 1.0, memory_per_position: 0.0, fixed_disk: 0.0, lumps: 0.0 };
+        let needs = StorageNeeds {
+            disk_per_position: 1.0,
+            memory_per_position: 0.0,
+            fixed_disk: 0.0,
+            rare: 0.0,
+            frame_bytes: 0,
+            largest_block: 0,
+        };
         let (profile, total) = (Profile { disk_bytes: 1 << 30, ..Profile::default() }, (nodes << 30) as f64);
         needs.window(std::iter::repeat_n((&profile, 1000), nodes), saved * total) as f64 / total
     }

@@ -32,10 +32,31 @@ pub(super) async fn mend(
     end: u64,
 ) -> Result<()> {
     let (retriever, antennas) = (client.retriever().await?, &settings.antennas);
+    let (receipts, strays) = (samples.source.receipts(), flags.strays(&retriever, antennas).await?);
+    let mut reading = FlagReader { retriever: &retriever, samples: samples.input, antennas, flags, strays };
+    // The flags follow as the samples are acknowledged. The disks may not hold all of those, and free none without flags.
+    let mend_flags = async {
+        let mut reached = 0;
+        while reached < end {
+            reached = receipts.beyond(reached).await?.min(end);
+            reading.reach(reached, &[]).await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(mend_samples(&retriever, samples, pool, settings, end), mend_flags).map(drop)
+}
+
+async fn mend_samples(
+    retriever: &Retriever,
+    samples: &mut Supply,
+    pool: &SharedPool,
+    settings: &Settings,
+    end: u64,
+) -> Result<()> {
     let (token_bytes, floor) = (samples.source.shape().bytes(), pool.look(|pool| pool.backlog.floor()));
     let mut patience = 2 * settings.wait;
     for (gap_end, stray) in
-        samples.strays(&retriever, antennas).await?.into_iter().chain([(end, Bytes::new())])
+        samples.strays(retriever, &settings.antennas).await?.into_iter().chain([(end, Bytes::new())])
     {
         while let position = samples.source.position()
             && position < gap_end
@@ -51,10 +72,7 @@ pub(super) async fn mend(
         }
         samples.source.send(stray).await?;
     }
-    samples.source.flush().await?;
-    let strays = flags.strays(&retriever, antennas).await?;
-    let mut reading = FlagReader { retriever: &retriever, samples: samples.input, antennas, flags, strays };
-    reading.reach(end, &[]).await
+    samples.source.flush().await
 }
 
 /// The samples from `position` on, as far as they are in one piece. `None` if the listener settles nothing for as
@@ -172,7 +190,10 @@ impl Supply {
     async fn strays(&self, retriever: &Retriever, antennas: &Range<usize>) -> Result<VecDeque<(u64, Bytes)>> {
         let mut strays = VecDeque::new();
         for stray in self.source.strays() {
-            let frame = stored(retriever, self.input, antennas, stray.clone()).next().await?;
+            let frame = match self.source.unsettled_stray(stray.start) {
+                None => stored(retriever, self.input, antennas, stray.clone()).next().await?,
+                frame => frame,
+            };
             strays.push_back((stray.start, frame.unwrap_or_default()));
         }
         Ok(strays)

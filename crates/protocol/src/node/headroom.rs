@@ -4,24 +4,33 @@
 //! backlog. If restored copies took every page, neither a snapshot nor a lagging source's oldest blocks could be
 //! written, and nothing would ever be freed again.
 //!
-//! So no input takes the room of snapshots. And input that is *far* from the floor leaves room for this node's share
-//! of the input that is *near*, which is the least that the program needs at once.
+//! The input that the program needs at once is called *near*, and the first frame that is not acknowledged is the
+//! *front*. While the front is near, two nodes must come to have room for each of its blocks:
+//!
+//! - No input takes the room of snapshots.
+//! - Room for one block is kept for a block that replaces another. So a holder can always take what a restarted source
+//!   writes again.
+//! - Input beyond the front can have any number of copies, and none can be freed. So it leaves room for each earlier
+//!   frame that will be the front: for all of that frame, and for this node's share of the near input before it.
+//! - A node that still has no room holds more than its share of acknowledged input. If all nodes but one do, there are
+//!   more than two copies, and `surplus` frees those.
 
 use std::ops::Range;
 
 use retune_graph::Position;
 
 use super::holdings::{Holdings, keys};
-use crate::block::{Item, Key, Label};
-use crate::frames::least_frames;
+use crate::Footprint;
+use crate::block::{Key, Label};
+use crate::frames::{frame_tokens, least_frames};
 use crate::outlook::Running;
 use crate::storage::{StorageNeeds, Unopened};
-use crate::view::{Profile, View};
+use crate::view::{Profile, SourceEntry, View};
 
-/// Far input also leaves this fraction of the disk free, however much of the near input is here.
+/// Input that is not near leaves this fraction of the disk free, however much of the near input is here.
 const FAR_INPUT_DIVISOR: u64 = 20;
-/// Further copies of near input leave this fraction, which covers the store's own needs.
-const NEAR_COPY_DIVISOR: u64 = 2 * FAR_INPUT_DIVISOR;
+/// This fraction covers the store's own needs.
+const STORE_DIVISOR: u64 = 2 * FAR_INPUT_DIVISOR;
 
 const SNAPSHOTS: Range<Key> = Key::Snapshot { position: Position(0), revision: 0, chunk: 0 }..Key::Snapshot {
     position: Position(u64::MAX),
@@ -31,61 +40,141 @@ const SNAPSHOTS: Range<Key> = Key::Snapshot { position: Position(0), revision: 0
 
 #[derive(Default)]
 pub(super) struct Headroom {
+    footprint: Footprint,
     disk_bytes: u64,
     /// The most that snapshots take.
     snapshot_bytes: u64,
-    /// How many frames are near, and this node's share of them.
+    /// What near input leaves free.
+    spare_bytes: u64,
     near_frames: u64,
-    near_bytes: u64,
+    /// That with room for the front, and this node's share of each frame before it.
+    front_bytes: u64,
+    share_bytes: f64,
 }
 
 impl Headroom {
-    /// Call again when the graph, its plans, the sources or the roster have changed.
+    /// Call again when the graph, its plans, the tables, the sources or the roster have changed.
     pub fn new(profile: &Profile, view: &View, run: &Running) -> Headroom {
-        let (graph, disk_bytes) = (&run.graph, profile.disk_bytes);
+        let (graph, &Profile { disk_bytes, footprint, .. }) = (&run.graph, profile);
         let near_frames = least_frames(graph, run.longest_span());
-        // Ingress is stuck once all disks but one are full, so the largest does not count.
-        let disks = view.roster.serving().map(|node| view.roster[node].profile.disk_bytes as f64);
-        let others = disks.clone().sum::<f64>() - disks.fold(0.0, f64::max);
-        let positions = near_frames as f64 * graph.frame as f64 * (2.0 * disk_bytes as f64 / others).min(1.0);
-        let near_bytes = StorageNeeds::new(graph, view, None, Unopened::OneSource).bytes(positions) as u64;
+        let needs = StorageNeeds::new(graph, view, None, Unopened::OneSource);
+        let nodes = view.roster.serving().map(|node| &view.roster[node].profile);
+        let spare_bytes = needs.largest_block.saturating_add(disk_bytes / STORE_DIVISOR);
+        let share = needs.share(near_frames.saturating_mul(graph.frame), profile, nodes);
         Headroom {
+            footprint,
             disk_bytes,
-            snapshot_bytes: profile.footprint.of_snapshots(graph),
+            snapshot_bytes: footprint.of_snapshots(graph),
+            spare_bytes,
             near_frames,
-            near_bytes,
+            front_bytes: spare_bytes.saturating_add(needs.frame_bytes),
+            share_bytes: share / near_frames as f64,
         }
     }
 
     /// Whether to take a block.
-    pub fn admits(&self, view: &View, run: &Running, holdings: &Holdings, item: Item) -> bool {
-        let Key::Input { frame, .. } = item.label.key else { return true };
-        let least_limit = run.least_limit(run.bounds.floor).div_ceil(run.graph.frame);
-        let near = 0..least_limit.max(view.marks.first_frame.saturating_add(self.near_frames));
-        let leaves = |bytes| self.leaves(bytes, holdings, item.label, 0..0);
-        if !near.contains(&frame) {
-            // Input with no gap before it may borrow that room. It is freed, or near, by the time that more is needed.
-            let is_in_order = frame <= view.marks.ingested.0 / run.graph.frame;
-            return leaves(self.disk_bytes / FAR_INPUT_DIVISOR)
-                && (is_in_order || self.leaves(self.near_bytes, holdings, item.label, near));
+    pub fn admits(&self, view: &View, run: &Running, holdings: &Holdings, label: Label) -> bool {
+        let (Key::Input { frame, source }, Some(total)) = (label.key, holdings.bytes_with(label)) else {
+            return true;
+        };
+        let Some(free) = self.free_bytes(holdings, total) else { return false };
+        let replaced = holdings.latest(label.key).map_or(0, |old| self.footprint.on_disk(old.label.len));
+        if replaced >= self.footprint.on_disk(label.len) {
+            return true;
         }
-        // Until a block is settled, nothing can be computed from it.
-        leaves(if item.settled < item.label.len { 0 } else { self.disk_bytes / NEAR_COPY_DIVISOR })
+        // A fill cannot begin or end before the source's strays are on two nodes, so the front waits for those.
+        let (front, near_end) = (front(view, run), self.near_end(view, run));
+        let is_filling = |entry: &SourceEntry| {
+            (entry.is_absent || entry.fills.open_from().is_some())
+                && entry.adoptions.is_stray(frame_tokens(&run.graph, entry.input, frame).start)
+        };
+        let frame =
+            if front < near_end && view.sources.get(source).is_some_and(is_filling) { front } else { frame };
+        let (free, is_near) = (free + replaced, frame < near_end);
+        free >= self.spare_bytes
+            && (is_near || free >= self.disk_bytes / FAR_INPUT_DIVISOR)
+            && self.leaves_room_for(front..frame, view.marks.first_frame, holdings, free)
     }
 
     /// The same for a version of a table that has no position yet, and so holds nothing up.
     pub fn admits_staged(&self, holdings: &Holdings, label: Label) -> bool {
-        self.leaves(self.disk_bytes / FAR_INPUT_DIVISOR, holdings, label, 0..0)
+        let spare_bytes = self.spare_bytes.max(self.disk_bytes / FAR_INPUT_DIVISOR);
+        holdings.bytes_with(label).is_none_or(|total| self.free_bytes(holdings, total) >= Some(spare_bytes))
     }
 
-    /// Whether taking a block leaves room for snapshots and `bytes` more, towards which the input of `frames` counts.
-    fn leaves(&self, bytes: u64, holdings: &Holdings, label: Label, frames: Range<u64>) -> bool {
-        let Some(total) = holdings.bytes_with(label) else { return true };
-        let excess =
-            (total.saturating_add(self.snapshot_bytes).saturating_add(bytes)).saturating_sub(self.disk_bytes);
-        excess == 0
-            || excess
-                <= holdings.bytes_under(SNAPSHOTS).min(self.snapshot_bytes)
-                    + holdings.bytes_under(keys(frames))
+    /// Whether the floor may be waiting for this block.
+    pub fn is_awaited(&self, view: &View, run: &Running, key: Key) -> bool {
+        matches!(key, Key::Input { frame, .. } if frame <= front(view, run) && frame < self.near_end(view, run))
+    }
+
+    fn near_end(&self, view: &View, run: &Running) -> u64 {
+        let least_limit = run.least_limit(run.bounds.floor).div_ceil(run.graph.frame);
+        least_limit.max(view.marks.first_frame.saturating_add(self.near_frames))
+    }
+
+    /// What would be left, beside the room for snapshots, with `total` bytes in use.
+    fn free_bytes(&self, holdings: &Holdings, total: u64) -> Option<u64> {
+        let snapshots: u64 = holdings.sizes_under(SNAPSHOTS).map(|(_, bytes)| bytes).sum();
+        self.disk_bytes.checked_sub(total.saturating_add(self.snapshot_bytes.saturating_sub(snapshots)))
+    }
+
+    /// Whether each of these frames will have room when it is the front. What is held up to it counts towards that.
+    fn leaves_room_for(&self, fronts: Range<u64>, first_frame: u64, holdings: &Holdings, free: u64) -> bool {
+        let needed = |frame: u64| {
+            let before = frame.saturating_sub(first_frame).min(self.near_frames.saturating_sub(1));
+            self.front_bytes.saturating_add((before as f64 * self.share_bytes) as u64)
+        };
+        if fronts.is_empty() {
+            return true;
+        }
+        let (most, mut room) = (needed(fronts.end), free);
+        let mut held = holdings.sizes_under(keys(0..fronts.end)).peekable();
+        for frame in fronts {
+            while room < most
+                && let Some((_, bytes)) = held.next_if(|(key, _)| keys(0..frame + 1).contains(key))
+            {
+                room += bytes;
+            }
+            if room >= most || room < needed(frame) {
+                return room >= most;
+            }
+        }
+        true
+    }
+}
+
+/// The first frame that is not known to be acknowledged.
+pub(super) fn front(view: &View, run: &Running) -> u64 {
+    view.marks.ingested.0 / run.graph.frame
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::RunId;
+
+    /// Whether a node that holds 100 bytes of each of `frames` takes a block of `frame`, which leaves it `free` bytes.
+    /// Five frames are near, of which the third is the front. It keeps 100 bytes for that, and its share of a frame is 50.
+    fn takes(frames: &[u64], frame: u64, free: u64) -> bool {
+        let headroom =
+            Headroom { near_frames: 5, front_bytes: 100, share_bytes: 50.0, ..Headroom::default() };
+        let block = |&frame: &u64| (Label::new(RunId(1), Key::Input { frame, source: 0 }, 1, &[0; 100]), 100);
+        let mut holdings = Holdings::default();
+        holdings.recover(frames.iter().map(block).collect());
+        headroom.leaves_room_for(12..frame, 10, &holdings, free)
+    }
+
+    #[test]
+    fn the_further_a_block_is_beyond_the_front_the_more_room_it_leaves() {
+        for (frame, free) in [(13, 200), (14, 250), (15, 300), (1000, 300)] {
+            assert!(takes(&[], frame, free) && !takes(&[], frame, free - 1), "{frame}");
+        }
+        assert!(takes(&[], 12, 0));
+    }
+
+    #[test]
+    fn later_blocks_do_not_count_towards_the_room_for_the_front() {
+        assert!(takes(&[10, 11, 12], 20, 0));
+        assert!(!takes(&[13, 14, 15], 20, 199) && takes(&[13, 14, 15], 20, 200));
     }
 }

@@ -140,9 +140,9 @@ impl Holdings {
         known.all(|old| label.supersedes(&old.label)).then_some(total)
     }
 
-    /// The disk that the readable blocks under these keys take.
-    pub fn bytes_under(&self, keys: Range<Key>) -> u64 {
-        self.held.range(keys).map(|(_, held)| self.footprint.on_disk(held.body_len)).sum()
+    /// The readable blocks under these keys, with the disk that each takes.
+    pub fn sizes_under(&self, keys: Range<Key>) -> impl Iterator<Item = (Key, u64)> {
+        self.held.range(keys).map(|(&key, held)| (key, self.footprint.on_disk(held.body_len)))
     }
 
     pub fn writing(&self) -> impl Iterator<Item = Item> + '_ {

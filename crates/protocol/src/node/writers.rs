@@ -30,6 +30,7 @@ pub(super) struct DeferredOffers(BTreeMap<(Link, Key), Offer>);
 struct Offer {
     label: Label,
     found_on: Nodes,
+    version: u64,
     until: Time,
     has_fetched: bool,
 }
@@ -45,11 +46,11 @@ impl DeferredOffers {
 }
 
 impl Node {
-    pub(super) fn offered(&mut self, from: Link, label: Label, found_on: Nodes) {
+    pub(super) fn offered(&mut self, from: Link, label: Label, found_on: Nodes, version: u64) {
         timeline::block(label, "offered");
         self.deferred.0.remove(&(from, label.key));
         let until = self.up.now + RETRY_INTERVAL;
-        self.consider_offer(from, Offer { label, found_on, until, has_fetched: false });
+        self.consider_offer(from, Offer { label, found_on, version, until, has_fetched: false });
     }
 
     pub(super) fn resume_offers(&mut self) {
@@ -58,7 +59,7 @@ impl Node {
         }
     }
 
-    /// An offer is refused for all that its block would be, except want of room, which a grant waits for.
+    /// An offer is refused for all that its block would be, except want of memory, which a grant waits for.
     fn consider_offer(&mut self, from: Link, mut offer: Offer) {
         let label = offer.label;
         let outcome =
@@ -66,13 +67,20 @@ impl Node {
         if outcome == Err(Refusal::NoCopy) && !std::mem::replace(&mut offer.has_fetched, true) {
             self.fetch_to_compare(label, &offer.found_on);
         }
-        let may_mend = outcome == Err(Refusal::NoCopy) || (outcome.is_err() && self.is_ahead_of_view(label));
+        let may_find_room = outcome == Err(Refusal::NoRoom) && offer.version > self.up.view().version();
+        if may_find_room {
+            self.up.hurry();
+        }
+        let may_mend = may_find_room
+            || outcome == Err(Refusal::NoCopy)
+            || (outcome.is_err() && self.is_ahead_of_view(label));
         if may_mend && self.up.now < offer.until && self.deferred.0.len() < MAX_DEFERRED_OFFERS {
             self.deferred.0.insert((from, label.key), offer);
             return;
         }
         let queue = |()| self.intake.offer(from, label).then_some(()).ok_or(Refusal::NotNow);
         if let Err(why) = outcome.and_then(queue) {
+            self.note_refusal(label, why);
             self.up.send(from, Message::Refused { label, why });
         }
     }

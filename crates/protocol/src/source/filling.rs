@@ -31,6 +31,9 @@ impl Source {
     pub(super) fn settle_fills(&mut self) -> Result<(), Failure> {
         let (up, Phase::Writing(writer)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
         let Identity { run, source, incarnation, input, secret, .. } = writer.id;
+        // With no fill to decide on, a stray may wait like any block that is on its way.
+        let has_no_fill = self.role == Role::Real && up.view().sources[source].fills.open_from().is_none();
+        writer.has_adopted |= has_no_fill && writer.is_held_by_strays();
         if self.filling == Filling::Undecided && writer.has_adopted {
             let (fills, strays) = (&up.view().sources[source].fills, writer.strays());
             let reach = strays.last().map_or(writer.extent, |stray| stray.end);

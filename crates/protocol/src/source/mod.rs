@@ -160,6 +160,11 @@ impl Source {
         Some(Found { extent: writer.extent, strays: writer.strays(), filled, note })
     }
 
+    /// The stray that begins at `token`, if it is not on two nodes yet. Until it is, no node gives it to a reader.
+    pub fn unsettled_stray(&self, token: u64) -> Option<Bytes> {
+        self.writer().and_then(|writer| writer.copies.tokens(writer.id.frame_of(token)))
+    }
+
     /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
     pub fn withdraw_requests(&mut self) -> bool {
         self.up.withdraw_all()
@@ -308,9 +313,9 @@ impl Client for Source {
                 }
                 (Refusal::NoCopy, Key::Input { frame, .. }) => {
                     writer.adopt_again(self.up.now, frame, label);
-                    writer.copies.refused(self.up.now, node, label);
+                    writer.copies.refused(&self.up, node, label, why);
                 }
-                _ => writer.copies.refused(self.up.now, node, label),
+                _ => writer.copies.refused(&self.up, node, label, why),
             },
             (Message::Fetched(item), Phase::Writing(writer)) => {
                 if let Key::Input { frame, .. } = item.label.key {

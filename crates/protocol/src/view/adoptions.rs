@@ -61,6 +61,13 @@ impl Adoptions {
         self.0.last().map_or(0, |(_, adopted)| adopted.extent)
     }
 
+    /// Whether the newest found this token beyond a gap.
+    pub(crate) fn is_stray(&self, token: u64) -> bool {
+        self.0
+            .last()
+            .is_some_and(|(_, adopted)| token > adopted.extent && adopted.first_missing(token) > token)
+    }
+
     fn after(&self, incarnation: u32) -> impl Iterator<Item = &Adopted> {
         self.0.iter().rev().take_while(move |(later, _)| *later > incarnation).map(|(_, adopted)| adopted)
     }

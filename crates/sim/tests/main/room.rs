@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Promise, Return, Scenario, Target, open_bug};
+use retune_sim::{Fault, Return, Scenario, Target};
 use retune_stages::random::LONG_MEMORY_SEEDS;
 
-use crate::{breaks_only, holds};
+use crate::holds;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -52,25 +52,55 @@ fn the_smallest_disks_still_do_when_a_node_is_lost_for_good() {
     }
 }
 
+fn with_restarts(mut scenario: Scenario, rounds: u64, every: u64) -> Scenario {
+    for round in 0..rounds {
+        let restart = Fault::RestartSource { feed: round as usize, contradicts: false, zombie: None };
+        scenario.faults.push((When::After(ms(500 + round * every)), restart));
+    }
+    scenario
+}
+
 /// Few programs fill their disks so tightly. Each meets several timings, since the stall does not come with all.
 #[test]
 fn the_smallest_disks_still_do_when_sources_restart() {
-    let sweep = breaks_only(Promise::Progress, 0..32, |index| {
-        let mut scenario = on_the_smallest_disks([10, 21, 22, 34][index as usize % 4], 150);
-        for round in 0..30 {
-            let restart = Fault::RestartSource { feed: round as usize, contradicts: false, zombie: None };
-            scenario.faults.push((When::After(ms(500 + round * (200 + index / 4 * 25))), restart));
+    holds(0..32, |index| {
+        let scenario = on_the_smallest_disks([10, 21, 22, 34][index as usize % 4], 150);
+        with_restarts(scenario, 30, 200 + index / 4 * 25)
+    });
+}
+
+/// The blocks of a paused node go to spares as well, so there are more than two copies.
+#[test]
+fn the_smallest_disks_still_do_when_sources_restart_beside_paused_nodes_and_a_lost_one() {
+    let tally = holds(0..16, |index| {
+        let mut scenario = with_a_node_lost([10, 21, 22, 34][index as usize % 4], 60);
+        for round in 0..6 {
+            let pause = Fault::Pause(Target::Node((round + index) as usize % scenario.nodes), ms(900));
+            scenario.faults.push((When::After(ms(300 + round * 700 + index)), pause));
+        }
+        with_restarts(scenario, 10, 200 + index / 4 * 25)
+    });
+    assert!(tally.disks_destroyed > 0 && tally.surplus_freed > 0);
+}
+
+#[test]
+fn the_smallest_disks_still_do_when_sources_are_declared_absent() {
+    let tally = holds(0..12, |index| {
+        let mut scenario = on_the_smallest_disks([10, 21, 22, 34][index as usize % 4], 100);
+        for round in 0..4 {
+            let feed = (round + index / 4) as usize;
+            let away = Fault::SourceAway { feed, is_declared: true, contradicts: false, duration: ms(1200) };
+            scenario.faults.push((When::After(ms(700 + round * 2000 + index * 7)), away));
         }
         scenario
     });
-    open_bug("C37", || assert!(sweep.failures.is_empty(), "input stopped for good"));
+    assert!(tally.fillers > 0);
 }
 
 #[test]
 fn input_does_not_crawl_on_the_smallest_disks() {
-    let sweep = breaks_only(Promise::Progress, 0..36, |seed| with_a_node_lost(seed, 400));
-    // Seed 32 ends close to the simulator's own limit, on either side of it. A minute is well short of that.
-    open_bug("C36", || assert!(sweep.failures.is_empty() && sweep.tally.worst_delay < ms(60_000)));
+    let worst_delay = holds(0..36, |seed| with_a_node_lost(seed, 400)).worst_delay;
+    assert!(worst_delay < ms(60_000), "input crawled: {worst_delay:?}");
 }
 
 /// On the very least, every update is refused.
