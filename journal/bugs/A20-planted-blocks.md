@@ -43,6 +43,6 @@ Comparing only whole frames that the view shows as acknowledged left the rest of
 
 - In the simulator, 160 seeds restarted a source beside a node that crashed or came back with an old or empty disk and then took all controllers away, or else cut the links
   or stuck the reads by which nodes fetch a copy to compare. All held, and so did 1,500 fresh drawn seeds.
-- On the smallest disks the copy to compare may find no room, and the source then waits for good. That makes [C37](C37-restarts-on-the-smallest-disks.md) about twice as likely.
+- On the smallest disks the copy to compare may find no room, and the source then waits for good. That made [C37](C37-restarts-on-the-smallest-disks.md) about twice as likely, and is mended with it.
 - The simulator's test fails without the comparison.
 - The 17 bugs of `cargo xtask plant` were put into one build, behind a switch. Each still broke its promise. The command itself was not run.

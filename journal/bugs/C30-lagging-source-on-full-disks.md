@@ -16,7 +16,7 @@ With state the floor moves a whole interval of snapshots at a time, and the late
 ## Fix
 
 Input that is far from the floor now leaves room for the node's share of all the input that the program needs at once (`node/headroom.rs`).
-The share goes by the nodes that serve, so it grows as the cluster shrinks, before the copies come. And the floor can always move by 16 frames ([F7](F7-stop-at-each-snapshot.md)).
+The share goes by the nodes that serve, so it grows as the cluster shrinks, before the copies come. [C37](C37-restarts-on-the-smallest-disks.md) has since widened this rule. And the floor can always move by 16 frames ([F7](F7-stop-at-each-snapshot.md)).
 
 ## Tests
 
@@ -36,4 +36,4 @@ Nothing.
 ## Attacks
 
 Only read. A node's share of the near input goes by the size of its disk, and not by what tables and snapshots leave of it.
-So where those fill most of a small disk among large ones, the shares add up to less than two copies. That matters only after the cluster has shrunk, as under Cost.
+So where those fill most of a small disk among large ones, the shares add up to less than two copies. That matters only after the cluster has shrunk, as under Cost. Since C37 the share goes by what is left.

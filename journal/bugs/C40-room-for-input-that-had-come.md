@@ -30,3 +30,12 @@ Once a disk has only that room left, it takes one frame for each commit of the c
 
 To keep room only for the near frames that were not yet acknowledged. An attack brought C30 back with it, in three runs of three: where the near frames had packed into
 almost nothing, the floor rose and freed no room for the next. The present fix passed that case six times of six, and has not been attacked further.
+
+## Attacks
+
+The borrowing held. By the time that the floor waits for a frame, all input before it is near or freed, and acknowledged, so any copy beyond the second can go.
+It was the room that it borrows from which fell short: further copies of near input could take it, and it did not provide for the loss of a node. That was [C37](C37-restarts-on-the-smallest-disks.md),
+whose rule has taken the place of this one. Input with no gap before it still leaves nothing for others.
+
+The attacks in the simulator ran against that new rule, and not against the old. A source stayed away for 5 s while nobody read: on 2.5 times the least disks with a node lost (36 seeds),
+and on 4 times the least with up to four nodes asked to drain and four restarts (32 seeds). None stalled.
