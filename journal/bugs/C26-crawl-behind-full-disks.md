@@ -42,6 +42,9 @@ Up to four more small requests for each block while input overflows. Two nodes m
 
 The third point alone left seed 40 at 18 s.
 
+The fixes of [C36](C36-crawl-on-the-smallest-disks.md) do not help: they concern a used-up allowance, and here the file system is full.
+What is left in seed 19 is there with no fault, so it would take more requests in flight. That was not tried.
+
 ## Attacks
 
 The new assertion for seeds 16 to 48 was weaker than the one it replaced, so that is back, under its mark.
