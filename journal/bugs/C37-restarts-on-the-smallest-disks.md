@@ -41,14 +41,14 @@ The least disk has grown, so each point was also switched off alone, on the new 
 | the fourth | 2 of the first test's 32 seeds |
 | the second, or the third | none in 120 and in 48 seeds. They close cases that the argument needs. With the first off too, the third cured 5 stalls of 21 |
 
-The changes to the gateway have no test of their own.
+Of the new tests none was run against the old code; the first one failed there under its mark. The changes to the gateway have no test of their own.
 
 ## Cost
 
 - From about five nodes on, the least disk is larger by up to two frames. With three or four it is the same.
 - Protocol: an offer has the version of its source's view, and there is a refusal `NoRoom`.
 - On nearly full disks, a source can get less far ahead of one that lags.
-- A fill cannot begin or end before the strays are on two nodes, so for an absent source they may take the room of the front. The argument does not cover that. No seed of 200 stalled on it.
+- A fill cannot begin or end before the strays are on two nodes, so for an absent source they may take the room of the front. The argument does not cover that. No seed of 172 stalled on it.
 - Nor does it cover several nodes that are lost behind a full backlog, as C30 says.
 
 ## What was tried and failed
