@@ -32,7 +32,7 @@ The fourth has no cure. Unread state could be kept up with the readers, so that 
 Under other timings none stalled, or one for 503 ms by the fourth cause. The 60 seeds with two readers pass, but up to 3 of 60 further ones stalled for 0.55 to 0.64 s.
 
 `tests/regressions/state/test_large_state.py` is marked as open too. `beams` stalled for 0.6 to 2 s in five runs, but on a machine so busy that the control stalled for 1.2 s with no switch.
-It has not been run on quiet cores since these fixes.
+On quiet cores it failed in two runs of two, with stalls of 2.2 s (`peaks`) and 1.35 s (`beams`), while its control had 0.23 and 0.19 s. So the stall is real. It was not traced, and those runs had only the fixes of the first three causes.
 
 ## Cost
 

@@ -6,7 +6,7 @@ Fixed.
 
 ## How it showed
 
-As one of the failures of [G14](G14-gaps-in-timed-tests.md), which was taken for a slow machine. A guest of hidden cost was added, and the host stalled for 0.64 to 0.73 s in three runs of seven.
+As one of the failures of [G14](G14-gaps-in-timed-tests.md), which was taken for a slow machine. A guest of hidden cost was added, and the host stalled in three runs of seven, for up to 0.73 s.
 
 ## Cause
 
@@ -33,4 +33,4 @@ A node may lose the work of one task of the new plan for each output that the ol
 Doing this in every switch: 4 of the 40 seeds of `the_old_plan_bridges_the_step_to_one_that_answers_much_later` then stalled.
 Sparing the tasks that are known to be short. A guest's task is "known" to be so if it was timed before the guest began.
 
-Not covered: a host whose stages peek into the next frame. With an earlier form of the fix, three of 120 such seeds stalled for 0.56 to 0.82 s beside a guest of 2.4 s a frame.
+The test has only hosts whose stages do not peek. Among others, three of 120 seeds stalled for 0.56 to 0.82 s with an earlier form of the fix. They were not traced, or run again.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, and not staged. No control shows whether the same gaps come with no switch.
+Open only for the fall in rate behind a backlog, which was not staged. The gaps did not come back on starved cores after the fixes of [G12](G12-orders-on-starved-cores.md) and [E15](E15-stand-in-behind-a-slow-guest.md).
 
 ## How it showed
 
@@ -11,7 +11,7 @@ In `checks/promises`, on shared cores too, output fell to 11% of its rate in one
 
 ## Cause
 
-Not traced. Workers are niced, and the sleeper by which the check knows a busy machine is not.
+Not traced. G12 is the likely one, as it cost a niced worker several turns for each task on a shared core. The stage below was not run without that fix.
 
 ## Fix
 
@@ -19,7 +19,13 @@ None.
 
 ## Tests
 
-None. On quieter cores the longest stall of that scene was 0.27 s.
+None, since no stage shows it. These were run once each, beside ten busy loops on each of six cores:
+
+| stage | longest stall in switches | with no switch |
+|---|--:|--:|
+| the scene `guests` with the same seed, 6200011: 7 switches and 10 guests | 0.20 s | |
+| four nodes, a frame of 4 ms every 0.2 s, five switches | 0.11 s | 0.12 s |
+| the same, a frame of 25 ms every 0.5 s, four switches | 0.17 s | 0.17 s |
 
 ## Cost
 

@@ -34,7 +34,8 @@ At d80ad6d, with nothing else running in the virtual machine, but with much stea
 
 The five have lost their marks. `tests/test_witness.py` checks what is excused and what is not.
 
-With the fixes of E5 and E6 undone, three timed tests failed with stalls of 1.4 to 2.3 s, and none was excused. The tests of E11 and E15 failed likewise, before anything was done about them.
+With the fixes of E5 and E6 undone, three timed tests failed with stalls of 1.4 to 2.3 s, and none was excused. The tests of E11, E15 and F11 failed likewise without their fixes. One failure of E15 was excused, by a noisier form of the witness.
+With two busy loops added to each core in mid-run, the `bandpass` control had a gap of 6.5 s and no verdict. So had one test by chance, when syncs took up to 0.7 s.
 
 ## Cost
 

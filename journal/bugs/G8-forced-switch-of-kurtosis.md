@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. A stall of 0.57 to 0.87 s now shows on a busy machine, and its cause has not been found. The memory was not overstepped again.
+Open, and traced. The switch back to `dealt` stalls for 0.6 to 0.8 s on quiet cores too, in a virtual machine where a first touch of memory is slow. The memory was not overstepped again.
 
 ## How it showed
 
@@ -14,22 +14,27 @@ The peak was at most 1.8 GB a node.
 
 ## Cause
 
-Not traced. In the two runs that were read, every long gap came within two outputs of the cut *back to `dealt`*, and none on the way to `unfused`.
-A guess: on such cores both plans take over 400 ms over an output, so the forecast lets the switch through, and the old plan is too slow to hide a late first unit.
+On six quiet cores three runs of three stalled, for 0.59, 0.67 and 0.76 s, each at the first output of `dealt`. Under either plan by itself, gaps were mostly under 0.3 s.
+
+That first task needs more memory than the node has touched in advance (`Settings::working_set`). In the run that was traced the node's resident size went from 1.2 to 1.7 GB during it, and a first touch costs 2.5 s a gigabyte here.
+So a task of 0.3 s had not ended after 0.9 s. The old plan was asked in time, but its tasks on that node waited for up to 0.3 s, since a task gives way only between tiles.
 
 ## Fix
 
-None.
+None. A node should touch what a new plan's tables and tiles need while it prepares that plan.
 
 ## Tests
 
-`tests/regressions/switches/test_kurtosis.py`, which is marked as open. It may pass on quiet cores, where it has not been run.
+`tests/regressions/switches/test_kurtosis.py`, which is marked as open.
 
 ## Cost
 
 None.
 
 ## What was tried and failed
+
+Touching more in advance, for every run. With 2.25 GB in place of 1.5, the longest stall was 0.26 s in one run. With 2.06 GB (three copies of the tables) it was 0.28 and 0.54 s, the latter while the machine fell short.
+That was not kept: two runs prove little, it makes every program with large tables take more memory, and the tests of memory were not run with it.
 
 Earlier tries to reproduce it, in which all nodes shared four cores with other work. Gaps include the time between frames.
 
