@@ -13,6 +13,9 @@ use crate::outlook::Outlook;
 /// Why a result is pinned. If even these do not fit, the least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pin {
+    /// It came from state in a unit that ends there. The foremost reader of state has passed it, but one that is just
+    /// behind has not, or a later output looks back at it.
+    Passed(Position),
     /// It came from state in a unit that ends there, and the foremost reader of state has yet to pass it. Whoever was
     /// known to want it has had it, but a task may lose what it has gathered, and a second reader may be just behind.
     Served(Position),
@@ -28,6 +31,8 @@ pub(super) enum Pin {
 pub(super) struct Pins {
     /// How far the foremost reader of state has got.
     delivered: Position,
+    /// For each stream, the first token that the readers just behind it may yet need.
+    first_needed: Vec<u64>,
     /// The plans in force.
     epochs: Vec<u64>,
     /// The foremost unit that has given out carry, for each chain.
@@ -47,6 +52,10 @@ impl Pins {
         if !graph.is_sequential() {
             return false;
         }
+        // A task without state may be run again for a reader that is anywhere in its unit.
+        let spans = log.iter().flat_map(|entry| &entry.plan.pieces).map(|piece| piece.span);
+        let from = marks.trailing_from_state.0.saturating_sub(spans.max().unwrap_or(0));
+        self.first_needed = graph.first_needed(&graph.front(Position(from), &run.bounds.ends));
         let cuts = log.iter().skip(1).map(|entry| entry.cut).filter(|&cut| cut > marks.floor);
         let handovers: Vec<_> = cuts.chain([marks.next_snapshot]).collect();
         if handovers == self.handovers && !are_names_new {
@@ -62,6 +71,10 @@ impl Pins {
 
     pub fn delivered(&self) -> Position {
         self.delivered
+    }
+
+    pub fn first_needed(&self) -> &[u64] {
+        &self.first_needed
     }
 
     /// `job` has given out its carry.
@@ -80,12 +93,12 @@ impl Pins {
     }
 
     /// For what a task with state has made, in a unit that ends at `end`.
-    pub fn of_output(&self, end: Position, is_served: bool) -> Option<Pin> {
-        (end > self.delivered).then_some(if is_served {
-            Pin::Served(end)
-        } else {
-            Pin::Unserved(Reverse(end))
-        })
+    pub fn of_output(&self, name: &Name, end: Position, is_served: bool) -> Option<Pin> {
+        if end > self.delivered {
+            return Some(if is_served { Pin::Served(end) } else { Pin::Unserved(Reverse(end)) });
+        }
+        let is_needed = self.first_needed.get(name.stream.0).is_some_and(|&first| name.tokens.end > first);
+        is_needed.then_some(Pin::Passed(end))
     }
 }
 
@@ -94,5 +107,10 @@ impl Pins {
     /// With one plan in force, and a cut at which this carry is handed over.
     pub fn at_a_cut(epoch: u64, carry: &Name) -> Pins {
         Pins { epochs: vec![epoch], carry: [(carry.stream, carry.tokens.end)].into(), ..Pins::default() }
+    }
+
+    /// The foremost reader is at `delivered`, and one behind it needs these tokens on.
+    pub fn with_readers(self, delivered: Position, first_needed: Vec<u64>) -> Pins {
+        Pins { delivered, first_needed, ..self }
     }
 }
