@@ -7,7 +7,7 @@ use std::time::Duration;
 use retune_compiler::{Crew, Task};
 use retune_graph::{Fault, Part, Position};
 
-use super::priority::{BRIDGING_TIMEOUT, MAX_BRIDGING_TASK, MAX_SHORT_TASK, is_amended};
+use super::priority::{BRIDGING_TIMEOUT, MAX_BRIDGING_TASK, MAX_SHORT_TASK, is_amended, max_wait};
 use super::{Class, Entry, Phase, Priority, Work};
 use crate::node::serve::Asker;
 use crate::node::service::Kind;
@@ -122,8 +122,8 @@ impl Work {
         // A short task that a reader waits for has earned its turn in time to keep the gap short.
         let has_earned = |&(priority, job): &(Priority, Job)| {
             let is_for_a_reader = priority.class < Class::Snapshot && self.is_short(job);
-            self.deficit.covers(self.cost(job))
-                || (is_for_a_reader && self.processor.time_for(self.deficit.wait()) > MAX_SHORT_TASK)
+            let [wait, time] = [self.deficit.wait(), self.cost(job)].map(|it| self.processor.time_for(it));
+            self.deficit.covers(self.cost(job)) || (is_for_a_reader && wait > max_wait(time))
         };
         let overdue = self.awaited_by_the_foremost(up).filter(may_go);
         let overdue = overdue.or_else(|| self.passed_over(up).filter(may_go).filter(has_earned));
