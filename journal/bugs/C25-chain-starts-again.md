@@ -2,7 +2,7 @@
 
 ## Status
 
-Open: three of its four causes are mended. Output can still be slow in little memory, and a switch can stall it for seconds. Nothing is lost, and no answer is wrong.
+Open, but rarer. Output can still be slow in little memory, and a switch can stall it for up to a few seconds. Nothing is lost, and no answer is wrong.
 
 ## How it showed
 
@@ -12,43 +12,53 @@ In 9 of 2,000 seeds, output had not ended a minute after the last fault.
 ## Cause
 
 In every trace that was read, output did advance. But for each few units of a reader, the chain that it reads was replayed from the snapshot, which takes quadratic time.
-The cache had lost both the value that the reader needed next and every carry before it, for four reasons.
+The cache had lost both the value that the reader needed next and every carry before it.
 
 1. Tips went in the order of age. A large one pushed out the small tip of the feeding chain, and then went too.
 2. A carry that was both in the cache and in a task's hands was counted twice.
 3. The outputs of a task that was only waiting for a core were counted as if they were there.
-4. The oldest task of each chain is always admitted. If one or two of them, each with its carry coming in and going out, fill the room, the cache really has next to none.
+4. An output of state lost its pin as soon as the *foremost* reader had passed it. A second reader a few units behind, or a stage that looks back, then needed a replay.
+5. The oldest task of each chain is always admitted. When those filled the room, pinned outputs went, although the share that is safe for carry was mostly empty.
+6. An older carry was evicted part by part. What was left took room, and no chain could start from it.
+7. What readers and stages still need of state can be more than the sixth of the memory that it may take, or lie further back than is pinned.
+8. Behind a backlog, a chain has passed the position of the next snapshot before that is chosen. In little memory the carry there has gone, so the chain runs twice.
 
 ## Fix
 
-The first three are mended (`node/results.rs`, `node/memory.rs`). The fourth is not. It needs a place on the disk for carry between snapshots,
-or a switch that waits until the chains of all plans fit together.
+The first six are mended (`node/results.rs`, `node/pins.rs`, `node/memory.rs`). For the fourth, the view says where the last reader is that is within a window of the foremost.
+What a task there could need stays pinned, within the same sixth of the memory. For the fifth, pinned outputs may share the eighth that was safe for carry alone.
+
+The seventh needs a place on the disk for what state has made. The eighth needs snapshots to be placed ahead of the chains, which would hold input for longer on full disks. Neither was tried.
 
 ## Tests
 
 Two simulator tests are marked as open. Both use memory that the planner accepts, and have no fault.
 
-- `switches_do_not_stall_where_guests_have_filled_the_memory` (`crates/sim/tests/main/state.rs`).
-- `a_chain_does_not_start_again_and_again_in_the_least_memory_that_is_accepted` (`crates/sim/tests/main/scripted.rs`).
+- `switches_do_not_stall_where_guests_have_filled_the_memory` (`crates/sim/tests/main/state.rs`). Of its first 8 seeds, 6 stalled before the fourth to sixth causes were mended, and none does now.
+  With only the fourth or only the fifth left as it was, 6 and 4 stall. It now has 40 seeds, of which 7 stall for 0.5 to 2 s. Outside the mark it demands that fewer than 18 do.
+- `a_chain_does_not_start_again_and_again_in_the_least_memory_that_is_accepted` (`crates/sim/tests/main/scripted.rs`). It runs about 4,200 tasks again, where it ran 4,900. The eighth cause was traced in it.
 
-`a_chain_that_starts_again_in_little_memory_is_not_starved_by_the_carry_of_its_own_later_tasks` is unchanged, and passes again. `results.rs` has a unit test of the first reason.
-No test shows the second or the third reason alone.
+`a_chain_that_starts_again_in_little_memory_is_not_starved_by_the_carry_of_its_own_later_tasks` is unchanged, and passes. `results.rs` has unit tests of the first, fourth, fifth and sixth causes.
+The last three of those were not run without their fixes. No test shows the second or the third cause alone. None of this was staged on real processes.
 
-Of 800 seeds of that scenario, 4 did not end before these changes, and 1 after. In 3 of 195, over 1,000 tasks were run again.
-Since a plan's memory counts its largest carry (C15), all 800 end, and none runs so many again. But they now make 420 switches where they first made 2,855,
-so that scenario mostly avoids the fourth cause.
+Of 800 seeds of that scenario, 4 did not end before the first three were mended, and 1 after. In 3 of 195, over 1,000 tasks were run again.
+Since a plan's memory counts its largest carry (C15), all 800 end, and none runs so many again. But they now make 420 switches where they first made 2,855.
 
 With 7 or 6 units of memory in place of 9, one seed in 48 took a node up to 4% beyond its allowance. That was not traced, nor compared with the code before.
 
 ## Cost
 
-None that was measured.
+The view has one more mark, so the control store's format and the protocol's version have changed. No limit of memory has risen, but pins fill theirs more often, which leaves less for cached input.
 
 ## What was tried and failed
 
-Mending the first reason, or the first two, left 3 of 800 seeds.
+Mending the first cause, or the first two, left 3 of 800 seeds.
+
+Pinning up to six units further back, for readers up to three windows behind, or in up to a third of the memory left 5 to 8 of 24 seeds stalling, against 3 without.
 
 ## Attacks
+
+These were made before the fourth to sixth causes were mended.
 
 With forced guests and switches on three nodes with 4 units of memory, 7 of 11 seeds stalled for 0.5 to 2 s. With 5 units, 7 of 17 did, and one of them for 10 s.
 In that one, three plans were in force and the oldest plan's chain started again from the snapshot dozens of times. It did not stall with 8 units or more.

@@ -32,3 +32,6 @@ A shard that becomes over six times as quick just as the switch is committed can
 ## What was tried and failed
 
 Nothing.
+
+A lead for what is left, by reading only. A reader that has just joined at the end of the backlog may be counted for one report, which makes the rate of delivery look huge for 2 s.
+`reach_at_pace` goes by the higher of that rate and the pace of state. Going by the pace of state alone was not tried.

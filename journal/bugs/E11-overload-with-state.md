@@ -11,12 +11,14 @@ On real processes, `beams` of a large `search` stalls for 0.6 s while `peaks` ca
 
 ## Cause
 
-Four were traced.
+Six were traced.
 
 1. A unit that needs several units of a chain fills only as fast as that chain goes. Plans were judged by the rate of the input, which under overload is higher.
 2. While one reader caught up, each task of the reader ahead had to earn its turn, at a quarter of a core. An output that needs several in a row waited for each.
 3. As the floor passed a frame its deal was forgotten, and its task went to other nodes. The new first holder waited 0.8 s for a bidder that was no longer asked.
 4. A long task of a snapshot's replay goes out of turn, between two live tasks as long. The replay is needed because state that nobody reads advances only for a snapshot.
+5. The forecast for a chain was out by a factor of two, so a plan got units of two or four frames. One of them took 512 ms.
+6. A reader's task got its turn after 250 ms of other work, however long it then took itself. One of 190 ms made a gap of over 500 ms.
 
 ## Fix
 
@@ -24,19 +26,24 @@ Four were traced.
 2. What the foremost reader's next output needs goes first, for half a core at most. A reader's short task waits for no more than 250 ms of other work (`node/work/running.rs`).
 3. A bidder that is no longer a candidate is forgotten (`node/work/takeover.rs`).
 
+For the fifth, while output with state lags by half a window, units are judged by how fast it really comes, if that is slower than the forecast (`controller/stalls.rs`).
+For the sixth, the wait and the task together may take 350 ms, as long as the task gets no more than half of the core (`node/work/priority.rs`).
+
 The fourth has no cure. Unread state could be kept up with the readers, so that no snapshot needs a replay. That was not tried.
 
 ## Tests
 
-`switches_of_a_loop_under_overload_do_not_stall` (`crates/sim/tests/main/state.rs`) is marked as open: one of its 120 seeds stalls for 557 ms, and was not traced.
-Under other timings none stalled, or one for 503 ms by the fourth cause. The 60 seeds with two readers pass, but up to 3 of 60 further ones stalled for 0.55 to 0.64 s.
+`switches_of_a_loop_under_overload_do_not_stall` (`crates/sim/tests/main/state.rs`) is unchanged, and passes. Of 360 seeds of it, a switch was to blame for a stall in 2 before the fifth cause was mended, and in none after.
+Those two are `a_chain_that_is_slower_than_its_forecast_gets_no_long_units`. In 4 others, outputs are so rare that they have gaps of 0.4 to 1.4 s with no switch too.
+Without the sixth fix, one seed each of `a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` and `a_reader_of_state_that_is_behind_another_reader_does_not_wait_for_a_replay` stalls, for 504 and 538 ms.
+Under earlier timings, one seed of the loop stalled for 503 ms by the fourth cause, and up to 3 of 60 further seeds with two readers for 0.55 to 0.64 s.
 
-`tests/regressions/state/test_large_state.py` is marked as open too. `beams` stalled for 0.6 to 2 s in five runs, but on a machine so busy that the control stalled for 1.2 s with no switch.
+`tests/regressions/state/test_large_state.py` is marked as open. `beams` stalled for 0.6 to 2 s in five runs, but on a machine so busy that the control stalled for 1.2 s with no switch.
 On quiet cores it failed in two runs of two, with stalls of 2.2 s (`peaks`) and 1.35 s (`beams`), while its control had 0.23 and 0.19 s. So the stall is real. It was not traced, and those runs had only the fixes of the first three causes.
 
 ## Cost
 
-A reader that is catching up gets as little as half of a core, where it got three quarters. Under overload, more plans have their spans cut to a frame.
+A reader that is catching up gets as little as half of a core, where it got three quarters. Under overload, more plans have their spans cut to a frame. So do plans with state behind a slow reader.
 
 ## What was tried and failed
 

@@ -15,7 +15,7 @@ had run out too, so it left at once. But the failed plan is in charge up to the 
 
 ## Fix
 
-The old plan also stays for a reader that is still trying the plan which was called off (`controller/trial.rs`).
+The old plan stays for a reader that is still trying any plan in force, unless a plan that stops the world waits for it to go (`controller/trial.rs`).
 
 ## Tests
 
@@ -32,4 +32,15 @@ Nothing else.
 
 ## Attacks
 
-By reading, the old plan stays for at most 20 s after the last switch. But a stuck reader could have held up a following `--stop-the-world` for that long. That is mended, with no test.
+By reading, the old plan stays for at most 20 s after the last switch. But a stuck reader could have held up a following `--stop-the-world` for that long. A guard was added for that.
+
+A second attack, also by reading, found three gaps in that guard and the first fix, which named only the newest plan and the one that was called off. All are closed by the present rule.
+
+- The guard looked only at the newest plan. If another switch followed the one that stops the world, as when a node goes, a stuck reader held the stopped world up again.
+- A drain does not wait for a trial. One that came late in a long trial took the stand-in from a plan that was neither the newest nor called off, which is this same bug.
+- A new leader did not know which plan had been called off.
+
+`controller/trial.rs` has two unit tests of the rule. None of the three was staged: slow links or slow nodes from the commit on had no switch called off in 42 seeds of the simulator.
+The test on real processes was not run again with this rule.
+
+A reader that is stuck in a trial still makes a `switch` wait for up to 20 s before it is proposed, also with `--stop-the-world`. Output flows meanwhile.
