@@ -10,30 +10,22 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | bug | what happens |
 |---|---|
 | [A22](A22-two-faced-source.md) | A hostile source can give two contents to tokens that it writes itself |
-| [B24](B24-silent-standby.md) | A standby that is silent for seconds cannot supply what only it has heard |
+| [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock |
-| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled |
 | [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |
-| [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it |
-| [C36](C36-crawl-on-the-smallest-disks.md) | On the smallest disks that are accepted, input crawls |
-| [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts can stop input for good |
-| [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets almost nothing |
-| [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state takes effect only beyond the backlog |
+| [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry |
+| [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
-| [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |
-| [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortens the lead |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
-| [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |
-| [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch |
 
 ## Fixed
 
@@ -99,6 +91,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C12](C12-exit-in-a-takeover.md) | A gateway exited in the middle of a takeover |
 | [C13](C13-split-generator.md) | A stage with no `Read` killed every node when it was split |
 | [C14](C14-large-ports-little-work.md) | A one-line written stage took gigabytes and half a minute to compile |
+| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
 | [C16](C16-node-too-small.md) | A node that was too small built the kernels all the same, and blocked every later plan |
 | [C17](C17-large-units.md) | A unit with over 1 GiB of output was never delivered |
 | [C18](C18-add-at-rest.md) | `add` never returned if the stream rested with three plans in force |
@@ -113,6 +106,9 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C31](C31-tiny-values.md) | Tasks with tiny values took a node beyond its memory |
 | [C32](C32-small-disks-and-slow-nodes.md) | On small disks, output waited for slow nodes although the quick ones could carry the load |
 | [C33](C33-switch-retried-without-end.md) | A switch that needed a node which never prepared was retried without end |
+| [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it |
+| [C36](C36-crawl-on-the-smallest-disks.md) | On the smallest disks that are accepted, input crawled |
+| [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts could stop input for good |
 | [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks |
 | [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state |
@@ -127,6 +123,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [D10](D10-gateway-port-and-table-hashes.md) | A gateway listened anywhere and to anybody, and nodes never checked a table against its hash |
 | [D11](D11-guests-and-compiling.md) | Guests' allowances added up, and compiling had no limit |
 | [D12](D12-flood-of-strangers.md) | A lasting flood of strangers kept a slow caller out of HTTP |
+| [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory |
 | [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host |
 | [E2](E2-state-evicted-in-a-switch.md) | Large state in tight memory is evicted and replayed |
 | [E3](E3-old-plan-retired-too-soon.md) | The old plan goes while it still serves a reader |
@@ -139,6 +136,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [E10](E10-reader-waits-for-a-snapshot.md) | A reader that is behind another waits for a snapshot's replay |
 | [E12](E12-first-plans.md) | The gaps of a first plan fell into the first switch |
 | [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off |
+| [E15](E15-stand-in-behind-a-slow-guest.md) | The old plan's stand-in waited behind a slow guest, and the host stalled |
 | [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted |
 | [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster |
 | [F3](F3-after-a-guest.md) | After a guest, a history could not replay the host, and a best-effort reader was not told what it missed |
@@ -148,3 +146,6 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [F7](F7-stop-at-each-snapshot.md) | On small disks, output stood still at each snapshot |
 | [F8](F8-named-position.md) | After a rest, the position that a refusal named would not do |
 | [F9](F9-many-tables.md) | A cluster refused a sound program with over about 720 tables |
+| [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead |
+| [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s |
+| [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch |
