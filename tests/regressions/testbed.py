@@ -6,6 +6,7 @@ A test's verdict is an `AssertionError`. `NotStaged` means that it never got as 
 import os
 import secrets
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -19,6 +20,8 @@ from witness import TimingFailure
 
 RETUNE = os.environ.get("RETUNE", "retune")
 HERE = Path(__file__).parent
+HANG_SECONDS = 180
+"""What is this much overdue is not late, but hangs."""
 _PORT_CLAIMS = []
 
 
@@ -39,6 +42,14 @@ def eventually(condition, seconds):
             return False
         time.sleep(0.1)
     return True
+
+
+def comes_within(condition, seconds):
+    """Like `eventually`, for a timed test. A slow machine may excuse what is late, but not what never comes."""
+    if eventually(condition, seconds):
+        return True
+    assert eventually(condition, HANG_SECONDS), f"it hangs: nothing has come after {seconds + HANG_SECONDS} s"
+    return False
 
 
 def noise(tokens, lanes):
@@ -205,6 +216,10 @@ class Testbed:
     def signal(self, names, number):
         for name in names:
             self.processes[name].send_signal(number)
+
+    def crashed(self):
+        """The names of the processes that have ended by a panic or a bad access."""
+        return [name for name, it in self.processes.items() if it.poll() in (101, -signal.SIGABRT, -signal.SIGSEGV)]
 
     def close(self):
         self.closing.set()

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import retune
-from testbed import RETUNE, Call, Reader, eventually, noise, require
+from testbed import RETUNE, Call, Reader, comes_within, eventually, noise, require
 from witness import assert_in_time
 
 
@@ -174,6 +174,8 @@ def add_a_guest_with_a_computed_table(bed, *, length):
         if add.ends_within(0):
             end = min(end, time.monotonic() + 3)
     stalls = [(since, until) for since, until in waits.items() if until - since - 1 / 20 > 0.5]
+    if stalls:
+        comes_within(lambda: host.last_arrival > stalls[-1][0], 0)
     assert_in_time(not stalls, f"the host's output stood still for {[round(until - since, 2) for since, until in stalls]} s", *stalls)
 
 

@@ -10,7 +10,7 @@ import pytest
 
 import retune
 import rogue_caller as rogue
-from testbed import Call, Reader, eventually, noise, require
+from testbed import Call, Reader, comes_within, eventually, noise, require
 from witness import assert_in_time
 
 SMOOTH = """
@@ -108,7 +108,7 @@ def ask_for_slivers_of_a_block(bed, *, is_packed):
         return reader.tokens == len(tokens)
 
     assert_in_time(
-        eventually(is_read, 15) and not troubled,
+        comes_within(is_read, 15) and not troubled,
         f"after 15 s the reader has {reader.tokens} of {len(tokens)} tokens; marked down: {sorted(troubled)}",
     )
 

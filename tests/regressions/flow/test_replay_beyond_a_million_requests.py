@@ -9,7 +9,7 @@ import time
 import pytest
 
 from allowances import load
-from testbed import Call, Reader, eventually, noise, require
+from testbed import Call, Reader, comes_within, eventually, noise, require
 from witness import assert_in_time
 
 FRAME, STAGES = 16, 50
@@ -40,7 +40,7 @@ def check(bed, frames):
     eventually(lambda: reader.tokens > frames * FRAME, 80)
     before = sum(map(processor_seconds, nodes))
     assert_in_time(
-        eventually(lambda: reader.tokens > frames * FRAME, 10),
+        comes_within(lambda: reader.tokens > frames * FRAME, 10),
         f"no output has come 90 s after the kill, and in the last 10 s the nodes used {sum(map(processor_seconds, nodes)) - before:.1f} s "
         f"of processor time; waiting for {bed.cluster.status()['waiting_for'][1:2]}",
         (killed, time.monotonic()),

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from allowances import load, peak_mib
-from testbed import Call, Reader, eventually, noise, require
+from testbed import Call, Reader, comes_within, eventually, noise, require
 from witness import assert_in_time
 
 
@@ -20,13 +20,13 @@ def kill_one_of_three_under_a_chain(bed, stages):
     bed.cluster.submit(load(bed, f'frame = {frame}\n[inputs]\nx = "f32[lane=4]"\n{chain}[outputs]\nout = "{reads[-1]}"\n'))
     source, reader, began = bed.cluster.source("x"), Reader(bed.cluster), time.monotonic()
     source.send(noise(frames * frame, 4))
-    require(eventually(lambda: reader.tokens == frames * frame, 14), "the first frames to be computed")
+    require(comes_within(lambda: reader.tokens == frames * frame, 14), "the first frames to be computed")
     took = time.monotonic() - began
 
     bed.processes["n0"].kill()
     Call(source.send, noise(frame, 4))
     assert_in_time(
-        eventually(lambda: reader.tokens > frames * frame, 38),
+        comes_within(lambda: reader.tokens > frames * frame, 38),
         f"the whole stream took {took:.0f} s, but one more frame has not come out 38 s after the kill. "
         f"A node with --memory 256MiB has had {peak_mib(bed)} MiB. Waiting for {bed.waiting_for()}",
         (began + took, time.monotonic()),

@@ -5,7 +5,7 @@ import time
 import pytest
 
 import retune
-from testbed import Call, eventually, noise, require
+from testbed import Call, comes_within, eventually, noise, require
 from witness import assert_in_time
 
 FRAME = 256
@@ -43,7 +43,7 @@ def work_off_a_backlog(bed, switch):
     source = bed.cluster.source("x")
     source.send(noise(frames * FRAME, 1))
     source.flush()
-    require(eventually(lambda: len(arrivals) >= 3, 25), "output to flow")
+    require(comes_within(lambda: len(arrivals) >= 3, 25), "output to flow")
     began = time.monotonic()
     if switch:
         Call(bed.cluster.switch)
@@ -51,6 +51,8 @@ def work_off_a_backlog(bed, switch):
     ended = time.monotonic()
     gap = longest_gap(arrivals, began, ended)
     states = [node["state"] for node in bed.nodes().values()] if gap >= 5 else []
+    if gap >= 5:
+        comes_within(lambda: len(arrivals) == frames or arrivals[-1] > ended, 0)
     assert_in_time(gap < 5, f"no output for {gap:.1f} s. The nodes are {states}", *gaps(arrivals, began, ended, over=5))
 
 
@@ -67,7 +69,7 @@ def test_a_small_backlog_alone_does_not_freeze_the_nodes(bed):
 def stall_of_a_live_stream(bed, stages, switch):
     rate, arrivals = 5, start_a_chain(bed, stages)
     bed.keep_feeding(noise(FRAME, 1), times_a_second=rate)
-    require(eventually(lambda: len(arrivals) >= 25, 25), "output to flow")
+    require(comes_within(lambda: len(arrivals) >= 25, 25), "output to flow")
     began = time.monotonic()
     require(longest_gap(arrivals, began - 2, began) < 1 / rate + 0.25, "even output before the switch")
     if switch:
@@ -75,6 +77,8 @@ def stall_of_a_live_stream(bed, stages, switch):
     time.sleep(6)
     ended = time.monotonic()
     stall = longest_gap(arrivals, began, ended) - 1 / rate
+    if stall > 0.5:
+        comes_within(lambda: arrivals[-1] > ended, 0)
     assert_in_time(stall <= 0.5, f"output stalled for {stall:.2f} s", *gaps(arrivals, began, ended, over=0.5 + 1 / rate))
 
 

@@ -5,7 +5,7 @@ import pytest
 
 import retune
 from gaps import HERE, TimedReader, assert_no_stall
-from testbed import eventually, require
+from testbed import comes_within, require
 
 MAX_FRAMES_A_SECOND = 20
 # Of what the first plan sustains. A gap in `bandpass` is the time for 100 frames, so any overload looks like a stall.
@@ -18,7 +18,7 @@ def sustained_rate(source, frame, beams):
     for _ in range(FRAMES_A_BANDPASS):
         source.send(frame)
     # The channelizer peeks into the next frame.
-    require(eventually(lambda: beams.tokens >= FRAMES_A_BANDPASS - 1, 60), "output to flow")
+    require(comes_within(lambda: beams.tokens >= FRAMES_A_BANDPASS - 1, 60), "output to flow")
     (start, first), (end, last) = beams.arrivals[len(beams.arrivals) // 3], beams.arrivals[-1]
     return (last - first) / (end - start)
 

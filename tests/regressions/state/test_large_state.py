@@ -8,7 +8,7 @@ import pytest
 
 import retune
 from gaps import HERE, TimedReader, assert_no_stall
-from testbed import Call, eventually, require
+from testbed import Call, comes_within, require
 
 # Of its one core, on the busiest node, under the first plan.
 LOAD = 0.8
@@ -40,7 +40,7 @@ def run_search(bed, layouts):
         TimedReader(cluster, "peaks", spacing, len(frame)),
         TimedReader(cluster, "beams", spacing, len(frame), beam=range(4)),
     ]
-    require(eventually(lambda: len(readers[0].arrivals) > 10, 15), "output to flow")
+    require(comes_within(lambda: len(readers[0].arrivals) > 10, 15), "output to flow")
     before = processor_seconds(bed)
     time.sleep(4)
     spacing *= max(processor_seconds(bed) - before) / 4 / LOAD
