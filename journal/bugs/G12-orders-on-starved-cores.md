@@ -18,7 +18,7 @@ It was staged with four nodes and ten or twelve busy loops on one core, all in o
 
 ## Fix
 
-- The preparer has the workers' priority, unless they have been at work in the last seconds and got over a fifth of a core each (`node/src/preparer.rs`).
+- The preparer has the workers' priority, unless they have been at work in the last half minute and got over a fifth of a core each (`node/src/preparer.rs`).
 - The standard library's channels, which sleep at once, replace the others.
 
 On that stage a `switch`, an `add` and a `drain` took 0.2, 0.6 and 1.0 s, against 0.6 to 1.7, 1.7 to 3.6 and 2.2 to 4.5 s. A `submit` with large tables took 3.6 s against 12.8.
@@ -35,6 +35,13 @@ A thread for each build. On a node whose workers get under a fifth of a core, a 
 ## What was tried and failed
 
 Nothing. The channels alone left a `drain` waiting 0.9 s for 4 ms of work.
+
+## Attacks
+
+- **Broken and mended.** The preparer forgot the workers after 2 to 4 s of rest, which a slow stream gives a node between any two tasks. A long build would then have halved the speed of the next task, in a switch. It now remembers them for 30 s.
+  This was found by reading, and is in the unit test. It was not staged on a cluster.
+- Only read, and held: each of the former bounded channels carried one message, so no send ever blocked. A worker drops the queue's lock before it runs a job. A panic in a build still ends the process.
+  [E1](E1-slow-check-of-a-guest.md) is not back, since programs are checked on a thread that this did not touch.
 
 ## The submit of 8 s
 

@@ -19,6 +19,8 @@ const EXTRA_NICENESS: i32 = 7;
 const STARVED_SHARE: f64 = 0.2;
 /// Their share is taken over once to twice this long.
 const WINDOW: Duration = Duration::from_secs(2);
+/// A slow stream leaves a node idle for seconds between its tasks, and the next is as urgent as any.
+const LONGEST_REST: Duration = Duration::from_secs(30);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -49,7 +51,8 @@ impl Preparer {
 
     /// Call it now and then.
     pub fn note(&mut self, now: Instant, workers: WorkerTime) {
-        if now >= self.marked_at + WINDOW {
+        let has_worked = workers.processor > self.marks[1].processor;
+        if now >= self.marked_at + if has_worked { WINDOW } else { LONGEST_REST } {
             (self.marks, self.marked_at) = ([self.marks[1], workers], now);
         }
     }
@@ -77,13 +80,19 @@ mod tests {
         let (mut preparer, mut total) = (Preparer::start(), WorkerTime::default());
         let mut now = Instant::now();
         let [level, below] = [5, 12].map(|added| (niceness() + added).min(19));
-        // Milliseconds in each window for which the workers wanted a core, and for which they had one.
-        for (wanted, had, expected) in
-            [(0, 0, level), (2000, 1900, below), (2000, 60, level), (9, 8, below), (0, 0, level)]
-        {
-            for _ in 0..2 {
+        // So many windows, and the milliseconds in each for which the workers wanted a core, and for which they had one.
+        for (windows, wanted, had, expected) in [
+            (2, 0, 0, level),
+            (2, 2000, 1900, below),
+            (2, 2000, 60, level),
+            (2, 9, 8, below),
+            (14, 0, 0, below),
+            (1, 0, 0, level),
+        ] {
+            for _ in 0..windows {
                 total.elapsed += Duration::from_millis(wanted);
                 total.granted += Duration::from_millis(had);
+                total.processor += Duration::from_millis(had);
                 now += WINDOW;
                 preparer.note(now, total);
             }
