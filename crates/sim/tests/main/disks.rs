@@ -76,6 +76,31 @@ fn the_copies_on_a_dead_disk_are_restored_although_nobody_reads_or_writes() {
     }
 }
 
+/// The simulator destroys a disk only if nothing is lost with it. So each must have become dispensable in time.
+fn assert_repaired_between(nodes: usize, others: &[(u64, Fault)], losses: &[(u64, usize, Return)]) {
+    let away = (0..3).map(|reading| (500, Fault::StopReading(reading, ms(14_000))));
+    let crashes = losses.iter().map(|&(at, node, disk)| {
+        (at, Fault::Crash { target: Target::Node(node), has_power: true, disk, duration: ms(500) })
+    });
+    let faults = Vec::from_iter(away.chain(others.iter().copied()).chain(crashes));
+    let tally = holds(0..16, |seed| script(seed, nodes, 16, &faults));
+    assert_eq!(tally.disks_destroyed, tally.seeds * losses.len() as u64);
+}
+
+/// The times of `scenarios/short/old-disks.toml`, which waits for a slow machine.
+#[test]
+fn another_disk_may_be_lost_five_seconds_after_one_that_came_back_old_or_empty() {
+    let losses = [(2000, 0, Return::Stale), (7000, 1, Return::Empty), (12_000, 2, Return::Empty)];
+    assert_repaired_between(4, &[(1000, Fault::Backup)], &losses);
+}
+
+/// Likewise for `privileged-full-second-node.toml`.
+#[test]
+fn another_node_may_be_lost_ten_seconds_after_one_that_died_beside_full_disks() {
+    let full = [1, 2].map(|node| (3000, Fault::FullDisk(node, ms(11_200))));
+    assert_repaired_between(5, &full, &[(4000, 0, Return::Never), (14_000, 3, Return::Empty)]);
+}
+
 #[test]
 fn the_last_copies_are_read_from_disks_that_are_down_for_being_full() {
     // Two at once, so that some blocks and snapshots are on no other node.
