@@ -56,8 +56,9 @@ fn bench(name: &str) {
         command.arg("bench").arg(scenario(&name.replace('_', "-"))).args(["--seed=1", "--json", "--records"]);
         let witness = Witness::start();
         let output = command.arg(records.path()).output().unwrap();
-        let is_staged = !had_nothing_to_restore(&report_in(&output));
-        assert_sound_but_for(&output, is_staged.then(|| witness.seconds_lost()));
+        let lost = witness.seconds_lost();
+        let is_staged = !had_nothing_to_restore(&report_in(&output), records.path(), lost);
+        assert_sound_but_for(&output, is_staged.then_some(lost));
         records.disable_cleanup(false);
         if is_staged {
             return;
@@ -67,10 +68,22 @@ fn bench(name: &str) {
 }
 
 /// At a light load the dealer may give a node no input at all. That is so for about one victim in fifteen.
-fn had_nothing_to_restore(report: &Value) -> bool {
-    let list = |value: &'_ Value| value.as_array().unwrap().clone();
-    list(&report["expectations"]).iter().any(|it| it["what"] == RESTORING)
-        && list(&report["faults"]).last().unwrap()["single_copies"] == 0
+/// And a standstill leaves third copies. Without such a reason, a status that counts no single copy is wrong.
+fn had_nothing_to_restore(report: &Value, records: &Path, standstill: f64) -> bool {
+    let is_judged = report["expectations"].as_array().unwrap().iter().any(|it| it["what"] == RESTORING);
+    let kill = report["faults"].as_array().unwrap().last().filter(|it| is_judged && it["single_copies"] == 0);
+    kill.is_some_and(|kill| standstill > 0.0 || !victim_had_its_share(kill, records))
+}
+
+/// Whether it was up, and stored half as much as the average node or more.
+fn victim_had_its_share(fault: &Value, records: &Path) -> bool {
+    let lines = std::fs::read_to_string(records.join("trial0/statuses.ndjson")).unwrap();
+    let mut lines = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let last = lines.rfind(|line| line["at"].as_f64() < fault["began"].as_f64()).unwrap();
+    let nodes = last["status"]["nodes"].as_array().unwrap();
+    let stored = |node: &Value| node["stored_bytes"].as_u64().unwrap();
+    let average = nodes.iter().map(stored).sum::<u64>() / nodes.len() as u64;
+    nodes.iter().any(|it| it["name"] == fault["on"][0] && it["state"] == "up" && 2 * stored(it) >= average)
 }
 
 macro_rules! scenarios {

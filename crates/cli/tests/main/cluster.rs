@@ -121,6 +121,8 @@ fn nodes_die_return_and_join_while_the_stream_runs() {
         });
         assert!(local.retune("up --dir cluster --nodes 6").contains("processes started: 3"));
         local.retune("switch --without node1 --without node2");
+        let has_joined = |node: &&Value| node["state"] == "up" || node["state"] == "silent";
+        assert_eq!(nodes(&local.status()).iter().filter(has_joined).count(), 6);
         // Any node shows as silent for the moment in which a beat of its is late.
         local.wait_for("all six to be up", |status| {
             nodes(status).iter().filter(|node| node["state"] == "up").count() == 6
