@@ -34,3 +34,9 @@ Doing this in every switch: 4 of the 40 seeds of `the_old_plan_bridges_the_step_
 Sparing the tasks that are known to be short. A guest's task is "known" to be so if it was timed before the guest began.
 
 The test has only hosts whose stages do not peek. Among others, three of 120 seeds stalled for 0.56 to 0.82 s with an earlier form of the fix. They were not traced, or run again.
+
+## Attacks
+
+- **The guest is not starved.** Two bridges at once throw away its task even if the first is about to end, but bridges stop with the trial, after 20 s at most. With three readers and a removal, 48 seeds of 48 delivered everything.
+- **The host can still stall** in a stream that outlasts the trial, which the test's does not: [E16](E16-guest-that-never-passes-its-trial.md).
+- Only read: a task that is thrown away keeps its inputs and its carry, and no second one is thrown away while the first is leaving. Without an amendment nothing changes.
