@@ -2,8 +2,9 @@
 
 ## Status
 
-Fixed. On exactly the size that a refusal names, a long carry peaked at 83% to 101% of `--memory` in twelve runs, where it had reached 149%.
-So that size has no slack to speak of. With one of eight nodes killed, its stand-in reached 107% in one run. The tests allow 125%, as all such tests do.
+Open in part. On exactly the size that a refusal names, a long carry on three busy nodes still peaks at up to 126% of `--memory`. It had reached 149%.
+The output is exact. To be safe, give each node half as much again as a refusal names. That rule was not run, and the cause of what is left was not found.
+With one of eight nodes killed, its stand-in reached 107% in one run. The tests allow 125%, as all such tests do.
 
 ## How it showed
 
@@ -34,7 +35,7 @@ history for each tape, which left no room to keep the carry for the next snapsho
 `compiler/tests/main/memory.rs`. On a cluster, two each in `tests/regressions/computation/test_delays.py` and `tests/regressions/flow/test_long_memory_programs.py`, which failed before.
 `tests/regressions/flow/test_named_memory.py` runs six programs to their ends on the size that was named. The three without a long carry peaked at 60% to 68% of it.
 The one on eight nodes reached 143% without the last three changes. The two long carries on three nodes reached 97% and 109% in that run, so they do not show the bug every time.
-For tapes, `a_long_history_takes_its_own_size_on_a_tape_and_no_more` in `exec/src/schedule.rs`, which was not run without the fix. No random programs were tried, and no test has a fault, or a chunk that is cut between tokens.
+For tapes, `a_long_history_takes_its_own_size_on_a_tape_and_no_more` in `exec/src/schedule.rs`, which was not run without the fix. No random programs were tried.
 
 ## Cost
 
@@ -59,3 +60,9 @@ The guides, `retune demo` and `bench/graphs/large.py` with 10,000 stages ran.
 
 Two older tests were changed, and by reading are as strict. `a_plan_that_fits_nowhere_is_refused` gives its nodes 20 MiB less, so that the message still says 64 MiB.
 The simulator's check of a proposal passes the floor, as the planner does, or it would count a first unit that will never run again.
+
+With the last three changes, the marks were taken off. Repeated on crowded cores, some with slow syncs, state behind a delay then peaked at 101% to 126% in twelve runs, of which two were beyond the limit,
+and the loop at 84% to 104%, which leaves little more room than one copy of its carry takes. So both are marked again. The carry on eight nodes stayed at 88% to 94% in fourteen runs, and has no mark.
+
+`tests/regressions/flow/test_large_snapshots.py` kills every node after a snapshot that is cut between tokens, and compares all output. It held, with no axis and with a short one.
+By reading, tasks that take turns cannot hang, since one waits only while another runs. In little memory a slow guest with state can hold up the main chain for one of its tasks, as on one core. That was not staged.
