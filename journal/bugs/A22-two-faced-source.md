@@ -4,8 +4,8 @@
 
 Open, in part. It takes a caller with the right to feed, which opens the slice. It may put in any samples anyway, but here two readers can get different ones. Our own sources never do this.
 
-- Fixed for a cluster that has never had more than three nodes, unless a node loses or cannot read what it agreed to.
-- With four or more it now takes two nodes for each content, but no fault. No complete fix can keep the other promises, as is shown below.
+- Fixed for a cluster that has never had more than three nodes, unless a node loses or cannot read what it agreed to. A witness loses that in any restart, and a damaged copy is compared only by its checksum.
+- With four or more it now takes two nodes for each content, but no fault. A complete fix would stop honest sources in some faults that they now get through, as is shown below.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ Any two nodes acknowledge a block, and the rest hear nothing of it. Among three 
 - The census before an adoption also asks who holds any token that the survey leaves out. Only one node may, or the copies must all be damaged.
   A survey whose stretches are out of order is refused.
 
-**Why the rest cannot be fixed.** Take nodes a, b, c and d, fixed tables and no controller, and cut a and b off from c and d.
+**What a fix of the rest must cost.** Take nodes a, b, c and d, fixed tables and no controller, and cut a and b off from c and d.
 
 1. An honest source sends X, and it and its reader reach only a and b. Input and output must go on (P39 and P41; K16 asks only for two nodes). The reader gets the output of X.
 2. Likewise with Y, on the side of c and d.
@@ -48,6 +48,7 @@ So P26 can be kept against a hostile source only if honest ones stop whenever ne
 - Protocol: two more messages, a field in a label, and two in a census. Labels on disk are as before, unless they have a digest. A page of a survey lists half as many blocks.
 - On up to three nodes with credentials, the source and both holders hash every block, each on its event loop. Speed was not measured. Other clusters pay nothing.
 - A restarted node serves its blocks only after it has asked the others. Behind full disks that takes a second or so more, and the block crosses the network once more.
+- A restarted node that reaches no other serves nothing. So if one of two nodes stays dead after a power cut, the backlog can be read only once a node is added.
 - An adoption waits for the last live node's answer if some node holds a block that the survey missed.
 
 ## What was tried and failed
@@ -57,3 +58,14 @@ Nothing that was built. These were worked out and dropped:
 - To serve an unsettled block only after a restart, or only once another node has said that it lacks it. The first lets C28 return if a source's last message is lost. Under the second, two lone holders both serve.
 - To have a majority of a frame's candidates agree to each block, and to go on without them if they are silent. The proof allows that, and the attack would then need a fault. But candidates change with
   each deal and roster, and a flushed frame has several blocks, so it is a new protocol on the path of all input.
+
+## Attacks
+
+- **Broke:** a drained node is never asked to witness ([C42](C42-no-witness-in-service.md)).
+- **Held:** honest sources with only the right to feed, while all three nodes restart and a fourth joins (`test_honest_sources_go_on_...`). A lone node that has not restarted still serves.
+  One that has serves as soon as a node is added. Witnessing works beside the room that C37 keeps.
+- **Only read, and nothing found:** honest surveys that `Census::confirms` would refuse for ever, labels of old folders, a roster that shrinks, and the witness's memory, which is one hash for each block of another node until the floor passes it.
+  The changed tests are as strict as they were. The command and the gateway open their sources as Python does, and were not run with that right.
+- **Only read, and real:** a witness that has restarted will agree to a second content. Keeping its hashes on disk was not tried.
+- **The proof** shows a price, and not that no fix exists. Its first step takes P39 and P41 together. But P39 allows delay, P41 says nothing of half the nodes being cut off as well, and K16 only excuses.
+  So a fix that waits for a controller or a majority is left to try.

@@ -38,3 +38,7 @@ None.
 ## What was tried and failed
 
 No fix was built, for the reason above.
+
+## Attacks
+
+The proof was read, and holds, as long as a source is told where it begins before it sends anything.

@@ -38,3 +38,8 @@ None.
 ## What was tried and failed
 
 No fix was built, for the reason above. Nothing on the node's own disk can help, since an old copy has it too.
+
+## Attacks
+
+The proof was read. It holds if P41 covers a source that reaches only two nodes, as the system does now. P41 does not say so, and K16 only excuses.
+So a third witness of each acknowledgement is not ruled out, at the price that input stops when a node and all controllers are away at once. It was not tried.

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import retune
 import rogue_caller as rogue
 from testbed import Call, Reader, eventually, noise, require
 
@@ -318,3 +319,30 @@ def test_unfinished_messages_do_not_add_up_beyond_a_nodes_memory(bed):
 
 def test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory(bed):
     leave_messages_unfinished(bed, connections=1, frames=100)
+
+
+def test_honest_sources_go_on_while_nodes_restart_and_the_cluster_outgrows_digests(bed):
+    """The other tests feed as members, whose labels have no digests. Here both kinds rest on one disk."""
+    cluster, tokens = bed.start(3, credentials=True), noise(4 * FRAME, LANES)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    feeder, parts = retune.Cluster(bed.folder / "feed.toml"), np.array_split(tokens, 3)
+    first = feeder.source("x")
+    first.send(parts[0])
+    first.flush()
+    for name in bed.names:
+        bed.processes[name].kill()
+        bed.processes[name].wait()
+        bed.spawn(name, bed.processes[name].args)
+
+    second = feeder.source("x")
+    assert second.position == len(parts[0])
+    identity = ["--name", "n3", "--host", "n3", "--dir", bed.folder / "data" / "n3"]
+    bed.spawn("n3", bed.command("node", *identity, "--cores=1", "--memory=256MiB", "--disk=256MiB"))
+    require(eventually(lambda: len(bed.nodes_that_are("up")) == 4, 30), "the new node to join")
+    second.send(parts[1])
+    second.flush()
+    with feeder.source("x") as third:
+        third.send(parts[2])
+
+    reader = Reader(cluster, expected=tokens)
+    assert eventually(lambda: reader.tokens == len(tokens), 30) and reader.is_exact
