@@ -35,3 +35,10 @@ Nothing.
 
 A lead for what is left, by reading only. A reader that has just joined at the end of the backlog may be counted for one report, which makes the rate of delivery look huge for 2 s.
 `reach_at_pace` goes by the higher of that rate and the pace of state. Going by the pace of state alone was not tried.
+
+## Attacks
+
+E4's scenario was run with a burst (500 frames in half a second, at 100 ms each) and a switch 1.2 to 2.8 s in, with and without this fix. That was before the first three causes of [E11](E11-overload-with-state.md) were mended.
+
+- E4's stall of many seconds did not return. One of 48 runs stalled for a second or more, and it did so without the fix too.
+- Stalls of 0.5 to 0.9 s came in 6 of 24 runs, and in one without the fix, where the cut probably lay beyond the end of the stream. With a longer burst, 5 of 20 had them either way. They look like E11, and were not traced.
