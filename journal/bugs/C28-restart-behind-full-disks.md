@@ -37,3 +37,6 @@ Nothing.
 In 96 seeds of the simulator, the only holder of overruled blocks came back with an old disk while all other nodes were paused and a reader waited. No output was wrong.
 But such a node frees those blocks before it serves any, so this says nothing of a block that stands only in part. Only the unit test guards that:
 with the limit to what stands taken out of `acknowledged_bytes`, these seeds and 1,000 drawn ones still passed.
+
+Since C37, input alone fills the test's small nodes only to about 55%, so its staging always failed. Now repair fills them, and a subscription that never reads keeps the floor at 0.
+They have room for a fifth of the blocks, so the rest must be witnessed. This form was not run without the witness.
