@@ -111,6 +111,17 @@ fn is_urgent(up: &Uplink, held: &Held, candidates: &[NodeId]) -> bool {
     held.item.settled < held.item.label.len || !up.me.is_some_and(|me| candidates.contains(&me))
 }
 
+/// Whether some of the block is acknowledged, and yet cannot be computed from.
+fn needs_witness(up: &Uplink, held: &Held) -> bool {
+    held.item.settled.max(held.witnessed) < up.outlook.acknowledged_bytes(held.item)
+}
+
+/// Whom to show a block to if no other node is in service. A drained one takes no copy, but can still agree to it.
+fn idle_witness(up: &mut Uplink) -> Option<NodeId> {
+    let idle: Nodes = up.view().roster.alive().filter(|&node| Some(node) != up.me).collect();
+    (!idle.is_empty()).then(|| up.dice.pick(idle.iter().copied()))?
+}
+
 impl Repair {
     pub fn is_idle(&self) -> bool {
         self.worries.is_empty()
@@ -239,9 +250,9 @@ impl Repair {
     /// Which full node to show a block to, if output waits for it. Chance decides, so that one which will not agree
     /// keeps the block neither from the others nor from being copied.
     fn witness(&self, up: &mut Uplink, held: &Held, lacking: &[NodeId]) -> Option<NodeId> {
-        let (now, usable) = (up.now, held.item.settled.max(held.witnessed));
+        let now = up.now;
         let is_full = |node: &NodeId| self.is_shunned(now, *node);
-        let is_needed = lacking.iter().any(is_full) && usable < up.outlook.acknowledged_bytes(held.item);
+        let is_needed = lacking.iter().any(is_full) && needs_witness(up, held);
         is_needed.then(|| up.dice.pick(lacking.iter().copied()))?.filter(is_full)
     }
 
@@ -311,6 +322,12 @@ impl Repair {
                     let is_queued = [false, true].iter().any(|&calm| self.to_copy.contains_key(&(calm, key)));
                     if !is_queued && !self.copying.contains_key(&held.item.label) {
                         others.iter().for_each(|&node| compare.entry(node).or_default().push(held.item));
+                        if others.is_empty()
+                            && needs_witness(up, held)
+                            && let Some(to) = idle_witness(up)
+                        {
+                            self.to_copy.insert((false, key), (to, Purpose::Witness));
+                        }
                     }
                     self.worry(key, up.now + RETRY_INTERVAL);
                 }
