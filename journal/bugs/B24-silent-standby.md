@@ -2,7 +2,7 @@
 
 ## Status
 
-Open for a standby that is paused, or cut off from both the controller and the active gateway, for over a minute or until the active gateway's buffer is three quarters full. No fix is possible for that.
+Open for a standby that is paused, or cut off from both the controller and the active gateway, for over a minute, or until the active gateway's buffer is three quarters full, or for 10 s if that gateway is told to stop. No fix is possible for that.
 Fixed for a shorter silence, and for one that is cut off only from the controller. At a high rate the buffer is the limit: the default lasts about a second at 500 MB/s.
 
 Take two runs in which the active gateway misses a heap while its standby is silent. In the first, the standby never comes back. Output must go on with nobody's help (P37), so the heap becomes zeros after some time T.
@@ -38,7 +38,7 @@ So did `a_gateway_that_was_silent_for_most_of_a_minute_...` and `a_silent_gatewa
 ## Cost
 
 That of C27. Also, in the minute after a gateway of a pair hangs or its machine dies, output waits at the first heap that the other misses, until that minute ends or the buffer is crowded.
-So does the end of the stream, and a gateway that is told to stop with such a heap in hand. A gateway that is killed on a live machine is seen to have exited, and is not awaited.
+So does the end of the stream, and so does the successor of a gateway that had no standby and whose machine died. A gateway that is killed on a live machine is seen to have exited, and is not awaited.
 
 ## What was tried and failed
 
@@ -49,3 +49,11 @@ Nothing.
 Broken and mended. A controller that came back from a pause passed on a standby's notice as old as the pause, if the active gateway happened to ask first. A standby with no link
 was then taken for silent, and what only it had heard became zeros. For 5 s after an outage, old notices and hang-ups now count against nobody. So a standby that has really died is awaited that much longer.
 `test_an_outage_of_the_controller_is_not_held_against_...` lost 160 stretches before. `a_gateway_has_time_to_get_back_...` is in `gateway/pool/`.
+
+The minute was attacked too.
+
+- Broken and mended. A gateway that was told to stop beside a hung one, with a missed heap in hand, stayed for the rest of the minute. It no longer listens then, so a restart lost up to a minute of every antenna for the sake of one heap.
+  It now waits 10 s. `test_a_gateway_that_is_told_to_stop_does_not_wait_a_minute_...` failed before. `a_gateway_that_is_stopping_...` is in `gateway/pool/`.
+- `a_gateway_has_time_to_get_back_...` had lost its cases of notices that are 2 s and 10 s old. They are back, with a buffer that has been crowded, where those limits still hold. The other three changed tests are as strict as they were.
+- By reading: when a standby takes over does not depend on the minute, and a gateway that waits with samples in hand is not filled as absent.
+- By reading, and left: the wait ends by this gateway's buffer alone. If the cluster fills meanwhile, another slice whose buffer lasts less long can overflow. So give all slices buffers for the same time.

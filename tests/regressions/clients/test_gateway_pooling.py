@@ -177,6 +177,18 @@ def test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only
     assert_all_is_stored(bed, end)
 
 
+def test_a_gateway_that_is_told_to_stop_does_not_wait_a_minute_for_one_that_hangs(bed):
+    """It no longer listens, so all that is sent until it has been started again is lost. It should take ten seconds."""
+    *gateways, array = start(bed)
+    active, standby = by_role(*gateways)
+
+    standby.process.send_signal(signal.SIGSTOP)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    active.process.terminate()
+
+    assert eventually(lambda: active.process.poll() == 0, 45), "it is still waiting"
+
+
 def test_a_standby_that_is_cut_off_from_the_controller_supplies_what_only_it_has_heard(bed):
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
     active, proxy, direct = Gateway(bed, "active"), Proxy(bed, bed.port), bed.file

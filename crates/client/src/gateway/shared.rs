@@ -63,7 +63,7 @@ impl SharedPool {
             let step = std::mem::replace(&mut last, Instant::now()).elapsed().min(2 * PROBE_INTERVAL);
             self.change(|pool| {
                 pool.advance(step);
-                pool.hearing = monitor.hearing();
+                (pool.hearing, pool.is_stopping) = (monitor.hearing(), monitor.was_stopped());
             });
         }
     }

@@ -49,6 +49,8 @@ pub(super) struct Pool {
     pub backlog: Backlog,
     /// Whether this gateway holds the sources, or is taking them over.
     pub is_active: bool,
+    /// Whether it has been told to stop.
+    pub is_stopping: bool,
     pub hearing: Hearing,
     contact: Contact,
     /// The cluster has all samples before this position.
@@ -102,6 +104,7 @@ impl Pool {
         Pool {
             backlog: Backlog::new(first, settings, max_bytes),
             is_active: false,
+            is_stopping: false,
             hearing: Hearing::default(),
             contact,
             acknowledged: 0,
@@ -133,8 +136,14 @@ impl Pool {
                 peer.excused_at = self.now;
             }
         }
-        self.peers
-            .retain(|_, peer| peer.age < if peer.is_refusing { PEER_TIMEOUT } else { SILENT_PEER_TIMEOUT });
+        let patience = self.patience();
+        self.peers.retain(|_, peer| peer.age < if peer.is_refusing { PEER_TIMEOUT } else { patience });
+    }
+
+    /// How long another gateway may be silent. One that is stopping listens no more, so all that is sent while it waits
+    /// may be lost. And if it is killed for being slow, so is all that it holds.
+    fn patience(&self) -> Duration {
+        if self.is_stopping { PEER_TIMEOUT } else { SILENT_PEER_TIMEOUT }
     }
 
     /// A call to that gateway was refused, at an address at which it has answered before.
@@ -218,7 +227,7 @@ impl Pool {
                 it >= RECONNECT_TIMEOUT
                     && link_silence.is_none_or(|silence| silence + RECONNECT_TIMEOUT / 2 >= it)
             });
-            if has_exited || silence >= SILENT_PEER_TIMEOUT {
+            if has_exited || silence >= self.patience() {
                 self.peers.remove(&id);
                 continue;
             }

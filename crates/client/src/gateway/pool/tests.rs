@@ -137,6 +137,13 @@ fn a_silent_gateway_is_given_up_in_the_end_or_once_the_buffer_has_been_crowded()
 }
 
 #[test]
+fn a_gateway_that_is_stopping_gives_up_a_silent_one_sooner() {
+    let (mut active, standby) = with_a_silent_standby();
+    active.is_stopping = true;
+    assert_eq!(keep_silent(&mut active, &standby, STEP..Duration::MAX), Some(PEER_TIMEOUT));
+}
+
+#[test]
 fn a_long_outage_of_the_nodes_does_not_cost_samples_for_which_a_notice_has_no_room() {
     let patchy = [[1, 0], [0, 1]].repeat(MAX_HOLDINGS_BYTES / OVERHEAD_BYTES / 2);
     let (mut active, mut standby) = (gateway(true, &patchy), gateway(false, &patchy));
@@ -237,13 +244,21 @@ fn a_refusal_is_forgotten_once_the_gateway_is_heard() {
 
 #[test]
 fn a_gateway_has_time_to_get_back_to_a_controller_that_was_away() {
-    for (age, hung_up_for) in [(SILENT_PEER_TIMEOUT, None), (STEP, Some(OUTAGE))] {
+    // A short silence counts only if the buffer has been crowded in it.
+    for (age, hung_up_for, is_crowded) in [
+        (UNKNOWN_TIMEOUT, None, true),
+        (PEER_TIMEOUT, None, true),
+        (SILENT_PEER_TIMEOUT, None, false),
+        (STEP, Some(OUTAGE), false),
+    ] {
         let (mut active, standby) = without_controller(false);
         active.receive(Some(piece([1, 0])));
         let returned_at = active.now;
         while active.decided(0).is_none() {
             active.read_relayed(&[PostedNotice { age, hung_up_for, ..posted(&standby) }]);
+            active.hearing.is_crowded = is_crowded;
             active.advance(STEP);
+            active.hearing.is_crowded = false;
         }
         assert_eq!(active.now - returned_at, RETURN_TIMEOUT + STEP);
     }
