@@ -5,12 +5,12 @@
 Open if the slice has not heard its digitisers since that clock went wrong, and is still silent when one of these happens:
 
 - The neighbour's buffer is a quarter full, because the cluster has no room for all that it is ahead by.
-- The neighbour's digitiser has stopped for a minute.
-- The neighbour's gateway is restarted, and the controller no longer has its notice: after 90 s, or under a new leader. A fix could keep the doubt in the view. That was not tried.
+- The neighbour's digitiser has stopped for a minute. It is enough that a standby of the neighbour no longer hears it.
+- The neighbour's gateway is restarted, and the controller no longer has its notice: after 90 s, or under a new leader. This one looks fixable, by keeping the doubt in the view. That was not tried, for want of time.
 
 It then loses as many seconds as the clock is ahead. Fixed otherwise, however long the silence. It takes an array of two or three slices.
 
-No fix is possible for the first two. Take two runs in which the lone digitiser's timestamps begin 42 s after the origin, and the other slice hears nothing. In the first, that clock is right,
+No fix is possible for the first two, but for the case of the standby. Take two runs in which the lone digitiser's timestamps begin 42 s after the origin, and the other slice hears nothing. In the first, that clock is right,
 and the other digitisers are dead. Zeros must be written for them up to the jump, or the neighbour's buffer overflows, or its last samples never come out.
 In the second the clock is wrong, and the others start just afterwards. Until then every process has received the same packets at the same times, so the same zeros are written, and acknowledged input is never replaced.
 A gateway's monotonic clock says nothing of a first heap. Only a trusted time of day would differ, and clocks need not agree here (P45).
@@ -45,7 +45,8 @@ In `tests/regressions/clients/test_gateways.py`, these failed before: `test_a_sl
 ## Cost
 
 In an array of two or three slices, a gateway probes the controller four times a second for each neighbour that has one digitiser.
-If that digitiser rightly jumps while all the others are dead, as after an outage of its own or of its gateway, output trails by the jump until they are back.
+If that digitiser rightly jumps while all the others are dead, as after an outage of its own or of its gateway, output trails by the jump until they are back. Such jumps add up.
+If that digitiser stops as well, and its gateway is restarted within the minute, the last of its samples are stored, but come out only once some digitiser is back.
 
 ## What was tried and failed
 
@@ -55,3 +56,10 @@ Nothing.
 
 By reading only. The probes of a neighbour leave empty notices, four at most in an array of three pairs. A reply has room for 16, so they crowd out none that matters.
 The tests' helper got a parameter, whose default is the old three seconds.
+
+The lasting doubt was attacked too.
+
+- Broken and mended. Each outage or restart of the lone digitiser's gateway leaves the silent slice further behind. Once that was over `--longest-gap`, it refused its own digitisers when they came back, and went on refusing them.
+  That gap is now measured from the lone digitiser too. `test_a_slice_that_trails_by_more_than_the_longest_gap_...` failed before, with every heap a misfit.
+- By reading, and left: the deaf standby under Status, and the restart after the digitiser has stopped under Cost. To end that wait by the clock would let a standby that never heard anything vouch for a wrong jump.
+- `a_lone_digitisers_jump_...` demands a longer doubt than before, and the same end to it. `test_a_slice_that_has_followed_...` still requires that the slice was misled, and has the same limits.

@@ -81,7 +81,8 @@ pub(super) async fn follow_others(
             if positions.len() >= ENOUGH_TO_OUTVOTE {
                 positions.pop();
             }
-            monitor.follow(positions.last().copied().unwrap_or(0));
+            let furthest = lones.values().map(|lone| lone.acknowledged).max();
+            monitor.follow(positions.last().copied().unwrap_or(0), furthest.unwrap_or(0));
         }
     }
 }

@@ -123,8 +123,10 @@ impl Receiver {
     }
 
     /// Tells it how far other digitisers of the array have got, which matters when all of ours are silent.
-    pub fn follow(&mut self, now: Duration, position: u64) {
-        self.window.follow(now, position);
+    ///
+    /// One that is in doubt may be at `furthest`. If it is right, ours will come back there, however far ahead that is.
+    pub fn follow(&mut self, now: Duration, position: u64, furthest: u64) {
+        self.window.follow(now, position, furthest);
     }
 
     /// The next stretch whose content is decided. Until it is asked for, latecomers can still get in.

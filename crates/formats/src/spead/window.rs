@@ -69,6 +69,8 @@ pub(super) struct Window {
     most_frames: usize,
     zeros: Bytes,
     clock: Clock,
+    /// A heap near another slice's digitiser is no mistake, even if our clock has not followed that one.
+    furthest_other: u64,
     /// For each digitiser, when a heap of its was last used, and where the furthest of those ended.
     used: Vec<Option<(Duration, u64)>>,
     longest_heap: u64,
@@ -142,6 +144,7 @@ impl Window {
             most_frames: (settings.buffer_bytes / settings.frame_bytes()).max(2),
             zeros: Buffer::zeroed(settings.frame_bytes()).freeze(),
             clock: Clock::new(digitisers, settings.wait, first),
+            furthest_other: 0,
             used: vec![None; digitisers],
             longest_heap: 0,
             settled: first,
@@ -161,7 +164,7 @@ impl Window {
             return Err(format!("antenna {antenna} begins no group of {heap_antennas} in {antennas:?}"));
         };
         let (first, stretch_bytes) = (timestamp - origin, *stretch as usize * heap_antennas * sample_bytes);
-        let ahead = first.saturating_sub(self.clock.position);
+        let ahead = first.saturating_sub(self.clock.position.max(self.furthest_other));
         if bytes == 0 || !bytes.is_multiple_of(stretch_bytes) {
             Err(format!("its samples take {bytes} bytes, which is no multiple of {stretch_bytes}"))
         } else if !first.is_multiple_of(*stretch) {
@@ -288,7 +291,8 @@ impl Window {
         self.clock.inherit_doubt(vouched);
     }
 
-    pub fn follow(&mut self, now: Duration, position: u64) {
+    pub fn follow(&mut self, now: Duration, position: u64, furthest: u64) {
+        self.furthest_other = furthest;
         self.clock.raise(now, position - position % self.settings.stretch);
     }
 
