@@ -41,8 +41,17 @@ A source whose small blocks share one slow link to several nodes was not run. Ne
 
 ## Cost
 
-A few more pings. If no node answers at all, a client turns to others after 1 s and not 200 ms. While the stream flows, it hangs up on a node that is cut off later, by the time that its standing requests take to be answered.
+A few more pings. If none of the witnesses answers, a client turns to others after 1 s and not 200 ms. While the stream flows, it hangs up on a node that is cut off later, by the time that its standing requests take to be answered.
 
 ## What was tried and failed
 
 The first rule alone left a mean of about 30 s in the simulator, since copies got ahead of first answers. To hold back hedged requests too made almost no difference, and was dropped.
+
+## Attacks
+
+Nothing broke. Nodes were paused for 2.5 s under a stream of 20 frames a second, three times for each case. The longest gap in output was 0.22 s with one node of three, 0.32 s with one of six, 1.06 s with two and 1.35 s with four.
+The gaps of a second fit the source's wait for copies on two hung nodes, which this fix does not touch. The old code was not run beside it.
+
+The timed tests of node faults, slow links and changes of leader pass on three crowded cores. `test_a_program_with_many_states_survives_...` had no verdict there, and those of `test_drain_stalls.py` need more cores.
+
+By reading, and left: long messages that follow each other without a break put off a hang-up for as long as they last, at a source too. The node counts as silent all the same, so its work goes elsewhere.

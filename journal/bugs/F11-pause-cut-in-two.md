@@ -29,3 +29,9 @@ If the input slows to a trickle, the lead keeps the earlier pace for up to two l
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Nothing broke. Without the fix the unit test fails, and in the other test output went on for 3.4 s where 4 s are demanded, though on a machine too crowded for a verdict. With the fix it passed there.
+
+By reading: a trickle before a burst can now pass for a pause, but the lead is still at most twice what the stream moved while its pace was measured, or what it was before. A pause that takes up all that time divides nothing by zero.
