@@ -57,3 +57,6 @@ The minute was attacked too.
 - `a_gateway_has_time_to_get_back_...` had lost its cases of notices that are 2 s and 10 s old. They are back, with a buffer that has been crowded, where those limits still hold. The other three changed tests are as strict as they were.
 - By reading: when a standby takes over does not depend on the minute, and a gateway that waits with samples in hand is not filled as absent.
 - By reading, and left: the wait ends by this gateway's buffer alone. If the cluster fills meanwhile, another slice whose buffer lasts less long can overflow. So give all slices buffers for the same time.
+
+With seven gateway tests at a time on three cores of an overloaded machine, three ran out of time, and `test_samples_that_are_to_be_pooled_outlast_...` lacked one heap of antennas 5 to 7. That is not a heap that it withholds.
+Probably its sender stood still for longer than `--wait`, before that heap and again within it. That was not confirmed. With three at a time, all four passed.
