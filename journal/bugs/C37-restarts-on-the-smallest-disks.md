@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. Nothing acknowledged was lost, and no output was wrong. It was seen only in the simulator. One corner is left, under Cost.
+Fixed. Nothing acknowledged was lost, and no output was wrong. It was seen only in the simulator. The corners that are left are under Cost and Attacks.
 
 ## How it showed
 
@@ -41,7 +41,7 @@ The least disk has grown, so each point was also switched off alone, on the new 
 | the fourth | 2 of the first test's 32 seeds |
 | the second, or the third | none in 120 and in 48 seeds. They close cases that the argument needs. With the first off too, the third cured 5 stalls of 21 |
 
-Of the new tests none was run against the old code; the first one failed there under its mark. The changes to the gateway have no test of their own.
+The first test failed against the old code, under its mark. The changes to the gateway have no test of their own.
 
 ## Cost
 
@@ -54,3 +54,13 @@ Of the new tests none was run against the old code; the first one failed there u
 ## What was tried and failed
 
 The first three points without the fourth stalled 85 seeds of 256.
+
+## Attacks
+
+- **The wider rule for freeing copies, the third point, is needed by no seed.** All 246 of `room` pass without it. No way to lose data by it was found.
+  But it can free every copy on the nodes that a restarted source asks for a block to compare, and so stall that source. That was read and not staged.
+- **A source that goes on before its strays are settled can stall.** It fetches a stray again to compare it, and waits for ever if the only holder is lost by then. A restart of the source ends that, and nothing acknowledged is lost.
+- **The simulator's tests owe much to the larger least disk.** With all four points switched off, on the new least disks, the three with restarts pass. With only the first and third off, the first test fails on one seed of 32.
+  So the two new ones were never seen to fail. The unit tests of `headroom.rs` fail with the first point off. The old code itself was not built.
+- On real processes the two short scenarios with full disks passed, and so did four tests in which a gateway takes over, one of them across gaps. Their disks are ample, so no gateway has met a refused stray.
+- Only read: a source goes on early only if no fill is open, and a later fill fences it. A stray is neither acknowledged nor computed from until it is on two nodes. A gateway sends flags only for acknowledged samples.
