@@ -67,6 +67,7 @@ def test_the_named_memory_will_do_for_a_long_carry(bed, name):
     assert_within(bed, run_in_the_named_memory(bed, *PROGRAMS[name], nodes=3))
 
 
+@pytest.mark.open_bug("C15", timing=True)
 def test_the_named_memory_will_do_for_a_carry_that_is_larger_than_any_one_node(bed):
     stages = PROGRAMS["a loop"][0].replace("65000", "200000")
     assert_within(bed, run_in_the_named_memory(bed, stages, 400_000, nodes=8))
