@@ -62,7 +62,7 @@ Two older tests were changed, and by reading are as strict. `a_plan_that_fits_no
 The simulator's check of a proposal passes the floor, as the planner does, or it would count a first unit that will never run again.
 
 With the last three changes, the marks were taken off. Repeated on crowded cores, some with slow syncs, state behind a delay then peaked at 101% to 126% in twelve runs, of which two were beyond the limit,
-and the loop at 84% to 104%, which leaves little more room than one copy of its carry takes. So both are marked again. The carry on eight nodes stayed at 88% to 94% in fourteen runs. But in two more, on overloaded cores, its output had not ended after 120 s.
+and the loop at 84% to 104%, which leaves little more room than one copy of its carry takes. So both are marked again. The carry on eight nodes stayed at 88% to 94% in fourteen runs. But in three more, on overloaded cores, its output had not ended after 120 s.
 Whether it was slow or stuck was not found out, so that one is marked too.
 
 `tests/regressions/flow/test_large_snapshots.py` kills every node after a snapshot that is cut between tokens, and compares all output. It held, with no axis and with a short one.

@@ -25,9 +25,9 @@ Besides, its buffer is taken before the caches have heard of it, and the pool of
 ## Tests
 
 `test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory` in `tests/regressions/access/test_feed_right.py` reached 338 MiB without the fix.
-Its body is now thrown away, as are those of the test before it and of the bomb of [D4](D4-packed-bomb.md). So only the unit tests in `pools.rs` show that large messages
-wait for each other and for the tick, and `net/tests/main/quotas.rs` that a link goes on afterwards. The two new ones use new functions, so they were not run without the fix.
-No cluster was attacked while its run had blocks of over a sixteenth of `--memory`.
+Its body is now thrown away, as are those of the test before it and of the bomb of [D4](D4-packed-bomb.md). So `test_messages_as_large_as_the_runs_blocks_take_turns_and_honest_ones_are_stored` has a run with blocks
+of 68 MiB on nodes of 256 MiB. The unit tests in `pools.rs` show that large messages wait for each other and for the tick, and `net/tests/main/quotas.rs` that a link goes on afterwards.
+Those three fail if their parts of the fix are undone. The test with large blocks was not run without the fix.
 
 ## Cost
 
@@ -37,3 +37,9 @@ A hostile source that trickles one can keep such blocks out. Tasks that are runn
 ## What was tried and failed
 
 Counting the message in full was meant to cure the full node too, but came too late.
+
+## Attacks
+
+An honest block of over a quarter of `--memory` is stored, and its output is exact. The rest was only read. A real source never sends a body that is longer than its block.
+The limit follows every change of the run or of its sources, and a guest's changes leave the inputs alone. A node whose view is behind may throw away a block that it would have refused anyway:
+it answers "not now", and the source keeps the block and offers it again.

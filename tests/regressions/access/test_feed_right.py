@@ -254,6 +254,13 @@ def test_a_source_cannot_give_two_pairs_of_nodes_two_contents(bed):
     assert readers[0].is_exact == readers[1].is_exact, "two readers got different output"
 
 
+def packed_zeros(plain_bytes, row_bytes):
+    """In strips, at one bit a byte. The header may claim more rows than the block has, and then has 2,048."""
+    rows = max(2048, plain_bytes // row_bytes)
+    page = b"\1\0\0" + bytes(2048 * 32 // 8)
+    return b"\0\0" + struct.pack("<2I", row_bytes, rows) + page * (row_bytes // 32 * rows // 2048)
+
+
 def send_a_packed_block(bed, *, row_bytes):
     allowance_mib, token_bytes = 256, 448 << 10
     cluster = bed.start(2, credentials=True, memory=f"{allowance_mib}MiB")
@@ -261,10 +268,7 @@ def send_a_packed_block(bed, *, row_bytes):
     run = cluster.status()["run"]["id"]
     require(take_over(bed, lanes=token_bytes // 4, extent=0)[1] == [0, 1], "the source to open")
 
-    # In strips, at one bit a byte. The header may claim more rows than the block has, and then has 2,048.
-    rows = max(2048, token_bytes // row_bytes)
-    page = b"\1\0\0" + bytes(2048 * 32 // 8)
-    body = b"\0\0" + struct.pack("<2I", row_bytes, rows) + page * (row_bytes // 32 * rows // 2048)
+    body = packed_zeros(token_bytes, row_bytes)
     stored = [
         put(rogue.Link(node["address"], bed.folder / "feed.toml"), run, 1, token_bytes, body)
         for node in bed.nodes().values()
@@ -286,6 +290,17 @@ def test_a_packed_block_cannot_take_a_node_beyond_its_memory(bed):
 
 def test_control_the_same_block_packed_in_narrow_rows(bed):
     send_a_packed_block(bed, row_bytes=32)
+
+
+def test_a_bomb_that_is_too_small_to_be_thrown_away_unread_is_refused(bed):
+    """Its body has 8 MiB, and would unpack to 64 MiB."""
+    cluster, size = bed.start(2, credentials=True), 448 << 10
+    cluster.submit(bed.copying(frame=1, lanes=size // 4), tune=False)
+    take_over(bed, lanes=size // 4, extent=0)
+    run, link = cluster.status()["run"]["id"], rogue.Link(bed.nodes()["n0"]["address"], bed.folder / "feed.toml")
+    honest = packed_zeros(size, 32)
+    require(stores(link, rogue.label(run, 1, size, honest, number=1), honest), "an honest block to be stored")
+    assert not put(link, run, 1, size, packed_zeros(size, 32 << 10))
 
 
 def leave_messages_unfinished(bed, *, connections, frames):
@@ -346,3 +361,31 @@ def test_honest_sources_go_on_while_nodes_restart_and_the_cluster_outgrows_diges
 
     reader = Reader(cluster, expected=tokens)
     assert eventually(lambda: reader.tokens == len(tokens), 30) and reader.is_exact
+
+
+def test_messages_as_large_as_the_runs_blocks_take_turns_and_honest_ones_are_stored(bed):
+    """Blocks have over a quarter of the memory, so such bodies are not thrown away, and two do not fit in its half."""
+    frame, lanes = 17 << 10, 1024
+    cluster, size = bed.start(2, credentials=True, memory="256MiB", disk="4GiB"), 4 * frame * lanes
+    stages = '[stages.out]\nkind = "max"\nfrom = "x"\naxis = "lane"\n[outputs]\nout = "out"\n'
+    (bed.folder / "max.toml").write_text(f'frame = {frame}\n[inputs]\nx = "f32[lane={lanes}]"\n{stages}')
+    cluster.submit(retune.Program.load(bed.folder / "max.toml"), tune=False)
+    tokens = noise(frame, lanes)
+    reader = Reader(cluster, expected=tokens.max(axis=1))
+    Call(cluster.feed, "x", tokens)
+    assert eventually(lambda: reader.tokens == frame, 120) and reader.is_exact
+
+    head, sent, cut_off = rogue.encode(rogue.PING, 0), [], []
+
+    def send(link):
+        if link.send(rogue.header(head, size) + head) and all(link.send(bytes(1 << 20)) for _ in range((size >> 20) - 1)):
+            sent.append(link)
+        while not bed.closing.wait(0.1) and link.send(bytes(1024)):
+            pass
+        cut_off.append(link)
+
+    for _ in range(2):
+        Call(send, rogue.Link(bed.nodes()["n0"]["address"], bed.folder / "feed.toml"))
+    require(eventually(lambda: sent, 60), "one message to be taken")
+    # One that stalls loses its room, and its sender learns of that a little later.
+    assert not eventually(lambda: len(sent) > 1, 4) or eventually(lambda: cut_off, 10), "both messages have room"
