@@ -39,7 +39,7 @@ Two simulator tests are marked as open. Both use memory that the planner accepts
 - `a_chain_does_not_start_again_and_again_in_the_least_memory_that_is_accepted` (`crates/sim/tests/main/scripted.rs`). It runs about 4,200 tasks again, where it ran 4,900. The eighth cause was traced in it.
 
 `a_chain_that_starts_again_in_little_memory_is_not_starved_by_the_carry_of_its_own_later_tasks` is unchanged, and passes. `results.rs` has unit tests of the first, fourth, fifth and sixth causes.
-The last three of those were not run without their fixes. No test shows the second or the third cause alone. None of this was staged on real processes.
+Each of the last three fails without its own fix, and only then. No test shows the second or the third cause alone. None of this was staged on real processes.
 
 Of 800 seeds of that scenario, 4 did not end before the first three were mended, and 1 after. In 3 of 195, over 1,000 tasks were run again.
 Since a plan's memory counts its largest carry (C15), all 800 end, and none runs so many again. But they now make 420 switches where they first made 2,855.
@@ -68,3 +68,11 @@ With 9 units, no fault and no switch, the first scenario ran 200 to 3,300 tasks 
 
 With 6 or 7 units that program is now refused. When the planner was told of more memory than there was, one of 199 seeds took a node 8% beyond its allowance.
 No seed did so with memory that the planner knew of.
+
+After they were mended, the guests' test was compared with its old form. Its first 8 seeds and its mark are as they were, and it has gained seeds and a limit, so it is as strict.
+With later timings, 11 of its 40 seeds stall.
+
+Real nodes on crowded cores were run once each with and without the fourth and fifth fixes. A long loop peaked at 170 MiB of 172 both times, and state behind a long delay at 214 and 206 of 173
+(see [C15](C15-memory-of-the-worst-position.md)). With two readers, of which one trailed, and one switch, they peaked at 95 and 88 MiB of 96.
+So the pins may cost some 8 MiB there, but single runs cannot show that. By reading, a switch is accepted if its carry fits in the eighth, and pinned outputs can now fill the rest of that eighth on top.
+A switch that only just fits then leaves less of the reserve than it did. That was not staged.

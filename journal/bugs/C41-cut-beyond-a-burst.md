@@ -22,7 +22,7 @@ Each node reports how far its state has got. The cut need lie no further than th
 
 `a_switch_just_after_a_burst_of_input_is_not_put_off_beyond_the_backlog` (`crates/sim/tests/main/state.rs`). Without the fix, a cut lay 1,272 frames ahead in a stream of 1,000.
 `test_a_reader_that_waits_at_the_end_of_the_backlog_does_not_put_a_switch_off` in `tests/python/test_catching_up.py` is unchanged, failed before, and passes on quiet cores. So does the test of E4.
-With six copies on eight busy cores it still failed 2 times of 30, with the cut beyond the end, so it is marked as open. Probably no pace was known then; that was not traced.
+With six copies on eight busy cores it still failed 2 times of 30, with the cut beyond the end, so it is marked as open. The cause is under Attacks.
 
 ## Cost
 
@@ -33,12 +33,11 @@ A shard that becomes over six times as quick just as the switch is committed can
 
 Nothing.
 
-A lead for what is left, by reading only. A reader that has just joined at the end of the backlog may be counted for one report, which makes the rate of delivery look huge for 2 s.
-`reach_at_pace` goes by the higher of that rate and the pace of state. Going by the pace of state alone was not tried.
-
 ## Attacks
 
-E4's scenario was run with a burst (500 frames in half a second, at 100 ms each) and a switch 1.2 to 2.8 s in, with and without this fix. That was before the first three causes of [E11](E11-overload-with-state.md) were mended.
+What is left was traced on real processes. A reader that starts at the end of the backlog is counted if its report comes before any other reader has been seen to advance.
+The gauge of delivery then jumps to the end, and never falls. Its rate looks like 2,000 frames a second for 2 s, where state makes 5, and `status` shows no backlog from then on.
+With two readers that start together, the cut lay beyond the end in three runs of three. A pace was known in each.
+Going by the pace of state alone would not do: the cut past the work in flight goes by the same rate, and lay 1,000 frames ahead.
 
-- E4's stall of many seconds did not return. One of 48 runs stalled for a second or more, and it did so without the fix too.
-- Stalls of 0.5 to 0.9 s came in 6 of 24 runs, and in one without the fix, where the cut probably lay beyond the end of the stream. With a longer burst, 5 of 20 had them either way. They look like E11, and were not traced.
+The furthest cut in the simulator's test, 539 frames ahead, is right. That seed's quickest shard makes 149 frames a second, and is 88 ahead of the output.

@@ -48,3 +48,8 @@ A reader that is catching up gets as little as half of a core, where it got thre
 ## What was tried and failed
 
 With no limit on the foremost reader's share, it kept a slow node from the other reader for a second.
+
+## Attacks
+
+Both seeds of `a_chain_that_is_slower_than_its_forecast_gets_no_long_units` stall without the fifth fix, for 529 and 539 ms. The loop's test only had its scenario moved into a function, and is as strict.
+By reading, the fifth fix touches only plans with units of over a frame, and the sixth never makes a reader's task wait longer than before. The sixth was not undone again.

@@ -44,3 +44,6 @@ A second attack, also by reading, found three gaps in that guard and the first f
 The test on real processes was not run again with this rule.
 
 A reader that is stuck in a trial still makes a `switch` wait for up to 20 s before it is proposed, also with `--stop-the-world`. Output flows meanwhile.
+
+Both unit tests fail if the rule looks only at the newest plan. They test which plans are helped, and not that the old plan then stays.
+By reading, a reader that is stuck in a trial keeps a drain waiting for at most 20 s after the drain's own switch, and only while the stream moves. That was not staged.
