@@ -59,7 +59,8 @@ The first three points without the fourth stalled 85 seeds of 256.
 
 - **The wider rule for freeing copies, the third point, is needed by no seed.** All 246 of `room` pass without it. No way to lose data by it was found.
   But it can free every copy on the nodes that a restarted source asks for a block to compare, and so stall that source. That was read and not staged.
-- **A source that goes on before its strays are settled can stall.** It fetches a stray again to compare it, and waits for ever if the only holder is lost by then. A restart of the source ends that, and nothing acknowledged is lost.
+- **A source that went on before its strays were settled could stall.** It fetched a stray again to compare it, and waited for ever if the only holder was lost by then. Now it compares with the block that it still has on offer.
+  `a_stray_that_still_waits_is_compared_although_its_only_holder_is_lost` fails without that.
 - **The simulator's tests owe much to the larger least disk.** With all four points switched off, on the new least disks, the three with restarts pass. With only the first and third off, the first test fails on one seed of 32.
   So the two new ones were never seen to fail. The unit tests of `headroom.rs` fail with the first point off. The old code itself was not built.
 - On real processes the two short scenarios with full disks passed, and so did four tests in which a gateway takes over, one of them across gaps. Their disks are ample, so no gateway has met a refused stray.
