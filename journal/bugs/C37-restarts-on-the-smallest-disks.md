@@ -27,19 +27,19 @@ A fourth showed once the first was mended. A new incarnation wrote nothing befor
 1. A block beyond the front leaves room for each frame that will be the front before it does. This replaces the rules of [C30](C30-lagging-source-on-full-disks.md) and [C40](C40-room-for-input-that-had-come.md).
    A node's share now provides for the loss of one more node, as `submit` does.
 2. Room for one block is kept for replacements, and a copy is taken whenever the block would be.
-3. A node that has refused the front for half a second asks beyond the candidates, and lets go of a block that any two better nodes keep (`node/surplus.rs`). What a keeper must check is unchanged.
+3. This is left as it was. A node without room once let go of a block that any two better nodes kept, but that was taken out again, as is told under Attacks.
 4. Once nodes refuse its strays, a source goes on without waiting for them. A gateway takes such strays from its source, and sends flags as their samples are acknowledged, and not after the last.
 
 ## Tests
 
-In the simulator's `room`: `the_smallest_disks_still_do_when_sources_restart`, which has lost its mark, and two more with paused nodes and absent sources. There are unit tests in `headroom.rs` and `surplus.rs`.
+In the simulator's `room`: `the_smallest_disks_still_do_when_sources_restart`, which has lost its mark, and two more with paused nodes and absent sources. There are unit tests in `node/headroom.rs` and `source/writer.rs`.
 The least disk has grown, so each point was also switched off alone, on the new least disks.
 
 | without | stalls |
 |---|---|
 | the first | 2 of 144 seeds with stuck disks and a lost node |
 | the fourth | 2 of the first test's 32 seeds |
-| the second, or the third | none in 120 and in 48 seeds. They close cases that the argument needs. With the first off too, the third cured 5 stalls of 21 |
+| the second, or the third | none in 120 and in 48 seeds. The second closes a case that the argument needs. With the first off too, the third cured 5 stalls of 21 |
 
 The first test failed against the old code, under its mark. The changes to the gateway have no test of their own.
 
@@ -49,6 +49,7 @@ The first test failed against the old code, under its mark. The changes to the g
 - Protocol: an offer has the version of its source's view, and there is a refusal `NoRoom`.
 - On nearly full disks, a source can get less far ahead of one that lags.
 - A fill cannot begin or end before the strays are on two nodes, so for an absent source they may take the room of the front. The argument does not cover that. No seed of 172 stalled on it.
+- Nor does it cover further copies of an acknowledged block that fewer than two of its candidates have, which are not freed. No seed stalled on that either.
 - Nor does it cover several nodes that are lost behind a full backlog, as C30 says.
 
 ## What was tried and failed
@@ -57,8 +58,8 @@ The first three points without the fourth stalled 85 seeds of 256.
 
 ## Attacks
 
-- **The wider rule for freeing copies, the third point, is needed by no seed.** All 246 of `room` pass without it. No way to lose data by it was found.
-  But it can free every copy on the nodes that a restarted source asks for a block to compare, and so stall that source. That was read and not staged.
+- **The wider rule for freeing copies, the third point, is gone.** All 246 seeds of `room` pass without it. No way to lose data by it was found.
+  But it could free every copy on the nodes that a restarted source asks for a block to compare, and so stall that source. That was read and not staged.
 - **A source that went on before its strays were settled could stall.** It fetched a stray again to compare it, and waited for ever if the only holder was lost by then. Now it compares with the block that it still has on offer.
   `a_stray_that_still_waits_is_compared_although_its_only_holder_is_lost` fails without that.
 - **The simulator's tests owe much to the larger least disk.** With all four points switched off, on the new least disks, the three with restarts pass. With only the first and third off, the first test fails on one seed of 32.

@@ -13,7 +13,7 @@
 //! - Input beyond the front can have any number of copies, and none can be freed. So it leaves room for each earlier
 //!   frame that will be the front: for all of that frame, and for this node's share of the near input before it.
 //! - A node that still has no room holds more than its share of acknowledged input. If all nodes but one do, there are
-//!   more than two copies, and `surplus` frees those.
+//!   more than two copies. `surplus` frees those, though only of blocks that two of their candidates have.
 
 use std::ops::Range;
 
@@ -102,11 +102,6 @@ impl Headroom {
         holdings.bytes_with(label).is_none_or(|total| self.free_bytes(holdings, total) >= Some(spare_bytes))
     }
 
-    /// Whether the floor may be waiting for this block.
-    pub fn is_awaited(&self, view: &View, run: &Running, key: Key) -> bool {
-        matches!(key, Key::Input { frame, .. } if frame <= front(view, run) && frame < self.near_end(view, run))
-    }
-
     fn near_end(&self, view: &View, run: &Running) -> u64 {
         let least_limit = run.least_limit(run.bounds.floor).div_ceil(run.graph.frame);
         least_limit.max(view.marks.first_frame.saturating_add(self.near_frames))
@@ -144,7 +139,7 @@ impl Headroom {
 }
 
 /// The first frame that is not known to be acknowledged.
-pub(super) fn front(view: &View, run: &Running) -> u64 {
+fn front(view: &View, run: &Running) -> u64 {
     view.marks.ingested.0 / run.graph.frame
 }
 

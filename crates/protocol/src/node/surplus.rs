@@ -11,10 +11,6 @@
 //!   census could otherwise miss a block that moves from nodes that have yet to answer to nodes that have.
 //!
 //! All of this must happen under one roster, so nobody relies on a node that is known to be lost or draining.
-//!
-//! Where candidates are full, copies also pile up on other nodes, and a candidate may keep a block that a restarted
-//! source has replaced elsewhere. So a node that is *crowded*, which is to say that input waits for room on it, asks
-//! beyond the candidates. Any two nodes are then keepers that have a later block, or the same one and a better rank.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -39,10 +35,6 @@ pub const RELEASE_TIMEOUT: Duration = ms(2000);
 /// Bounds the blocks that a node asks to let go at once, and those that it reads for others.
 const RELEASE_BYTES: usize = 8 << 20;
 const MAX_RELEASES: usize = 256;
-/// A node is crowded once it has had no room for one frame for this long. As a rule others have taken it by then.
-const CROWDED_AFTER: Duration = ms(500);
-/// It asks so many nodes beyond the candidates at a time.
-const MAX_ASKED: usize = 16;
 
 /// A node as the holder of copies that may be needless.
 #[derive(Default)]
@@ -51,17 +43,14 @@ pub(super) struct Surplus {
     due: BTreeSet<(Time, Key)>,
     attempts: BTreeMap<Key, Attempt>,
     last_attempt: u64,
-    /// The last frame for which there was no room, and when to look for needless copies if there is still none.
-    waiting: Option<(u64, Time)>,
-    crowded_until: Time,
 }
 
 #[derive(Default)]
 struct Suspect {
     due: Time,
-    /// The nodes that have said whether they have it, and what those have that do.
+    /// The nodes that have said whether they have it, and those of them that do.
     answered: Nodes,
-    holders: BTreeMap<NodeId, Label>,
+    holders: Nodes,
 }
 
 struct Attempt {
@@ -85,32 +74,8 @@ fn is_preferred(up: &Uplink, candidates: &[NodeId]) -> bool {
     pair.zip(up.me).is_none_or(|(pair, me)| pair.contains(&me))
 }
 
-/// The keepers of a crowded node, whose block is `ours`. All nodes rank each other alike, so two never rely on each other.
-fn any_keepers(up: &Uplink, suspect: &Suspect, ours: Label, candidates: &[NodeId]) -> Option<[NodeId; 2]> {
-    let rank = |node| (candidates.iter().position(|&it| it == node).unwrap_or(usize::MAX), node);
-    let (roster, me) = (&up.view().roster, up.me?);
-    let holders = || suspect.holders.iter().filter(|&(&node, _)| roster.serves(node));
-    let latest = holders().fold(ours, |latest, (_, &it)| if it.supersedes(&latest) { it } else { latest });
-    let mut better: Vec<NodeId> = holders()
-        .filter(|&(&node, &label)| label == latest && (latest != ours || rank(node) < rank(me)))
-        .map(|(&node, _)| node)
-        .collect();
-    better.sort_by_key(|&node| rank(node));
-    // Two keepers on one host will do if we are on it too, as nothing is then lost.
-    best_pair(roster, &better, &[me])
-}
-
 fn has_room(labels: impl ExactSizeIterator<Item = Label>) -> bool {
     labels.len() < MAX_RELEASES && labels.map(|label| label.len.max(PAGE)).sum::<usize>() < RELEASE_BYTES
-}
-
-/// All other nodes in service, or in a large cluster other ones each time.
-fn some_nodes(up: &mut Uplink) -> Vec<NodeId> {
-    let mut nodes = Vec::from_iter(up.view().roster.serving().filter(|&node| Some(node) != up.me));
-    let first = up.dice.roll() as usize % nodes.len().max(1);
-    nodes.rotate_left(first);
-    nodes.truncate(MAX_ASKED);
-    nodes
 }
 
 impl Surplus {
@@ -137,19 +102,6 @@ impl Surplus {
         }
     }
 
-    /// Notes that a block had no room, while `front` is the first frame that is not acknowledged.
-    pub fn lack_room(&mut self, now: Time, holdings: &Holdings, front: u64) {
-        self.waiting.take_if(|(frame, _)| *frame != front);
-        if now >= self.waiting.get_or_insert((front, now + CROWDED_AFTER)).1 {
-            (self.waiting, self.crowded_until) = (Some((front, now + CHECK_INTERVAL)), now + CHECK_INTERVAL);
-            for (&key, _) in holdings.held.range(keys(0..front)) {
-                if !self.is_releasing(key) {
-                    self.schedule(key, now);
-                }
-            }
-        }
-    }
-
     /// Starts afresh with the blocks of these frames, because the roster or their candidates have changed.
     pub fn review(&mut self, up: &Uplink, holdings: &Holdings, frames: Range<u64>) {
         self.attempts.retain(|key, _| !keys(frames.clone()).contains(key));
@@ -166,13 +118,13 @@ impl Surplus {
         }
     }
 
-    /// Notes which block `node` has, if ours or a later one, as it has said under the present roster.
-    pub fn heard(&mut self, now: Time, key: Key, node: NodeId, theirs: Option<Label>) {
+    /// Notes whether `node` has the block, as it has said under the present roster.
+    pub fn heard(&mut self, now: Time, key: Key, node: NodeId, has_it: bool) {
         let Some(suspect) = self.suspects.get_mut(&key) else { return };
-        let is_news = theirs.is_some() && !suspect.holders.contains_key(&node);
+        let is_news = has_it && !suspect.holders.contains(&node);
         suspect.answered.extend(Some(node).filter(|node| !suspect.answered.contains(node)));
-        suspect.holders.remove(&node);
-        suspect.holders.extend(theirs.map(|label| (node, label)));
+        suspect.holders.retain(|holder| *holder != node);
+        suspect.holders.extend(has_it.then_some(node));
         if is_news && suspect.holders.len() >= 2 && !self.attempts.contains_key(&key) {
             self.schedule(key, now);
         }
@@ -190,8 +142,6 @@ impl Surplus {
     pub fn tick(&mut self, up: &mut Uplink, holdings: &Holdings, receipt: Receipt) {
         self.attempts.retain(|_, attempt| up.now < attempt.deadline);
         let mut compare: BTreeMap<NodeId, Vec<Item>> = BTreeMap::new();
-        let is_crowded = up.now < self.crowded_until;
-        let further = if is_crowded { some_nodes(up) } else { Vec::new() };
         for _ in 0..MAX_ITEMS_PER_TICK {
             let Some(&(_, key @ Key::Input { frame, .. })) =
                 self.due.first().filter(|(due, _)| *due <= up.now)
@@ -210,20 +160,17 @@ impl Surplus {
             };
             let (suspect, candidates) = (&self.suspects[&key], up.outlook.candidates(frame));
             let others = || candidates.iter().copied().filter(|&node| node != receipt.holder.node);
-            let holders: Nodes = others().filter(|node| suspect.holders.contains_key(node)).collect();
+            let holders: Nodes = others().filter(|node| suspect.holders.contains(node)).collect();
             let keepers = best_pair(&up.view().roster, &holders, &candidates)
-                .filter(|_| !is_preferred(up, &candidates))
-                .or_else(|| is_crowded.then(|| any_keepers(up, suspect, item.label, &candidates))?);
-            let is_needed = !is_crowded
-                && candidates.contains(&receipt.holder.node)
+                .filter(|_| !is_preferred(up, &candidates));
+            let is_needed = candidates.contains(&receipt.holder.node)
                 && others().all(|node| suspect.answered.contains(&node));
             match keepers {
                 Some(_) if !has_room(self.attempts.values().map(|attempt| attempt.label)) => break,
                 Some(keepers) => self.release(up, item.label, keepers, receipt),
                 None if is_needed => self.forget(key),
                 None => {
-                    let further = further.iter().copied().filter(|node| !candidates.contains(node));
-                    others().chain(further).for_each(|node| compare.entry(node).or_default().push(item));
+                    others().for_each(|node| compare.entry(node).or_default().push(item));
                     self.schedule(key, up.now + CHECK_INTERVAL);
                 }
             }
@@ -316,38 +263,5 @@ impl Keeper {
 
     pub fn forget_before(&mut self, frame: u64) {
         self.leavers = self.leavers.split_off(&(Key::Input { frame, source: 0 }, NodeId(0)));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::view::{Member, Profile, RunId};
-
-    /// The keepers of node `me`, given the incarnation of the block that each node has, or zero. The candidates are 4, 5 and 6.
-    fn keepers(me: u32, incarnations: [u32; 7]) -> Option<[u32; 2]> {
-        let mut up = Uplink::new(|_| Err(String::new()), 0);
-        let member = |host: u32| Member::new(Profile { host: host.to_string(), ..Profile::default() }, 0, 1);
-        up.outlook.view.roster.edit(1).0 = (0..7).map(member).collect();
-        up.me = Some(NodeId(me));
-        let label = |incarnation| Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, incarnation, b"x");
-        let ours = incarnations[me as usize];
-        let holders = (0..).zip(incarnations).filter(|&(node, theirs)| node != me && theirs >= ours);
-        let holders = holders.map(|(node, theirs)| (NodeId(node), label(theirs))).collect();
-        let suspect = Suspect { holders, ..Suspect::default() };
-        any_keepers(&up, &suspect, label(ours), &[4, 5, 6].map(NodeId)).map(|pair| pair.map(|node| node.0))
-    }
-
-    #[test]
-    fn all_but_the_two_best_holders_may_let_go_although_only_one_is_a_candidate() {
-        let verdicts = [0, 1, 2, 6].map(|me| keepers(me, [1, 1, 1, 0, 0, 0, 1]));
-        assert_eq!(verdicts, [None, Some([6, 0]), Some([6, 0]), None]);
-    }
-
-    #[test]
-    fn a_candidate_may_let_go_of_a_block_that_two_others_have_replaced() {
-        assert_eq!(keepers(4, [2, 2, 0, 0, 1, 1, 0]), Some([0, 1]));
-        assert_eq!(keepers(4, [2, 0, 0, 0, 1, 1, 0]), None);
-        assert_eq!(keepers(1, [2, 2, 0, 0, 1, 1, 0]), None);
     }
 }

@@ -80,7 +80,6 @@ impl Node {
         }
         let queue = |()| self.intake.offer(from, label).then_some(()).ok_or(Refusal::NotNow);
         if let Err(why) = outcome.and_then(queue) {
-            self.note_refusal(label, why);
             self.up.send(from, Message::Refused { label, why });
         }
     }
