@@ -12,6 +12,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [A22](A22-two-faced-source.md) | A hostile source can give two contents to tokens that it writes itself |
 | [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock |
+| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled |
 | [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress |
@@ -22,6 +23,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s |
+| [E16](E16-guest-that-never-passes-its-trial.md) | A host stalls beside a slow guest whose plan never passes its trial |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
@@ -91,7 +93,6 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C12](C12-exit-in-a-takeover.md) | A gateway exited in the middle of a takeover |
 | [C13](C13-split-generator.md) | A stage with no `Read` killed every node when it was split |
 | [C14](C14-large-ports-little-work.md) | A one-line written stage took gigabytes and half a minute to compile |
-| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
 | [C16](C16-node-too-small.md) | A node that was too small built the kernels all the same, and blocked every later plan |
 | [C17](C17-large-units.md) | A unit with over 1 GiB of output was never delivered |
 | [C18](C18-add-at-rest.md) | `add` never returned if the stream rested with three plans in force |
@@ -111,6 +112,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts could stop input for good |
 | [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks |
 | [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why |
+| [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory |
