@@ -42,9 +42,9 @@ Nothing.
 
 In the simulator a node shrinks at three steps of a switch, while the leader changes, and in a cluster of two whose other node then goes away. All held, and are in `shrunk.rs`.
 
-The cluster test failed once in about twenty runs on overloaded cores: the node was missed before it was back, so the decision had other words. It now accepts either.
+The cluster test failed once in about twenty runs on overloaded cores: the node was missed before it was back, so the decision had other words. It now accepts either, and a second reader found its checks of memory and output unchanged.
 
-One corner was found by reading, and is neither staged nor mended. If all of a shard's own nodes are out, its stand-in can be spared *after* it was chosen. It sets the request aside and
-still answers pings, and `Puller::reroute` keeps a request whose route is the same. So the asker would wait until one of the shard's nodes is back, or the plan is gone. To route it again should cure that.
+One corner was found by reading, and mended. If all of a shard's own nodes are out, its stand-in can be spared *after* it was chosen. It sets the request aside and
+still answers pings, so the asker would have waited until one of the shard's nodes was back. `Puller::reroute` now routes such a request again, as `a_stand_in_that_is_spared_...` in `pull/mod.rs` shows.
 
 By reading, a spared node is put back to work only by a new view. If the last other node of the plan dies while no controller leads, output waits for a controller.
