@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import record
+import restarts  # noqa: F401 (it adds its scenes)
 import spoil
 import upkeep  # noqa: F401 (it adds its scenes)
 from gateways import ARRAY_SCENES, ArrayJudge, ArrayTrial

@@ -15,9 +15,12 @@ import retune
 
 def patiently(opening):
     """Opening gives up when no controller has answered for 15 s, as documented."""
+    right = "feed" if role == "source" else "read" if role == "reader" else "cluster"
     while True:
         try:
-            return opening(retune.Cluster(folder / "cluster.toml"))
+            return opening(
+                retune.Cluster(folder / (f"keys/{right}.toml" if settings["credentials"] else "cluster.toml"))
+            )
         except retune.Unreachable:
             pass
 

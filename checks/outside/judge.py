@@ -27,7 +27,7 @@ class Judge:
             if event.time < over or event.kind == "expected":
                 self.events[event.verb if event.kind == "order" else event.kind].append(event)
         self.settings, self.faults = self.events["settings"][0], self.events["fault"]
-        started = self.events["submit"][0].time
+        started = next(e.time for e in self.events["submit"] if e.ok)
         self.statuses = [(e, json.loads(e.said)) for e in self.events["status"] if e.ok and e.began > started]
         self.final = next(status["run"] for _, status in reversed(self.statuses) if status["run"])
         self.until = {output["name"]: output["until"] for output in self.final["outputs"]}
@@ -394,8 +394,9 @@ class Judge:
                     (times[1:] > e.began) & (times[:-1] < e.time) & (np.diff(times) < 10 * (e.time - e.began))
                 )
             since = times[:-1]
-            if (
-                name == "who" and self.settings.scene == "overload"
+            if name == "who" and self.settings.scene in (
+                "overload",
+                "burst",
             ):  # It is cheap, so it runs ahead and then waits for a full store.
                 ends = [e.end for e in self.events["got"] if e.name == name][1:]
                 for source in (0, 1):
@@ -418,11 +419,11 @@ class Judge:
 
     def processes(self):
         for what, promise in ("memory", 75), ("disk", 76):
-            e = max((e for e in self.events["peak"] if e.what == what), key=lambda e: e.mib)
+            e = max((e for e in self.events["peak"] if e.what == what), key=lambda e: e.mib / e.allowed)
             self.rule(
-                [promise], e.mib <= getattr(self.settings, what), f"{e.node} took {e.mib} MiB of {what}", e
+                [promise], e.mib <= e.allowed, f"{e.node} took {e.mib} MiB of {what}, of {e.allowed:.0f}", e
             )
-            self.counts[f"worst {what}, %"] = 100 * e.mib // getattr(self.settings, what)
+            self.counts[f"worst {what}, %"] = int(100 * e.mib / e.allowed)
         bad_disks = {
             fault.victims[0] for fault in self.faults if fault.fault == "bad_disk"
         }  # These may exit, but not panic.

@@ -12,6 +12,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from pathlib import Path
 
 RETUNE = os.environ.get("RETUNE", "retune")
@@ -41,8 +42,11 @@ def has_failed(process, seconds):
 
 
 class Machine:
-    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, **_):
-        self.allowances, self.clocks = f"--memory {memory}MiB --disk {disk}MiB", clocks
+    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, credentials, **_):
+        self.allowances, self.clocks = (
+            defaultdict(lambda: {"memory": memory << 20, "disk": disk << 20}),
+            clocks,
+        )
         self.folder, self.data, self.log = folder, folder / "data", log
         self.ids, self.commands, self.processes, self.links, self.peaks = {}, {}, {}, {}, {}
         self.lock = threading.RLock()
@@ -54,12 +58,13 @@ class Machine:
             f"tc qdisc add dev lo root handle 1: htb && cc -shared -fPIC -o {self.data}/shim.so {SHIM} {CLOCK if clocks else ''} -ldl"
         )
         self.apply_links()
+        member = self.make_credentials() if credentials else 'name = "check"\n'
         for index in range(4):  # New clients do not all try the controllers in the same order.
             order = [
                 f"{self.address(name)}:7400" for name in self.controllers[index:] + self.controllers[:index]
             ]
             (folder / f"cluster{index if index < 3 else ''}.toml").write_text(
-                f'name = "check"\ncontrollers = {order}\n'
+                f"controllers = {order}\n{member}"
             )
         self.retune = [RETUNE, "-c", folder / "cluster.toml"]
         self.etcd = ",".join(f"{self.address(name)}:2379" for name in self.members)
@@ -94,19 +99,34 @@ class Machine:
             self.start_node(name)
         threading.Thread(target=self.supervise, daemon=True).start()
 
+    def make_credentials(self):
+        """Writes a file for each right, and returns a member's, less its list of controllers."""
+        addresses = ",".join(f"{self.address(name)}:7400" for name in self.controllers)
+        shell(f"{RETUNE} init --dir {self.folder}/keys --controllers {addresses}")
+        return re.sub(r"controllers = \[[^]]*\]", "", (self.folder / "keys/cluster.toml").read_text())
+
     def id(self, name):
         return self.ids.setdefault(name, 10 + len(self.ids))
 
     def address(self, name):
         return f"127.0.1.{self.id(name)}"
 
+    def restart_with(self, name, **allowances):
+        """Kills a node, and at once starts it with other bytes of memory or disk."""
+        with self.lock:
+            self.kill(name)
+            self.allowances[name] |= allowances
+            self.peaks = {key: mib for key, mib in self.peaks.items() if key[0] != name}
+            self.start_node(name)
+
     def start_node(self, name):
+        allowances = " ".join(f"--{what} {size}" for what, size in self.allowances[name].items())
         self.start(
             name,
             [
                 *self.retune,
                 *f"node --name {name} --host {name} --dir {self.data / name} --cores 1 "
-                f"--listen {self.address(name)}:7401 {self.allowances}".split(),
+                f"--listen {self.address(name)}:7401 {allowances}".split(),
             ],
         )
 
@@ -182,7 +202,7 @@ class Machine:
     def peak(self, node, what, mib):
         if mib > self.peaks.get((node, what), 0):
             self.peaks[node, what] = mib
-            self.log("peak", node=node, what=what, mib=mib)
+            self.log("peak", node=node, what=what, mib=mib, allowed=self.allowances[node][what] / 2**20)
 
     def apply_links(self):
         with self.lock:
@@ -233,6 +253,10 @@ class Machine:
         yield
         for name in names:
             self.start(name)
+
+    def shrunk(self, names, mib):
+        self.restart_with(names[0], memory=mib << 20)
+        yield
 
     def signalled(self, names, how):
         with self.lock:

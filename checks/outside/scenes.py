@@ -37,6 +37,7 @@ def draw(name, seed):
         "leisure": 1,
         "clocks": False,
         "files": False,
+        "credentials": False,
     }
     dice = random.Random(seed)
     return {

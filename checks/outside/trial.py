@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import random
+import re
 import subprocess
 import sys
 import threading
@@ -64,7 +65,7 @@ class Trial:
         self.begin()
 
     def begin(self):
-        """Submits the program, and starts its clients."""
+        """Submits the program, on the disks that a refusal names if need be, and starts its clients."""
         folder, settings = self.folder, vars(self.settings)
         model.write_programs(folder, **settings)
         outputs = {"who": "who", "plain": "plain", "loop": "loop", "trailing": "plain", "casual": "plain"}
@@ -83,7 +84,13 @@ class Trial:
             not settings["tune"]
         )
         flags += ["--subscription=file=plain", "--keep", 5] * settings["files"]
-        assert self.order("submit", folder / "host.toml", *flags).ok, "the program was refused"
+        while not (answer := self.order("submit", folder / "host.toml", *flags)).ok:
+            least = re.search(r"--disk (\d+)MB", answer.said)
+            assert least, f"the program was refused: {answer.said}"
+            for name in self.nodes:
+                self.machine.restart_with(name, disk=int(least[1]) * 10**6)
+            assert eventually(self.is_all_clear, 30), "the nodes did not return with larger disks"
+            time.sleep(2)
         for name in self.readers:
             self.client(name, "reader", outputs[name])
         for index, name in enumerate(self.sources):
