@@ -1,0 +1,33 @@
+"""A feedback loop under load, with a whole cluster on one or two cores. This has not been reduced, so the outside check stages it."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from testbed import require
+
+CHECK = Path(__file__).parents[3] / "checks/outside"
+
+
+def assert_kept(promise, scene, seed, cores, folder):
+    few = ",".join(map(str, sorted(os.sched_getaffinity(0))[:cores]))
+    words = ["taskset", "-c", few, sys.executable, CHECK, "--seed", seed, "--runs", "1", "--scene", scene]
+    done = subprocess.run(words, capture_output=True, text=True, env=os.environ | {"TMPDIR": str(folder)})
+    require(done.returncode in (0, 1), f"a verdict, not {done.stderr}")
+    assert not re.search(f"^{promise}: BROKEN", done.stdout, re.MULTILINE), done.stdout
+
+
+@pytest.mark.timed
+@pytest.mark.open_bug("C43", timing=True)
+def test_privileged_a_starved_loop_under_faults_stays_within_memory(tmp_path):
+    assert_kept("P75", "storm", "13257935", 2, tmp_path)
+
+
+@pytest.mark.timed
+@pytest.mark.open_bug("G15", timing=True)
+def test_privileged_a_drain_returns_on_a_starved_core(tmp_path):
+    assert_kept("P48", "rolling", "7196233", 1, tmp_path)
