@@ -452,3 +452,34 @@ and no node exceeded its memory or disk. In `calm`, `overload` and `guests` the 
 | afb3c72 | 2605203 to 2605205 | `calm overload guests` | none |
 | 8c5ce66 | 21306768 to 21306791 | those of 9612024 to 9612047 above | none, though C34 and C38 are still open |
 | 8c5ce66 | 1227846 to 1227848 | `calm overload guests` | none |
+
+## After the last fixes
+
+2027-01-05. By someone who wrote none of the fixes, with optimised debug builds, on 8 to 19 cores of a machine under a load of 110 to 370, much of it the check's own.
+**No token was wrong, no acknowledged input was lost, and no process died by itself. Nodes did exceed their memory.** Two new bugs are open: [C43](bugs/C43-starved-loop-beyond-memory.md) and [G15](bugs/G15-orders-beside-a-starved-stream.md).
+
+`checks/outside` made 114 runs, and went through every scene on bdfc15a. A seed's scene is the one at the seed's remainder in the row's list. Runs that are not named kept every promise.
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| 9b04589 | 3369088 to 3369091 | `rights least shrunk burst` | 3369089: P56, by a mistake of the judge |
+| 9b04589 | 3636788 to 3636791 | `tight storm` | none |
+| 9b04589 | 5704916 to 5704929 | `least shrunk least rights shrunk burst least` | none |
+| bdfc15a | 7196211 to 7196243 | `archive hoard members second_loss full_store both_copies crowd tuner array pooling signals clocks dead_start doubt lasting bad_disk deposed etcd_disk deaf_leader leaderless fill hasty rolling slow_link late laggard rights least shrunk doubt slow_link leaderless least` | 7196233: P75, 258 MiB of 256 (C43) |
+| bdfc15a | 13257920 to 13257959 | `tight storm` | 13257929, 13257935: P75, 381 and 390 MiB of 256 (C43) |
+| bdfc15a | 2951780 to 2951783 | `calm overload guests burst`, on crowded cores | P4 in the first three: 0.68, 1.14 and 0.62 s. P64 in the first (G13) |
+| bdfc15a | 2951780 to 2951782 | again, each on five to eight cores with no other run, to look for the cause | none; the longest stall was 0.16 s |
+| 9b04589 | 13257929; 7196233 | `storm`; `rolling`, twice each, to see whether C43 is new | one `storm`: P75, 318 MiB (C43) |
+| bdfc15a | the same | likewise, all eight runs on eight cores | both `rolling`: P48, P50 (G15) |
+| bdfc15a | 7196233 | `rolling`, on one core and on two | on one: P48, P50 (G15) |
+| bdfc15a | 13257929; 13257935 | `storm`, on one core; on two | the second: P75, 337 MiB (C43), and P57 (G15) |
+
+Of the 20 fresh runs of `tight` on bdfc15a none went beyond its memory, and the worst took 88%. Of the 20 of `storm`, two did. Those 40 had 1,209 faults and 489 switches, and compared 8.8 million tokens.
+
+`checks/promises` ran once, on bdfc15a with seed 398021, through seven jobs, and compared 65,066 tokens. It broke its promise 6 twice: behind a backlog the least rate in a switch was 10% in `standard` and 47% in `search`.
+That is what is open of [G13](bugs/G13-switches-on-starved-cores.md). It kept the rest.
+
+**What changed in the check.** The scenes `rights`, `least`, `shrunk` and `burst` are new, and a node is judged by the allowance of its present process. No limit was changed. Neither judge had an excuse for a numbered bug, so none was taken out.
+The judge's mistake was to take a refused `submit` for the start of the run. It now takes the first that succeeds, and the record passes.
+
+**Not done.** `rights` has honest clients only, so nothing staged A22 or D14. Nothing staged a digitiser's wrong clock (B25), a long carry (C15) or a slow guest (E15). `--spoil` was not run again, and nor were the commits after bdfc15a checked.
