@@ -2,7 +2,8 @@
 
 ## Status
 
-Open only for the fall in rate behind a backlog, which was not staged. The gaps did not come back on starved cores after the fixes of [G12](G12-orders-on-starved-cores.md) and [E15](E15-stand-in-behind-a-slow-guest.md).
+Open. The fall in rate behind a backlog was not staged. The gaps did not come back when starved cores were staged after the fixes of [G12](G12-orders-on-starved-cores.md) and [E15](E15-stand-in-behind-a-slow-guest.md).
+Gaps of 0.62 to 1.14 s did come back in [a later check](../promise-check.md#after-the-last-fixes), at a load of over 300, so they are open too. The same seeds stalled for 0.16 s at most with less beside them.
 
 ## How it showed
 
