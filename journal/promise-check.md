@@ -458,7 +458,7 @@ and no node exceeded its memory or disk. In `calm`, `overload` and `guests` the 
 2027-01-05. By someone who wrote none of the fixes, with optimised debug builds, on 8 to 19 cores of a machine under a load of 110 to 370, much of it the check's own.
 **No token was wrong, no acknowledged input was lost, and no process died by itself. Nodes did exceed their memory.** Two new bugs are open: [C43](bugs/C43-starved-loop-beyond-memory.md) and [G15](bugs/G15-orders-beside-a-starved-stream.md).
 
-`checks/outside` made 114 runs, and went through every scene on bdfc15a. A seed's scene is the one at the seed's remainder in the row's list. Runs that are not named kept every promise.
+`checks/outside` made 117 runs, and went through every scene on bdfc15a. A seed's scene is the one at the seed's remainder in the row's list. Runs that are not named kept every promise.
 
 | commit | seeds | scenes | broken |
 |---|---|---|---|
@@ -473,11 +473,12 @@ and no node exceeded its memory or disk. In `calm`, `overload` and `guests` the 
 | bdfc15a | the same | likewise, all eight runs on eight cores | both `rolling`: P48, P50 (G15) |
 | bdfc15a | 7196233 | `rolling`, on one core and on two | on one: P48, P50 (G15) |
 | bdfc15a | 13257929; 13257935 | `storm`, on one core; on two | the second: P75, 337 MiB (C43), and P57 (G15) |
+| bdfc15a | 982594, 982595; 376071 | `hasty leaderless`; `calm` | none. `calm` had two of its three switches refused, and the reasons were not kept |
 
 Of the 20 fresh runs of `tight` on bdfc15a none went beyond its memory, and the worst took 88%. Of the 20 of `storm`, two did. Those 40 had 1,209 faults and 489 switches, and compared 8.8 million tokens.
 
-`checks/promises` ran once, on bdfc15a with seed 398021, through seven jobs, and compared 65,066 tokens. It broke its promise 6 twice: behind a backlog the least rate in a switch was 10% in `standard` and 47% in `search`.
-That is what is open of [G13](bugs/G13-switches-on-starved-cores.md). It kept the rest.
+`checks/promises` ran in full once, on bdfc15a with seed 398021, through seven jobs, and compared 65,066 tokens. It broke its promise 6 twice: behind a backlog the least rate in a switch was 10% in `standard` and 47% in `search`.
+That is what is open of [G13](bugs/G13-switches-on-starved-cores.md). It kept the rest. Two short runs with no faults, seeds 205037 and 701676, kept all.
 
 **What changed in the check.** The scenes `rights`, `least`, `shrunk` and `burst` are new, and a node is judged by the allowance of its present process. No limit was changed. Neither judge had an excuse for a numbered bug, so none was taken out.
 The judge's mistake was to take a refused `submit` for the start of the run. It now takes the first that succeeds, and the record passes.
