@@ -20,6 +20,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry |
 | [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog |
+| [C43](C43-starved-loop-beyond-memory.md) | On starved cores, a node under a feedback loop goes to one and a half times its memory |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s |
@@ -28,6 +29,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |
+| [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch can take over 25 s |
 
 ## Fixed
 
