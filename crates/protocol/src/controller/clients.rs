@@ -39,7 +39,21 @@ impl Controller {
         let is_sequential = self.log.draft.run.as_ref().is_some_and(|run| run.graph.is_sequential());
         let reached = self.foremost_answer().filter(|_| is_sequential).unwrap_or(Position(u64::MAX));
         let is_reached = move |it: &ConsumerReport| it.waiting.is_none() || it.answered <= reached;
-        self.connected_consumers().filter(move |(it, _)| self.flow.frontier.admits(it) && is_reached(it))
+        // Its first report may come before it waits, or before any other has been seen to advance.
+        let has_others = self.connected_consumers().any(|(it, _)| !self.starts_beyond_state(it));
+        self.connected_consumers().filter(move |(it, _)| {
+            self.flow.frontier.admits(it) && is_reached(it) && !(has_others && self.starts_beyond_state(it))
+        })
+    }
+
+    /// Whether it has had nothing yet, and has chosen to start in a backlog that neither state nor any reader has reached.
+    pub(super) fn starts_beyond_state(&self, consumer: &ConsumerReport) -> bool {
+        let reached = self.flow.state.position().max(self.view().marks.delivered);
+        let backlog = Position(reached.0 + 1)..=self.flow.frontier.position();
+        let is_new = consumer.epoch == 0 && consumer.delivered > 0;
+        is_new
+            && backlog.contains(&consumer.answered)
+            && self.log.draft.run.as_ref().is_some_and(|run| run.graph.is_sequential())
     }
 
     /// How far the consumers have got that we have seen being answered.
