@@ -19,7 +19,6 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry |
-| [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog |
 | [C43](C43-starved-loop-beyond-memory.md) | On starved cores, a node under a feedback loop goes to one and a half times its memory |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
@@ -114,6 +113,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts could stop input for good |
 | [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks |
 | [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why |
+| [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog |
 | [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy |
