@@ -484,3 +484,16 @@ That is what is open of [G13](bugs/G13-switches-on-starved-cores.md). It kept th
 The judge's mistake was to take a refused `submit` for the start of the run. It now takes the first that succeeds, and the record passes.
 
 **Not done.** `rights` has honest clients only, so nothing staged A22 or D14. Nothing staged a digitiser's wrong clock (B25), a long carry (C15) or a slow guest (E15). `--spoil` was not run again, and nor were the commits after bdfc15a checked.
+
+**On bf556e06, after the very last fix,** both checks ran once more, unchanged and on fresh seeds, by someone who wrote none of the code. They ran side by side on 32 cores, with 13 fault runs at a time on 18 of them; the load was 110 just after.
+`checks/outside` made 37 runs, with 30 GB of input, 442 faults, 157 switches and 3.1 million tokens compared. No token was wrong and no acknowledged input was lost. **Three runs broke a promise.** None was run again.
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| bf556e06 | 29719338 to 29719370 | `storm tight archive hoard members crowd tuner storm tight second_loss full_store both_copies array pooling doubt slow_link late rights least shrunk signals clocks deposed etcd_disk deaf_leader rolling lasting bad_disk dead_start laggard fill leaderless hasty` | 29719342 (`members`): P75, 275 MiB of 256. 29719365 (`bad_disk`, hung): P75, 262 MiB of 256. 29719352 (`doubt`, killed): P12, P37 (C34) |
+| bf556e06 | 859336 to 859339 | `calm overload guests burst` | none; the longest stall was 0.42 s |
+
+Both breaches of P75 had the loop, 32 lanes and crowded cores, so they are counted as [C43](bugs/C43-starved-loop-beyond-memory.md). That is by likeness only: neither was traced, and C43 had not shown in these two scenes before.
+Four switches were refused in the first row, and three guests in the second.
+
+`checks/promises` kept every promise that it tested, with seed 330892 (`standard feedback guests`) and seed 125899 (`search fixed long trailing`).
