@@ -59,4 +59,8 @@ The minute was attacked too.
 - By reading, and left: the wait ends by this gateway's buffer alone. If the cluster fills meanwhile, another slice whose buffer lasts less long can overflow. So give all slices buffers for the same time.
 
 With seven gateway tests at a time on three cores of an overloaded machine, three ran out of time, and `test_samples_that_are_to_be_pooled_outlast_...` lacked one heap of antennas 5 to 7. That is not a heap that it withholds.
-Probably its sender stood still for longer than `--wait`, before that heap and again within it. That was not confirmed. With three at a time, all four passed.
+With three at a time, all four passed.
+
+A sender that is made to stand still for 0.5 s, before a heap and again before its antenna 5, gives just that loss. Either stall alone gives none. Those heaps trail by more than `--wait`, so the gateways are right.
+No sender can rule such stalls out, so it now notes each heap that it sent 0.19 s or more after the first of its round. The tests that demand every sample allow flagged zeros for those heaps, and for no others.
+`test_control_a_sender_that_stands_still_...` stages it.

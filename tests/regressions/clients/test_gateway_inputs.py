@@ -56,7 +56,9 @@ def test_a_dead_antenna_is_not_given_the_samples_of_another_input(bed):
 
     wrong = np.count_nonzero(stored(bed, "low", 0, end)[:, 0].any(axis=1))
     assert wrong == 0, f"{wrong} samples were stored for an antenna that sent none"
-    assert np.array_equal(stored(bed, "high", 0, end)[:, :-1], arrays[1].LOOP[:end, :-1])
+    flags = stored(bed, "high_flags", 0, end)
+    assert not arrays[1].lost(flags)[:, :-1].any()
+    assert np.array_equal(stored(bed, "high", 0, end)[:, :-1], arrays[1].expected(flags)[:, :-1])
 
 
 def test_a_gateway_does_not_keep_another_input_from_being_filled(bed):

@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+import time
 
 import numpy as np
 import pytest
@@ -41,11 +42,11 @@ def let_only_the_standby_hear_some_heaps(active, standby, array):
     array.routes = to_all(active, standby)
 
 
-def assert_all_is_stored(bed, end):
+def assert_all_is_stored(bed, array, end):
     assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
     flags = stored(bed, "arrived", 0, end)
-    assert flags.all(), f"{np.count_nonzero(flags == 0)} stretches are zeros"
-    assert np.array_equal(stored(bed, "antennas", 0, end), np.resize(Digitisers.LOOP, (end, ANTENNAS, 2)))
+    assert not (lost := np.count_nonzero(array.lost(flags))), f"{lost} stretches are zeros"
+    assert np.array_equal(stored(bed, "antennas", 0, end), array.expected(flags))
 
 
 def require_losses(*gateways):
@@ -69,7 +70,31 @@ def test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing(b
     bed.signal(["active"], signal.SIGCONT)
 
     require_losses(active)
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)
+
+
+class Stalling:
+    """A digitiser's socket that stands still once, before it sends the heap at `position`."""
+
+    def __init__(self, array, antenna, position):
+        self.array, self.socket, self.position = array, array.sockets[antenna], position
+
+    def sendto(self, *arguments):
+        if self.array.sent == self.position:
+            self.position = None
+            time.sleep(0.5)
+        self.socket.sendto(*arguments)
+
+
+def test_control_a_sender_that_stands_still_costs_only_the_heaps_that_it_sent_late(bed):
+    """It does so before one heap and again within it, as it may on a crowded machine."""
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    array = Digitisers(bed, to_all(Gateway(bed, "active"), Gateway(bed, "standby")))
+    for antenna in [0, 5]:
+        array.sockets[antenna] = Stalling(array, antenna, 25 * HEAP)
+    array.start()
+
+    assert_all_is_stored(bed, array, 50 * HEAP)
 
 
 def test_gateways_that_each_miss_other_antennas_make_whole_samples(bed):
@@ -80,7 +105,7 @@ def test_gateways_that_each_miss_other_antennas_make_whole_samples(bed):
     array.routes = to_all(active, standby)
 
     require_losses(active, standby)
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)
 
 
 def test_a_standby_that_is_told_to_stop_first_hands_over_what_only_it_has_heard(bed):
@@ -92,7 +117,7 @@ def test_a_standby_that_is_told_to_stop_first_hands_over_what_only_it_has_heard(
 
     require_losses(active)
     assert standby.process.wait(PATIENCE) == 0
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)
 
 
 def test_the_stream_ends_with_the_last_heaps_that_either_gateway_heard(bed):
@@ -109,7 +134,7 @@ def test_the_stream_ends_with_the_last_heaps_that_either_gateway_heard(bed):
 
     assert [gateway.process.wait(PATIENCE) for gateway in [active, standby]] == [0, 0]
     assert min(source["end"] for source in mark(bed, "sources") if source["input"] == "antennas") >= end
-    assert_all_is_stored(bed, end)
+    assert_all_is_stored(bed, array, end)
 
 
 def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
@@ -132,7 +157,7 @@ def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
     send_heaps(array, 50)
     bed.signal(["first"], signal.SIGCONT)
 
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)
 
 
 def test_samples_that_are_to_be_pooled_outlast_a_restart_of_the_controller(bed):
@@ -145,7 +170,7 @@ def test_samples_that_are_to_be_pooled_outlast_a_restart_of_the_controller(bed):
     bed.spawn("controller", bed.processes["controller"].args)
 
     require_losses(active)
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)
 
 
 def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
@@ -160,7 +185,7 @@ def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
     eventually(lambda: mark(bed, "ingested") >= end, 20)
     bed.signal(["standby"], signal.SIGCONT)
 
-    assert_all_is_stored(bed, end)
+    assert_all_is_stored(bed, array, end)
 
 
 @pytest.mark.open_bug("B24", timing=True)
@@ -174,7 +199,7 @@ def test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only
     require(eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "output to go on")
     bed.signal(["standby"], signal.SIGCONT)
 
-    assert_all_is_stored(bed, end)
+    assert_all_is_stored(bed, array, end)
 
 
 def test_a_gateway_that_is_told_to_stop_does_not_wait_a_minute_for_one_that_hangs(bed):
@@ -202,7 +227,7 @@ def test_a_standby_that_is_cut_off_from_the_controller_supplies_what_only_it_has
     send_heaps(array, 75)
     let_only_the_standby_hear_some_heaps(active, standby, array)
 
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)
 
 
 def test_gateways_with_no_link_pool_through_the_controller(bed):
@@ -212,7 +237,7 @@ def test_gateways_with_no_link_pool_through_the_controller(bed):
     send_heaps(array, 25)
     array.routes = to_all(active, standby)
 
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)
 
 
 def crowd_the_buffer(bed, *options):
@@ -222,18 +247,19 @@ def crowd_the_buffer(bed, *options):
     let_only_the_standby_hear_some_heaps(*by_role(*gateways), array)
     send_heaps(array, 550)
     bed.signal(["controller"], signal.SIGCONT)
-    return array.sent
+    return array, array.sent
 
 
 def test_waiting_for_a_standbys_samples_does_not_overflow_the_buffer(bed):
-    end = crowd_the_buffer(bed, *NO_LINK)
+    array, end = crowd_the_buffer(bed, *NO_LINK)
 
     assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
-    assert np.delete(stored(bed, "arrived", 0, end), 3, axis=1).all(), "antennas that were always heard have zeros"
+    lost = array.lost(stored(bed, "arrived", 0, end))
+    assert not np.delete(lost, 3, axis=1).any(), "antennas that were always heard have zeros"
 
 
 def test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds(bed):
-    assert_all_is_stored(bed, crowd_the_buffer(bed))
+    assert_all_is_stored(bed, *crowd_the_buffer(bed))
 
 
 @pytest.mark.timed
@@ -252,7 +278,7 @@ def test_a_buffer_that_hanging_nodes_have_crowded_is_made_whole_as_it_drains(bed
     bed.signal(bed.names, signal.SIGCONT)
     require(end - first < 256 * HEAP, "the digitisers to be stopped before the buffer overflows")
 
-    assert_all_is_stored(bed, end)
+    assert_all_is_stored(bed, array, end)
 
 
 def pause_the_controller(bed, array):
@@ -289,7 +315,7 @@ def test_with_no_controller_output_goes_on_past_a_heap_that_the_active_gateway_m
 
     assert eventually(lambda: has_passed(end), 15), "output has stopped"
     bed.signal(["controller"], signal.SIGCONT)
-    assert_all_is_stored(bed, end)
+    assert_all_is_stored(bed, array, end)
 
 
 @pytest.mark.parametrize("rights", [("feed", "cluster"), ("cluster", "feed")])
@@ -308,7 +334,7 @@ def test_one_way_between_gateways_is_enough_whatever_their_credentials(bed, righ
 
     assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
     bed.signal(["controller"], signal.SIGCONT)
-    assert_all_is_stored(bed, end)
+    assert_all_is_stored(bed, array, end)
 
 
 def test_with_no_controller_output_goes_on_without_a_standby_that_has_died(bed):
@@ -337,7 +363,7 @@ def test_with_no_controller_each_of_three_standbys_supplies_what_only_it_has_hea
 
     assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
     bed.signal(["controller"], signal.SIGCONT)
-    assert_all_is_stored(bed, end)
+    assert_all_is_stored(bed, array, end)
 
 
 @pytest.mark.open_bug("C27", timing=True)
@@ -377,7 +403,7 @@ def test_with_no_controller_a_link_that_is_cut_for_seconds_loses_nothing(bed, he
 
     assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
     bed.signal(["controller"], signal.SIGCONT)
-    assert_all_is_stored(bed, end)
+    assert_all_is_stored(bed, array, end)
 
 
 def test_a_pause_of_the_controller_is_not_held_against_a_standby_with_no_link(bed):
@@ -388,7 +414,7 @@ def test_a_pause_of_the_controller_is_not_held_against_a_standby_with_no_link(be
     send_heaps(array, 75)
     bed.signal(["controller"], signal.SIGCONT)
 
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)
 
 
 def test_an_outage_of_the_controller_is_not_held_against_a_standby_that_is_the_last_to_be_back(bed):
@@ -409,4 +435,4 @@ def test_an_outage_of_the_controller_is_not_held_against_a_standby_that_is_the_l
     send_heaps(array, 10)
     proxy.delay = 0
 
-    assert_all_is_stored(bed, array.sent)
+    assert_all_is_stored(bed, array, array.sent)

@@ -66,4 +66,4 @@ def test_another_gateway_may_write_between_the_opening_of_the_two_sources(bed, h
 
     assert eventually(lambda: mark(bed, "ingested") > end, PATIENCE), "the stream has stopped"
     assert [first.last_words, second.last_words] == [None, None]
-    assert stored(bed, "arrived", 0, end).all()
+    assert not array.lost(stored(bed, "arrived", 0, end)).any()
