@@ -29,15 +29,11 @@ struct Lone {
     vouched: u64,
     /// How far it was ahead of our digitisers when we last heard them. That is an error of its clock.
     error: u64,
-    /// How far they were beyond `vouched` then, or our slice was when this gateway started. That bears out its jumps.
-    borne_out: u64,
 }
 
-/// Our slice had reached `first` when this gateway started.
 pub(super) async fn follow_others(
     client: &Client,
     input: usize,
-    first: u64,
     settings: &Settings,
     monitor: &Monitor,
 ) -> Infallible {
@@ -46,9 +42,6 @@ pub(super) async fn follow_others(
     loop {
         let others = other_slices(client, input, settings);
         update_lones(&mut lones, client, &others, settings).await;
-        for lone in lones.values_mut().filter(|lone| lone.vouched > 0) {
-            lone.borne_out = lone.borne_out.max(first.saturating_sub(lone.vouched));
-        }
         let (heaps, agreed) = (monitor.counts().heaps, monitor.hearing().agreed);
         sleep(FOLLOW_EVERY).await;
         let (is_moving, is_used) = (agreed != monitor.hearing().agreed, heaps != monitor.counts().heaps);
@@ -59,7 +52,6 @@ pub(super) async fn follow_others(
         if is_moving && (is_used || settings.antennas.len() > settings.heap_antennas) {
             for lone in lones.values_mut() {
                 lone.error = lone.acknowledged.saturating_sub(agreed);
-                lone.borne_out = agreed.saturating_sub(lone.vouched);
             }
         }
         if heard_at.elapsed() > 2 * STALL_TIMEOUT
@@ -69,10 +61,7 @@ pub(super) async fn follow_others(
             let positions = others.iter().filter_map(|(id, _)| {
                 let source = run.sources.get(*id)?;
                 let running = lones.get(id).map_or(source.acknowledged, |lone| {
-                    source
-                        .acknowledged
-                        .saturating_sub(lone.error)
-                        .min(lone.vouched.saturating_add(lone.borne_out))
+                    source.acknowledged.saturating_sub(lone.error).min(lone.vouched)
                 });
                 source.end.map(|_| source.acknowledged).or(source.connected.then_some(running))
             });

@@ -22,6 +22,7 @@ mod shared;
 mod socket;
 mod standby;
 mod subnet;
+mod vouching;
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
@@ -40,12 +41,12 @@ use self::link::Links;
 pub use self::listener::Monitor;
 pub(crate) use self::mend::complete_flags;
 use self::note::Note;
-use self::notice::Body;
 use self::pool::{PEER_TIMEOUT, Pool, SILENT_PEER_TIMEOUT};
 use self::shared::SharedPool;
 pub use self::socket::bind;
 use self::standby::{Observation, PROBE_INTERVAL, SILENCE_TIMEOUT, Standby};
 pub use self::subnet::Subnet;
+use self::vouching::vouch;
 use crate::client::unexpected;
 use crate::{Client, Error, Failure, Result, Source, SourceOptions, find_input};
 
@@ -153,12 +154,8 @@ impl Gateway {
             close: options.close,
         };
 
-        let mut vouched = None;
         let (role, supplies) = loop {
             let probe = post.probe(Some(post.notice(false, Bytes::new()))).await?;
-            let bodies =
-                probe.notices.iter().filter_map(|it| Body::parse(&it.body, post.settings.antennas.len()));
-            vouched = vouched.max(bodies.map(|body| body.vouched).filter(|&it| it > 0).max());
             // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.
             let is_alone = probe
                 .notices
@@ -190,8 +187,7 @@ impl Gateway {
             (has_credentials || sender.to_canonical().is_loopback())
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
         };
-        let (settled, monitor) =
-            listener::start(socket, admits, post.settings.clone(), first, vouched, post.close);
+        let (settled, monitor) = listener::start(socket, admits, post.settings.clone(), first, post.close);
         let mut pool = Pool::new(links.contact(), first, &post.settings, unacknowledged_bytes);
         pool.is_active = supplies.is_some();
         Ok(Gateway { post, pool, links, settled, monitor, role, supplies })
@@ -209,11 +205,10 @@ impl Gateway {
     /// Returns when the senders or the [`Monitor`] have ended it. If it is active then, all that it settled is
     /// acknowledged first. `changed` is told of each new role.
     pub async fn run(self, mut changed: impl FnMut(Role)) -> Result<Counts> {
-        let Gateway { post, pool, links, settled, monitor, role, mut supplies } = self;
+        let Gateway { post, pool, links, settled, monitor, mut supplies, .. } = self;
         let (pool, (probe_sender, mut probes)) = (SharedPool::new(pool), mpsc::channel(1));
         let floor = || pool.look(|pool| pool.backlog.floor());
         let mut standby = Standby::new(post.settings.wait);
-        let (Role::Active { first, .. } | Role::Standby { first }) = role;
         let serve = async {
             loop {
                 let is_taking_over = supplies.is_none();
@@ -252,7 +247,8 @@ impl Gateway {
             outcome = serve => outcome?,
             never = pool.maintain(&post, settled, &monitor, probe_sender) => match never {},
             never = links.run(&pool, &monitor) => match never {},
-            never = follow_others(&post.client, post.inputs[0].0, first, &post.settings, &monitor) => match never {},
+            never = follow_others(&post.client, post.inputs[0].0, &post.settings, &monitor) => match never {},
+            never = vouch(&post, &pool, &monitor) => match never {},
         };
         monitor.outcome()
     }

@@ -29,6 +29,7 @@ pub(super) struct Clock {
     pub agreed: u64,
     overdue: u64,
     /// How far the only digitiser has jumped. Its own gateway has no choice but to follow it, and others should not.
+    /// Nothing is known of how it got to where the gateway started, so that counts as a jump too.
     pub doubt: u64,
 }
 
@@ -73,7 +74,7 @@ impl Clock {
             position,
             agreed: 0,
             overdue: position,
-            doubt: 0,
+            doubt: if senders == 1 { position } else { 0 },
         }
     }
 
@@ -108,18 +109,12 @@ impl Clock {
         }
     }
 
-    /// Takes on the doubt of the slice's other gateways, which vouch for no more than `vouched`.
-    pub fn inherit_doubt(&mut self, vouched: u64) {
-        if self.senders.len() == 1 {
-            self.doubt = self.position.saturating_sub(vouched);
+    /// The position, or a lone digitiser's if that is further. A jump is doubted before it is read.
+    pub fn doubted_position(&self) -> u64 {
+        match self.senders[..] {
+            [Some(lone)] => self.position.max(lone.position()),
+            _ => self.position,
         }
-    }
-
-    /// Whether the digitisers have stopped for so long that a lone one's jump is to be believed.
-    ///
-    /// While it sends, doubt only delays output by the jump. Once it has stopped, its last samples would never come out.
-    pub fn has_long_stopped(&self, now: Duration) -> bool {
-        self.heard_at.is_some_and(|then| now.saturating_sub(then) >= LONE_JUMP_TIMEOUT)
     }
 
     /// The position that the senders had passed `wait` ago.

@@ -117,9 +117,9 @@ impl Receiver {
         self.window.hearing(now)
     }
 
-    /// Tells a new receiver the furthest [`Hearing::vouched`] of the gateways that had its slice before it.
-    pub fn inherit_doubt(&mut self, vouched: u64) {
-        self.window.inherit_doubt(vouched);
+    /// Accepts a lone digitiser's jumps as far as `position`. [`Hearing::vouched`] goes on from there at its pace.
+    pub fn accept(&mut self, position: u64) {
+        self.window.accept(position);
     }
 
     /// Tells it how far other digitisers of the array have got, which matters when all of ours are silent.

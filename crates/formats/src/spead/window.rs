@@ -55,9 +55,12 @@ pub struct Hearing {
     pub reach: Vec<u64>,
     /// The furthest position that a quorum of the digitisers has agreed on.
     pub agreed: u64,
-    /// How far other slices may follow. It leaves out a lone digitiser's jumps, until it stops or the buffer fills.
+    /// How far other slices may follow. It leaves out a lone digitiser's jumps, unless they have been accepted.
     pub vouched: u64,
-    /// Whether the buffer is three quarters full, and whether it is about to overflow.
+    /// When the last heap came, even if it was of no use.
+    pub heard_at: Option<Duration>,
+    /// Whether the buffer is a quarter full, whether it is three quarters full, and whether it is about to overflow.
+    pub is_filling: bool,
     pub is_crowded: bool,
     pub is_brimful: bool,
 }
@@ -274,21 +277,23 @@ impl Window {
         let holds = |count| self.frames.len() >= count && due() >= count;
         let [is_filling, is_crowded, is_brimful] =
             [2, 6, 7].map(|eighths| holds((self.most_frames * eighths).div_ceil(8)));
-        // After a cut, the silence is this gateway's own.
-        if is_filling || (self.cut.is_none() && self.clock.has_long_stopped(now)) {
-            self.clock.doubt = 0;
-        }
         Hearing {
             reach: self.used.iter().flat_map(|used| repeat_n(reach(used), heap_antennas)).collect(),
             agreed: self.clock.agreed,
-            vouched: self.clock.position.max(self.settled).saturating_sub(self.clock.doubt),
+            vouched: self.reached().saturating_sub(self.clock.doubt),
+            heard_at: self.clock.heard_at,
+            is_filling,
             is_crowded,
             is_brimful,
         }
     }
 
-    pub fn inherit_doubt(&mut self, vouched: u64) {
-        self.clock.inherit_doubt(vouched);
+    pub fn accept(&mut self, position: u64) {
+        self.clock.doubt = self.clock.doubt.min(self.reached().saturating_sub(position));
+    }
+
+    fn reached(&self) -> u64 {
+        self.clock.doubted_position().max(self.settled)
     }
 
     pub fn follow(&mut self, now: Duration, position: u64, furthest: u64) {

@@ -296,29 +296,52 @@ fn a_buffer_from_which_nothing_is_taken_is_crowded_before_it_overflows() {
     }
 }
 
+/// In heaps.
+fn doubt(array: &mut Array) -> u64 {
+    let hearing = array.receiver.hearing(array.now());
+    hearing.agreed.saturating_sub(hearing.vouched) / HEAP
+}
+
 #[test]
-fn a_lone_digitisers_jump_is_vouched_for_a_minute_after_it_stops_or_once_the_buffer_fills() {
-    let doubt = |array: &mut Array| {
-        let hearing = array.receiver.hearing(array.now());
-        hearing.agreed.saturating_sub(hearing.vouched) / HEAP
-    };
-    for is_taken in [true, false] {
-        let mut array = Array::new(1, 0);
-        array.run(100, |_| Some(0));
-        assert_eq!(doubt(&mut array), 0);
-        array.run(100, |_| Some(500));
-        assert!((499..=500).contains(&doubt(&mut array)));
-        if is_taken {
-            array.run(70_000, |_| Some(500));
-            array.run(59_000, |_| None);
-            assert!(doubt(&mut array) > 0);
-            array.run(1100, |_| None);
-        }
-        while doubt(&mut array) > 0 {
-            assert!(!is_taken && !array.receiver.hearing(array.now()).is_crowded);
-            array.receive(0, &whole_heap(40, &[(0x1600, (array.time + 500) * HEAP)], &[1; HEAP as usize]));
-            array.time += 1;
-        }
+fn a_lone_digitisers_jump_is_vouched_for_only_as_far_as_it_is_accepted() {
+    let mut array = Array::new(1, 0);
+    array.run(100, |_| Some(0));
+    assert_eq!(doubt(&mut array), 0);
+    // The clock is not read between these.
+    for heap in 600..603 {
+        array.receive(0, &whole_heap(40, &[(0x1600, heap * HEAP)], &[1; HEAP as usize]));
+        array.receiver.accept(99 * HEAP);
+    }
+    array.run(70_000, |_| Some(503));
+    array.run(70_000, |_| None);
+    for _ in 0..100 {
+        let vouched = array.receiver.hearing(array.now()).vouched;
+        array.receiver.accept(vouched);
+    }
+    assert!((499..=500).contains(&doubt(&mut array)));
+
+    let agreed = array.receiver.hearing(array.now()).agreed;
+    array.receiver.accept(agreed - 200 * HEAP);
+    assert!((199..=200).contains(&doubt(&mut array)));
+    array.receiver.accept(u64::MAX);
+    assert_eq!(doubt(&mut array), 0);
+}
+
+#[test]
+fn a_receiver_doubts_how_a_lone_digitiser_got_to_where_it_starts() {
+    let mut array = Array::new(1, 0);
+    array.receiver = Receiver::new(array.settings.clone(), 500 * HEAP);
+    array.run(100, |_| Some(500));
+    assert!((499..=500).contains(&doubt(&mut array)));
+}
+
+#[test]
+fn a_buffer_counts_as_filling_well_before_it_is_crowded() {
+    let mut array = Array::new(1, 0);
+    while !array.receiver.hearing(array.now()).is_filling {
+        array.receive(0, &whole_heap(40, &[(0x1600, array.time * HEAP)], &[1; HEAP as usize]));
+        array.time += 1;
+        assert!(!array.receiver.hearing(array.now()).is_crowded);
     }
 }
 

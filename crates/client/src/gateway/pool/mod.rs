@@ -173,6 +173,15 @@ impl Pool {
         !self.peers.is_empty()
     }
 
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    /// Whether another gateway heard any digitiser, when we last had news of it.
+    pub fn others_hear(&self) -> bool {
+        self.peers.values().any(|peer| peer.body.reach.contains(&u64::MAX))
+    }
+
     pub fn contacts(&self) -> impl Iterator<Item = &Contact> {
         self.peers.values().map(|peer| &peer.body.contact)
     }
