@@ -2,7 +2,7 @@
 
 ## Status
 
-Open for a standby that is paused, or cut off from both the controller and the active gateway, for over a minute, or until the active gateway's buffer is three quarters full, or for 10 s if that gateway is told to stop. No fix is possible for that.
+Open for a standby that is paused, or cut off from both the controller and the active gateway, for over a minute, or until the active gateway's buffer is three quarters full, or that of another slice while the cluster is full, or for 10 s if that gateway is told to stop. No fix is possible for that.
 Fixed for a shorter silence, and for one that is cut off only from the controller. At a high rate the buffer is the limit: the default lasts about a second at 500 MB/s.
 
 Take two runs in which the active gateway misses a heap while its standby is silent. In the first, the standby never comes back. Output must go on with nobody's help (P37), so the heap becomes zeros after some time T.
@@ -29,16 +29,23 @@ They also take a [link between the gateways](C27-pooling-needs-a-controller.md).
 It is then awaited for a minute, for whatever it holds or may have heard, and that time does not count against it once it is back. If the buffer gets crowded meanwhile, the old limits hold for the rest
 of that silence, so that the buffer drains and has slack again. A gateway that starts also respects another for that minute, and the controller keeps a notice for 90 s.
 
+The cluster frees no room while output waits. So after half a second the gateway asks the controller after the other slices, those of other inputs too. One that is crowded, and cannot store, ends the wait as its own buffer would.
+
 ## Tests
 
 In `tests/regressions/clients/test_gateway_pooling.py`: `test_a_standby_that_is_cut_off_from_the_controller_...`, and `test_a_standby_that_is_paused_for_long_...`, which failed before.
 So did `a_gateway_that_was_silent_for_most_of_a_minute_...` and `a_silent_gateway_is_given_up_in_the_end_...` in `gateway/pool/`. Three older tests there, and one in `controller/probes.rs`, had the old limits in them, and have the new ones.
 `test_a_standby_that_is_paused_until_the_buffer_is_crowded_...` is marked as open. A standby that is cut off both ways for seconds was run only as a unit test.
 
+`test_a_gateway_does_not_wait_for_its_standby_while_...` failed before too. It requires only that the wait ends, since the last quarter of a small buffer is too little slack on a crowded machine.
+In one run of its case with a buffer of 4 MiB, the other slice lost no heap, where it had lost 1,796 in 36 s. `a_silent_gateway_is_given_up_once_...` is in `gateway/pool/`.
+
 ## Cost
 
 That of C27. Also, in the minute after a gateway of a pair hangs or its machine dies, output waits at the first heap that the other misses, until that minute ends or the buffer is crowded.
 So does the end of the stream, and so does the successor of a gateway that had no standby and whose machine died. A gateway that is killed on a live machine is seen to have exited, and is not awaited.
+
+A notice has one more field, so gateways of builds from before and after it do not pool. While output waits, the gateway probes each other slice up to ten times a second.
 
 ## What was tried and failed
 
@@ -56,7 +63,8 @@ The minute was attacked too.
   It now waits 10 s. `test_a_gateway_that_is_told_to_stop_does_not_wait_a_minute_...` failed before. `a_gateway_that_is_stopping_...` is in `gateway/pool/`.
 - `a_gateway_has_time_to_get_back_...` had lost its cases of notices that are 2 s and 10 s old. They are back, with a buffer that has been crowded, where those limits still hold. The other three changed tests are as strict as they were.
 - By reading: when a standby takes over does not depend on the minute, and a gateway that waits with samples in hand is not filled as absent.
-- By reading, and left: the wait ends by this gateway's buffer alone. If the cluster fills meanwhile, another slice whose buffer lasts less long can overflow. So give all slices buffers for the same time.
+- Found by reading, shown and mended: the wait ended by this gateway's buffer alone, so another slice whose buffer lasts less long overflowed once the cluster was full.
+  That can still happen with no controller, or if the last quarter of that buffer is gone before the cluster has freed room. So still give all slices buffers for the same time.
 
 With seven gateway tests at a time on three cores of an overloaded machine, three ran out of time, and `test_samples_that_are_to_be_pooled_outlast_...` lacked one heap of antennas 5 to 7. That is not a heap that it withholds.
 With three at a time, all four passed.

@@ -202,6 +202,33 @@ def test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only
     assert_all_is_stored(bed, array, end)
 
 
+def wait_beside_a_smaller_buffer(bed, buffer):
+    """The first of two slices misses a heap while its standby is paused. The cluster has room for seconds."""
+    bed.start(3, disk="8MiB").submit(chain(bed, live=True), fixed_tables=True)
+    pair = [Gateway(bed, name, "--slice", "antenna=0..4") for name in ["active", "standby"]]
+    other = Gateway(bed, "other", "--slice", "antenna=4..8", "--buffer", buffer)
+    routes = {antenna: pair if antenna < 4 else [other] for antenna in range(ANTENNAS)}
+    array = Digitisers(bed, routes)
+    for output in ["beams", "real"]:
+        Reader(bed.cluster, output)
+    array.start()
+    require(eventually(lambda: mark(bed, "ingested") > 50_000, PATIENCE), "samples to flow")
+    _, standby = by_role(*pair)
+    standby.process.send_signal(signal.SIGSTOP)
+    array.routes = routes | {3: [standby]}
+    send_heaps(array, 2)
+    array.routes = routes
+    return array, other
+
+
+def test_a_gateway_does_not_wait_for_its_standby_while_the_buffer_of_another_slice_overflows(bed):
+    """That buffer lasts for under three seconds, and its own for far more than the minute."""
+    array, _ = wait_beside_a_smaller_buffer(bed, "1MiB")
+    end = array.sent
+
+    assert eventually(lambda: mark(bed, "ingested") > end, 50), "it is still waiting"
+
+
 def test_a_gateway_that_is_told_to_stop_does_not_wait_a_minute_for_one_that_hangs(bed):
     """It no longer listens, so all that is sent until it has been started again is lost. It should take ten seconds."""
     *gateways, array = start(bed)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_formats::spead::Settings;
-use retune_protocol::request::Notice;
+use retune_protocol::request::{Notice, Probe};
 use retune_protocol::status::Status;
 use retune_protocol::view::SourceEntry;
 use tokio::time::{Instant, sleep};
@@ -84,6 +84,14 @@ fn other_slices(client: &Client, input: usize, settings: &Settings) -> Vec<(usiz
     client.view().sources.iter().cloned().enumerate().filter(|(_, source)| is_other(source)).collect()
 }
 
+/// How another gateway's source is getting on, with the notices of its slice.
+pub(super) async fn probe_other(client: &Client, source: &SourceEntry) -> Option<Probe> {
+    let flags = Note::parse(&source.note)?.flags?;
+    // Its gateways ignore an empty notice, and we get theirs in return.
+    let notice = Notice { inputs: [source.input, flags], holds_samples: false, body: Bytes::new() };
+    probe(client, &source.range, Some(notice)).await.ok()
+}
+
 /// Asks after each slice that has only one digitiser, unless the rest can outvote it.
 async fn update_lones(
     lones: &mut BTreeMap<usize, Lone>,
@@ -95,11 +103,11 @@ async fn update_lones(
         return lones.clear();
     }
     for (id, source) in others.iter().filter(|(_, it)| it.range.len() <= settings.heap_antennas) {
-        let Some(flags) = Note::parse(&source.note).and_then(|note| note.flags) else { continue };
+        if Note::parse(&source.note).is_none_or(|note| note.flags.is_none()) {
+            continue;
+        }
         let lone = lones.entry(*id).or_default();
-        // Its gateways ignore an empty notice, and we get theirs in return.
-        let notice = Notice { inputs: [source.input, flags], holds_samples: false, body: Bytes::new() };
-        if let Ok(probe) = probe(client, &source.range, Some(notice)).await
+        if let Some(probe) = probe_other(client, source).await
             && let Some(progress) = probe.sources.iter().find(|it| it.input == source.input)
         {
             let bodies = probe.notices.iter().filter_map(|it| Body::parse(&it.body, source.range.len()));

@@ -31,9 +31,10 @@ pub(super) struct Body {
     pub holdings: Holdings,
     /// Whether it can tell of no more before the cluster has acknowledged some of those.
     pub is_full: bool,
-    /// Both as in [`Hearing`](retune_formats::spead::Hearing).
+    /// These three as in [`Hearing`](retune_formats::spead::Hearing).
     pub reach: Vec<u64>,
     pub vouched: u64,
+    pub is_crowded: bool,
     pub patches: Vec<Patch>,
 }
 

@@ -4,9 +4,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use retune_formats::spead::Settled;
+use retune_protocol::view::SourceEntry;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
+use super::following::probe_other;
 use super::pool::Pool;
 use super::standby::PROBE_INTERVAL;
 use super::{Monitor, Post, Progress};
@@ -49,7 +51,8 @@ impl SharedPool {
         tokio::join!(
             self.keep_time(monitor),
             self.receive(settled),
-            self.exchange_notices(post, monitor, probes)
+            self.exchange_notices(post, monitor, probes),
+            self.watch_other_slices(post)
         )
         .0
     }
@@ -73,6 +76,25 @@ impl SharedPool {
             self.until(|pool| pool.backlog.has_room().then_some(())).await;
             let piece = settled.recv().await;
             self.change(|pool| pool.receive(piece));
+        }
+    }
+
+    /// The cluster frees no room while it waits for us. So the buffers of other slices fill too, those of other inputs
+    /// among them, and they may be smaller than ours.
+    async fn watch_other_slices(&self, post: &Post) {
+        loop {
+            sleep(2 * PROBE_INTERVAL).await;
+            if !self.look(Pool::may_crowd_others) {
+                continue;
+            }
+            let view = post.client.view();
+            let is_other =
+                |it: &&SourceEntry| it.input != post.inputs[0].0 || it.range != post.settings.antennas;
+            for source in view.sources.iter().filter(is_other) {
+                if let Some(probe) = probe_other(&post.client, source).await.filter(|it| !it.can_store) {
+                    self.change(|pool| pool.read_blocked_slice(&probe.notices, source.range.len()));
+                }
+            }
         }
     }
 

@@ -62,6 +62,8 @@ pub(super) struct Pool {
     relayed_at: Duration,
     /// Until then the others may still be on their way back to a controller that was away.
     lenient_until: Duration,
+    /// Until then another slice counts as crowded, for want of room that our waiting keeps the cluster from freeing.
+    crowding_until: Duration,
     peers: BTreeMap<u64, Peer>,
     settings: Settings,
 }
@@ -78,7 +80,7 @@ struct Peer {
     linked_at: Option<Duration>,
     /// Whether nothing listens any more where it used to take our calls.
     is_refusing: bool,
-    /// Whether our buffer has been crowded during its present silence. To go on waiting would leave it no slack.
+    /// Whether a buffer has been crowded during its present silence. To go on waiting would leave it no slack.
     has_outlasted_buffer: bool,
     /// Until then it was held up by the cluster, was silent, or had no way to be heard.
     excused_at: Duration,
@@ -112,6 +114,7 @@ impl Pool {
             now: Duration::ZERO,
             relayed_at: Duration::ZERO,
             lenient_until: Duration::ZERO,
+            crowding_until: Duration::ZERO,
             peers: BTreeMap::new(),
             settings: settings.clone(),
         }
@@ -128,10 +131,11 @@ impl Pool {
         let with_controller = step.min((self.relayed_at + UNKNOWN_TIMEOUT).saturating_sub(self.now));
         self.now += step;
         let is_held_up = with_controller < step && self.is_held_up();
+        let is_crowded = self.is_crowded();
         for peer in self.peers.values_mut() {
             let counted = if is_held_up && peer.is_refusing { step } else { with_controller };
             peer.age += counted;
-            peer.has_outlasted_buffer |= peer.silence >= UNKNOWN_TIMEOUT && self.hearing.is_crowded;
+            peer.has_outlasted_buffer |= peer.silence >= UNKNOWN_TIMEOUT && is_crowded;
             if counted < step || peer.age >= UNKNOWN_TIMEOUT {
                 peer.excused_at = self.now;
             }
@@ -144,6 +148,25 @@ impl Pool {
     /// may be lost. And if it is killed for being slow, so is all that it holds.
     fn patience(&self) -> Duration {
         if self.is_stopping { PEER_TIMEOUT } else { SILENT_PEER_TIMEOUT }
+    }
+
+    /// Whether output has waited so long for another gateway that other slices may run out of room, or they have.
+    pub fn may_crowd_others(&self) -> bool {
+        let is_old = |(_, received_at)| self.now - received_at >= NEWS_TIMEOUT;
+        self.now < self.crowding_until
+            || (self.backlog.get(self.backlog.floor()).is_some_and(is_old) && self.is_held_up())
+    }
+
+    /// Takes the notices of another slice, of so many antennas, for which the cluster has no room.
+    pub fn read_blocked_slice(&mut self, notices: &[PostedNotice], antennas: usize) {
+        let fresh = notices.iter().filter(|notice| notice.age < UNKNOWN_TIMEOUT);
+        if fresh.filter_map(|it| Body::parse(&it.body, antennas)).any(|it| it.is_active && it.is_crowded) {
+            self.crowding_until = self.now + UNKNOWN_TIMEOUT;
+        }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.hearing.is_crowded || self.now < self.crowding_until
     }
 
     /// A call to that gateway was refused, at an address at which it has answered before.
@@ -312,6 +335,7 @@ impl Pool {
             holdings,
             reach: self.reach().collect(),
             vouched: self.hearing.vouched,
+            is_crowded: self.hearing.is_crowded,
             patches,
         };
         postcard::to_stdvec(&body).expect("it is plain data").into()
@@ -360,11 +384,11 @@ impl Pool {
         received_at: Duration,
         flag_count: u64,
     ) -> bool {
-        let (Hearing { is_crowded, is_brimful, .. }, waited) = (&self.hearing, self.now - received_at);
+        let waited = self.now - received_at;
         let has_time = if peer.is_linked(self.now) {
-            !is_brimful || waited < BRIMFUL_TIMEOUT
+            !self.hearing.is_brimful || waited < BRIMFUL_TIMEOUT
         } else {
-            !is_crowded && self.max_relayed_patches() > 0
+            !self.is_crowded() && self.max_relayed_patches() > 0
         };
         if !has_time {
             // Patches would come too slowly, and a buffer that overflows loses every antenna.

@@ -137,6 +137,24 @@ fn a_silent_gateway_is_given_up_in_the_end_or_once_the_buffer_has_been_crowded()
 }
 
 #[test]
+fn a_silent_gateway_is_given_up_once_the_active_gateway_of_another_slice_is_crowded() {
+    for (is_active, is_crowded, age, given_up_at) in [
+        (true, true, Duration::ZERO, PEER_TIMEOUT),
+        (false, true, Duration::ZERO, SILENT_PEER_TIMEOUT),
+        (true, false, Duration::ZERO, SILENT_PEER_TIMEOUT),
+        (true, true, UNKNOWN_TIMEOUT, SILENT_PEER_TIMEOUT),
+    ] {
+        let ((mut active, standby), mut other) = (with_a_silent_standby(), gateway(is_active, &[]));
+        assert!(!active.may_crowd_others());
+        keep_silent(&mut active, &standby, STEP..PEER_TIMEOUT);
+        assert!(active.may_crowd_others());
+        other.hearing.is_crowded = is_crowded;
+        active.read_blocked_slice(&[PostedNotice { age, ..posted(&other) }], 2);
+        assert_eq!(keep_silent(&mut active, &standby, PEER_TIMEOUT..Duration::MAX), Some(given_up_at));
+    }
+}
+
+#[test]
 fn a_gateway_that_is_stopping_gives_up_a_silent_one_sooner() {
     let (mut active, standby) = with_a_silent_standby();
     active.is_stopping = true;
