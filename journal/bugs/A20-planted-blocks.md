@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, for the samples of any other source. A hostile source can still give two contents to tokens that it writes itself, which is [A22](A22-two-faced-source.md).
+Fixed, for the samples of any other source. Two contents for tokens that a hostile source writes itself are [A22](A22-two-faced-source.md).
 
 ## How it showed
 

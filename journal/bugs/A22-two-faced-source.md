@@ -1,71 +1,92 @@
-# A22: a hostile source can give two contents to tokens that it writes itself
+# A22: a hostile source could give two contents to tokens that it wrote itself
 
 ## Status
 
-Open, in part. It takes a caller with the right to feed, which opens the slice. It may put in any samples anyway, but here two readers can get different ones. Our own sources never do this.
+Fixed, for any number of nodes, and without trusting a disk. It took a caller with the right to feed, which opens the slice. Our own sources never did this.
 
-- Fixed for a cluster that has never had more than three nodes, unless a node loses or cannot read what it agreed to. A witness loses that in any restart, and a damaged copy is compared only by its checksum.
-- With four or more it now takes two nodes for each content, but no fault. A complete fix would stop honest sources in some faults that they now get through, as is shown below.
+The fix has a price for honest sources that are no members: after two faults, they can wait as in [C34](C34-one-crash-and-a-restart.md) even if they did not restart. No fix can avoid some such price, as is shown below.
+Sources that are members, and so clusters without credentials, have no jury and pay nothing.
 
 ## How it showed
 
-It wrote some bytes to two nodes and other bytes to a third, and said that the tokens were acknowledged. A reader got the output of whichever it reached.
+It wrote some bytes to two nodes and other bytes to a third, or to two more, and said that the tokens were acknowledged. A reader got the output of whichever it reached.
 
 ## Cause
 
-Any two nodes acknowledge a block, and the rest hear nothing of it. Among three nodes any two pairs meet, but there were three ways round that.
+Any two nodes acknowledge a block, and the rest hear nothing of it. Among four nodes, two pairs need not meet. Among three they do, but a node may forget what it agreed to. There were five more ways.
 
 - Since [C28](C28-restart-behind-full-disks.md) a node served a block that only it had, if the view showed the tokens as acknowledged. That is the source's word.
 - Two nodes took their blocks for the same if the labels were, and a label had only a checksum.
-- The leader checked only the first gap of a survey. A new incarnation could deny a block beyond it, whose output a reader had had, and write it anew. That could be an honest source's block too.
+- The leader checked only the first gap of a survey. A new incarnation could deny a block beyond it, and write it anew.
+- It could also own up to such a block, and give other bytes to nodes that lacked it.
+- A copy that could not be read was compared only by its checksum.
 
 ## Fix
 
-- A node serves a block that is not settled only as far as a second node has *witnessed* it (`node/witness.rs`). Repair asks for that where there is no room for a copy.
-  The witness compares the block with what it has, keeps its hash in memory, and takes no other bytes for those tokens.
-- On up to three nodes, a source that is no member puts a BLAKE3 digest in each label, and nodes check it.
-- The census before an adoption also asks who holds any token that the survey leaves out. Only one node may, or the copies must all be damaged.
-  A survey whose stretches are out of order is refused.
+No node takes a second content, so it no longer matters who holds a block, restarts or has a damaged copy.
 
-**What a fix of the rest must cost.** Take nodes a, b, c and d, fixed tables and no controller, and cut a and b off from c and d.
+- **Within an incarnation, a jury decides** (`view/jury.rs`). The adoption commits up to five nodes as jurors. A node takes new tokens only with the signed votes of a majority, for a label with a BLAKE3 digest.
+  A juror votes for one content of each frame (`node/juror.rs`), and any two majorities meet. It is shown the blocks of a flushed frame whole, to see that each begins with the last. No controller takes part.
+- **A juror that has restarted, or was marked down, never votes again.** So it keeps nothing on disk, and an old disk cannot mislead it.
+- **A jury changes only with the incarnation.** A source that is short of jurors succeeds itself (`source/renewal.rs`), keeps its buffer, and tells its caller nothing.
+  It does so early, once its jury can spare nobody and no node is in doubt, since the next crash may come with no controller.
+- **Between incarnations, the survey is the handover.** The census checks that it leaves out nothing that is on two nodes, beyond a gap too. A node takes any token that it found only after comparing it with a readable copy.
+- A node serves a block that is not settled only as far as a second node has *witnessed* it (`node/witness.rs`). That was the first part of this fix. The jury may have made it needless, but it was left in.
 
-1. An honest source sends X, and it and its reader reach only a and b. Input and output must go on (P39 and P41; K16 asks only for two nodes). The reader gets the output of X.
-2. Likewise with Y, on the side of c and d.
-3. A hostile source that reaches both sides sends each what it was sent in 1 or 2. No node and no reader can tell this from that run, so the two readers get different outputs.
+**Why honest sources must pay.** Take nodes a, b and c, and fixed tables.
 
-This holds for any protocol, with any digests or checks among the holders. Three nodes are in the same position once one of them has forgotten X, by coming back with an old disk, and X's other holder is away.
-So P26 can be kept against a hostile source only if honest ones stop whenever neither a controller nor a majority of some fixed set of nodes is in reach.
+1. There is no controller, and c is cut off. A source sends X. Output must go on (P41 with P12; K16 and K20 do not excuse it), so a reader gets the output of X. Then a is paused, and b comes back with a copy of its disk from before X.
+2. The same, but nothing is sent. Then a dies for good, and b comes back with its own disk, which has the same bytes as that copy.
+
+Now c and a controller return, and the source sends Y. Every process in reach but the source has the same state in both runs, and a hostile source in run 1 does what an honest one does in run 2.
+In run 2, Y must be taken with no person's help (P37, and the ruling on K17). In run 1 that breaks P26 and P10, and K18 does not excuse it, since a is only paused.
+So no protocol keeps all of P10, P12, P26, P37 and P41 against such a caller. This one gives up the time in run 2, and never the answer.
 
 ## Tests
 
-- In `access/test_feed_right.py`: `..._its_own_tokens_two_contents`, `..._other_bytes_under_one_label` and `..._deny_a_block_beyond_a_gap_whose_output_was_read`. Each fails without its part of the fix.
-- Unit tests in `node/witness.rs`, `node/holdings.rs`, `controller/census.rs` and `bounds.rs`.
-- `test_a_source_cannot_give_two_pairs_of_nodes_two_contents` shows the rest, and is marked as open.
-- The simulator has no source with two faces, so the three-node case rests on these tests and on the argument.
+Each of these was seen to fail with its part of the fix switched off.
+
+- In `access/test_feed_right.py`: `..._two_pairs_of_nodes_two_contents`, `..._only_with_the_votes_of_a_majority`, `test_a_juror_that_has_restarted_...` and `test_a_new_jury_lets_no_other_bytes_in_...`.
+- Unit tests in `node/juror.rs`, and one in `node/holdings.rs` for a copy that cannot be read.
+- In the simulator's `juries`, honest sources get through a power cut and a rolling restart, and through a crash with no controller after an earlier restart.
+
+The tests of the first part are in the same Python file, and in `node/witness.rs`, `controller/census.rs` and `bounds.rs`.
+
+The simulator's sources have only the right to feed, so its whole suite runs with juries, and passes. It has no source with two faces. 300 more seeds now run with members as sources.
+Three older tests do too, with their seeds and limits as they were: one needs a source that writes while it reaches a single node, and two count guests whose draw shifts with every message.
+
+The new timings stalled two seeds of `room`, where a restarted source writes found blocks again. A block that is pushed did not say where its copy to compare is, so such blocks are now always offered.
+And a block that one node refused was fetched again even after two others had stored it.
+
+One run of the outside scene `rights` broke no promise. Not run: a gateway with only the right to feed, and the planted bugs.
 
 ## Cost
 
-- Protocol: two more messages, a field in a label, and two in a census. Labels on disk are as before, unless they have a digest. A page of a survey lists half as many blocks.
-- On up to three nodes with credentials, the source and both holders hash every block, each on its event loop. Speed was not measured. Other clusters pay nothing.
-- A restarted node serves its blocks only after it has asked the others. Behind full disks that takes a second or so more, and the block crosses the network once more.
-- A restarted node that reaches no other serves nothing. So if one of two nodes stays dead after a power cut, the backlog can be read only once a node is added.
-- An adoption waits for the last live node's answer if some node holds a block that the survey missed.
+Only for sources that are no members, unless it says otherwise.
+
+- **Waits.** If a majority of a jury is lost before it is renewed, input waits for a controller and a survey. That needs all nodes but one, and none other in doubt.
+  It takes two of three or four nodes, or three jurors of five. Examples are a power cut after which one machine stays dead, the loss of one of only two hosts, and the smaller side of a partition.
+  Input then waits until the nodes return, or `forget --accept-loss`. A source that cannot reach a majority of its jurors waits too, and one that renews after acknowledged input was lost is refused.
+- A renewal pauses input for two commits and a survey. If the last controller goes between those commits, input waits for one. Each renewal raises the incarnation that `status` shows.
+- Each block takes one more round trip, and six to ten small messages. The source and both holders hash it, each on its event loop. The blocks of a flushed frame also go to every juror. Speed was not measured.
+- A juror keeps up to 256 labels for each of its sources. A source takes up to 21 more bytes of the view.
+- For all: the protocol and the view's format have changed. A page of a survey lists half as many blocks as before there were digests.
+- For all: a restarted node serves its blocks only after it has asked the others. Behind full disks that takes a second or so more. If one of two nodes stays dead after a power cut, the backlog can be read only once a node is added.
+- For all: an adoption waits for the last live node's answer if some node holds a block that the survey missed.
 
 ## What was tried and failed
 
-Nothing that was built. These were worked out and dropped:
+Digests and witnesses alone were built first. They held only on three nodes, and only until a witness restarted. These were worked out and dropped:
 
-- To serve an unsettled block only after a restart, or only once another node has said that it lacks it. The first lets C28 return if a source's last message is lost. Under the second, two lone holders both serve.
-- To have a majority of a frame's candidates agree to each block, and to go on without them if they are silent. The proof allows that, and the attack would then need a fault. But candidates change with
-  each deal and roster, and a flushed frame has several blocks, so it is a new protocol on the path of all input.
+- Votes on disk. A juror cannot tell its own disk from an old copy of it.
+- A frame's candidates as its jury. They change with each deal and roster.
+- A new jury with no survey, whenever the old one is out of reach. Nobody would wait, but two faults would bring the bug back.
 
 ## Attacks
 
-- **Broke:** a drained node is never asked to witness ([C42](C42-no-witness-in-service.md)).
-- **Held:** honest sources with only the right to feed, while all three nodes restart and a fourth joins (`test_honest_sources_go_on_...`). A lone node that has not restarted still serves.
-  One that has serves as soon as a node is added. Witnessing works beside the room that C37 keeps.
-- **Only read, and nothing found:** honest surveys that `Census::confirms` would refuse for ever, labels of old folders, a roster that shrinks, and the witness's memory, which is one hash for each block of another node until the floor passes it.
-  The changed tests are as strict as they were. The command and the gateway open their sources as Python does, and were not run with that right.
-- **Only read, and real:** a witness that has restarted will agree to a second content. Keeping its hashes on disk was not tried.
-- **The proof** shows a price, and not that no fix exists. Its first step takes P39 and P41 together. But P39 allows delay, P41 says nothing of half the nodes being cut off as well, and K16 only excuses.
-  So a fix that waits for a controller or a majority is left to try.
+The jury has not been attacked by a second reader yet. These were on the first part:
+
+- **Broke:** a drained node was never asked to witness ([C42](C42-no-witness-in-service.md)).
+- **Only read, and real:** a witness that had restarted agreed to a second content. No node holds one now.
+- An earlier proof that no fix exists showed only a price, since it asked for progress on both sides of a partition with no controller.
+- **Only read, and nothing found:** honest surveys that `Census::confirms` would refuse for ever, labels of old folders, and a roster that shrinks.

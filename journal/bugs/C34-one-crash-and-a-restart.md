@@ -3,6 +3,7 @@
 ## Status
 
 Open. It is what [C6](C6-doubt-after-one-crash.md) left. Nothing is lost, and no answer is wrong. The wait ends when the dead node returns, or with `retune forget --accept-loss`, and status asks for that.
+Since the fix of [A22](A22-two-faced-source.md), a source that is no member also waits so without having restarted, if it has lost most of its jury.
 
 ## How it showed
 
@@ -30,6 +31,7 @@ that it would write no more. Only ending the stream does that now, and after a p
 ## Tests
 
 `test_a_source_goes_on_after_one_crash_while_another_node_restarted` in `tests/regressions/storage/test_doubt.py`, which is marked as open.
+So is `a_source_goes_on_after_a_power_cut_from_which_one_node_returns_only_much_later` in the simulator, for a source that needs a new jury.
 
 ## Cost
 

@@ -30,7 +30,7 @@ Nothing.
 
 ## Attacks
 
-By reading only. A drained node is one of the at most three that A22's fix counts, so any two that agree to a block still share a node with any other two.
+By reading only. A drained node is one of the at most three that A22's first fix counted, so any two that agree to a block still share a node with any other two.
 
 The staging of the other tests in that file changed with [C37](C37-restarts-on-the-smallest-disks.md), as input alone no longer fills the small nodes.
 A second reader found it as strict: they are as full when the reader starts, and now stay so.

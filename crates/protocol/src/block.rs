@@ -50,9 +50,7 @@ pub struct Label {
     pub crc: u32,
     /// Of the form in which it travels and rests, which may be packed.
     pub body_crc: u32,
-    /// Of the body, if its source might have made two with the same checksum. See [`Roster::needs_digests`].
-    ///
-    /// [`Roster::needs_digests`]: crate::view::Roster::needs_digests
+    /// Of the body, if its source might have made two with the same checksum, as any may that is no member.
     pub digest: Option<Hash>,
 }
 

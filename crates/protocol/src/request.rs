@@ -156,6 +156,15 @@ pub enum Request {
         input: usize,
         range: Range<usize>,
     },
+    /// Like `Open`, by a source that needs a new jury, and only while this incarnation of it is the newest.
+    /// Unless it `is_stuck`, nothing is done if its survey might have to wait.
+    Renew {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        is_stuck: bool,
+        secret: Secret,
+    },
 }
 
 /// What a new incarnation of a source concludes from its survey.
@@ -166,6 +175,8 @@ pub struct Adoption {
     pub roster: u64,
     /// The roster's version, if the survey could finish only because nodes are written off in it.
     pub write_offs: Option<u64>,
+    /// Without one, only a member can write anything new.
+    pub needs_jury: bool,
 }
 
 /// What a standby needs in order to tell whether the active source has failed.
@@ -314,7 +325,9 @@ impl Request {
         match self {
             Status | LatestStatus | Why | Probe { notice: None, .. } | Stored { .. } => Right::Watch,
             Probe { notice: Some(_), .. } => Right::Feed,
-            Open { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => Right::Feed,
+            Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
+                Right::Feed
+            }
             Subscribe { .. } | Confirm { .. } => Right::Read,
             _ => Right::Control,
         }

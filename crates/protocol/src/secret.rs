@@ -4,7 +4,9 @@
 //! The opener therefore draws a secret, and shows it only to controllers and nodes. The view has its hash.
 //!
 //! To say that a block is on two nodes, it passes on their receipts. They are signed with a key that only members have.
+//! So are the votes by which it shows that its jury has agreed to a block.
 
+use retune_compiler::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Label, Receipt};
@@ -28,7 +30,25 @@ pub struct SignedReceipt {
     pub signature: [u8; 16],
 }
 
+/// A juror's word that it will agree to no other bytes in place of one block's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub node: NodeId,
+    pub signature: [u8; 16],
+}
+
 impl ReceiptKey {
+    pub(crate) fn vote(&self, label: Label, node: NodeId) -> Vote {
+        // This is shorter than the text of a receipt for the same label, so neither passes for the other.
+        let mut buffer = [0; 256];
+        let text = postcard::to_slice(&(label, node), &mut buffer).expect("they are short");
+        Vote { node, signature: first_half(blake3::keyed_hash(&self.0, text)) }
+    }
+
+    pub(crate) fn has_voted(&self, label: Label, vote: Vote) -> bool {
+        u128::from_le_bytes(self.vote(label, vote.node).signature) == u128::from_le_bytes(vote.signature)
+    }
+
     pub(crate) fn sign(&self, label: Label, receipt: Receipt) -> SignedReceipt {
         let mut buffer = [0; 256];
         let text = postcard::to_slice(&(label, receipt), &mut buffer).expect("they are short");
@@ -61,8 +81,6 @@ impl std::fmt::Debug for Secret {
 
 #[cfg(test)]
 mod tests {
-    use retune_compiler::NodeId;
-
     use super::*;
     use crate::block::{Holder, Key};
     use crate::view::RunId;

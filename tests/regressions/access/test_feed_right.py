@@ -17,14 +17,15 @@ from testbed import Call, Reader, eventually, noise, require
 FRAME, LANES, FRAMES = 1024, 4, 40
 
 
-def take_over(bed, *, lanes=LANES, extent):
-    """Opens source 0, and says that it found `extent` tokens, unless that is None.
+def take_over(bed, *, lanes=LANES, extent, strays=()):
+    """Opens source 0, and says that it found `extent` tokens and the ranges `strays`, unless that is None.
     Returns the link, and the source and its incarnation."""
     run, link = bed.cluster.status()["run"]["id"], rogue.Link(f"127.0.0.1:{bed.port}", bed.folder / "feed.toml")
     opened = link.request(run, rogue.OPEN, 0, 0, lanes, False, rogue.SECRET)
     require(opened, "the source to open")
     if extent is not None:
-        adopted = link.request(run, rogue.ADOPT, *opened, 0, extent, 0, 1 << 40, 0, rogue.SECRET)
+        found = rogue.encode(0, extent, len(strays), *(end for it in strays for end in (it.start, it.stop)))
+        adopted = link.request(run, rogue.ADOPT, *opened, found, 1 << 40, 0, True, rogue.SECRET)
         require(adopted is not None, "the adoption to be accepted")
         time.sleep(1)
     return link, opened
@@ -62,16 +63,33 @@ def test_control_a_source_may_end_the_stream_where_it_is(bed):
     end_the_stream(bed, at=FRAMES * FRAME)
 
 
-def write(link, label, body):
-    """Returns the node's receipt, unless it refuses. That follows a label, which may be of another block."""
-    link.send(rogue.frame(rogue.encode(rogue.WRITE, label, rogue.SECRET), body))
+def connect(bed):
+    return [rogue.Link(node["address"], bed.folder / "feed.toml") for node in bed.nodes().values()]
+
+
+def votes(links, label):
+    """Those that these nodes give for a block."""
+    found = []
+    for link in links:
+        ballot = rogue.encode(rogue.BALLOT, label, rogue.SECRET, False)
+        link.send(rogue.frame(ballot) + rogue.frame(rogue.encode(rogue.PING, 0)))
+        while (answer := link.receive(rogue.VOTED, rogue.PONG)) and answer[0] == rogue.VOTED:
+            found.append(answer[1:].removeprefix(label)[1:])
+    return [vote for vote in found if vote]
+
+
+def write(bed, link, label, body, *, given=None):
+    """Shows the votes that are `given`, or else all that it can get.
+    Returns the node's receipt, unless it refuses. That follows a label, which may be of another block."""
+    given = votes(connect(bed), label) if given is None else given
+    link.send(rogue.frame(rogue.encode(rogue.WRITE, label, rogue.SECRET, len(given), *given), body))
     answer = link.receive(rogue.STORED, rogue.REFUSED)
     return answer[1:].removeprefix(label) if answer and answer[0] == rogue.STORED else None
 
 
-def put(link, run, incarnation, plain_bytes, body):
+def put(bed, link, run, incarnation, plain_bytes, body):
     """Block 0 of source 0. Returns whether the node stored it."""
-    return bool(write(link, rogue.label(run, incarnation, plain_bytes, body), body))
+    return bool(write(bed, link, rogue.label(run, incarnation, plain_bytes, body), body))
 
 
 def send_other_bytes(bed, *, difference):
@@ -85,7 +103,8 @@ def send_other_bytes(bed, *, difference):
     for place, byte in enumerate(difference):
         forged[place] ^= byte
     for name in holders:
-        put(rogue.Link(bed.nodes()[name]["address"], bed.folder / "feed.toml"), run, 2, len(forged), bytes(forged))
+        link = rogue.Link(bed.nodes()[name]["address"], bed.folder / "feed.toml")
+        put(bed, link, run, 2, len(forged), bytes(forged))
 
     reader = Reader(cluster, expected=tokens)
     require(eventually(lambda: reader.tokens == len(tokens), 15), "the output to come")
@@ -107,7 +126,7 @@ def plant(bed, node, incarnation, forged):
     """Gives a block to one node, with the word that it is on two. Returns whether the node stored it."""
     run = bed.cluster.status()["run"]["id"]
     link = rogue.Link(bed.nodes()[node]["address"], bed.folder / "feed.toml")
-    is_stored = put(link, run, incarnation, len(forged), forged)
+    is_stored = put(bed, link, run, incarnation, len(forged), forged)
     label = rogue.label(run, incarnation, len(forged), forged)
     # The versions in which two nodes came up are in the view. To try all the early ones is simpler.
     for versions in itertools.product(range(12), repeat=2):
@@ -191,21 +210,20 @@ def begin_as_a_rogue(bed, nodes):
     cluster = bed.start(nodes, credentials=True)
     cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
     take_over(bed, extent=0)
-    links = [rogue.Link(node["address"], bed.folder / "feed.toml") for node in bed.nodes().values()]
-    return cluster.status()["run"]["id"], links
+    return cluster.status()["run"]["id"], connect(bed)
 
 
-def stores(link, label, body):
+def stores(bed, link, label, body):
     """The receipt, if the node gives one. It may refuse at first, if it has yet to hear of the adoption."""
     receipts = []
-    eventually(lambda: receipts.append(write(link, label, body)) or receipts[-1], 10)
+    eventually(lambda: receipts.append(write(bed, link, label, body)) or receipts[-1], 10)
     return receipts[-1]
 
 
-def acknowledge(links, run, tokens, *, number, tells=2):
+def acknowledge(bed, links, run, tokens, *, number, tells=2):
     """Has a block stored on two nodes, and shows the receipts to the first `tells` of them."""
     label = rogue.label(run, 1, tokens.nbytes, tokens.tobytes(), number=number)
-    receipts = [stores(link, label, tokens.tobytes()) for link in links]
+    receipts = [stores(bed, link, label, tokens.tobytes()) for link in links]
     for link in links[:tells] if all(receipts) else []:
         link.send(rogue.frame(rogue.encode(rogue.ACKNOWLEDGED, label, *receipts)))
         link.exchange(rogue.frame(rogue.encode(rogue.PING, 0)), rogue.PONG)
@@ -218,31 +236,34 @@ def test_two_of_three_nodes_cannot_be_given_other_bytes_under_one_label(bed, has
     (run, links), body = begin_as_a_rogue(bed, 3), noise(FRAME, LANES).tobytes()
     forged = (int.from_bytes(body, "little") ^ 0x105EC76F1).to_bytes(len(body), "little")
     require(rogue.crc32c(forged) == rogue.crc32c(body), "the checksums to be equal")
-    require(acknowledge(links[:2], run, noise(FRAME, LANES), number=1), "an honest block to be stored")
+    require(acknowledge(bed, links[:2], run, noise(FRAME, LANES), number=1), "an honest block to be stored")
     label = rogue.label(run, 1, len(body), body, has_digest=has_digest)
-    assert not (write(links[0], label, body) and write(links[1], label, forged))
+    assert not (write(bed, links[0], label, body) and write(bed, links[1], label, forged))
 
 
 def test_a_source_cannot_deny_a_block_beyond_a_gap_whose_output_was_read(bed):
     """Frame 1 is on two nodes, one of which knows that, and frame 0 is on none. The next incarnation says that it found
     nothing, so that the other holder would drop its copy."""
     (run, links), tokens = begin_as_a_rogue(bed, 3), noise(FRAME, LANES)
-    require(acknowledge(links[:2], run, tokens, number=1, tells=1), "the block to be stored")
+    require(acknowledge(bed, links[:2], run, tokens, number=1, tells=1), "the block to be stored")
     bed.cluster.read("out", subscription="holding")
     reader = Reader(bed.cluster, expected=tokens, start=FRAME)
     require(eventually(lambda: reader.tokens == FRAME, 30) and reader.is_exact, "its output to be read")
     take_over(bed, extent=0)
     zeros = bytes(tokens.nbytes)
     label = rogue.label(run, 2, len(zeros), zeros, number=1)
-    assert not all(write(link, label, zeros) for link in links[1:]), "two nodes took other bytes for frame 1"
+    assert not all(write(bed, link, label, zeros) for link in links[1:]), "two nodes took other bytes for frame 1"
 
 
-@pytest.mark.open_bug("A22", timing=True)
 def test_a_source_cannot_give_two_pairs_of_nodes_two_contents(bed):
     (run, links), tokens = begin_as_a_rogue(bed, 4), noise(FRAME, LANES)
     bed.cluster.read("out", subscription="holding")
-    require(acknowledge(links[:2], run, tokens, number=0), "the block to be stored")
-    acknowledge(links[2:], run, np.zeros_like(tokens), number=0)
+    # At once, before repair can tell the other pair of the first content.
+    first, second = [(rogue.label(run, 1, len(it), it), it) for it in [tokens.tobytes(), bytes(tokens.nbytes)]]
+    require(stores(bed, links[0], *first), "the block to be stored")
+    assert not any(write(bed, link, *second) for link in links[2:]), "a node took other bytes"
+    require(acknowledge(bed, links[:2], run, tokens, number=0), "the block to be stored")
+    acknowledge(bed, links[2:], run, np.zeros_like(tokens), number=0)
     names, readers = list(bed.nodes()), []
     for paused in [names[2:], names[:2]]:
         require(eventually(lambda: bed.nodes_that_are("up") == sorted(names), 30), "all nodes to be up")
@@ -252,6 +273,56 @@ def test_a_source_cannot_give_two_pairs_of_nodes_two_contents(bed):
         bed.signal(paused, signal.SIGCONT)
     assert eventually(lambda: all(it.tokens == FRAME for it in readers), 15)
     assert readers[0].is_exact == readers[1].is_exact, "two readers got different output"
+
+
+def test_a_juror_that_has_restarted_gives_no_vote_for_a_second_content(bed):
+    (run, links), tokens = begin_as_a_rogue(bed, 3), noise(FRAME, LANES).tobytes()
+    first, second = (rogue.label(run, 1, len(body), body) for body in [tokens, bytes(len(tokens))])
+    require(eventually(lambda: len(votes(links[:2], first)) == 2, 10), "two votes for the first content")
+    name = list(bed.nodes())[0]
+    bed.processes[name].kill()
+    bed.processes[name].wait()
+    bed.spawn(name, bed.processes[name].args)
+    require(eventually(lambda: bed.nodes()[name]["pid"] == bed.processes[name].pid, 30), "the node to be back")
+    links = connect(bed)
+    require(stores(bed, links[0], rogue.label(run, 1, len(tokens), tokens, number=1), tokens), "it to take blocks")
+    assert len(votes(links, second)) == 1
+
+
+def test_a_node_takes_new_tokens_only_with_the_votes_of_a_majority(bed):
+    (run, links), body = begin_as_a_rogue(bed, 3), noise(FRAME, LANES).tobytes()
+    label, other = (rogue.label(run, 1, len(body), body, number=number) for number in [0, 1])
+    require(eventually(lambda: len(votes(links, label)) == 3, 10), "all to vote")
+    ours, theirs = votes(links, label), votes(links, other)
+    for given in [[], ours[:1], ours[:1] * 2, ours[:1] + theirs[1:]]:
+        assert not write(bed, links[0], label, body, given=given)
+    assert write(bed, links[0], label, body, given=ours[1:])
+
+
+def test_a_new_jury_lets_no_other_bytes_in_beside_a_block_beyond_a_gap(bed):
+    """The next incarnation owns up to frame 1, and sends other bytes for it to the two nodes that lack it."""
+    (run, links), tokens = begin_as_a_rogue(bed, 4), noise(FRAME, LANES)
+    require(acknowledge(bed, links[:2], run, tokens, number=1), "the block to be stored")
+    take_over(bed, extent=0, strays=[range(FRAME, 2 * FRAME)])
+    zeros = bytes(tokens.nbytes)
+    label = rogue.label(run, 2, len(zeros), zeros, number=1)
+    assert not any(write(bed, link, label, zeros) for link in links[2:] * 2)
+
+
+def test_an_honest_source_goes_on_while_all_its_jurors_restart(bed):
+    cluster, tokens = bed.start(3, credentials=True), noise(5 * FRAME + 100, LANES)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    source, parts = retune.Cluster(bed.folder / "feed.toml").source("x"), np.array_split(tokens, 4)
+    reader = Reader(cluster, expected=tokens)
+    for name, part in zip(bed.names, parts):
+        source.send(part)
+        source.flush()
+        bed.processes[name].kill()
+        bed.processes[name].wait()
+        bed.spawn(name, bed.processes[name].args)
+    source.send(parts[3])
+    source.close()
+    assert eventually(lambda: reader.tokens == len(tokens), 30) and reader.is_exact
 
 
 def packed_zeros(plain_bytes, row_bytes):
@@ -270,7 +341,7 @@ def send_a_packed_block(bed, *, row_bytes):
 
     body = packed_zeros(token_bytes, row_bytes)
     stored = [
-        put(rogue.Link(node["address"], bed.folder / "feed.toml"), run, 1, token_bytes, body)
+        put(bed, rogue.Link(node["address"], bed.folder / "feed.toml"), run, 1, token_bytes, body)
         for node in bed.nodes().values()
     ]
     reader = Reader(cluster)
@@ -299,8 +370,8 @@ def test_a_bomb_that_is_too_small_to_be_thrown_away_unread_is_refused(bed):
     take_over(bed, lanes=size // 4, extent=0)
     run, link = cluster.status()["run"]["id"], rogue.Link(bed.nodes()["n0"]["address"], bed.folder / "feed.toml")
     honest = packed_zeros(size, 32)
-    require(stores(link, rogue.label(run, 1, size, honest, number=1), honest), "an honest block to be stored")
-    assert not put(link, run, 1, size, packed_zeros(size, 32 << 10))
+    require(stores(bed, link, rogue.label(run, 1, size, honest, number=1), honest), "an honest block to be stored")
+    assert not put(bed, link, run, 1, size, packed_zeros(size, 32 << 10))
 
 
 def leave_messages_unfinished(bed, *, connections, frames):
@@ -336,8 +407,8 @@ def test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory(bed):
     leave_messages_unfinished(bed, connections=1, frames=100)
 
 
-def test_honest_sources_go_on_while_nodes_restart_and_the_cluster_outgrows_digests(bed):
-    """The other tests feed as members, whose labels have no digests. Here both kinds rest on one disk."""
+def test_honest_sources_go_on_while_nodes_restart_and_another_joins(bed):
+    """The other tests feed as members, whose labels have no digests."""
     cluster, tokens = bed.start(3, credentials=True), noise(4 * FRAME, LANES)
     cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
     feeder, parts = retune.Cluster(bed.folder / "feed.toml"), np.array_split(tokens, 3)

@@ -9,7 +9,7 @@ use super::Controller;
 use crate::Link;
 use crate::bounds::{Checked, at_most};
 use crate::request::Request;
-use crate::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, View};
+use crate::view::{Fills, Jury, Profile, SourceEntry, Subscription, TableEntry, View};
 
 /// Whether the view would stay within its budgets if the request were carried out.
 pub(super) fn check_room(view: &View, request: &Request) -> Checked {
@@ -36,7 +36,11 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
             let is_known = view.sources.iter().any(|old| old.input == *input && old.range == *range);
             sources(if is_known { 0 } else { SourceEntry::BASE_BYTES })
         }
-        Adopt { adoption, .. } => sources(SourceEntry::adoption_bytes(&adoption.found)),
+        Adopt { source, adoption, .. } => {
+            let has_jury = view.sources.get(*source).is_some_and(|it| it.jury.is_some());
+            let jury = if adoption.needs_jury && !has_jury { Jury::MAX_BYTES } else { 0 };
+            sources(SourceEntry::adoption_bytes(&adoption.found) + jury)
+        }
         Fill { gaps, .. } => sources(gaps.len() * Fills::ENTRY_BYTES),
         Mark { source, note, .. } => {
             sources(note.len().saturating_sub(view.sources.get(*source).map_or(0, |old| old.note.len())))
@@ -51,7 +55,7 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
         Add(_) | Remove { .. } => Ok(()),
         Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => Ok(()),
         Status | LatestStatus | Why | Stored { .. } => Ok(()),
-        Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Probe { .. } => Ok(()),
+        Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } | Probe { .. } => Ok(()),
     }
 }
 

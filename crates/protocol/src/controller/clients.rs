@@ -13,7 +13,7 @@ use crate::outlook::Running;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Adoption, Reply, Request};
 use crate::settings::{CONTACT_TIMEOUT, MAX_UNSEEN_FRAMES};
-use crate::view::{RunId, SourceEntry, Subscription};
+use crate::view::{Jury, RunId, SourceEntry, Subscription};
 use crate::{Failure, Link, Secret, Time};
 
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
@@ -169,6 +169,26 @@ impl Controller {
         Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
     }
 
+    /// Replies with [`Reply::Done`] if it does nothing. The view that comes with that says why.
+    pub(super) fn renew(
+        &mut self,
+        run: RunId,
+        (source, incarnation): (SourceId, u32),
+        is_stuck: bool,
+        secret: Secret,
+    ) -> Outcome {
+        self.current(Some(run))?;
+        let view = self.view();
+        let is_worth_it = |jury: &Jury| jury.is_worth_renewing(&view.roster);
+        match view.sources.get(source).filter(|entry| entry.is_opened_by(incarnation, secret)) {
+            // The request may have waited for a leader, while other nodes went.
+            Some(entry) if is_stuck || entry.jury.as_ref().is_some_and(is_worth_it) => {
+                self.open(run, entry.input, entry.range.clone(), entry.is_absent, secret)
+            }
+            _ => DONE,
+        }
+    }
+
     /// Refuses a request in the name of an incarnation, unless that is the newest and its sender opened it.
     pub(super) fn check_opener(&self, request: &Request) -> Result<(), String> {
         let (Request::Adopt { run, source, incarnation, secret, .. }
@@ -227,7 +247,7 @@ impl Controller {
         adoption: Adoption,
         since: &mut Option<Time>,
     ) -> Outcome {
-        let Adoption { found, roster: surveyed, write_offs } = adoption;
+        let Adoption { found, roster: surveyed, write_offs, needs_jury } = adoption;
         let (entry, roster, extent) = (&self.view().sources[source], &self.view().roster, found.extent);
         let (incarnation, is_first) = (entry.incarnation, entry.adoptions.latest().is_none());
         if entry.is_decided() {
@@ -257,7 +277,10 @@ impl Controller {
         if write_offs.is_some() {
             self.expel_written_off();
         }
-        edit!(self, sources)[source].adoptions.push(incarnation, found);
+        let jury = needs_jury.then(|| Jury::appoint(&self.view().roster, source, self.log.next()));
+        let entry = &mut edit!(self, sources)[source];
+        entry.adoptions.push(incarnation, found);
+        entry.jury = jury;
         DONE
     }
 

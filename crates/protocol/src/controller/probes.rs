@@ -77,10 +77,11 @@ impl Controller {
             (0..view.sources.len()).filter(|&source| view.sources[source].range == range).collect();
         let sources = ids.iter().map(|&source| {
             let entry = &view.sources[source];
+            // One that is renewing its jury may not have heard its new number yet.
             let is_it = |client: &&Client| {
                 matches!(&client.report, ClientReport::Source(report)
                     if (report.run, report.source) == (run.id, source)
-                        && entry.is_opened_by(report.incarnation, report.secret))
+                        && [0, 1].into_iter().any(|step| entry.is_opened_by(report.incarnation.wrapping_add(step), report.secret)))
             };
             SourceProgress {
                 input: entry.input,

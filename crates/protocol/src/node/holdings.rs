@@ -233,13 +233,15 @@ impl Holdings {
     }
 
     /// Begins the writes that waited for `old` to be read, which gave `body` unless it failed.
-    /// Returns those that differ from it instead, each with who is owed word of that.
+    /// Returns those that differ from it instead, or may, each with who is owed word of that.
     pub fn resume_writes(&mut self, old: Label, body: Option<&Bytes>) -> Vec<(Label, Vec<Link>)> {
         let mut different = Vec::new();
         for write in self.writing.get_mut(&old.key).into_iter().flatten() {
             let Some(binding) = write.awaits.take_if(|it| it.label == old) else { continue };
             let label = write.held.item.label;
-            match body.is_none_or(|body| binding.allows(body, label, &write.bytes)) {
+            // A source that needs a digest could have forged the checksum, which is all that is left to go by.
+            let is_trusted = label.digest.is_none() || label.incarnation == old.incarnation;
+            match body.map_or(is_trusted, |body| binding.allows(body, label, &write.bytes)) {
                 true => self.out.push_back(Effect::Write(label, write.bytes.clone())),
                 false => different.push(label),
             }
@@ -546,6 +548,15 @@ mod tests {
         assert_eq!(holdings.put(item, other, Some(from)), Ok(None));
         assert_eq!(holdings.resume_writes(label(&LONG), Some(&LONG)), [(item.label, vec![from])]);
         assert!(holdings.writing_bytes == 0 && matches!(holdings.out.make_contiguous(), [Effect::Read(_)]));
+    }
+
+    #[test]
+    fn a_new_incarnation_that_needs_digests_replaces_no_block_that_cannot_be_read() {
+        let (mut holdings, other) = (Holdings::default(), Bytes::from(forged(&LONG)));
+        holdings.recover(vec![(label(&LONG), LONG.len())]);
+        let new = Label { incarnation: 2, ..label(&other) }.with_digest(&other);
+        assert_eq!(holdings.put(Item { label: new, settled: 0 }, other, None), Ok(None));
+        assert_eq!(holdings.resume_writes(label(&LONG), None), [(new, vec![])]);
     }
 
     #[test]

@@ -59,10 +59,9 @@ impl Node {
     pub(super) fn was_read(&mut self, label: Label, result: Result<Bytes, ReadError>) {
         self.disk.read_ended(result.is_ok() || !self.holdings.has(label));
         let is_news = result.is_err() || !self.holdings.is_only_checking(label);
+        let why = if result.is_ok() { Refusal::Different } else { Refusal::NotNow };
         for (label, links) in self.holdings.resume_writes(label, result.as_ref().ok()) {
-            links
-                .into_iter()
-                .for_each(|link| self.up.send(link, Message::Refused { label, why: Refusal::Different }));
+            links.into_iter().for_each(|link| self.up.send(link, Message::Refused { label, why }));
         }
         match result {
             Ok(bytes) => {

@@ -5,7 +5,8 @@
 //! - Only the client that opened the newest incarnation may write, which it proves by its [`Secret`].
 //! - It may write only once the controller has checked and recorded how many tokens it inherited.
 //! - It must repeat those tokens, so a node that lacks them first fetches a copy to compare them with.
-//! - On up to three nodes its labels must have digests, or two holders might take other bytes for the same.
+//! - For any other tokens it needs the votes of its [`Jury`](crate::view::Jury).
+//! - Its labels must have digests, or two nodes might take other bytes for the same.
 //!
 //! Nor is a block settled on a source's word. That takes the signed receipts of two nodes.
 
@@ -15,10 +16,10 @@ use bytes::Bytes;
 
 use super::Node;
 use crate::block::{Item, Key, Label, Refusal};
-use crate::frames::{frame_tokens, source_token_bytes};
+use crate::frames::{found_bytes, frame_tokens, source_token_bytes};
 use crate::settings::RETRY_INTERVAL;
 use crate::view::SourceEntry;
-use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, timeline};
+use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote, timeline};
 
 /// Offers beyond these are refused at once.
 const MAX_DEFERRED_OFFERS: usize = 1024;
@@ -84,11 +85,20 @@ impl Node {
         }
     }
 
-    pub(super) fn write(&mut self, from: Link, label: Label, secret: Secret, is_intact: bool, body: Bytes) {
+    pub(super) fn write(
+        &mut self,
+        from: Link,
+        label: Label,
+        secret: Secret,
+        votes: &[Vote],
+        is_intact: bool,
+        body: Bytes,
+    ) {
         self.received(from, label);
         let outcome = match self.check_write(from, label) {
             Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(label, secret) => Err(Refusal::NotNow),
             Ok(()) if is_intact && !self.is_true_label(from, label, &body) => Err(Refusal::NotNow),
+            Ok(()) if self.clients.contains(from) && !self.is_agreed(label, votes) => Err(Refusal::NotNow),
             outcome => outcome,
         };
         if outcome == Err(Refusal::NoCopy) {
@@ -124,8 +134,23 @@ impl Node {
     fn is_true_label(&self, from: Link, label: Label, body: &[u8]) -> bool {
         match label.digest {
             Some(_) => label == label.with_digest(body),
-            None => !self.clients.contains(from) || !self.up.view().roster.needs_digests(),
+            None => !self.clients.contains(from),
         }
+    }
+
+    /// Whether a majority of the jury has voted for a block, or it only repeats what the incarnation found.
+    fn is_agreed(&self, label: Label, votes: &[Vote]) -> bool {
+        let (Key::Input { frame, source }, Some(run)) = (label.key, &self.up.outlook.run) else {
+            return false;
+        };
+        let entry = &self.up.view().sources[source];
+        let has_voted =
+            |&&node: &&_| votes.iter().any(|&it| it.node == node && self.receipt_key.has_voted(label, it));
+        label.len <= found_bytes(&run.graph, entry, frame)
+            || entry
+                .jury
+                .as_ref()
+                .is_some_and(|jury| jury.nodes.iter().filter(has_voted).count() >= jury.majority())
     }
 
     fn is_opener(&self, label: Label, secret: Secret) -> bool {
@@ -134,7 +159,7 @@ impl Node {
     }
 
     /// Whether we have yet to hear that the block's incarnation may write.
-    fn is_ahead_of_view(&self, label: Label) -> bool {
+    pub(super) fn is_ahead_of_view(&self, label: Label) -> bool {
         let Key::Input { source, .. } = label.key else { return false };
         let is_ahead = |entry: &SourceEntry| {
             label.incarnation >= entry.incarnation && entry.adoptions.latest() < Some(label.incarnation)
@@ -159,10 +184,14 @@ impl Node {
         }
         // Of its own tokens only whole frames count. Or it could not add to a flushed one while the holders are away.
         let tokens = frame_tokens(&run.graph, entry.input, frame);
-        let is_acknowledged = tokens.end <= self.up.outlook.acknowledged(source);
-        let end = if is_acknowledged { tokens.end } else { tokens.end.min(entry.adoptions.inherited()) };
-        let fixed_bytes = end.saturating_sub(tokens.start) as usize * source_token_bytes(&run.graph, entry);
-        let own_bytes = self.holdings.latest(label.key).map_or(0, |it| self.up.outlook.standing_bytes(it));
+        let fixed_bytes = match tokens.end <= self.up.outlook.acknowledged(source) {
+            true => (tokens.end - tokens.start) as usize * source_token_bytes(&run.graph, entry),
+            false => found_bytes(&run.graph, entry, frame),
+        };
+        // A block that has yet to be compared itself proves nothing.
+        let unsynced = self.holdings.unsynced(label.key).map(|(item, _)| item);
+        let own = self.holdings.held.get(&label.key).map(|held| held.item).into_iter().chain(unsynced);
+        let own_bytes = own.map(|it| self.up.outlook.standing_bytes(it)).max().unwrap_or(0);
         if self.clients.contains(from) && own_bytes < fixed_bytes { Err(Refusal::NoCopy) } else { Ok(()) }
     }
 

@@ -3,11 +3,13 @@
 //! A position has one content for ever. Within an incarnation that is easy, as it writes each position once.
 //! A new incarnation fences the old, surveys the nodes and adopts what it finds before it writes anything.
 
+mod ballots;
 mod copies;
 mod draft;
 mod filling;
 mod mark;
 mod opening;
+mod renewal;
 mod survey;
 mod writer;
 
@@ -60,6 +62,10 @@ pub struct Source {
     run: RunId,
     secret: Secret,
     phase: Phase,
+    /// The request for a renewal, when the next may be made, and the writer that the caller uses until it is over.
+    renewal: Option<u64>,
+    next_renewal: Time,
+    predecessor: Option<Box<Writer>>,
     mark: Mark,
     role: Role,
     filling: Filling,
@@ -94,6 +100,9 @@ impl Source {
             run,
             secret,
             phase: Phase::Opening(None),
+            renewal: None,
+            next_renewal: Time::ZERO,
+            predecessor: None,
             mark: Mark::Done,
             role: Role::Real,
             filling: Filling::Undecided,
@@ -143,13 +152,15 @@ impl Source {
     }
 
     fn writer(&self) -> Option<&Writer> {
-        if let Phase::Writing(writer) = &self.phase { Some(writer) } else { None }
+        if let Phase::Writing(writer) = &self.phase { Some(writer) } else { self.predecessor.as_deref() }
     }
 
     fn writer_mut(&mut self) -> &mut Writer {
         self.stirred = true;
-        let Phase::Writing(writer) = &mut self.phase else { panic!("a source is used only after `found`") };
-        writer
+        match &mut self.phase {
+            Phase::Writing(writer) => writer,
+            _ => self.predecessor.as_mut().expect("a source is used only after `found`"),
+        }
     }
 
     /// `None` until the source may be used.
@@ -252,7 +263,9 @@ impl Source {
     fn advance(&mut self) -> Result<(), Failure> {
         let Some(run) = check_run(&self.up, self.run)? else { return Ok(()) };
         self.take_over(run)?;
-        if self.fenced_at.is_some_and(|since| self.up.now > since + FENCE_VIEW_TIMEOUT) {
+        if self.renewal.is_none()
+            && self.fenced_at.is_some_and(|since| self.up.now > since + FENCE_VIEW_TIMEOUT)
+        {
             return Err(Failure::Fenced);
         }
         let (up, Phase::Writing(writer)) = (&mut self.up, &mut self.phase) else { return Ok(()) };
@@ -260,13 +273,17 @@ impl Source {
             return Err(Failure::Refused(format!("the stream was closed after {end} tokens")));
         }
         writer.advance(up)?;
-        if writer.cannot_adopt(up.now) {
+        if writer.cannot_adopt(up.now) && !writer.has_adopted && self.renewal.is_none() {
             // Only a new incarnation can take back what this one has found.
             self.phase = Phase::Opening(None);
             return Ok(());
         }
-        self.settle_fills()?;
-        self.leave_mark()
+        if self.renewal.is_none() {
+            self.settle_fills()?;
+            self.leave_mark()?;
+            self.consider_renewal();
+        }
+        Ok(())
     }
 }
 
@@ -299,6 +316,12 @@ impl Client for Source {
                 match label.incarnation > writer.id.incarnation {
                     true => _ = self.fenced_at.get_or_insert(self.up.now),
                     false => writer.copies.stored(self.up.now, node, label, receipt),
+                }
+            }
+            (Message::Voted { label, vote }, Phase::Writing(writer)) => {
+                let entry = self.up.view().sources.get(writer.id.source);
+                if let Some(jury) = entry.and_then(|entry| entry.jury.as_ref()) {
+                    writer.copies.voted(self.up.now, node, label, vote, jury.majority());
                 }
             }
             (Message::Grant { label }, Phase::Writing(writer)) => {
@@ -343,7 +366,9 @@ impl Client for Source {
             incarnation: id.incarnation,
             secret: id.secret,
             acknowledged: self.writer().map_or(0, |writer| writer.settled),
-            is_busy: self.filling != Filling::Done || self.writer().is_some_and(Writer::is_sending),
+            is_busy: self.filling != Filling::Done
+                || self.predecessor.is_some()
+                || self.writer().is_some_and(Writer::is_sending),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
         };
         if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy

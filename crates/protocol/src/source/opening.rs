@@ -31,7 +31,9 @@ impl Source {
     /// Goes through as many phases as it can. In any of them, it fails once a later incarnation has begun.
     pub(super) fn take_over(&mut self, run: RunId) -> Result<(), Failure> {
         self.open(run)?;
-        let Some(id) = self.phase.identity() else { return Ok(()) };
+        self.follow_renewal()?;
+        // Until a renewal is answered, the later incarnation may be our own.
+        let Some(id) = self.phase.identity().filter(|_| self.renewal.is_none()) else { return Ok(()) };
         let entry = &self.up.view().sources[id.source];
         if entry.incarnation != id.incarnation {
             return Err(if entry.is_absent { Failure::Absent } else { Failure::Fenced });
@@ -39,10 +41,22 @@ impl Source {
         self.survey()?;
         if let Phase::Adopting(request, _) = self.phase
             && let Some(reply) = granted(&mut self.up, request)?
-            && let Phase::Adopting(_, writer) = std::mem::replace(&mut self.phase, Phase::Opening(None))
+        {
+            self.adopted(reply)?;
+        }
+        Ok(())
+    }
+
+    fn adopted(&mut self, reply: Reply) -> Result<(), Failure> {
+        if matches!(reply, Reply::SurveyAgain) && self.predecessor.is_some() {
+            self.renew(true);
+        } else if let Phase::Adopting(_, mut writer) =
+            std::mem::replace(&mut self.phase, Phase::Opening(None))
             && !matches!(reply, Reply::SurveyAgain)
         {
+            let outcome = self.predecessor.take().map_or(Ok(()), |old| writer.resume_from(*old));
             self.phase = Phase::Writing(writer);
+            return outcome;
         }
         Ok(())
     }
@@ -59,9 +73,8 @@ impl Source {
         let Some(Reply::Opened { source, incarnation }) = granted(up, id)? else { return Ok(()) };
         let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());
         let token_bytes = source_token_bytes(&graph, up.view().sources.get(source).ok_or_else(unknown)?);
-        let (packing, has_digests) = (self.packing, !self.is_member && up.view().roster.needs_digests());
-        let id =
-            Identity { run, graph, input, source, incarnation, secret, token_bytes, packing, has_digests };
+        let (packing, has_jury) = (self.packing, !self.is_member);
+        let id = Identity { run, graph, input, source, incarnation, secret, token_bytes, packing, has_jury };
         (self.phase, self.fenced_at) = (Phase::Surveying(id, Survey::default()), None);
         Ok(())
     }
@@ -78,7 +91,7 @@ impl Source {
             return Ok(());
         };
         let (writer, found) = Writer::new(id.clone(), findings, up.view())?;
-        let adoption = Adoption { found, roster, write_offs };
+        let adoption = Adoption { found, roster, write_offs, needs_jury: id.has_jury };
         let request = up.request(Request::Adopt { run, source, incarnation, adoption, secret });
         self.phase = Phase::Adopting(request, Box::new(writer));
         Ok(())

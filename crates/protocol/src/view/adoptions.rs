@@ -61,6 +61,11 @@ impl Adoptions {
         self.0.last().map_or(0, |(_, adopted)| adopted.extent)
     }
 
+    /// The token after those that the newest found from `start` on, without a gap.
+    pub(crate) fn found_until(&self, start: u64) -> u64 {
+        self.0.last().map_or(start, |(_, adopted)| adopted.first_missing(start))
+    }
+
     /// Whether the newest found this token beyond a gap.
     pub(crate) fn is_stray(&self, token: u64) -> bool {
         self.0

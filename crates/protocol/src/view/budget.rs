@@ -4,7 +4,9 @@
 
 use retune_rights::limits::*;
 
-use super::{Adopted, Fills, Placements, Profile, SourceEntry, Subscription, TableEntry, View};
+use super::{
+    Adopted, Fills, Jury, MAX_JURORS, Placements, Profile, SourceEntry, Subscription, TableEntry, View,
+};
 use crate::SecretHash;
 use crate::bounds::{Checked, at_most, check_packed_run, encoded_bytes};
 
@@ -18,8 +20,13 @@ impl Profile {
     }
 }
 
+impl Jury {
+    /// The number of a node takes two bytes at most.
+    pub(crate) const MAX_BYTES: usize = NUMBER + 1 + 2 * MAX_JURORS;
+}
+
 impl SourceEntry {
-    /// Without a note, adoptions or fills.
+    /// Without a note, adoptions, a jury or fills.
     pub(crate) const BASE_BYTES: usize = 6 * NUMBER + 3 + size_of::<SecretHash>();
 
     /// What the record of one more adoption takes.
@@ -31,6 +38,7 @@ impl SourceEntry {
         Self::BASE_BYTES
             + self.note.len()
             + encoded_bytes(&self.adoptions)
+            + self.jury.as_ref().map_or(0, |_| Jury::MAX_BYTES)
             + Fills::ENTRY_BYTES * self.fills.count()
     }
 }

@@ -175,13 +175,6 @@ impl Roster {
         self.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node)
     }
 
-    /// Whether a source that is no member must put a digest in its labels. Among three nodes any two pairs meet, so
-    /// only equal labels could give a position two contents. Among more, a digest would prevent nothing.
-    /// Once this is false, it stays so.
-    pub fn needs_digests(&self) -> bool {
-        self.0.len() <= 3
-    }
-
     /// Whether a survey may have passed over some node's blocks.
     pub fn has_write_offs(&self) -> bool {
         self.0.iter().any(|member| member.standing >= Standing::WrittenOff)

@@ -20,7 +20,8 @@ impl FillerShell {
         world.tally.fillers += 1;
         Some(FillerShell(
             Source::filler(run, input, entry.range.clone(), max_bytes, build, seed, SECRET)
-                .with_packing(packing),
+                .with_packing(packing)
+                .with_right(world.scenario.right_of_sources()),
         ))
     }
 }

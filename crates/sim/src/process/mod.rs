@@ -177,7 +177,9 @@ impl World {
             Seat::Node(index) => (Host::Node(index), Right::Member),
             Seat::Controller(index) => (Host::Controller(index), Right::Member),
             Seat::Operator => (Host::Client(pid), Right::Control),
-            Seat::Source { .. } | Seat::Filler { .. } => (Host::Client(pid), Right::Feed),
+            Seat::Source { .. } | Seat::Filler { .. } => {
+                (Host::Client(pid), self.scenario.right_of_sources())
+            }
             Seat::Consumer { .. } if self.scenario.trusts_consumers => (Host::Client(pid), Right::Member),
             Seat::Consumer { .. } => (Host::Client(pid), Right::Read),
             Seat::Rogue(abuse) => (Host::Client(pid), abuse.right()),

@@ -48,7 +48,8 @@ fn the_first_seeds_do_not_revive_overruled_blocks_when_both_their_holders_return
         (9000, crash(Target::Node(1), Return::Intact, 6000)),
         (9001, Fault::RestartSource { feed: 0, contradicts: true, zombie: None }),
     ];
-    let tally = holds(0..16, |index| script(index, 4, 40, 100, &faults));
+    // Only a member can store a block while it reaches one node.
+    let tally = holds(0..16, |index| Scenario { trusts_sources: true, ..script(index, 4, 40, 100, &faults) });
     assert!(tally.overruled_freed > 2 * tally.seeds, "the nodes did not return with overruled blocks");
 }
 

@@ -23,6 +23,13 @@ fn two_thousand_seeds_keep_every_promise() {
     assert!(!tally.smoothness.stall.is_zero());
 }
 
+/// As on a cluster without credentials, they need no juries.
+#[test]
+fn sources_that_are_members_keep_every_promise() {
+    let tally = holds(0..300, |seed| Scenario { trusts_sources: true, ..draw(seed) });
+    assert!(tally.disks_destroyed > 0 && tally.juries_renewed == 0);
+}
+
 #[test]
 fn a_thousand_nodes_keep_every_promise() {
     let tally = holds(2..4, |seed| Scenario::draw(seed, Some(1000)));
