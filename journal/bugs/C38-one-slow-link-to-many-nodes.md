@@ -2,7 +2,7 @@
 
 ## Status
 
-Open in part. A reader no longer gets almost nothing, but each answer may cross up to three times, so it may get only a third of what its link could carry.
+Open in part. A reader no longer gets almost nothing, and a slow link alone no longer has answers sent again. But if the nodes are short of CPU too, several may make one answer, and each copy crosses the link.
 Nothing is lost, and no answer is wrong. It is what [C8](C8-slow-links.md) left.
 
 ## How it showed
@@ -17,8 +17,10 @@ What had been sent still had to cross, so the queue grew, and the new connection
 
 It takes a queue of over 4 s that several nodes share. The tests of C8 give each connection a link of its own.
 
-What is left has another cause. A request stands at all three candidates of a frame, and a reader cancels it only once it has the answer. If that takes over 800 ms,
-the next candidate makes and sends the answer too (`ANSWER_TIMEOUT` in `node/work/takeover.rs`).
+There was a second cause. A request stands at all three candidates of a frame, and a reader cancels it only once it has the answer. If that took over 800 ms,
+the next candidate made and sent the answer too (`ANSWER_TIMEOUT` in `node/work/takeover.rs`).
+
+What is left was found by reading. Two candidates may both finish a task that is late, and a first holder still makes an answer again 800 ms after another has taken it over and finished it.
 
 ## Fix
 
@@ -27,21 +29,25 @@ A client blames a node only for what its own link does not explain (`uplink/down
 - It does not hang up while answers still come, from any node, to requests that are older than its unanswered ping, or while a long message gets further. Those are finite, and an answer to a newer request excuses nothing.
 - When a ping is 100 ms old, it pings three other nodes as *witnesses*. The node counts as silent only once one of them has answered, or nothing has come for a second.
 
-For the rest, a reader whose witnesses are slow might withdraw its requests from all but the first candidate. That was not tried: it would also stop takeovers whenever the nodes are slow to answer pings.
+A candidate that has heard that another has the result now leaves it at that, unless somebody relies on it first of all. If that other fails, whoever asked turns to the next.
 
 ## Tests
 
 `a_reader_gets_its_output_although_answers_wait_behind_those_of_other_nodes` in the simulator's `slow_links.rs`, whose nodes can now share a queue. Output that crosses in 20 s took 29 s on average, and takes 21 s.
 With a queue of 40 s the old code broke a promise. Two unit tests in `uplink/peers.rs` also fail without the fix. The outside check's scene held in two runs, one with the seed that had failed.
 
-The test of the same name in `tests/regressions/flow/test_slow_client_link.py` allows for two copies, and is still marked as open. On starved cores it failed in 4 runs of 23, with 24 to 36 of its 40 frames.
-There the first answers took over 800 ms to make, so copies got in between them.
+`a_reader_keeps_up_with_a_stream_that_...` there took 208 s for a stream of 80 s before the second cause was removed, and must take under 96 s.
+
+The test with the first one's name in `tests/regressions/flow/test_slow_client_link.py` allows for two copies, and is still marked as open. On starved cores it failed in 4 runs of 23, with 24 to 36 of its 40 frames.
+There the first answers took over 800 ms to make, so copies got in between them. Without the second cause it passed 8 runs of 8 on crowded cores, but took 21 to 37 s for output that crosses in 20 s.
 
 A source whose small blocks share one slow link to several nodes was not run. Neither was a queue of over 30 s on real connections, where a message that stands still for so long ends its connection.
 
 ## Cost
 
 A few more pings. If none of the witnesses answers, a client turns to others after 1 s and not 200 ms. While the stream flows, it hangs up on a node that is cut off later, by the time that its standing requests take to be answered.
+
+A result that is slow to leave a node which still answers pings is no longer made again by another after 800 ms. Of the timed tests, only those of slow links and of gateways were run with that change, and they pass.
 
 ## What was tried and failed
 

@@ -26,9 +26,10 @@ fn clients_whose_blocks_and_answers_take_many_seconds_get_them_through() {
     assert!(tally.longest_transfer.as_secs_f64() >= SECONDS_PER_FRAME, "no message was slow");
 }
 
+const FRAMES: u64 = 40;
+
 /// Three nodes answer at once, into one queue that needs `crossing` for all the output.
 fn behind_one_queue(index: u64, crossing: Duration) -> Scenario {
-    const FRAMES: u64 = 40;
     let mut scenario = steady(index, 3, |graph| !graph.is_sequential(), 1, Duration::from_millis(10));
     let workload = &mut scenario.programs[0];
     workload.lengthen(FRAMES, workload.period);
@@ -48,4 +49,17 @@ fn a_reader_gets_its_output_although_answers_wait_behind_those_of_other_nodes() 
         let mean = tally.simulated / SEEDS;
         assert!(mean < crossing * 13 / 10, "{mean:?} for output that crosses in {crossing:?}");
     }
+}
+
+#[test]
+fn a_reader_keeps_up_with_a_stream_that_its_slow_link_can_carry_once() {
+    const SEEDS: u32 = 8;
+    let (crossing, period) = (Duration::from_secs(60), Duration::from_secs(2));
+    let tally = holds(0..SEEDS.into(), |index| {
+        let mut scenario = behind_one_queue(index, crossing);
+        scenario.programs[0].lengthen(FRAMES, period);
+        scenario
+    });
+    let (mean, stream) = (tally.simulated / SEEDS, period * FRAMES as u32);
+    assert!(mean < stream * 12 / 10, "{mean:?} for a stream of {stream:?}");
 }

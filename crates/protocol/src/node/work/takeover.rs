@@ -23,7 +23,7 @@ use crate::{Bid, Job, Link, Message, Time, timeline};
 const BID_INTERVALS: (Duration, Duration) = (ms(40), ms(500));
 /// A task is taken over only if that saves so much time.
 const MIN_GAIN: Duration = ms(75);
-/// A holder that has the result gets this long to answer, and whoever asked to cancel their requests here.
+/// A holder that has the result gets this long to answer, and whoever relies on us first to cancel their requests here.
 const ANSWER_TIMEOUT: Duration = ms(800);
 /// However deep the backlog, only so many of the most urgent tasks are bid for or taken over.
 const MAX_CONTESTED: usize = 64;
@@ -220,6 +220,9 @@ impl Work {
             let contest = entry.contest.as_ref().expect("they have a contest");
             let theirs = match contest.rival {
                 _ if entry.phase != Phase::StandingBy => continue,
+                // Its answer may be on a slow link, where ours would only queue behind it. If it has failed instead,
+                // whoever asked will turn to us.
+                Some(Rival { left: None, .. }) if !self.is_first(demand, job) => continue,
                 Some(rival) => rival.left(now),
                 None if hedging && contest.is_runnable() && input.was_passed_over(up, contest.frame) => {
                     Duration::MAX
