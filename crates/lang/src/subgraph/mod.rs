@@ -15,18 +15,25 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use retune_graph::{Graph, Read, Slice, StageId, StreamId, TableId};
+use retune_graph::{Graph, Read, Shape, Slice, StageId, StreamId, TableId};
 
 use crate::addressing::local_bytes;
+use crate::copy::compiled_steps;
+use crate::ir::{Step, for_each_step};
 pub use crate::jit::Interruption;
 use crate::jit::{Calls, Code, MAX_WIDTH, Memory};
 use inline::Inlined;
-use partition::Group;
+use partition::{Group, MAX_PERIOD_WORK};
 
 /// One call handles at most this many bytes, so that they are still in cache for the next stage.
 const CHUNK_BYTES: usize = 256 << 10;
 /// Or this much [`crate::ir::Body::work`] in each lane, so that a call needs no polling.
 const CHUNK_WORK: f64 = (1 << 22) as f64;
+/// No plan counts the memory for compiling a loop, so it must fit in a node's reserve.
+const MAX_COMPILING_BYTES: usize = 8 << 20;
+/// What that takes for each step, and more for each load or store whose lanes are not neighbours in memory.
+const BYTES_PER_STEP: usize = 2 << 10;
+const BYTES_PER_SCATTERED_ACCESS: usize = 20 << 10;
 
 pub struct Subgraph {
     pub members: Vec<Member>,
@@ -70,10 +77,39 @@ pub struct Product {
 
 /// The subgraphs among these stages of a piece, for one slice, with writers before readers.
 pub fn subgraphs(graph: &Graph, stages: &[StageId], slice: &Slice) -> Vec<Subgraph> {
-    partition::groups(graph, stages, slice)
-        .iter()
-        .filter_map(|group| Subgraph::compile(graph, group, slice))
-        .collect()
+    subgraphs_within(graph, stages, slice, MAX_PERIOD_WORK)
+}
+
+/// A period's size is known only once it has been written out. A group that proves too large is parted again, more finely.
+fn subgraphs_within(graph: &Graph, stages: &[StageId], slice: &Slice, max_work: f64) -> Vec<Subgraph> {
+    let mut subgraphs = Vec::new();
+    for group in partition::groups(graph, stages, slice, max_work) {
+        let inlined = inline::inline(graph, &group, slice);
+        if compiling_bytes(&group, &inlined) <= MAX_COMPILING_BYTES {
+            subgraphs.extend(Subgraph::compile(&group, inlined));
+        } else {
+            drop(inlined);
+            let stages = Vec::from_iter(group.stages.iter().map(|&(stage, _)| stage));
+            subgraphs.extend(subgraphs_within(graph, &stages, slice, 0.75 * group.size.period_work()));
+        }
+    }
+    subgraphs
+}
+
+fn compiling_bytes(group: &Group, Inlined { body, shapes, .. }: &Inlined) -> usize {
+    let ends_in_lanes = |shape: &Shape| shape.axes.last().is_some_and(|axis| group.lanes.contains(axis));
+    let is_scattered = match group.lanes.is_empty() {
+        // Unless it is serial, its lanes are periods.
+        true => !group.is_serial,
+        false => !shapes.reads.iter().chain(&shapes.writes).all(ends_in_lanes),
+    };
+    let mut bytes = compiled_steps(body) as usize * BYTES_PER_STEP;
+    for_each_step(&body.steps, &mut |step| {
+        if is_scattered && matches!(step, Step::Load(_) | Step::Store(_)) {
+            bytes += BYTES_PER_SCATTERED_ACCESS;
+        }
+    });
+    bytes
 }
 
 impl Member {
@@ -92,9 +128,8 @@ impl Product {
 
 impl Subgraph {
     /// `None` if the loop would not fit its ports. The stages then fire one by one.
-    fn compile(graph: &Graph, group: &Group, slice: &Slice) -> Option<Subgraph> {
-        let Inlined { body, shapes, rates, members, imports, products, tables, chunk } =
-            inline::inline(graph, group, slice);
+    fn compile(group: &Group, inlined: Inlined) -> Option<Subgraph> {
+        let Inlined { body, shapes, rates, members, imports, products, tables, chunk } = inlined;
         let locals_bytes = body.arrays.iter().map(|array| local_bytes(array, MAX_WIDTH)).sum();
         let lanes: Vec<String> = group.lanes.iter().map(|axis| axis.name.clone()).collect();
         let code = Code::compile(

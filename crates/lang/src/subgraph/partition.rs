@@ -11,7 +11,7 @@ use retune_graph::{Axis, Graph, Rate, Read, Slice, StageId, components};
 use super::stage::{Form, Inlinable};
 
 /// The most work in one period. More would outgrow the instruction cache, and be slow to compile.
-const MAX_PERIOD_WORK: f64 = 12_000.0;
+pub const MAX_PERIOD_WORK: f64 = 12_000.0;
 /// With a delay of this many firings, the stages of a loop can take turns on batches that are worth starting.
 const LONG_DELAY: u64 = 256;
 /// A stage without state joins the serial stages on both sides of it unless it is heavier than this.
@@ -39,15 +39,15 @@ pub fn has_long_delay(read: &Read) -> bool {
 }
 
 impl Size {
-    /// `None` if the period would be too long.
-    fn of(mut sizes: impl Iterator<Item = Size>) -> Option<Size> {
+    /// `None` if the period would be more than `max_work`.
+    fn of(mut sizes: impl Iterator<Item = Size>, max_work: f64) -> Option<Size> {
         let first = sizes.next()?;
         let sum = sizes.try_fold(first, |a, b| {
             let per = (a.periods.per / a.periods.per.gcd(&b.periods.per)).checked_mul(b.periods.per)?;
             let periods = Rate { count: a.periods.count.gcd(&b.periods.count), per };
             Some(Size { periods, work_per_position: a.work_per_position + b.work_per_position })
         });
-        sum.filter(|size| size.period_work() <= MAX_PERIOD_WORK)
+        sum.filter(|size| size.period_work() <= max_work)
     }
 
     pub fn period_work(&self) -> f64 {
@@ -71,16 +71,18 @@ struct Knot {
 struct Partition<'a> {
     graph: &'a Graph,
     stages: &'a [StageId],
+    max_work: f64,
     inlinables: Vec<Option<Inlinable>>,
     /// Writers come before readers.
     knots: Vec<Knot>,
     knot_of: Vec<usize>,
 }
 
-pub fn groups(graph: &Graph, stages: &[StageId], slice: &Slice) -> Vec<Group> {
+/// None has more than `max_work` in a period.
+pub fn groups(graph: &Graph, stages: &[StageId], slice: &Slice, max_work: f64) -> Vec<Group> {
     let inlinables: Vec<_> = stages.iter().map(|&stage| Inlinable::of(graph, stage, slice)).collect();
     let mut partition =
-        Partition { graph, stages, inlinables, knots: vec![], knot_of: vec![0; stages.len()] };
+        Partition { graph, stages, max_work, inlinables, knots: vec![], knot_of: vec![0; stages.len()] };
     partition.tie_knots();
     partition.bridge_serial_knots();
     (0..partition.knots.len()).for_each(|knot| partition.place(knot));
@@ -130,7 +132,7 @@ impl<'a> Partition<'a> {
                 .iter()
                 .map(size)
                 .collect::<Option<Vec<_>>>()
-                .and_then(|sizes| Size::of(sizes.into_iter()));
+                .and_then(|sizes| Size::of(sizes.into_iter(), self.max_work));
             let first = stages[0];
             let is_serial = stages.len() > 1
                 || writers[first].contains(&first)
@@ -178,7 +180,8 @@ impl<'a> Partition<'a> {
     /// Makes one group of a knot's and those of `others`, unless it would be too large.
     fn merge(&mut self, knot: usize, others: Vec<usize>) -> bool {
         let roots: BTreeSet<usize> = others.into_iter().chain([knot]).map(|it| self.root(it)).collect();
-        let Some(size) = Size::of(roots.iter().filter_map(|&root| self.knots[root].size)) else {
+        let Some(size) = Size::of(roots.iter().filter_map(|&root| self.knots[root].size), self.max_work)
+        else {
             return false;
         };
         let first = *roots.first().expect("the knot has a root");

@@ -1,4 +1,5 @@
 mod abandoning;
+mod compiling;
 mod conversions;
 mod errors;
 mod fuzz;
