@@ -7,6 +7,9 @@ use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_graph::{Name, Part, gather};
 
+/// A carry is counted at its length, so its buffer may be longer by only one of so many parts of that.
+const SPARE_PARTS: usize = 16;
+
 /// Consecutive tokens of one stream in one buffer. The oldest are dropped when room runs out.
 pub(crate) struct Tape {
     /// What it holds now.
@@ -111,6 +114,14 @@ impl Tape {
         if is_most { part } else { Part { bytes: Buffer::copy_of(&part.bytes).freeze(), ..part } }
     }
 
+    /// Tokens that leave as carry. If they are nearly all of the buffer they stay in it, since a copy of a long history
+    /// would be in memory beside both the tape and the carry that came in.
+    pub fn carry(&self, tokens: Range<u64>) -> Bytes {
+        let bytes = self.share(tokens).bytes;
+        let fills_it = self.buffer.len() - bytes.len() <= bytes.len() / SPARE_PARTS;
+        if fills_it { bytes } else { Buffer::copy_of(&bytes).freeze() }
+    }
+
     /// The buffer, unless results share it.
     pub fn into_buffer(self) -> Option<Buffer> {
         Arc::into_inner(self.buffer)
@@ -122,5 +133,23 @@ impl Tape {
 
     fn bytes_mut(&mut self) -> &mut [u8] {
         Arc::get_mut(&mut self.buffer).expect("kernels keep none of the parts that they read")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_graph::{Region, StreamId};
+
+    use super::*;
+
+    #[test]
+    fn a_carry_keeps_its_tape_alive_only_if_it_nearly_fills_it() {
+        for (first, is_shared) in [(50, true), (100, false)] {
+            let name = Name { stream: StreamId(0), tokens: 0..0, region: Region::default() };
+            let mut tape = Tape::new(name, 1, Buffer::zeroed(1000), first, &[]);
+            tape.extend(1000);
+            let carry = tape.carry(first..1000);
+            assert_eq!((carry.len() as u64, tape.into_buffer().is_none()), (1000 - first, is_shared));
+        }
     }
 }
