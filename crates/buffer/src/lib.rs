@@ -22,7 +22,7 @@ use std::ptr::NonNull;
 
 use bytes::Bytes;
 
-pub use pool::{Usage, reserve, usage};
+pub use pool::{Usage, limit, reserve, usage};
 
 /// The alignment of every buffer, and the unit of its capacity. It suits direct disk I/O and any SIMD load.
 pub const PAGE: usize = 4096;

@@ -2,6 +2,7 @@
 //!
 //! Resident memory may exceed the most that was lent out in the last few seconds by a sixteenth and a little
 //! more. That slack absorbs the gaps between buffers, without which a steady load would fault for ever.
+//! But nothing idle is kept beyond the process's [`limit`].
 
 use std::ptr::NonNull;
 use std::sync::{Mutex, MutexGuard};
@@ -44,6 +45,11 @@ pub fn reserve(bytes: usize) {
     }
 }
 
+/// From now on, idle pages go back to the system as soon as the pool has more than `bytes`. No buffer is refused.
+pub fn limit(bytes: usize) {
+    lock().limit(bytes);
+}
+
 pub fn take(pages: usize) -> NonNull<u8> {
     let mut pool = lock();
     let start = pool.take(pages);
@@ -78,6 +84,7 @@ struct Pool {
     regions: Vec<Region>,
     lent: usize,
     reserved: usize,
+    limit: usize,
     /// The most that was lent in each of the last seconds, the newest first.
     peaks: [usize; REMEMBERED],
     /// Whether a thread is running [`sweep`].
@@ -86,7 +93,14 @@ struct Pool {
 
 impl Pool {
     const fn new() -> Pool {
-        Pool { regions: Vec::new(), lent: 0, reserved: 0, peaks: [0; REMEMBERED], swept: false }
+        Pool {
+            regions: Vec::new(),
+            lent: 0,
+            reserved: 0,
+            limit: usize::MAX,
+            peaks: [0; REMEMBERED],
+            swept: false,
+        }
     }
 
     fn resident(&self) -> usize {
@@ -113,6 +127,13 @@ impl Pool {
         self.lent -= pages * PAGE;
     }
 
+    fn limit(&mut self, bytes: usize) {
+        self.limit = bytes;
+        if self.resident() > bytes {
+            self.shrink();
+        }
+    }
+
     fn forget_a_second(&mut self) {
         self.peaks.rotate_right(1);
         self.peaks[0] = self.lent;
@@ -121,7 +142,8 @@ impl Pool {
 
     fn shrink(&mut self) {
         let peak = self.peaks.into_iter().fold(0, usize::max);
-        let mut excess = self.resident().saturating_sub(self.reserved.max(peak + peak / 16 + SLACK));
+        let kept = self.reserved.max(peak + peak / 16 + SLACK).min(self.limit);
+        let mut excess = self.resident().saturating_sub(kept);
         for region in self.regions.iter_mut().rev() {
             excess = excess.saturating_sub(region.release(excess));
         }
@@ -145,6 +167,20 @@ mod tests {
         assert_eq!(pool.resident(), 64 << 20);
         (0..REMEMBERED).for_each(|_| pool.forget_a_second());
         assert_eq!(pool.resident(), SLACK);
+    }
+
+    #[test]
+    fn idle_memory_does_not_take_the_pool_beyond_its_limit() {
+        let mut pool = Pool::new();
+        pool.limit(64 << 20);
+        let [first, _] = [8, 32].map(|mib| pool.take((mib << 20) / PAGE));
+        pool.give_back(first, (8 << 20) / PAGE);
+        // This one does not fit in the gap.
+        let last = pool.take((32 << 20) / PAGE);
+        assert_eq!(pool.resident(), 64 << 20);
+        pool.give_back(last, (32 << 20) / PAGE);
+        pool.limit(40 << 20);
+        assert_eq!(pool.resident(), 40 << 20);
     }
 
     #[test]

@@ -63,6 +63,11 @@ impl Settings {
         )
     }
 
+    /// What the allowance leaves for buffers, busy or idle, if code, stacks and the heap take `other_bytes`.
+    pub(crate) fn buffer_bytes(&self, other_bytes: u64) -> usize {
+        self.memory_bytes.saturating_sub(other_bytes).max(budget(self.memory_bytes - PROCESS_BYTES)) as usize
+    }
+
     pub(crate) fn limits(&self) -> Limits {
         let (memory, usual) = (self.memory_bytes as usize, Limits::default());
         Limits {

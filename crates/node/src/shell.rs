@@ -190,11 +190,13 @@ impl Shell {
         }
         self.workers.tick();
         self.node.meter_client_links(self.links.client_bytes());
-        let traffic = self.links.total();
+        let (traffic, resident_bytes) = (self.links.total(), meters::resident_bytes());
+        let other_bytes = resident_bytes.saturating_sub(retune_buffer::usage().resident as u64);
+        retune_buffer::limit(self.settings.buffer_bytes(other_bytes));
         self.node.meter(Meters {
             processor: meters::process_time(),
             workers: self.workers.time(),
-            resident_bytes: meters::resident_bytes(),
+            resident_bytes,
             received_bytes: traffic.received_bytes,
             sent_bytes: traffic.sent_bytes,
             disk_busy: self.writer.busy(),
