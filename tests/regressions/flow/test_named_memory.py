@@ -20,7 +20,6 @@ PROGRAMS = {
     "state behind a delay": ('[stages.slow]\nkind = "smooth"\nweight = 0.5\nfrom = "x"\n[stages.wide]\nkind = "add"\nfrom = ["x", { stream = "slow", delay = 65000 }]', 150_000),
     "held tokens": ('[stages.wide]\nkind = "fir"\nfrom = "x"\ntaps = 3\ndecimate = 65000', 200_000),
 }  # fmt: skip
-LONG_CARRIES = ["a loop", "state behind a delay"]
 
 
 def named_mib(folder, text, nodes):
@@ -51,23 +50,13 @@ def assert_within(bed, mib):
     assert peak_mib(bed) <= 1.25 * mib, f"a node with --memory {mib}MiB has had {peak_mib(bed)} MiB resident"
 
 
-@pytest.mark.parametrize("name", [name for name in PROGRAMS if name not in LONG_CARRIES])
+@pytest.mark.parametrize("name", PROGRAMS)
 def test_the_memory_that_a_refusal_names_will_do(bed, name):
     assert_within(bed, run_in_the_named_memory(bed, *PROGRAMS[name], nodes=3))
 
 
-@pytest.mark.parametrize("name", LONG_CARRIES)
-def test_a_long_carry_runs_to_its_end_on_nodes_of_the_named_size(bed, name):
-    run_in_the_named_memory(bed, *PROGRAMS[name], nodes=3)
-
-
-@pytest.mark.open_bug("C15", timing=True)
-@pytest.mark.parametrize("name", LONG_CARRIES)
-def test_the_named_memory_will_do_for_a_long_carry(bed, name):
-    assert_within(bed, run_in_the_named_memory(bed, *PROGRAMS[name], nodes=3))
-
-
-@pytest.mark.open_bug("C15", timing=True)
+# It needs over 20 s of a core, which crowded cores do not give it within its 120 s.
+@pytest.mark.timed
 def test_the_named_memory_will_do_for_a_carry_that_is_larger_than_any_one_node(bed):
     stages = PROGRAMS["a loop"][0].replace("65000", "200000")
     assert_within(bed, run_in_the_named_memory(bed, stages, 400_000, nodes=8))
