@@ -12,7 +12,7 @@ backlog is small.
 The system allocator maps and unmaps large blocks, so every page is faulted in and cleared each time. Size classes would
 cure that, but idle buffers of one size are then useless to another, and a switch changes the sizes. The pool instead
 lends the lowest gap that fits in one reserved region of huge pages, and releases whole idle 2 MiB chunks beyond the peak
-of the last four seconds plus a sixteenth.
+of the last four seconds plus a sixteenth, or beyond what a node's `--memory` leaves for it.
 
 `cargo run --release -p retune-buffer --example churn` fills buffers while 256 MiB are alive. Core-seconds per GB, three
 alternating runs on a busy machine:

@@ -456,7 +456,7 @@ and no node exceeded its memory or disk. In `calm`, `overload` and `guests` the 
 ## After the last fixes
 
 2027-01-05. By someone who wrote none of the fixes, with optimised debug builds, on 8 to 19 cores of a machine under a load of 110 to 370, much of it the check's own.
-**No token was wrong, no acknowledged input was lost, and no process died by itself. Nodes did exceed their memory.** Two new bugs are open: [C43](bugs/C43-starved-loop-beyond-memory.md) and [G15](bugs/G15-orders-beside-a-starved-stream.md).
+**No token was wrong, no acknowledged input was lost, and no process died by itself. Nodes did exceed their memory.** Two new bugs were found, and have since been fixed: [C43](bugs/C43-starved-loop-beyond-memory.md) and [G15](bugs/G15-orders-beside-a-starved-stream.md).
 
 `checks/outside` made 117 runs, and went through every scene on bdfc15a. A seed's scene is the one at the seed's remainder in the row's list. Runs that are not named kept every promise.
 

@@ -2,9 +2,8 @@
 
 ## Status
 
-Open in part. On exactly the size that a refusal names, a long carry on three busy nodes still peaks at up to 126% of `--memory`. It had reached 149%.
-The output is exact. To be safe, give each node half as much again as a refusal names. That rule was not run, and the cause of what is left was not found.
-With one of eight nodes killed, its stand-in reached 107% in one run. The tests allow 125%, as all such tests do.
+Fixed. On exactly the size that a refusal names, the worse of the two long carries on three busy nodes peaked at 90% to 99% of `--memory` in 28 runs. It had reached 149%, and after the first fixes 126%.
+With one of eight nodes killed, its stand-in once reached 107%. That was before the last fixes, and was not run again. The tests allow 125%, as all such tests do.
 
 ## How it showed
 
@@ -20,6 +19,9 @@ The size in a refusal would not have done either. It left out the 20 MiB that a 
 A long carry went beyond it for three more reasons. A saver gathered the whole snapshot at once, however many nodes shared the state. Nodes set aside twice the
 history for each tape, which left no room to keep the carry for the next snapshot, so that had to be replayed. And the replay ran beside the live chain, each with a tape and a new carry.
 
+What was left after that was traced by listing the live buffers at each peak. A task had its carry three times, and the node counted two: as it came in, on the tape, and copied from there to go out.
+A need of a quarter of a block kept the whole block alive. And the pool kept 10 to 16 MiB of idle pages on top, however near the process was to its allowance. The heap played no part.
+
 ## Fix
 
 - `compiler/src/cost/peak.rs` names the real first units, also of guests, and the units of the sixteen largest rare firings. Each piece counts its largest. A first unit counts only until the floor has passed it.
@@ -29,19 +31,25 @@ history for each tape, which left no room to keep the carry for the next snapsho
 - A saver has a sixteenth of its memory on the way, or two chunks (`node/snapshots.rs`). Chunks are 4 MiB, and are cut between tokens if the first axis is too short.
   It asks every shard for one element at once, so that those which must replay do so together.
 - While a task with carry runs, another starts only if its new carry fits too (`node/work/running.rs`).
+- A carry that nearly fills its tape leaves in it, uncopied (`exec/src/tape.rs`). Plans still count two and a half, which is now slack.
+- An answer of under half its buffer is copied, where it was a quarter (`node/serve.rs`).
+- The pool keeps no idle pages beyond what `--memory` leaves after code, stacks and the heap, as measured at each tick (`buffer/src/pool.rs`).
 
 ## Tests
 
 `compiler/tests/main/memory.rs`. On a cluster, two each in `tests/regressions/computation/test_delays.py` and `tests/regressions/flow/test_long_memory_programs.py`, which failed before.
 `tests/regressions/flow/test_named_memory.py` runs six programs to their ends on the size that was named. The three without a long carry peaked at 60% to 68% of it.
 The one on eight nodes reached 143% without the last three changes. The two long carries on three nodes reached 97% and 109% in that run, so they do not show the bug every time.
-For tapes, `a_long_history_takes_its_own_size_on_a_tape_and_no_more` in `exec/src/schedule.rs`, which was not run without the fix. No random programs were tried.
+For tapes, `a_long_history_takes_its_own_size_on_a_tape_and_no_more` in `exec/src/schedule.rs`, which now counts the tapes and the carry together. No random programs were tried.
+It was seen to fail with the carry copied. So were the new unit tests in `tape.rs`, `serve.rs` and `pool.rs`, each without its fix.
+On crowded cores, state behind a delay peaked at 174 to 209 MiB of 173 in eight runs just before those three fixes, at 148 to 201 with only the first, and at 156 to 172 in 28 runs with all.
 
 ## Cost
 
 Some programs that ran, in more memory than they were allowed, are refused. A search that nothing fits takes two or more times as long.
 Snapshots are cut in other places, so the protocol's version and the control store's format have changed. A large one is stored a few chunks at a time.
 In little memory, tasks with carry take turns, even if cores are idle. Neither was measured.
+Nor were these: an answer of a quarter to a half of its buffer is copied once more, and a node that is near its allowance touches fresh pages more often.
 
 ## What was tried and failed
 
@@ -62,8 +70,8 @@ Two older tests were changed, and by reading are as strict. `a_plan_that_fits_no
 The simulator's check of a proposal passes the floor, as the planner does, or it would count a first unit that will never run again.
 
 With the last three changes, the marks were taken off. Repeated on crowded cores, some with slow syncs, state behind a delay then peaked at 101% to 126% in twelve runs, of which two were beyond the limit,
-and the loop at 84% to 104%, which leaves little more room than one copy of its carry takes. So both are marked again. The carry on eight nodes stayed at 88% to 94% in fourteen runs. But in three more, on overloaded cores, its output had not ended after 120 s.
-Whether it was slow or stuck was not found out, so that one is marked too.
+and the loop at 84% to 104%, which leaves little more room than one copy of its carry takes. That led to the last three fixes. The carry on eight nodes stayed at 88% to 94% in fourteen runs. But in three more, on overloaded cores, its output had not ended after 120 s.
+It seems to have been slow, and not stuck: it needs over 20 s of a core. Two runs at once, beside twelve busy loops on one core, took 175 s with their staging. Both ended, and in the one that was read the output never paused for long. That test now has cores of its own.
 
 `tests/regressions/flow/test_large_snapshots.py` kills every node after a snapshot that is cut between tokens, and compares all output. It held, with no axis and with a short one.
 By reading, tasks that take turns cannot hang, since one waits only while another runs. In little memory a slow guest with state can hold up the main chain for one of its tasks, as on one core. That was not staged.

@@ -39,7 +39,7 @@ The cache of blocks gives way to unsent answers, and to what tasks really hold (
 Short answers are copied once more. A result whose asker is behind may leave the cache, and is then computed again. A node with little memory may wait up to a tick
 of 20 ms before it sends a busy link more. None of this was measured.
 
-The limit can still be passed by one answer for each link that is stuck, and an answer can keep four times its length alive.
+The limit can still be passed by one answer for each link that is stuck, and an answer can keep four times its length alive, or twice since [C15](C15-memory-of-the-worst-position.md).
 
 ## What was tried and failed
 

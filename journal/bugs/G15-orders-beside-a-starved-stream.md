@@ -1,8 +1,8 @@
-# G15: on starved cores, while input flows, a `drain` or a switch can take over 25 s
+# G15: on starved cores, while input flows, a `drain` or a switch could take over 25 s
 
 ## Status
 
-Open. It is what [G12](G12-orders-on-starved-cores.md) left. Output flows meanwhile, and is right.
+Fixed, with [C43](C43-starved-loop-beyond-memory.md). The preparer still gives way to workers that get their cores, so a written stage that takes seconds to compile still holds up an order on a starved core.
 
 ## How it showed
 
@@ -11,21 +11,21 @@ In the record that was read, the drain's plan stayed proposed for all 25 s while
 
 ## Cause
 
-Not traced. The preparer still takes the lowest priority beside workers that get their cores, and may then starve, but that is inferred.
-These runs were on bdfc15a, before the last change to that rule.
+The drain's plan had slices of 8 lanes, whose loops took 0.3 s or more of a core each to compile, on every node. In the run that was traced, a node's heap grew slowly through all 25 s, as it does while a loop is compiled.
+At the preparer's priority, with the whole cluster on one core, that was too long.
 
 ## Fix
 
-None.
+That of C43. Those loops now take about 15 ms.
 
 ## Tests
 
-`test_privileged_a_drain_returns_on_a_starved_core` in `tests/regressions/outside/test_starved_loop.py` is marked as open.
+`test_privileged_a_drain_returns_on_a_starved_core` in `tests/regressions/outside/test_starved_loop.py`. Its run failed once more just before the fix, and kept every promise in seven of seven with it.
 
 ## Cost
 
-None.
+See C43.
 
 ## What was tried and failed
 
-Nothing. It was found after the last fixes.
+Nothing.

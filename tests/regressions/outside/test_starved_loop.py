@@ -1,4 +1,4 @@
-"""A feedback loop under load, with a whole cluster on one or two cores. This has not been reduced, so the outside check stages it."""
+"""A feedback loop under load, with a whole cluster on one or two cores, as the outside check stages it."""
 
 import os
 import re
@@ -22,12 +22,10 @@ def assert_kept(promise, scene, seed, cores, folder):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("C43", timing=True)
 def test_privileged_a_starved_loop_under_faults_stays_within_memory(tmp_path):
     assert_kept("P75", "storm", "13257935", 2, tmp_path)
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G15", timing=True)
 def test_privileged_a_drain_returns_on_a_starved_core(tmp_path):
     assert_kept("P48", "rolling", "7196233", 1, tmp_path)
