@@ -9,17 +9,14 @@ E switches that stall output, F other broken promises, and G what was seen but n
 
 | bug | what happens |
 |---|---|
-| [A22](A22-two-faced-source.md) | A hostile source can give two contents to tokens that it writes itself |
 | [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock |
-| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled |
 | [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry |
-| [C43](C43-starved-loop-beyond-memory.md) | On starved cores, a node under a feedback loop goes to one and a half times its memory |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s |
@@ -28,7 +25,6 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |
-| [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch can take over 25 s |
 
 ## Fixed
 
@@ -55,6 +51,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [A19](A19-retired-output-grew.md) | A removed output grew when it was retired |
 | [A20](A20-planted-blocks.md) | A caller with `feed` could plant other bytes for acknowledged input on a node that did not hold it |
 | [A21](A21-gateways-of-two-inputs.md) | Gateways of different inputs pooled each other's samples |
+| [A22](A22-two-faced-source.md) | A hostile source could give two contents to tokens that it wrote itself |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros |
@@ -94,6 +91,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C12](C12-exit-in-a-takeover.md) | A gateway exited in the middle of a takeover |
 | [C13](C13-split-generator.md) | A stage with no `Read` killed every node when it was split |
 | [C14](C14-large-ports-little-work.md) | A one-line written stage took gigabytes and half a minute to compile |
+| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
 | [C16](C16-node-too-small.md) | A node that was too small built the kernels all the same, and blocked every later plan |
 | [C17](C17-large-units.md) | A unit with over 1 GiB of output was never delivered |
 | [C18](C18-add-at-rest.md) | `add` never returned if the stream rested with three plans in force |
@@ -115,6 +113,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why |
 | [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog |
 | [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there |
+| [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory |
@@ -153,3 +152,4 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch |
+| [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s |
