@@ -9,9 +9,13 @@ Take two runs in which the active gateway misses a heap while its standby is sil
 In the second, the standby comes back just after T, with the heap. No other process has the heap, and until T each of them sees just what it saw in the first run. So it becomes zeros here too.
 By the time the standby wakes, those zeros are acknowledged, and beams may have been made of them, so they cannot be replaced. The zeros are flagged.
 
-Only T can be chosen. A second review found that the 2 s which it was put time before samples, and made it a minute. It weighed two more ideas:
+The same two runs cover the other limits. A buffer is finite, so in the first run the zeros must come before it overflows, or every antenna is lost. That holds for another slice's buffer too, if its room waits for this one.
+A gateway that is told to stop must hand over the other antennas of that frame before it goes (P82), and a frame is stored whole.
+
+Only T can be chosen. A second review found that the 2 s which it was put time before samples, and made it a minute. More ideas were weighed:
 
 - The kernel of a paused process still answers, and that of a dead machine does not. But a process may hang for ever too, so T stays finite for both, and one that is cut off looks like the dead one.
+- Later frames could be stored beyond the gap, and the buffer freed. But the disks are finite too, so that would only raise T, and those frames would not be acknowledged.
 - To wait until the buffer fills would stop output for hours at a low rate, and for good if the digitisers stop. All that time the other antennas would be only in one gateway's memory.
 
 ## How it showed
@@ -29,7 +33,7 @@ They also take a [link between the gateways](C27-pooling-needs-a-controller.md).
 It is then awaited for a minute, for whatever it holds or may have heard, and that time does not count against it once it is back. If the buffer gets crowded meanwhile, the old limits hold for the rest
 of that silence, so that the buffer drains and has slack again. A gateway that starts also respects another for that minute, and the controller keeps a notice for 90 s.
 
-The cluster frees no room while output waits. So after half a second the gateway asks the controller after the other slices, those of other inputs too. One that is crowded, and cannot store, ends the wait as its own buffer would.
+The cluster frees no room while output waits. So after half a second the gateway asks the controller after the other slices, those of other inputs too. One that is crowded for want of room ends the wait as its own buffer would, if the readers have caught up.
 
 ## Tests
 
@@ -45,7 +49,7 @@ In one run of its case with a buffer of 4 MiB, the other slice lost no heap, whe
 That of C27. Also, in the minute after a gateway of a pair hangs or its machine dies, output waits at the first heap that the other misses, until that minute ends or the buffer is crowded.
 So does the end of the stream, and so does the successor of a gateway that had no standby and whose machine died. A gateway that is killed on a live machine is seen to have exited, and is not awaited.
 
-A notice has one more field, so gateways of builds from before and after it do not pool. While output waits, the gateway probes each other slice up to ten times a second.
+A notice has more fields. The protocol's version is raised for that, so the controller refuses a gateway of another build, which would not pool. While output waits, the gateway probes each other slice up to ten times a second.
 
 ## What was tried and failed
 
@@ -72,3 +76,13 @@ With three at a time, all four passed.
 A sender that is made to stand still for 0.5 s, before a heap and again before its antenna 5, gives just that loss. Either stall alone gives none. Those heaps trail by more than `--wait`, so the gateways are right.
 No sender can rule such stalls out, so it now notes each heap that it sent 0.19 s or more after the first of its round. The tests that demand every sample allow flagged zeros for those heaps, and for no others.
 `test_control_a_sender_that_stands_still_...` stages it.
+The excuse was checked by a second reader. It covers only heaps that were timed as late, and what is stored must still be exact or flagged. It is wider than need be if the stall comes before half of a round is sent.
+The check had come to take its length from the flags, and fixes it again. The control now requires that its stall is noted.
+
+Giving up for another slice was attacked too, by reading. It lost a standby's samples for nothing in three ways, which are mended.
+
+- The other slice was crowded because nodes hung. A gateway now says whether it lacks room. `a_silent_gateway_is_still_awaited_...` is in `gateway/pool/`.
+- The cluster was full behind a reader that had stopped, so going on freed nothing.
+- Once it had begun, it lasted as long as that slice was crowded, and a sound standby with no link supplied nothing meanwhile. `other_slices_count_only_while_...` has these two.
+
+The field was first added with no new version of the protocol, so a mixed pair would have pooled nothing, and said nothing. `the_encoding_of_a_notice_...` now fails at any such change.

@@ -2,21 +2,24 @@
 
 ## Status
 
-Open if the slice has not heard its digitisers since that clock went wrong, and is still silent when one of these happens:
+Open if the cluster cannot hold the jump, and no fix is possible for that. All of these must be so, in an array of two or three slices:
 
-- The neighbour needs room: its buffer is a quarter full while the cluster is full, or three quarters full for any reason, such as nodes that hang.
-- No gateway of the neighbour has heard its digitiser for a minute.
+- The slice has not heard its digitisers since that clock went wrong.
+- The readers have caught up with it, and the neighbour's samples still find no room.
+- The neighbour's buffer is a quarter full at the cluster's limit, or three quarters while nodes refuse its blocks.
 
-It then loses as many seconds as the clock is ahead. Fixed otherwise, however long the silence, and whatever is restarted. It takes an array of two or three slices.
+The slice then loses as many seconds as the clock is ahead. Fixed otherwise, however long the silence, and whatever hangs, stops or is restarted.
 
-No fix is possible for a full cluster or a stopped digitiser. Take two runs in which the lone digitiser's timestamps begin 42 s after the origin, and the other slice hears nothing. In the first, that clock is right,
-and the other digitisers are dead. Zeros must be written for them up to the jump, or the neighbour's buffer overflows, or its last samples never come out.
-In the second the clock is wrong, and the others start just afterwards. Until then every process has received the same packets at the same times, so the same zeros are written, and acknowledged input is never replaced.
-A gateway's monotonic clock says nothing of a first heap. Only a trusted time of day would differ, and clocks need not agree here (P45).
+Take two runs in which the lone digitiser's timestamps begin J seconds after the origin, where J is more than the cluster and that gateway's buffer hold together. The other slice hears nothing.
+In the first, that clock is right, and the other digitisers are dead. Nothing can be freed beyond the silent slice, so it must write zeros faster than time passes, or the buffer overflows.
+In the second the clock is wrong, and the others start just after those zeros. Until then every process has received the same packets at the same times, so the same zeros are written, and acknowledged input is never replaced.
+So one of the two runs loses samples. A gateway's monotonic clock says nothing of a first heap. Only a trusted time of day would differ, and clocks need not agree here (P45).
 
-Nodes that hang are no such proof. But a gateway cannot tell when they will be back, or whether they will then have room, and its last quarter is the slack that saves a right clock's samples. So that case is a choice.
+What can be chosen is how much of the buffer to use first, and how much of the jump to follow. The rest of the buffer is the slack in which the cluster works off the jump's zeros, which may be many times what it holds.
+To follow only a part would shorten the loss by about what the cluster holds, and leave the right clock's gateway with no slack for good.
 
-This argument was first made for any silence of over a minute. A second review refuted that: while the digitiser sends and there is room, output can trail by the jump for good, which costs only time.
+This argument was first made for any silence of over a minute, and then for a digitiser that has stopped. It is false for both: output can go on at the pace of time, and no right clock trails that.
+Nor does it hold while nodes hang, a reader is away, or the silent slice's gateway is down. More zeros would free no room then, so the choice can wait.
 
 ## How it showed
 
@@ -33,22 +36,31 @@ With fewer than three other slices, a gateway that hears nothing follows the fur
 A gateway with one digitiser also says in its notice how far it *vouches* for that: its position, less its jumps. The others follow no further, so output goes on at the true pace.
 A gateway that starts takes all before its start for a jump, so nothing need be remembered. It accepts jumps as far as the view says that all input is acknowledged, since the other slices have got there anyway.
 
-Only the active gateway ever vouches for all, in the two cases under Status. At a high rate the first can take only seconds. The minute begins anew when a gateway becomes active, and while any other hears the digitiser.
+Only the active gateway ever vouches for more. It vouches for all in the case under Status, which at a high rate can take only seconds. `gateway/room.rs` tells a lack of room from nodes that hang,
+and the controller says how far the slowest reader asks.
+
+A minute after its digitiser has stopped, it goes on at a pace that cannot be too high: the samples that it has heard, over the time from its opening to the last of them.
+The minute begins anew when a gateway becomes active, and while any other hears the digitiser.
 
 ## Tests
 
 In `tests/regressions/clients/test_gateways.py`, these failed before: `test_a_slice_that_falls_silent_...`, `test_a_slice_that_starts_late_...`, `test_a_slice_that_has_followed_...`,
 `test_a_slice_that_starts_over_a_minute_late_...` and `..._whose_gateway_was_restarted`. So did the case of the last in which the controller is restarted too, and `..._that_a_standby_no_longer_hears`.
-`..._whose_gateway_is_short_of_room` is marked as open. `test_a_slice_that_has_followed_...` now misleads its slice in that way, since no restart does.
+`..._whose_buffer_fills_while_nodes_hang` was the open case, and failed under its mark. It and `..._whose_digitiser_has_stopped` fail with the code from before.
+`..._whose_gateway_is_short_of_room` is marked as open, and now has disks that cannot hold the jump. `test_a_slice_that_has_followed_...` misleads its slice in that way too, since nothing else does, and has the same limits.
 
 `a_lone_digitisers_jump_...` and the two tests after it are in `crates/formats/tests/main/spead.rs`. What it said of the minute and of the buffer is now tested in `gateway/vouching.rs`.
-That a hang which fills under three quarters of the buffer misleads nobody is shown only there, and not on real processes.
+A reader that is far behind, and nodes that refuse blocks short of the limit, are shown only there and in `gateway/room.rs`, and not on real processes.
 
 ## Cost
 
 In an array of two or three slices, a gateway probes the controller four times a second for each neighbour that has one digitiser.
 If that digitiser rightly jumps while all the others are dead, as after an outage of its own or of its gateway, output trails by the jump until they are back. Such jumps add up.
-Each jump or restart also leaves it behind by the time that the view takes to show input as acknowledged. If that digitiser stops as well, the samples by which output trails come out a minute later.
+Each jump or restart also leaves it behind by the time that the view takes to show input as acknowledged.
+If that digitiser stops as well, the samples by which output trails come out after a minute, at the stream's pace, or more slowly if the gateway had long been idle.
+If its gateway is then restarted too, no pace is known. Those samples stay stored, and their output waits until some digitiser is heard again. A guess could cost samples.
+
+A probe's reply has one more field, and the protocol's version is raised.
 
 ## What was tried and failed
 
@@ -65,3 +77,8 @@ The lasting doubt was attacked too.
   That gap is now measured from the lone digitiser too. `test_a_slice_that_trails_by_more_than_the_longest_gap_...` failed before, with every heap a misfit.
 - By reading, and mended since: a standby that had gone deaf vouched for all after a minute, and a gateway that was restarted after its digitiser had stopped never did.
 - `a_lone_digitisers_jump_...` demands a longer doubt than before, and the same end to it. `test_a_slice_that_has_followed_...` still requires that the slice was misled, and has the same limits.
+
+A third review broke the two cases that were left, as is told under Status.
+
+- The test of the minute in `gateway/vouching.rs` demanded that all doubt end then, and that of room demanded it of any crowded buffer. Both were the bug. They now demand the pace, and a lack of room.
+- By reading, and left: a lone digitiser that skips up to 16 heaps is taken to have lost them, so an error that small is followed. A stream that is closed is followed to its end at once, which can cost only samples that were taken after it was closed.

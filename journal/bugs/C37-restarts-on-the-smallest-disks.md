@@ -41,7 +41,8 @@ The least disk has grown, so each point was also switched off alone, on the new 
 | the fourth | 2 of the first test's 32 seeds |
 | the second, or the third | none in 120 and in 48 seeds. The second closes a case that the argument needs. With the first off too, the third cured 5 stalls of 21 |
 
-The first test failed against the old code, under its mark. The changes to the gateway have no test of their own.
+The first test failed against the old code, under its mark. `test_a_gateway_reads_the_flags_that_are_lacking_...` covers the gateway's mending as a whole.
+That it sends flags before the last samples, and takes a refused stray from its source, has no test: no client can leave strays at will.
 
 ## Cost
 

@@ -185,6 +185,8 @@ pub struct Probe {
     pub sources: Vec<SourceProgress>,
     /// Whether a sound source could store more now: there is room, and no node has gone quiet or is in doubt.
     pub can_store: bool,
+    /// The slowest reader that holds input asks for nothing beyond this position. So more input there frees no room yet.
+    pub wanted: u64,
     pub notices: Vec<PostedNotice>,
 }
 

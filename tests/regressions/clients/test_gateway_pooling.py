@@ -45,6 +45,7 @@ def let_only_the_standby_hear_some_heaps(active, standby, array):
 def assert_all_is_stored(bed, array, end):
     assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
     flags = stored(bed, "arrived", 0, end)
+    assert len(flags) * CHANNELS == end
     assert not (lost := np.count_nonzero(array.lost(flags))), f"{lost} stretches are zeros"
     assert np.array_equal(stored(bed, "antennas", 0, end), array.expected(flags))
 
@@ -95,6 +96,7 @@ def test_control_a_sender_that_stands_still_costs_only_the_heaps_that_it_sent_la
     array.start()
 
     assert_all_is_stored(bed, array, 50 * HEAP)
+    assert (25 * HEAP, 5) in array.late
 
 
 def test_gateways_that_each_miss_other_antennas_make_whole_samples(bed):

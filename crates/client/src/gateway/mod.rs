@@ -18,6 +18,7 @@ mod mend;
 mod note;
 mod notice;
 mod pool;
+mod room;
 mod shared;
 mod socket;
 mod standby;
@@ -42,6 +43,7 @@ pub use self::listener::Monitor;
 pub(crate) use self::mend::complete_flags;
 use self::note::Note;
 use self::pool::{PEER_TIMEOUT, Pool, SILENT_PEER_TIMEOUT};
+use self::room::Room;
 use self::shared::SharedPool;
 pub use self::socket::bind;
 use self::standby::{Observation, PROBE_INTERVAL, SILENCE_TIMEOUT, Standby};
@@ -99,6 +101,7 @@ pub struct Gateway {
     role: Role,
     /// The sources that it opened at its start, if it was active then.
     supplies: Option<Supplies>,
+    opened_at: Instant,
 }
 
 /// The part of the array that a gateway is responsible for.
@@ -138,6 +141,7 @@ impl Gateway {
         socket: UdpSocket,
         options: GatewayOptions,
     ) -> Result<Gateway> {
+        let opened_at = Instant::now();
         let (run, graph) = client.run().await?;
         let inputs = (find_input(&graph, input)?.0, find_flags(&graph, input, &options.flags)?);
         let mut settings = settings(&graph, inputs, &options)?;
@@ -190,7 +194,7 @@ impl Gateway {
         let (settled, monitor) = listener::start(socket, admits, post.settings.clone(), first, post.close);
         let mut pool = Pool::new(links.contact(), first, &post.settings, unacknowledged_bytes);
         pool.is_active = supplies.is_some();
-        Ok(Gateway { post, pool, links, settled, monitor, role, supplies })
+        Ok(Gateway { post, pool, links, settled, monitor, role, supplies, opened_at })
     }
 
     /// What it began as.
@@ -205,7 +209,7 @@ impl Gateway {
     /// Returns when the senders or the [`Monitor`] have ended it. If it is active then, all that it settled is
     /// acknowledged first. `changed` is told of each new role.
     pub async fn run(self, mut changed: impl FnMut(Role)) -> Result<Counts> {
-        let Gateway { post, pool, links, settled, monitor, mut supplies, .. } = self;
+        let Gateway { post, pool, links, settled, monitor, mut supplies, opened_at, .. } = self;
         let (pool, (probe_sender, mut probes)) = (SharedPool::new(pool), mpsc::channel(1));
         let floor = || pool.look(|pool| pool.backlog.floor());
         let mut standby = Standby::new(post.settings.wait);
@@ -239,7 +243,7 @@ impl Gateway {
                     Err(error) if is_unanswered(&error) => {}
                     outcome => return outcome,
                 }
-                pool.change(|pool| pool.is_active = false);
+                pool.change(|pool| (pool.is_active, pool.room) = (false, Room::default()));
                 changed(Role::Standby { first: floor() });
             }
         };
@@ -248,7 +252,7 @@ impl Gateway {
             never = pool.maintain(&post, settled, &monitor, probe_sender) => match never {},
             never = links.run(&pool, &monitor) => match never {},
             never = follow_others(&post.client, post.inputs[0].0, &post.settings, &monitor) => match never {},
-            never = vouch(&post, &pool, &monitor) => match never {},
+            never = vouch(&post, &pool, &monitor, opened_at) => match never {},
         };
         monitor.outcome()
     }

@@ -31,10 +31,11 @@ pub(super) struct Body {
     pub holdings: Holdings,
     /// Whether it can tell of no more before the cluster has acknowledged some of those.
     pub is_full: bool,
-    /// These three as in [`Hearing`](retune_formats::spead::Hearing).
+    /// These two as in [`Hearing`](retune_formats::spead::Hearing).
     pub reach: Vec<u64>,
     pub vouched: u64,
-    pub is_crowded: bool,
+    /// Whether its buffer is crowded, and the cluster has no room for what is in it.
+    pub needs_room: bool,
     pub patches: Vec<Patch>,
 }
 

@@ -91,8 +91,8 @@ impl SharedPool {
             let is_other =
                 |it: &&SourceEntry| it.input != post.inputs[0].0 || it.range != post.settings.antennas;
             for source in view.sources.iter().filter(is_other) {
-                if let Some(probe) = probe_other(&post.client, source).await.filter(|it| !it.can_store) {
-                    self.change(|pool| pool.read_blocked_slice(&probe.notices, source.range.len()));
+                if let Some(probe) = probe_other(&post.client, source).await {
+                    self.change(|pool| pool.read_other_slice(&probe.notices, source.range.len()));
                 }
             }
         }
@@ -111,6 +111,7 @@ impl SharedPool {
                 let progress = post.progress(&probe);
                 self.change(|pool| {
                     pool.acknowledge(progress.map_or(0, |it| it.samples.acknowledged));
+                    pool.wanted = probe.wanted;
                     monitor.count_supplied(pool.read_relayed(&probe.notices));
                 });
                 progress

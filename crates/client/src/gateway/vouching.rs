@@ -2,66 +2,115 @@
 //!
 //! They follow that digitiser's pace, but not its jumps, nor whatever took it to where this gateway started. Such
 //! doubt only delays output, so a gateway need remember nothing across a restart. It accepts as much as the other
-//! slices have got past anyway, and the rest only when it would otherwise lose samples, or hold them for ever.
+//! slices have got past anyway. If the digitiser stops, it goes on at the pace that it has measured, which no right
+//! clock trails. It accepts the rest at once only if nothing else can keep it from losing samples.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use retune_formats::spead::Hearing;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::room::Room;
 use super::shared::SharedPool;
 use super::{Monitor, Post};
 
 const STEP: Duration = Duration::from_millis(50);
 /// A digitiser that none of its gateways has heard for this long has stopped.
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+/// What is vouched for has reached the readers after so many steps, unless something else holds them up.
+const FOLLOW_STEPS: usize = 100;
+/// Samples may have been taken so long before the gateway was opened.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// What a gateway sees at one step.
 #[derive(Clone, Default)]
 struct Observation {
+    /// The time since it was opened, and the samples of each antenna that it has settled in that time.
+    age: Duration,
+    samples: u64,
     hearing: Hearing,
     /// Whether it is active, and has not been told to stop. Any other may be alone in its silence or its backlog.
     speaks_for_slice: bool,
     others_hear: bool,
-    is_cluster_full: bool,
+    room: Room,
+    /// How far the slowest reader asks.
+    wanted: u64,
 }
 
-/// Decides when to give up all doubt.
+/// Decides how much doubt to give up.
 #[derive(Default)]
 struct Patience {
     heard_at: Option<Duration>,
+    /// The gateway's age, and what it vouched for, when the digitiser was last heard or the silence began to count.
+    heard_for: Duration,
+    base: u64,
     /// It is counted in steps, so a pause of this process is no silence.
     silence: Duration,
+    /// What was vouched for at each of the last steps.
+    vouched: VecDeque<u64>,
 }
 
 impl Patience {
-    fn runs_out(&mut self, seen: &Observation) -> bool {
-        let Hearing { heard_at, is_filling, is_crowded, .. } = seen.hearing;
-        let is_heard = std::mem::replace(&mut self.heard_at, heard_at) != heard_at || seen.others_hear;
-        self.silence = if is_heard || !seen.speaks_for_slice { Duration::ZERO } else { self.silence + STEP };
-        // Nodes may lack room although the cluster's limit is not reached, so a crowded buffer is reason enough.
-        let needs_room = is_crowded || (is_filling && seen.is_cluster_full);
-        seen.speaks_for_slice && (needs_room || self.silence >= STOP_TIMEOUT)
+    /// The position up to which jumps are to be accepted.
+    fn step(&mut self, seen: &Observation) -> u64 {
+        let paced = self.paced(seen);
+        if self.needs_room(seen) { u64::MAX } else { paced }
+    }
+
+    /// Where time has taken a digitiser that has stopped, at least.
+    fn paced(&mut self, seen: &Observation) -> u64 {
+        let is_heard = std::mem::replace(&mut self.heard_at, seen.hearing.heard_at) != self.heard_at;
+        if is_heard {
+            self.heard_for = seen.age;
+        }
+        let counts = seen.speaks_for_slice && !is_heard && !seen.others_hear;
+        self.silence = if counts { self.silence + STEP } else { Duration::ZERO };
+        let Some(stopped_for) = self.silence.checked_sub(STOP_TIMEOUT) else {
+            self.base = seen.hearing.vouched;
+            return 0;
+        };
+        self.base + (seen.samples as f64 * stopped_for.div_duration_f64(HEAD_START + self.heard_for)) as u64
+    }
+
+    /// Whether its samples wait for room, the room waits for readers, and the readers wait for more to be vouched for.
+    fn needs_room(&mut self, seen: &Observation) -> bool {
+        let Hearing { vouched, is_filling, is_crowded, .. } = seen.hearing;
+        self.vouched.push_back(vouched);
+        if self.vouched.len() > FOLLOW_STEPS {
+            self.vouched.pop_front();
+        }
+        let is_short = (is_filling && seen.room.is_at_limit) || (is_crowded && seen.room.is_lacking());
+        seen.speaks_for_slice && is_short && seen.wanted > self.vouched[0]
     }
 }
 
-pub(super) async fn vouch(post: &Post, pool: &SharedPool, monitor: &Monitor) -> Infallible {
-    if post.settings.antennas.len() > post.settings.heap_antennas {
+pub(super) async fn vouch(
+    post: &Post,
+    pool: &SharedPool,
+    monitor: &Monitor,
+    opened_at: Instant,
+) -> Infallible {
+    let antennas = post.settings.antennas.len();
+    if antennas > post.settings.heap_antennas {
         return std::future::pending().await;
     }
     let mut patience = Patience::default();
     loop {
-        let marks = post.client.view().marks;
+        let ingested = post.client.view().marks.ingested.0;
         // After a pause our clock must catch up first, or it would go on from the others' position by that much.
         sleep(STEP).await;
         let seen = pool.look(|pool| Observation {
+            samples: monitor.counts().real_samples / antennas as u64,
             hearing: monitor.hearing(),
+            age: opened_at.elapsed(),
             speaks_for_slice: pool.is_active && !pool.is_stopping,
             others_hear: pool.others_hear(),
-            is_cluster_full: pool.acknowledged() >= marks.limit.0,
+            room: pool.room,
+            wanted: pool.wanted,
         });
-        monitor.accept(if patience.runs_out(&seen) { u64::MAX } else { marks.ingested.0 });
+        monitor.accept(patience.step(&seen).max(ingested));
     }
 }
 
@@ -69,49 +118,85 @@ pub(super) async fn vouch(post: &Post, pool: &SharedPool, monitor: &Monitor) -> 
 mod tests {
     use super::*;
 
-    fn active() -> Observation {
-        Observation { speaks_for_slice: true, ..Observation::default() }
+    const RATE: u64 = 1000;
+
+    /// Its digitiser has been heard from its opening until `last`.
+    fn active(age: Duration, last: Option<Duration>) -> Observation {
+        let heard_at = last.min(Some(age));
+        let samples = heard_at.map_or(0, |time| (time.as_secs_f64() * RATE as f64) as u64);
+        let hearing = Hearing { heard_at, vouched: samples, ..Hearing::default() };
+        Observation {
+            age,
+            samples,
+            hearing,
+            speaks_for_slice: true,
+            wanted: u64::MAX,
+            ..Observation::default()
+        }
     }
 
-    /// How long it takes, if that is under two minutes.
+    fn times(until: Duration) -> impl Iterator<Item = Duration> {
+        (1..).map(|step| STEP * step).take_while(move |&time| time < until)
+    }
+
+    /// How long it takes to accept anything, if that is under two minutes.
     fn wait(patience: &mut Patience, seen: impl Fn(Duration) -> Observation) -> Option<Duration> {
-        let mut times = (1..).map(|step| STEP * step).take_while(|&time| time < 2 * STOP_TIMEOUT);
-        times.find(|&time| patience.runs_out(&seen(time)))
+        times(2 * STOP_TIMEOUT).find(|&time| patience.step(&seen(time)) > 0)
     }
 
     #[test]
-    fn doubt_ends_a_minute_after_the_last_heap_or_after_a_start_with_none() {
-        for last in [None, Some(10 * STEP), Some(2 * STOP_TIMEOUT)] {
-            let seen = |time| Observation {
-                hearing: Hearing { heard_at: last.min(Some(time)), ..Hearing::default() },
-                ..active()
-            };
-            let expected = Some(last.unwrap_or_default() + STOP_TIMEOUT).filter(|&it| it < 2 * STOP_TIMEOUT);
-            assert_eq!(wait(&mut Patience::default(), seen), expected);
+    fn a_minute_after_the_last_heap_it_goes_on_nearly_as_fast_as_time_but_never_faster() {
+        let (mut patience, last) = (Patience::default(), Duration::from_secs(10));
+        for time in times(100 * STOP_TIMEOUT) {
+            let seconds = patience.step(&active(time, Some(last))) as f64 / RATE as f64;
+            let most = time.checked_sub(last + STOP_TIMEOUT).map_or(0.0, |it| (last + it).as_secs_f64());
+            assert!((0.9 * most..=most).contains(&seconds), "{seconds} after {time:?}");
+        }
+    }
+
+    #[test]
+    fn nothing_is_accepted_while_the_digitiser_is_heard_or_if_it_never_was() {
+        for last in [None, Some(Duration::MAX)] {
+            assert_eq!(wait(&mut Patience::default(), |time| active(time, last)), None);
         }
     }
 
     #[test]
     fn the_silence_of_a_standby_or_beside_one_that_hears_does_not_count() {
-        let mut patience = Patience::default();
-        assert_eq!(wait(&mut patience, |_| Observation::default()), None);
-        assert_eq!(wait(&mut patience, |_| Observation { others_hear: true, ..active() }), None);
-        assert_eq!(wait(&mut patience, |_| active()), Some(STOP_TIMEOUT));
+        let (mut patience, active) = (Patience::default(), |time| active(time, Some(STEP)));
+        assert_eq!(wait(&mut patience, |time| Observation { speaks_for_slice: false, ..active(time) }), None);
+        assert_eq!(wait(&mut patience, |time| Observation { others_hear: true, ..active(time) }), None);
+        assert_eq!(wait(&mut patience, active), Some(STOP_TIMEOUT));
+    }
+
+    fn short_of_room(age: Duration, is_filling: bool, is_crowded: bool, room: (bool, bool)) -> Observation {
+        let mut seen = active(age, Some(age));
+        (seen.hearing.is_filling, seen.hearing.is_crowded) = (is_filling, is_crowded);
+        (0..100).for_each(|_| seen.room.step(room.0, room.1));
+        seen
     }
 
     #[test]
     fn doubt_ends_when_the_active_gateway_needs_the_room() {
-        let ends = |speaks_for_slice, is_filling, is_crowded, is_cluster_full| {
-            let hearing = Hearing { is_filling, is_crowded, ..Hearing::default() };
-            Patience::default().runs_out(&Observation {
-                hearing,
-                speaks_for_slice,
-                is_cluster_full,
-                ..active()
-            })
+        let ends = |speaks_for_slice, is_filling, is_crowded, room| {
+            let seen = Observation { speaks_for_slice, ..short_of_room(STEP, is_filling, is_crowded, room) };
+            Patience::default().step(&seen) == u64::MAX
         };
-        assert!(ends(true, true, false, true) && ends(true, true, true, false));
-        assert!(!ends(true, true, false, false), "the nodes may only hang");
-        assert!(!ends(true, false, false, true) && !ends(false, true, true, true));
+        let [at_limit, refused, neither] = [(true, false), (false, true), (false, false)];
+        assert!(ends(true, true, false, at_limit) && ends(true, true, true, refused));
+        assert!(!ends(true, true, true, neither), "the nodes only hang");
+        assert!(!ends(true, true, false, refused) && !ends(true, true, false, neither));
+        assert!(!ends(true, false, false, at_limit) && !ends(false, true, true, at_limit));
+    }
+
+    #[test]
+    fn doubt_does_not_end_while_a_reader_is_far_short_of_what_is_vouched_for() {
+        for (lag, ends) in [(4 * RATE, true), (6 * RATE, false)] {
+            let seen = |time| {
+                let seen = short_of_room(time, time >= STOP_TIMEOUT, false, (true, false));
+                Observation { wanted: seen.samples.saturating_sub(lag), ..seen }
+            };
+            assert_eq!(wait(&mut Patience::default(), seen), ends.then_some(STOP_TIMEOUT));
+        }
     }
 }

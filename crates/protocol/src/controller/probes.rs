@@ -9,6 +9,7 @@ use retune_rights::limits::{MAX_ALL_NOTICES_BYTES, MAX_NOTICES, MAX_NOTICES_PER_
 
 use super::{Client, Controller, Pending};
 use crate::machine::ms;
+use crate::outlook::Running;
 use crate::report::ClientReport;
 use crate::request::{Notice, PostedNotice, Probe, SourceProgress};
 use crate::view::RunId;
@@ -97,9 +98,10 @@ impl Controller {
         let are_nodes_sound = view.roster.in_doubt().next().is_none()
             && view.roster.alive().all(|node| !self.detector.has_missed_a_beat(self.now, node));
         let can_store = are_nodes_sound && sources.iter().all(has_room);
+        let wanted = self.wanted(run);
 
         let Some(Notice { inputs, holds_samples, body }) = notice else {
-            return Ok(Probe { sources, can_store, notices: Vec::new() });
+            return Ok(Probe { sources, can_store, wanted, notices: Vec::new() });
         };
         let slice = (run.id, inputs, range);
         if holds_samples {
@@ -107,7 +109,18 @@ impl Controller {
             its_own.for_each(|(source, _)| self.flow.absences.excuse(self.now, source));
         }
         let notices = self.flow.notices.exchange(self.now, pending.origin.client, pending.link, slice, body);
-        Ok(Probe { sources, can_store, notices })
+        Ok(Probe { sources, can_store, wanted, notices })
+    }
+
+    fn wanted(&self, run: &Running) -> u64 {
+        let view = self.view();
+        let ends = view.holding_subscriptions().filter_map(|subscription| {
+            let stream = run.graph.outputs[subscription.output].stream;
+            let next = self.consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
+            (next < run.length(stream))
+                .then(|| run.graph.position_of(stream, next).0.saturating_add(view.marks.window))
+        });
+        if run.has_subscribers(view) { ends.min().unwrap_or(u64::MAX) } else { 0 }
     }
 }
 

@@ -17,6 +17,7 @@ use retune_protocol::request::PostedNotice;
 use super::backlog::Backlog;
 use super::holdings::Holdings;
 use super::notice::{Body, Contact};
+use super::room::Room;
 use super::standby::SILENCE_TIMEOUT;
 
 /// A notice has room for so much of each, with the most that one run or patch takes besides its flags or samples.
@@ -52,6 +53,9 @@ pub(super) struct Pool {
     /// Whether it has been told to stop.
     pub is_stopping: bool,
     pub hearing: Hearing,
+    pub room: Room,
+    /// As in [`Probe`](retune_protocol::request::Probe).
+    pub wanted: u64,
     contact: Contact,
     /// The cluster has all samples before this position.
     acknowledged: u64,
@@ -108,6 +112,8 @@ impl Pool {
             is_active: false,
             is_stopping: false,
             hearing: Hearing::default(),
+            room: Room::default(),
+            wanted: 0,
             contact,
             acknowledged: 0,
             ended_at: None,
@@ -150,17 +156,17 @@ impl Pool {
         if self.is_stopping { PEER_TIMEOUT } else { SILENT_PEER_TIMEOUT }
     }
 
-    /// Whether output has waited so long for another gateway that other slices may run out of room, or they have.
+    /// Whether the readers have waited so long for another gateway that other slices may run out of room.
     pub fn may_crowd_others(&self) -> bool {
         let is_old = |(_, received_at)| self.now - received_at >= NEWS_TIMEOUT;
-        self.now < self.crowding_until
-            || (self.backlog.get(self.backlog.floor()).is_some_and(is_old) && self.is_held_up())
+        let floor = self.backlog.floor();
+        self.wanted >= floor && self.backlog.get(floor).is_some_and(is_old) && self.is_held_up()
     }
 
-    /// Takes the notices of another slice, of so many antennas, for which the cluster has no room.
-    pub fn read_blocked_slice(&mut self, notices: &[PostedNotice], antennas: usize) {
+    /// Takes the notices of another slice, of so many antennas.
+    pub fn read_other_slice(&mut self, notices: &[PostedNotice], antennas: usize) {
         let fresh = notices.iter().filter(|notice| notice.age < UNKNOWN_TIMEOUT);
-        if fresh.filter_map(|it| Body::parse(&it.body, antennas)).any(|it| it.is_active && it.is_crowded) {
+        if fresh.filter_map(|it| Body::parse(&it.body, antennas)).any(|it| it.is_active && it.needs_room) {
             self.crowding_until = self.now + UNKNOWN_TIMEOUT;
         }
     }
@@ -194,10 +200,6 @@ impl Pool {
 
     pub fn has_peers(&self) -> bool {
         !self.peers.is_empty()
-    }
-
-    pub fn acknowledged(&self) -> u64 {
-        self.acknowledged
     }
 
     /// Whether another gateway heard any digitiser, when we last had news of it.
@@ -335,7 +337,7 @@ impl Pool {
             holdings,
             reach: self.reach().collect(),
             vouched: self.hearing.vouched,
-            is_crowded: self.hearing.is_crowded,
+            needs_room: self.hearing.is_crowded && self.room.is_lacking(),
             patches,
         };
         postcard::to_stdvec(&body).expect("it is plain data").into()

@@ -148,10 +148,50 @@ fn a_silent_gateway_is_given_up_once_the_active_gateway_of_another_slice_is_crow
         assert!(!active.may_crowd_others());
         keep_silent(&mut active, &standby, STEP..PEER_TIMEOUT);
         assert!(active.may_crowd_others());
-        other.hearing.is_crowded = is_crowded;
-        active.read_blocked_slice(&[PostedNotice { age, ..posted(&other) }], 2);
+        (other.hearing.is_crowded, other.room.is_at_limit) = (is_crowded, true);
+        active.read_other_slice(&[PostedNotice { age, ..posted(&other) }], 2);
         assert_eq!(keep_silent(&mut active, &standby, PEER_TIMEOUT..Duration::MAX), Some(given_up_at));
     }
+}
+
+#[test]
+fn a_silent_gateway_is_still_awaited_if_another_slice_is_crowded_only_because_nodes_hang() {
+    let ((mut active, standby), mut other) = (with_a_silent_standby(), gateway(true, &[]));
+    keep_silent(&mut active, &standby, STEP..PEER_TIMEOUT);
+    other.hearing.is_crowded = true;
+    active.read_other_slice(&[posted(&other)], 2);
+    assert_eq!(keep_silent(&mut active, &standby, PEER_TIMEOUT..Duration::MAX), Some(SILENT_PEER_TIMEOUT));
+}
+
+#[test]
+fn other_slices_count_only_while_the_readers_wait_for_this_one() {
+    let (mut active, mut standby, mut other) =
+        (gateway(true, &[[1, 1], [1, 0]]), gateway(false, &[]), gateway(true, &[]));
+    standby.hearing.reach = vec![u64::MAX; 2];
+    active.acknowledge(STRETCH as u64);
+    for _ in 0..20 {
+        tell(&standby, &mut active);
+        active.advance(STEP);
+    }
+    assert!(!active.may_crowd_others(), "a reader is further back");
+    active.wanted = STRETCH as u64;
+    assert!(active.may_crowd_others());
+
+    (other.hearing.is_crowded, other.room.is_at_limit) = (true, true);
+    active.read_other_slice(&[posted(&other)], 2);
+    assert!(active.decided(STRETCH as u64).is_some());
+    assert!(!active.may_crowd_others(), "a slice that stays crowded would end all pooling without a link");
+}
+
+#[test]
+fn the_encoding_of_a_notice_changes_only_with_the_protocols_version() {
+    let mut pool = gateway(true, &[[1, 0]]);
+    (pool.hearing.reach, pool.hearing.vouched) = (vec![5, 6], 7);
+    assert_eq!(
+        pool.relayed_notice()[..],
+        [1, 0, 1, 0, 128, 225, 235, 23, 1, 0, 0, 0, 1, 1, 2, 1, 0, 0, 2, 5, 6, 7, 0, 0],
+        "raise `Message::VERSION` too, or gateways of two builds would run side by side and pool nothing"
+    );
 }
 
 #[test]
