@@ -43,7 +43,13 @@ Up to four more small requests for each block while input overflows. Two nodes m
 The third point alone left seed 40 at 18 s.
 
 The fixes of [C36](C36-crawl-on-the-smallest-disks.md) do not help: they concern a used-up allowance, and here the file system is full.
-What is left in seed 19 is there with no fault, so it would take more requests in flight. That was not tried.
+
+More requests in flight do not cure it. With 64 in place of 32, seed 19 goes from 6.1 s to 3.3 s with no fault, but only from 7.3 s to 5.7 s with the full disks. With 128 it is no better.
+Seeds 40 and 44, which had drifted to 5.9 s and 6.3 s, do not change at all. In seed 44 it is input that stalls, for seconds at a time, while five sources ask full nodes in turn over links that are slow to refuse.
+
+So a node that has refused was also passed over for longer, beside the 64 requests. The worst of seeds 16 to 48 was 5.2 s with 750 ms, 4.9 s with 1 s, and 5.5 s with 1.25 s.
+That is a gain of 2 s, but under the limit only by luck. And on two or three nodes every passing refusal would stop input for that second. It was dropped.
+A time that grows with each refusal in a row might avoid that, and was not tried.
 
 ## Attacks
 
