@@ -75,7 +75,8 @@ class Site:
 
     def await_progress(self):
         """Until output of input that is yet to come has been read."""
-        ingested = self.mark("ingested")
+        # Until a whole spectrum has come, the marks may pass its positions with no input at all.
+        ingested = max(self.mark("ingested"), CHANNELS)
         wait_for("the floor to rise", lambda: self.mark("floor") > ingested)
 
     def await_rest(self):
