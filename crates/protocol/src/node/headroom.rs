@@ -146,16 +146,83 @@ fn front(view: &View, run: &Running) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixture;
+    use crate::outlook::Outlook;
     use crate::view::RunId;
+
+    fn block(frame: u64, incarnation: u32, len: usize) -> Label {
+        Label::new(RunId(1), Key::Input { frame, source: 0 }, incarnation, &vec![0; len])
+    }
+
+    /// A node of three, whose source has had the frames before `front` acknowledged. A whole block takes 8 bytes.
+    struct Disk {
+        outlook: Outlook,
+        headroom: Headroom,
+        holdings: Holdings,
+    }
+
+    impl Disk {
+        fn new(disk_bytes: u64, front: u64) -> Disk {
+            let (mut view, profile) = (fixture::view(), Profile { disk_bytes, ..Profile::default() });
+            view.roster.edit(1).0.iter_mut().for_each(|member| member.profile = profile.clone());
+            view.sources.edit(1).push(SourceEntry::new(0, 0..1));
+            view.marks.edit(1).ingested = Position(8 * front);
+            let outlook = Outlook::new(view, fixture::build);
+            let headroom = Headroom::new(&profile, &outlook.view, outlook.run.as_ref().unwrap());
+            Disk { outlook, headroom, holdings: Holdings::default() }
+        }
+
+        fn admits(&self, label: Label) -> bool {
+            self.headroom.admits(
+                &self.outlook.view,
+                self.outlook.run.as_ref().unwrap(),
+                &self.holdings,
+                label,
+            )
+        }
+
+        /// Takes all that it will of these frames.
+        fn fill(&mut self, frames: Range<u64>) {
+            for label in frames.map(|frame| block(frame, 1, 8)) {
+                if self.admits(label) {
+                    self.holdings.recover(vec![(label, label.len)]);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn however_many_later_frames_come_first_the_front_is_taken() {
+        for disk_bytes in 16..200 {
+            let mut disk = Disk::new(disk_bytes, 0);
+            disk.fill(1..100);
+            assert!(disk.admits(block(0, 1, 8)), "on {disk_bytes} bytes");
+        }
+    }
+
+    #[test]
+    fn a_full_disk_takes_a_block_that_replaces_another_and_has_room_for_both() {
+        for disk_bytes in 16..200 {
+            let (mut disk, again) = (Disk::new(disk_bytes, 100), block(0, 2, 8));
+            disk.fill(0..100);
+            assert!(
+                disk.holdings.has(block(0, 1, 8)) && !disk.admits(block(100, 1, 8)),
+                "on {disk_bytes} bytes"
+            );
+            assert!(
+                disk.admits(again) && disk.holdings.bytes_with(again) <= Some(disk_bytes),
+                "on {disk_bytes} bytes"
+            );
+        }
+    }
 
     /// Whether a node that holds 100 bytes of each of `frames` takes a block of `frame`, which leaves it `free` bytes.
     /// Five frames are near, of which the third is the front. It keeps 100 bytes for that, and its share of a frame is 50.
     fn takes(frames: &[u64], frame: u64, free: u64) -> bool {
         let headroom =
             Headroom { near_frames: 5, front_bytes: 100, share_bytes: 50.0, ..Headroom::default() };
-        let block = |&frame: &u64| (Label::new(RunId(1), Key::Input { frame, source: 0 }, 1, &[0; 100]), 100);
         let mut holdings = Holdings::default();
-        holdings.recover(frames.iter().map(block).collect());
+        holdings.recover(frames.iter().map(|&frame| (block(frame, 1, 100), 100)).collect());
         headroom.leaves_room_for(12..frame, 10, &holdings, free)
     }
 

@@ -1,0 +1,55 @@
+//! The smallest run that unit tests can build on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use retune_compiler::{Crew, NodeId, Piece, Plan, Shard, Team};
+use retune_graph::{
+    Builder, Definition, Edge, Elem, Fault, Firing, Graph, Op, Position, Program, Shape, StageId,
+};
+
+use crate::view::{Dealing, Member, PlanEntry, Profile, Run, RunId, View};
+
+#[derive(Debug)]
+struct Idle;
+
+impl Op for Idle {
+    fn fire(&self, _: Firing<'_>) -> Result<(), Fault> {
+        unreachable!("nobody runs it")
+    }
+
+    fn seconds(&self) -> f64 {
+        1.0
+    }
+}
+
+/// A frame of its input is eight bytes.
+pub fn build(_: &Program) -> Result<Arc<Graph>, String> {
+    let (mut builder, byte) = (Builder::default(), || Shape::new(Elem::I8, &[]));
+    builder.frame(8).input("x", byte());
+    builder.stage("idle", Definition::new(Idle).read(1, 1).write(1, byte()), vec![Edge::new("x")]);
+    Ok(Arc::new(builder.output("y", "idle").finish().unwrap()))
+}
+
+/// Of three nodes, the first has all the work.
+pub fn view() -> View {
+    let run = Run {
+        id: RunId(1),
+        program: Program::default(),
+        lead: None,
+        hedging: true,
+        keep: Duration::ZERO,
+        dealing: Dealing::Queue,
+        fill_after: Vec::new(),
+    };
+    let shards = vec![Shard { slice: Default::default(), nodes: vec![NodeId(0)] }];
+    let crew = Crew::Teams(vec![Team { share: 1, shards }]);
+    let plan = Arc::new(Plan { pieces: vec![Piece { stages: vec![StageId(0)], span: 8, tile: 8, crew }] });
+    let mut view = View::default();
+    *view.run.edit(1) = Some(run.packed());
+    let plans = view.plans.edit(1);
+    plans.log.push(PlanEntry { epoch: 1, since: 1, cut: Position(0), plan, revision: 0, held: false });
+    plans.basis = Vec::from_iter((0..3).map(NodeId));
+    view.roster.edit(1).0 = vec![Member::new(Profile::default(), 1, 1); 3];
+    view
+}
