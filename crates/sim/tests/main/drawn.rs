@@ -59,6 +59,7 @@ fn a_seed_replays_exactly() {
 #[test]
 fn the_tuner_acts_by_itself_and_keeps_every_promise() {
     let tally = holds(0..40, |seed| Scenario::drifting(seed, None));
+    assert!(tally.deals > 0);
     let untuned = holds(0..40, |seed| {
         let mut scenario = Scenario::drifting(seed, None);
         scenario.programs[0].tune = false;
