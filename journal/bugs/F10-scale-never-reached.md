@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It has no test, since one would need hundreds of machines.
+Open. Only hundreds of machines could show whether it still holds.
 
 ## How it showed
 
@@ -19,7 +19,11 @@ None. It needs work on speed, and real machines.
 
 ## Tests
 
-None.
+`test_the_standard_chain_keeps_up_with_the_whole_array` in `tests/regressions/suite/test_full_rate.py` is marked as open. It runs the telescope's scenario at its full shape, flat out for 3 s, on two nodes of one core each, and demands 40 GB/s.
+On crowded cores 0.1 to 0.4 GB/s came through.
+
+So it shows that the suite has never seen that rate, and how far the machine at hand is from it. It does not show that 200 machines would fall short, nor anything about 1,000.
+It will fail on any one machine however good the product is. `bench/machines/telescope.toml` is the real test.
 
 ## Cost
 
