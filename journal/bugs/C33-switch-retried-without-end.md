@@ -21,7 +21,7 @@ The dropped switch must be its own. At first any counted, so by reading a reques
 ## Tests
 
 In the simulator, `a_switch_that_needs_nodes_which_never_prepare_is_refused_in_the_end` and the same for a drain. Both fail without the fix. `add` has the same check, and no test.
-Only a unit test in `controller/preparation.rs` shows that another request's attempts do not count. Two requests at once were not staged.
+Only a unit test in `controller/preparation.rs` shows that another request's attempts do not count. It fails if any attempt counts. Two requests at once were not staged.
 
 ## Cost
 

@@ -26,7 +26,9 @@ By reading, it is no newcomer either, so no later plan fits until it is drained 
 ## Tests
 
 `test_a_node_that_restarts_with_too_little_memory_stays_within_it` in `tests/regressions/flow/test_small_node.py` reached 88 MiB without the fix. It now also demands a decision, and output.
-`crates/sim/tests/main/shrunk.rs` has one and two nodes that are too small, one that still has enough, and all four with less. Those were not run without the fix.
+`crates/sim/tests/main/shrunk.rs` has one and two nodes that are too small, one that still has enough, and all four with less.
+If the roster does not note a shrunk node, the first two fail, and so do those with a switch and with a new leader. The third fails if a node is never put back to work, and the fourth if the last nodes are spared too.
+The test with a cluster of two passed with each of these off, so it is an attack that held, and guards no fix.
 No test shows the newcomer as a candidate.
 
 ## Cost
@@ -45,6 +47,7 @@ In the simulator a node shrinks at three steps of a switch, while the leader cha
 The cluster test failed once in about twenty runs on overloaded cores: the node was missed before it was back, so the decision had other words. It now accepts either, and a second reader found its checks of memory and output unchanged.
 
 One corner was found by reading, and mended. If all of a shard's own nodes are out, its stand-in can be spared *after* it was chosen. It sets the request aside and
-still answers pings, so the asker would have waited until one of the shard's nodes was back. `Puller::reroute` now routes such a request again, as `a_stand_in_that_is_spared_...` in `pull/mod.rs` shows.
+still answers pings, so the asker would have waited until one of the shard's nodes was back. `Puller::reroute` now routes such a request again, as `a_stand_in_that_is_spared_...` in `pull/mod.rs` shows. That test fails without the mend.
+A second reader found no way round it. All that can spare a node is in the roster or the plans, and a change of either has every request looked at again.
 
 By reading, a spared node is put back to work only by a new view. If the last other node of the plan dies while no controller leads, output waits for a controller.

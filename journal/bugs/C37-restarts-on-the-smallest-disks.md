@@ -41,7 +41,17 @@ The least disk has grown, so each point was also switched off alone, on the new 
 | the fourth | 2 of the first test's 32 seeds |
 | the second, or the third | none in 120 and in 48 seeds. The second closes a case that the argument needs. With the first off too, the third cured 5 stalls of 21 |
 
-The first test failed against the old code, under its mark. `test_a_gateway_reads_the_flags_that_are_lacking_...` covers the gateway's mending as a whole.
+The first test failed against the old code, under its mark. With the whole fix off, the larger least disk too, all three fail: on 13 seeds of 32, 1 of 16 and 2 of 12.
+Each change that is left was later switched off alone, and none is needless:
+
+| without | what fails |
+|---|---|
+| the first | three unit tests in `headroom.rs`; one seed each of the first test and of `input_does_not_crawl_on_the_smallest_disks` |
+| the second | `a_full_disk_takes_a_block_that_replaces_another_and_has_room_for_both`, also with either half alone off: the room that is kept, or leave to use it |
+| the fourth | one seed each of the two tests with restarts |
+| the larger least disk | 3 seeds of `input_does_not_crawl_on_the_smallest_disks` |
+
+`test_a_gateway_reads_the_flags_that_are_lacking_...` covers the gateway's mending as a whole.
 That it sends flags before the last samples, and takes a refused stray from its source, has no test: no client can leave strays at will.
 
 ## Cost
@@ -64,6 +74,8 @@ The first three points without the fourth stalled 85 seeds of 256.
 - **A source that went on before its strays were settled could stall.** It fetched a stray again to compare it, and waited for ever if the only holder was lost by then. Now it compares with the block that it still has on offer.
   `a_stray_that_still_waits_is_compared_although_its_only_holder_is_lost` fails without that.
 - **The simulator's tests owe much to the larger least disk.** With all four points switched off, on the new least disks, the three with restarts pass. With only the first and third off, the first test fails on one seed of 32.
-  So the two new ones were never seen to fail. The unit tests of `headroom.rs` fail with the first point off. The old code itself was not built.
+  The old code itself was not built. Tests says what fails without each change.
 - On real processes the two short scenarios with full disks passed, and so did four tests in which a gateway takes over, one of them across gaps. Their disks are ample, so no gateway has met a refused stray.
 - Only read: a source goes on early only if no fill is open, and a later fill fences it. A stray is neither acknowledged nor computed from until it is on two nodes. A gateway sends flags only for acknowledged samples.
+- The two mends above were attacked by reading, and held. A block on offer is never shorter than the one that was found, since it is only ever replaced by a longer one that repeats it. So the comparison has all the stray's bytes.
+  Taking out the third point only frees fewer copies.

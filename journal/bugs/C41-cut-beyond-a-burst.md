@@ -44,3 +44,6 @@ With two readers that start together, the cut lay beyond the end in three runs o
 Going by the pace of state alone would not do: the cut past the work in flight goes by the same rate, and lay 1,000 frames ahead.
 
 The furthest cut in the simulator's test, 539 frames ahead, is right. That seed's quickest shard makes 149 frames a second, and is 88 ahead of the output.
+
+The last commit was attacked by reading, and held. A reader is left out only while it has had nothing and lies beyond all state, so no output that it waits for can come from a plan that is about to retire.
+If it is the only reader it still bears on the cut, and the gauge only stands still until its first output. A reader that lies about having had nothing gains only that it is not waited for.

@@ -34,3 +34,5 @@ By reading only. A drained node is one of the at most three that A22's first fix
 
 The staging of the other tests in that file changed with [C37](C37-restarts-on-the-smallest-disks.md), as input alone no longer fills the small nodes.
 A second reader found it as strict: they are as full when the reader starts, and now stay so.
+
+Another reader found nothing in the commit itself. A witness is sought only for acknowledged bytes, and is drawn anew at each try, so one that hangs or refuses keeps the block from no other.

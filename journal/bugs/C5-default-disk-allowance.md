@@ -18,4 +18,4 @@ file yet. That alone would not do for nodes that share a file system. `--disk` o
 **Attacks.** `test_default_disk.py` fails without the fix, stuck at frame 327 of 600. One hole was found by reading: an `allowance` that could not be read at one start was written over
 with a smaller one. It is now left alone (`an_allowance_that_misreads_at_one_start_is_still_there_at_the_next`). That one start still has only the allowance that the free space gives.
 An `allowance` whose two copies were both spoilt for good was then never written again. Now `allowance-spare` takes its place, and the larger of the two counts
-(`an_allowance_is_remembered_again_after_its_files_were_spoilt_for_good`). That test was not run without the fix. What only the spoilt file knew is lost.
+(`an_allowance_is_remembered_again_after_its_files_were_spoilt_for_good`). Each of the three unit tests was seen to fail without its fix. What only the spoilt file knew is lost.

@@ -39,7 +39,9 @@ Nothing. The channels alone left a `drain` waiting 0.9 s for 4 ms of work.
 ## Attacks
 
 - **Broken and mended.** The preparer forgot the workers after 2 to 4 s of rest, which a slow stream gives a node between any two tasks. A long build would then have halved the speed of the next task, in a switch. It now remembers them for 30 s.
-  This was found by reading, and is in the unit test. It was not staged on a cluster.
+  This was found by reading, and is in the unit test, which fails without the mend. It was not staged on a cluster.
+- That mend was read in turn. The workers' totals only grow, so no difference can underflow. But the memory can be stale: if other work arrives while a node rests, a build in the next 30 s still steps back.
+  That is left so, as it only slows one order. It was not staged.
 - Only read, and held: each of the former bounded channels carried one message, so no send ever blocked. A worker drops the queue's lock before it runs a job. A panic in a build still ends the process.
   [E1](E1-slow-check-of-a-guest.md) is not back, since programs are checked on a thread that this did not touch.
 
