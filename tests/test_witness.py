@@ -31,6 +31,14 @@ def test_late_in_a_pause():
 def test_late_at_another_time_too():
     assert_in_time(False, "it was late", pause_the_witness(), (-2, -1))
 
+@pytest.mark.timed(anywhere=True)
+def test_late_on_one_core():
+    assert_in_time(False, "it was late", (time.monotonic(), time.sleep(0.1) or time.monotonic()))
+
+@pytest.mark.timed(anywhere=True)
+def test_wrong_on_one_core():
+    assert False
+
 def test_wrong_in_a_pause():
     pause_the_witness()
     assert False
@@ -64,8 +72,10 @@ def test_only_lateness_that_the_machine_accounts_for_has_no_verdict(tmp_path):
     (tmp_path / "test_suite.py").write_text(SUITE)
     environment = {key: value for key, value in os.environ.items() if not key.startswith("PYTEST_")}
 
-    command = [sys.executable, "-m", "pytest", "-v", "--basetemp", tmp_path / "folders"]
+    one_core = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
+    command = [*one_core, sys.executable, "-m", "pytest", "-v", "--basetemp", tmp_path / "folders"]
     said = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True).stdout
 
     assert "test_late_in_a_pause NO VERDICT" in said and "But the machine fell short" in said, said
     assert "test_late_at_another_time_too FAILED" in said and "test_wrong_in_a_pause FAILED" in said, said
+    assert "test_late_on_one_core NO VERDICT" in said and "test_wrong_on_one_core FAILED" in said, said

@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 
 import retune
-from witness import TimingFailure
+from witness import TimingFailure, assert_in_time
 
 RETUNE = os.environ.get("RETUNE", "retune")
 HERE = Path(__file__).parent
@@ -148,6 +148,7 @@ class Testbed:
         self._data = folder / "data"
         self._commands = {}
         self._supervisor = None
+        self._long_waits = []
         # With a name of its own, no client left over from another test can join through a reused port.
         self._name = secrets.token_hex(8)
 
@@ -257,6 +258,17 @@ class Testbed:
         self.keep_feeding(noise(8192, 16), times_a_second=10)
         reader = Reader(self.cluster)
         require(eventually(lambda: reader.tokens >= 10 * 8192, 15), "output to flow")
+
+    def wait(self, condition, seconds, what):
+        """Only a hang fails at once. That it took more than `seconds` is left to `assert_no_wait_was_long`."""
+        began = time.monotonic()
+        if not eventually(condition, seconds):
+            assert eventually(condition, HANG_SECONDS), f"it hangs: {what} has not come in {seconds + HANG_SECONDS} s"
+            self._long_waits.append(f"{what} took {time.monotonic() - began:.0f} s, and should take {seconds} s at most")
+
+    def assert_no_wait_was_long(self):
+        """Call it last, so that lateness which the witness excuses has hidden nothing."""
+        assert_in_time(not self._long_waits, "; ".join(self._long_waits))
 
     def nodes(self):
         return {node["name"]: node for node in self.cluster.status()["nodes"]}

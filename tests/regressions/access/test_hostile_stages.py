@@ -185,6 +185,6 @@ def test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host(bed):
     add_a_guest_with_a_computed_table(bed, length=2**18)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_control_a_guest_that_is_quick_to_check(bed):
     add_a_guest_with_a_computed_table(bed, length=64)

@@ -81,7 +81,7 @@ def test_a_watcher_cannot_stop_output_by_asking_for_old_tasks(bed):
     ask_for_tasks(bed, units=[-1, -2, -3, -4])
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_control_a_watcher_asks_as_often_for_tasks_far_ahead(bed):
     """The same traffic, for units that the nodes set aside."""
     ask_for_tasks(bed, units=[10_001, 10_002, 10_003, 10_004])
@@ -120,7 +120,7 @@ def test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block(b
     ask_for_slivers_of_a_block(bed, is_packed=True)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_control_a_watcher_asks_for_slivers_of_a_plain_block(bed):
     """The same, with samples too loud to pack."""
     ask_for_slivers_of_a_block(bed, is_packed=False)
@@ -185,7 +185,7 @@ def test_requests_that_are_set_aside_do_not_keep_a_node_busy(bed):
     leave_requests(bed, via=rogue.task(1, 0, 10**9))
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_control_as_many_requests_for_a_block_far_ahead(bed):
     """These are not set aside, and so are not looked at again with every view and every beat."""
     leave_requests(bed, via=rogue.block(10**9))

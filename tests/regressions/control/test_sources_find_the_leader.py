@@ -45,11 +45,11 @@ def restart_the_controller(bed, *, lateness):
     assert_in_time(not filled and not feeds[1].error, story, (killed, time.monotonic()))
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_a_source_has_three_seconds_to_find_a_new_leader(bed):
     restart_the_controller(bed, lateness=1.8)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_control_a_source_that_finds_the_new_leader_at_once_is_not_filled(bed):
     restart_the_controller(bed, lateness=0)

@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 import retune
-from testbed import Reader, eventually, noise, require
+from testbed import Reader, noise
+
+pytestmark = pytest.mark.timed(anywhere=True)
 
 MEMORY_MIB, FRAME = 192, 64
 STAGE = """
@@ -48,10 +50,10 @@ def peak_mib(bed):
 
 
 def switch(bed, shards):
-    require(peak_mib(bed) < MEMORY_MIB, f"the nodes to be within their memory before a switch, not at {peak_mib(bed)} MiB")
+    assert peak_mib(bed) < MEMORY_MIB, f"a node has had {peak_mib(bed)} MiB resident before a switch"
     (bed.folder / "plan.toml").write_text(PLAN % shards)
     done = bed.run("switch", "--plan", bed.folder / "plan.toml", "--force")
-    require(done.returncode == 0, f"the switch to be made: {done.stderr}")
+    assert done.returncode == 0, done.stderr
 
 
 def stream(bed, frames, frames_a_firing, switches):
@@ -69,8 +71,10 @@ def stream(bed, frames, frames_a_firing, switches):
         source.send(frame)
         time.sleep(0.01)
     source.close()
-    assert eventually(lambda: reader.tokens == len(expected), 120) and reader.is_exact
+    bed.wait(lambda: reader.tokens == len(expected), 15, "the rest of the output")
+    assert reader.is_exact
     assert peak_mib(bed) <= 1.25 * MEMORY_MIB, f"a node with --memory {MEMORY_MIB}MiB has had {peak_mib(bed)} MiB resident"
+    bed.assert_no_wait_was_long()
 
 
 def test_a_state_that_seldom_changes_stays_within_memory(bed):

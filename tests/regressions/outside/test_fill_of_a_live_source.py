@@ -44,14 +44,16 @@ def cut_one_source_from_the_controller(bed, **options):
     filled = cluster.status()["run"]["filled"]
     story = f"a source that kept up was told `{sending[1].error}`; zeros: {filled}"
     assert_in_time(not filled and not sending[1].error, story, (began, time.monotonic()))
-    assert eventually(lambda: reader.tokens == 200 * FRAME, 10) and reader.is_exact
+    bed.wait(lambda: reader.tokens == 200 * FRAME, 10, "the rest of the output")
+    assert reader.is_exact
+    bed.assert_no_wait_was_long()
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_a_source_that_keeps_up_is_not_filled(bed):
     cut_one_source_from_the_controller(bed, fill_after=2)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_control_without_fill_after_the_cut_costs_nothing(bed):
     cut_one_source_from_the_controller(bed)

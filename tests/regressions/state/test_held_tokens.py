@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 import retune
-from gaps import HERE, TimedReader, assert_no_stall
+from gaps import HERE, TimedReader, assert_no_stall, processor_seconds
 from testbed import comes_within, require
+from witness import assert_in_time
 
 MAX_FRAMES_A_SECOND = 20
 # Of what the first plan sustains. A gap in `bandpass` is the time for 100 frames, so any overload looks like a stall.
@@ -34,7 +35,12 @@ def run_bandpass(bed, first, targets):
     print(f"{rate:.1f} frames a second")
     beams.spacing, bandpass.spacing = 1 / rate, FRAMES_A_BANDPASS / rate
     bed.keep_feeding(frame, rate, source=source)
+    seconds, frames = processor_seconds(bed), beams.tokens
     assert_no_stall(bed, [beams, bandpass], targets, every=2.3, seconds=40, warm_up=0)
+    # A slower product must not get by with a lighter load. Unlike a rate, this does not depend on the disk.
+    cost = sum(processor_seconds(bed) - seconds) / (beams.tokens - frames)
+    print(f"a frame takes {cost:.3f} s of a core")
+    assert_in_time(cost * MAX_FRAMES_A_SECOND <= len(bed.names), f"at {cost:.3f} s a frame, the cores cannot take the full load")
 
 
 @pytest.mark.timed

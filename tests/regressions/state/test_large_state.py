@@ -1,26 +1,17 @@
 """Switches do not stall a program whose state is large for its nodes' memory."""
 
-import os
 import time
 
 import numpy as np
 import pytest
 
 import retune
-from gaps import HERE, TimedReader, assert_no_stall
+from gaps import HERE, TimedReader, assert_no_stall, processor_seconds
 from testbed import Call, comes_within, require
 
 # Of its one core, on the busiest node, under the first plan.
 LOAD = 0.8
 TRIAL_FRAMES_A_SECOND = 10
-
-
-def processor_seconds(bed):
-    def of(name):
-        with open(f"/proc/{bed.processes[name].pid}/stat") as stat:
-            return sum(map(int, stat.read().split()[13:15])) / os.sysconf("SC_CLK_TCK")
-
-    return np.array([of(name) for name in bed.names])
 
 
 def run_search(bed, layouts):

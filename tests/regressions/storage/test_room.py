@@ -103,7 +103,7 @@ def test_a_snapshot_does_not_hold_up_a_steady_stream(bed):
     feed_steadily_across_snapshots(bed, from_mebibytes=30)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(anywhere=True)
 def test_control_a_snapshot_does_not_hold_it_up_on_large_disks(bed):
     feed_steadily_across_snapshots(bed, from_mebibytes=256)
 

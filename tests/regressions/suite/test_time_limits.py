@@ -1,0 +1,74 @@
+"""Limits of time that other tests leave out, so that a slow machine cannot fail them. Here the witness judges them."""
+
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+import retune
+from clients.edge_tools import ANTENNAS, Digitisers, Gateway, chain, mark
+from testbed import RETUNE
+from witness import assert_in_time
+
+pytestmark = pytest.mark.timed
+
+ROOT = Path(__file__).parents[3]
+SWITCH_STALL_PROMISE = 3
+
+
+def bench(folder, name, changes=""):
+    """The report on a scenario, which has lost nothing and given no wrong output."""
+    scenario = folder / "scenario.toml"
+    scenario.write_text(f'extends = "{ROOT}/scenarios/{name}.toml"\n{changes}')
+    words = [RETUNE, "bench", scenario, "--seed=1", "--json", "--records", folder / "records"]
+    done = subprocess.run(words, capture_output=True, text=True)
+    assert done.stdout, done.stderr
+    report = json.loads(done.stdout)
+    promises = [it for it in report["promises"] if it["number"] != SWITCH_STALL_PROMISE]
+    assert not [it for it in promises if it["outcome"] == "broken"]
+    return report
+
+
+@pytest.mark.parametrize("name", ["short/updates", "short/kills-in-switches", "short/privileged-updates", "demo"])
+def test_switches_and_updates_are_through_without_overtime(tmp_path, name):
+    report = bench(tmp_path, name, "load = { overtime = 0 }")
+    unmet = [it for it in report["expectations"] if not it["met"]]
+    assert_in_time(not unmet, str(unmet))
+
+
+@pytest.mark.parametrize("name", ["short/switches", "short/stateful"])
+def test_eight_switches_take_fourteen_seconds_at_most_beside_their_trials(tmp_path, name):
+    """The simulator has the same limit with the trials."""
+    switches = [it["during"] for it in bench(tmp_path, name)["switches"] if it["requested"]]
+    seconds = [it["end"] - it["start"] for it in switches]
+    assert_in_time(len(seconds) == 8 and sum(seconds) <= 14, f"they took {seconds} s")
+
+
+def test_privileged_no_single_copy_comes_back_after_the_time_for_repair(tmp_path):
+    """The scenario's own limit passes over those that are counted only briefly. Its disks are full until 18 s."""
+    kill = bench(tmp_path, "short/privileged-full-repair")["faults"][-1]
+    lines = map(json.loads, (tmp_path / "records/trial0/statuses.ndjson").read_text().splitlines())
+    late = [it["at"] for it in lines if it["status"]["single_copies"] and kill["began"] + 13 < it["at"] < 18]
+    assert_in_time(not late, f"status counted single copies at {late} s")
+
+
+def test_a_submit_takes_eight_seconds_at_most(bed):
+    cluster = bed.start(6)
+    program = retune.Program.load(ROOT / "programs/kestrel.toml", antennas=16, channels=64, beams=8, integrate=256)
+    began = time.monotonic()
+    cluster.submit(program)
+    took = time.monotonic() - began
+    assert_in_time(took <= 8, f"it took {took:.1f} s")
+
+
+def test_a_standby_does_not_take_over_from_a_sound_gateway(bed):
+    """The tests of pooling put up with that while they stage their case."""
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    active, standby = Gateway(bed, "active"), Gateway(bed, "standby")
+    Digitisers(bed, dict.fromkeys(range(ANTENNAS), [active, standby])).start()
+    bed.wait(lambda: mark(bed, "ingested") > 50_000, 60, "input")
+    time.sleep(5)
+    assert_in_time(standby.roles == ["standby"], f"it has been {standby.roles}")
+    bed.assert_no_wait_was_long()
