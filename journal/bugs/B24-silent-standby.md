@@ -83,6 +83,6 @@ Giving up for another slice was attacked too, by reading. It lost a standby's sa
 
 - The other slice was crowded because nodes hung. A gateway now says whether it lacks room. `a_silent_gateway_is_still_awaited_...` is in `gateway/pool/`.
 - The cluster was full behind a reader that had stopped, so going on freed nothing.
-- Once it had begun, it lasted as long as that slice was crowded, and a sound standby with no link supplied nothing meanwhile. `other_slices_count_only_while_...` has these two.
+- Once it had begun, it lasted as long as that slice was crowded, and a sound standby with no link supplied nothing meanwhile. `other_slices_count_only_while_...` has these two. Both tests fail with the mends undone.
 
 The field was first added with no new version of the protocol, so a mixed pair would have pooled nothing, and said nothing. `the_encoding_of_a_notice_...` now fails at any such change.

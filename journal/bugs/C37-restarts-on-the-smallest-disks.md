@@ -51,7 +51,7 @@ Each change that is left was later switched off alone, and none is needless:
 | the fourth | one seed each of the two tests with restarts |
 | the larger least disk | 3 seeds of `input_does_not_crawl_on_the_smallest_disks` |
 
-`test_a_gateway_reads_the_flags_that_are_lacking_...` covers the gateway's mending as a whole.
+`test_a_gateway_reads_the_flags_that_are_lacking_...` covers the gateway's mending as a whole, and fails without it.
 That it sends flags before the last samples, and takes a refused stray from its source, has no test: no client can leave strays at will.
 
 ## Cost

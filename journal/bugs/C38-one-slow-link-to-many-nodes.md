@@ -61,3 +61,6 @@ The gaps of a second fit the source's wait for copies on two hung nodes, which t
 The timed tests of node faults, slow links and changes of leader pass on three crowded cores. `test_a_program_with_many_states_survives_...` had no verdict there, and those of `test_drain_stalls.py` need more cores.
 
 By reading, and left: long messages that follow each other without a break put off a hang-up for as long as they last, at a source too. The node counts as silent all the same, so its work goes elsewhere.
+
+The second cause's mend was attacked by reading. No output waits for ever on it alone, since a reader that turns to a candidate makes that one take the task, at once or after 800 ms.
+But a task that stands by for a paused reader now stays among the 64 that a node contests. Enough of them would keep it from bidding for other readers' tasks, or taking those back. That was not staged.
