@@ -58,12 +58,12 @@ One run. The stall is the longest wait for an output of the host, less the usual
 | a guest is added that reads the host's beams | 2.2 | 27 ms | 2.01 |
 | it is removed | 3.1 | 17 ms | 1.93 |
 
-Both guests were fused with the host as far as they keep no state, so the voltages crossed no link a second time. What a guest computes is paid for in full, and the host's
+Both guests were fused with the host as far as they keep no state, as none has been since [E16](bugs/E16-guest-that-never-passes-its-trial.md). So the voltages crossed no link a second time. What a guest computes is paid for in full, and the host's
 cost comes back when it has gone.
 
 ## Not done
 
-- A guest is not kept apart from its host. One that hangs holds up the pieces that it is fused with, and the floor, until it is discarded.
+- A guest that hangs holds up the floor, and the guests that came after it, until it is discarded.
 - A guest's inputs have the full range of their type, where the host may know tighter bounds. The bits are the same, but `detect` may then sum in wider words.
 - A loop in a guest is never cut across pieces, since the proof of its slack counts from position zero.
 - Retired guests stay in the view, so a run has room for only about a hundred.

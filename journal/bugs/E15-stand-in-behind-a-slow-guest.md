@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Fixed. The fix below has since been replaced by that of [E16](E16-guest-that-never-passes-its-trial.md), which covers this case too.
 
 ## How it showed
 
@@ -38,5 +38,5 @@ The test has only hosts whose stages do not peek. Among others, three of 120 see
 ## Attacks
 
 - **The guest is not starved.** Two bridges at once throw away its task even if the first is about to end, but bridges stop with the trial, after 20 s at most. With three readers and a removal, 48 seeds of 48 delivered everything.
-- **The host can still stall** in a stream that outlasts the trial, which the test's does not: [E16](E16-guest-that-never-passes-its-trial.md).
+- **The host could still stall** in a stream that outlasts the trial, which the test's does not: [E16](E16-guest-that-never-passes-its-trial.md).
 - Only read: a task that is thrown away keeps its inputs and its carry, and no second one is thrown away while the first is leaving. Without an amendment nothing changes.

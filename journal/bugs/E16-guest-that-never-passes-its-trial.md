@@ -1,32 +1,54 @@
-# E16: a host stalls beside a slow guest whose plan never passes its trial
+# E16: a host stalled beside a slow guest
 
 ## Status
 
-Open. No output was wrong or lost. It was seen only in the simulator.
+Fixed. No output was wrong or lost.
 
 ## How it showed
 
-The test of [E15](E15-stand-in-behind-a-slow-guest.md) ends its stream before the trial ends. With a longer stream, the host stalled for 0.5 to 2 s in 8 to 10 of 48 seeds.
-The guest takes one core 2.4 s over a frame, which is 60% of five nodes. Most stalls came as the trial ran out, about 20 s after the `add`.
-With three readers, a few came well inside it: two of 120 seeds stalled for 0.56 and 0.81 s.
+In the simulator, beside a guest of hidden cost that takes one core 2.4 s over a frame, the host stalled for 0.5 to 2 s in 40 of 120 seeds. Most stalls came as the trial ran out, about 20 s after the `add`.
 
 ## Cause
 
-Not traced. The guest is fused into the host's tasks, so the new plan has gaps of its own, of up to 2.5 s, and the trial never ends well. An `add` cannot be called off, so at last the old plan leaves, and those gaps show.
-They may be no longer than the plan's with no switch, but they are the guest's doing. That does not explain the stalls inside the trial.
+The guest was fused into the host's tasks, so the host's outputs came as unevenly as those ended. Only [the trial](E7-slow-links.md) hid that, and an `add` cannot be called off.
+Two of the earlier stalls were traced. In one the plan had passed its trial by luck, and the old one had gone. In the other the old plan was asked too late.
 
 ## Fix
 
-None. A plan in which the host's outputs do not wait for the guest's stages would be one.
+- A guest's stages are fused with nobody else's (`making/fuse.rs`). So no output needs the task of a guest that it does not read.
+- On a node, the workers leave a guest's task for the host's. Once a guest's task has run for 100 ms, the host's live tasks start ahead of it, and leave it a quarter of the time
+  (`node/work/guests.rs`). The short tasks of an earlier guest do the same to a later one's.
+
+This replaces the bridges of [E15](E15-stand-in-behind-a-slow-guest.md). It needs no old plan, so it holds for as long as the guest runs, and for outputs with state too.
 
 ## Tests
 
-`slow_plans::a_slow_guest_does_not_stall_three_readers_up_to_the_end_of_its_trial` in the simulator, marked as open.
+`slow_plans::a_slow_guest_does_not_stall_three_readers_up_to_the_end_of_its_trial`, which failed without the fix, and `two_slow_guests_do_not_stall_a_busy_host`.
+Seeds in which the host stalled after the `add`, in that scenario and in variants of it:
+
+| | seeds | before | after |
+|---|--:|--:|--:|
+| as in the test | 120 | 40 | 0 |
+| hosts that peek | 24 | 8 | 0 |
+| hosts with state | 24 | 9 | 1 |
+| a second slow guest | 24 | 14 | 0 |
+| unequal nodes, of up to four cores | 24 | 7 | 0 |
+| a host that takes 300 ms over a frame | 24 | 17 | 0 |
+| one more switch | 24 | 20 | 0 |
+| the corner turn | 24 | 6 | 1 |
+
+The seed with state stalls for 0.6 s before the guest begins, with the fix or without, while its unit waits for input. In the other, of 501 ms, the host's task waited the 100 ms for a guest's.
 
 ## Cost
 
-None.
+- The stream that a guest reads is now a task's result, and may cross a link. FIGURES
+- A task of the host can wait 100 ms for a guest's.
+- Behind a backlog, the host runs ahead of a slow guest. What the guest reads may then have to be computed twice.
+- No forecast was eased, so no guest is accepted that was refused for its transit.
 
 ## What was tried and failed
 
-No fix was tried.
+Nothing. Ending a guest that fails its trial was weighed. It would lose the output of a guest that the cluster can carry, on the word of one reader.
+
+A plan that the operator writes can still fuse a guest with its host. That is an ordinary switch, which can be refused or called off.
+The simulator does not model how workers share a core between two tasks. A guest whose kernel never lets its worker look up still keeps that core.

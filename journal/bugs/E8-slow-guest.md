@@ -16,6 +16,7 @@ The guest was fused into the host's task, which then took that long. The new pla
 
 The forecast of [E6](E6-slow-frames-on-one-core.md) makes `add` choose a plan that splits the frame, or refuses the guest if none will do. If the guest's cost is hidden,
 as in a `while` loop, [the trial](E7-slow-links.md) bridges the step: a plan's answers count only once its guest has begun.
+Since [E16](E16-guest-that-never-passes-its-trial.md) a guest is not fused with its host at all.
 
 ## Tests
 

@@ -32,6 +32,7 @@ struct Facts {
     sequential: bool,
     follows_state: bool,
     mirrored: bool,
+    joining_order: usize,
     exports: Vec<StreamId>,
     /// All that its stages read or write, in order.
     streams: Vec<StreamId>,
@@ -61,8 +62,11 @@ impl Compiled {
             let mut streams: Vec<StreamId> = read.chain(written).collect();
             streams.sort_unstable();
             streams.dedup();
+            // Each guest's stages follow all that were there before it.
+            let (first, guest) = (piece.stages[0].0, graph[piece.stages[0]].life.guest);
             Facts {
                 streams,
+                joining_order: graph.stages[..first].partition_point(|it| it.life.guest != guest),
                 follows_state: false,
                 sequential: piece.stages.iter().any(|&stage| graph[stage].is_sequential()),
                 mirrored: check::is_mirrored(&graph, &piece.stages),
@@ -153,6 +157,11 @@ impl Compiled {
     /// Whether the first two nodes of each shard both run all its tasks, so that neither can hold up the output.
     pub fn is_mirrored(&self, piece: usize) -> bool {
         self.pieces[piece].mirrored
+    }
+
+    /// Zero for a piece with any stage of the host. For a guest's it is higher, the later that guest was added.
+    pub fn joining_order(&self, piece: usize) -> usize {
+        self.pieces[piece].joining_order
     }
 
     /// The memory that every node needs for the program itself, beyond what its reserve covers.

@@ -133,11 +133,15 @@ impl<'a> Groups<'a> {
     }
 
     /// Merges the groups of two stages, unless that would make an unsound plan or `wanted` objects.
+    ///
+    /// A guest is fused with nobody else. Its cost may be hidden, and all outputs of a piece wait for all its stages.
     pub fn join(&mut self, a: StageId, b: StageId, wanted: impl Fn(&Merge<'_>) -> bool) -> bool {
+        let is_one_program = self.graph[a].life.guest == self.graph[b].life.guest;
         let numbers @ [a, b] = [a, b].map(|stage| self.group_of[stage.0]);
         let merge =
             Merge { first: &self.groups[a], second: &self.groups[b], numbers, group_of: &self.group_of };
         let is_allowed = a != b
+            && is_one_program
             && wanted(&merge)
             && !merge.strands_a_stage()
             && !self.has_detour(a, b)

@@ -7,7 +7,8 @@ use std::time::Duration;
 use retune_compiler::{Crew, Task};
 use retune_graph::{Fault, Part, Position};
 
-use super::priority::{BRIDGING_TIMEOUT, MAX_BRIDGING_TASK, MAX_SHORT_TASK, is_amended, max_wait};
+use super::guests::Precedence;
+use super::priority::{MAX_BRIDGING_TASK, MAX_SHORT_TASK, max_wait};
 use super::{Class, Entry, Phase, Priority, Work};
 use crate::node::serve::Asker;
 use crate::node::service::Kind;
@@ -20,6 +21,7 @@ use crate::{Job, Time, timeline};
 pub(super) struct Started {
     pub job: Job,
     priority: Priority,
+    pub precedence: Precedence,
 }
 
 #[derive(Default)]
@@ -56,13 +58,12 @@ impl Work {
     }
 
     /// Frees the one place beyond the cores for `job`. A watchers' task may have kept it since it was overtaken.
-    /// Otherwise `job` is a bridge, and the latest task that is in its way must begin again.
+    /// Otherwise guests are in its way, and one of their tasks may have to begin again.
     fn free_a_place(&mut self, up: &mut Uplink, job: Job) {
         let wanted = || self.wanted_and_running();
-        let watched = wanted().find(|(_, entry)| entry.is_watched());
+        let watched = wanted().find(|(_, entry)| entry.is_watched()).map(|(job, _)| job);
         let is_one_leaving = wanted().count() < self.running.len();
-        let latest = self.in_the_way_of(up, job).max_by_key(|(_, entry)| entry.priority);
-        if let Some((job, _)) = watched.or(latest.filter(|_| !is_one_leaving)) {
+        if let Some(job) = watched.or(self.guest_to_abandon(up.now, job).filter(|_| !is_one_leaving)) {
             self.enter(up, job, Phase::Ready);
         }
     }
@@ -71,27 +72,6 @@ impl Work {
     fn wanted_and_running(&self) -> impl Iterator<Item = (Job, &Entry)> {
         self.running.iter().filter_map(|(&ticket, &Started { job, .. })| {
             Some((job, self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket })?))
-        })
-    }
-
-    /// The running tasks that have proved long, of plans that have amended `job`'s program. A guest's cost may be hidden
-    /// from the forecast, and its tasks may never have been timed, or only before it began.
-    fn in_the_way_of(&self, up: &Uplink, job: Job) -> impl Iterator<Item = (Job, &Entry)> {
-        self.wanted_and_running().filter(move |(other, entry)| {
-            up.now > entry.since + BRIDGING_TIMEOUT && is_amended(up.view(), job.epoch, other.epoch)
-        })
-    }
-
-    /// A *bridge* is an old plan's short task beyond the next cut, which a reader asks for to end a gap in its output.
-    /// Returns one that would wait for long tasks of a guest, which may have gone out of turn or fill every place.
-    fn blocked_bridge(&self, up: &Uplink) -> Option<(Priority, Job)> {
-        self.ready.first().copied().filter(|&(priority, job)| {
-            let Entry { plan, task, .. } = &self.entries[&job];
-            let is_bridge = priority.class == Class::Live && priority.position < task.positions.start;
-            is_bridge
-                && !plan.follows_state(job.task.piece)
-                && self.running.len() >= self.cores
-                && self.in_the_way_of(up, job).next().is_some()
         })
     }
 
@@ -110,8 +90,8 @@ impl Work {
                 && room_for_carry.is_none_or(|room| entry.carry_out_bytes() <= room)
                 && tables.reaches_back_to(plan, task)
         };
-        if let Some((priority, job)) = self.blocked_bridge(up).filter(|it| can_run(&it)) {
-            return Some((Priority { class: Class::Overdue, ..priority }, job));
+        if let Some(&held_up) = self.held_up_by_guests(up.now).find(can_run) {
+            return Some(held_up);
         }
         let all_running = || self.running.values().map(|started| started.priority);
         // A watchers' task gives its core to any other.
@@ -130,7 +110,12 @@ impl Work {
         let overdue = overdue.map(|(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
         let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
         let count = running().count();
-        let overtakes = count == self.cores && running().any(|other| priority < other);
+        let is_passed = |other: &Started| {
+            other.priority.class != Class::Watch
+                && priority < other.priority
+                && self.can_pass(job, priority, &other.precedence)
+        };
+        let overtakes = count == self.cores && self.running.values().any(is_passed);
         let is_barred = priority.class == Class::Watch && all_running().count() > count;
         ((count < self.cores || overtakes) && !is_barred).then_some((priority, job))
     }
@@ -190,7 +175,7 @@ impl Work {
     }
 
     /// A kind of task that has never been timed counts as short, or a new plan might never get its first turn.
-    fn is_short(&self, job: Job) -> bool {
+    pub(super) fn is_short(&self, job: Job) -> bool {
         self.processor.time_for(self.cost(job)) < MAX_SHORT_TASK
     }
 
@@ -270,7 +255,8 @@ impl Work {
         self.next_ticket += 1;
         let ticket = self.next_ticket;
         self.enter(up, job, Phase::Running { ticket });
-        self.running.insert(ticket, Started { job, priority });
+        let precedence = self.precedence(up.now, job, priority);
+        self.running.insert(ticket, Started { job, priority, precedence });
         self.bid_at_start(up, job);
         let entry = &self.entries[&job];
         self.lanes.get_mut(&entry.lane(job)).expect("it is admitted").served = up.now;
@@ -279,7 +265,7 @@ impl Work {
         let run = up.view().run_id().expect("tasks belong to a run");
         self.out.push_back(Effect::Run(node::Assignment {
             ticket,
-            priority,
+            priority: precedence.rank,
             run,
             plan,
             task,
@@ -296,8 +282,10 @@ impl Work {
         elapsed: Duration,
         processor: Duration,
     ) -> Option<Made> {
-        let Started { job, priority } =
+        let Started { job, priority, precedence } =
             self.running.remove(&ticket).expect("only tasks that were started finish");
+        let taken = elapsed / self.cores as u32;
+        self.running.values_mut().for_each(|other| other.precedence.ran_beside(&precedence, taken));
         let entry = self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket });
         let done =
             entry.filter(|_| matches!(outcome, Outcome::Made(_))).map(|entry| (entry.kind, entry.work));
