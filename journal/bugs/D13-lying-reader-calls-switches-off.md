@@ -2,36 +2,48 @@
 
 ## Status
 
-Open. No output is wrong, lost or held up.
+Open, for a liar that no other reader can contradict. The case that was found, of a liar beside an honest reader of the same output, is fixed. No output is wrong, lost or held up.
 
 ## How it showed
 
 In the simulator, one of two readers reported that every new plan kept being late. The operator's switches were called off, although [security.md](../../docs/security.md#bad-callers)
-says that a caller cannot harm those with another right. The tuner's switches are judged in the same way, and a best-effort reader counts like any other.
+says that a caller cannot harm those with another right. The tuner's switches are judged in the same way.
 
 ## Cause
 
-[The trial](E7-slow-links.md) goes by the reader that has needed most help, and takes its word.
+[The trial](E7-slow-links.md) went by the reader that had needed most help, and took its word. No node can check that: a reader can take its answers slowly, and ask for the old plan's work.
 
 ## Fix
 
-None. `switch --stop-the-world`, a drain, a guest and the plan after the loss of a node cannot be called off.
+In `controller/trial.rs`, a complaint calls nothing off if every shard that works for that reader also works for a punctual reader of the same output that has none.
+The complaint may still be true, so the old plan stays, and goes on making that reader's late outputs, with no limit of time and through later switches.
+A reader that has failed a plan no longer passes it by a lucky streak (`consumer/trial.rs`).
+
+`switch` and `retune why` name the subscription that complained. A reader without a subscription has no say, so `retune unsubscribe` silences one until it subscribes again.
+
+**What is left.** A liar still has a switch called off if it is the only reader of its output or of a shard, or is over half a window ahead of the others.
+Two liars can do so from the second switch on, as only one old plan is kept. `switch --stop-the-world`, a drain, a guest and the plan after the loss of a node cannot be called off.
 
 ## Tests
 
-`a_reader_that_lies_about_its_trials_has_no_switch_called_off` in the simulator, marked as open.
+In `slow_plans::` of the simulator:
+
+- `a_reader_that_lies_about_its_trials_has_no_switch_called_off`, which failed without the fix, and `the_plan_that_stays_for_a_liar_holds_up_no_later_switch`.
+- `a_reader_whose_true_complaint_is_contradicted_keeps_the_old_plan_and_does_not_stall`, on slow links, with a control in which the switch is called off.
+- `the_only_reader_of_an_output_has_no_switch_called_off_by_lying`, marked as open.
+
+None of this was staged on real processes. Drains, amendments and a change of leader beside a plan that is kept were only read.
 
 ## Cost
 
-None.
+- With several readers of one output, a bad switch is called off when the last of them has had seven helps, and not the first.
+- A liar can keep one old plan's kernels in the nodes' memory, and have the nodes work for it. A later switch may then be refused for want of memory.
+- A liar can now vouch for a plan that an honest reader finds late. That reader keeps the old plan's help, but its delay grows if the new plan cannot keep up, until somebody switches again.
+- The old plan goes at a drain, an amendment, `--stop-the-world`, or the loss of one of its nodes or of the leader. That reader then has the new plan's own gaps.
 
 ## What was tried and failed
 
-No code was tried. These were weighed, and each would let a slow plan stall an honest reader (P4), which is worse than the bug:
-
-- **A vote of the readers.** Only one reader's output or slice may be late, and a liar can be many readers. Even a reader of the same slice is no witness: one that trails gets results that are already made, and passes any plan.
-- **The nodes' work for the old plan.** A liar can ask for that work.
-- **The nodes' timing of the new plan.** A reader that has had help cancels the late task, so a node sees it last only a few hundred milliseconds, as tasks of sound plans do. Nor does a node see the time on a reader's link.
-
-No fix can be whole. A reader can take the new plan's answers slowly, or load its nodes with requests, and then every other process sees just what it would if that plan were too slow for an honest reader.
-The right `read` can also stop the whole stream, by confirming nothing.
+- **Keeping the old plan, and no more.** After 37 s of help an honest reader passed the bad plan by luck, lost the old one, and stalled for 0.67 s. Hence the rule on streaks.
+- **Never calling off** would close the rest, and was weighed but not built. The old plan's help is slower than the input by design, so an honest lone reader of a plan that cannot keep up would fall behind, and in the end stop
+  the sources. That is worse than the bug. The right `read` can stop the whole stream anyway, by confirming nothing.
+- **The nodes' word** was not built either. It would catch only a liar that does not bother to ask the old plan.

@@ -46,5 +46,5 @@ An output that follows state has the forecast but no trial, since the old plan's
   two had not been made when the run ended. Both scenarios now hold for 30 s, which leaves a switch about as much slack as it had before. Nothing else in them is changed.
 - **Pauses.** In the simulator every node was paused at random, again and again. With pauses of up to 0.4 s, none of 40 switches was called off. With pauses of up to 0.8 or 1 s, for 11 to 29% of the time, 3 of 60 were.
   So a sound plan can be called off where all processes keep stopping for most of a second.
-- A reader that lies has switches called off: [D13](D13-lying-reader-calls-switches-off.md).
+- A reader that lies can have switches called off: [D13](D13-lying-reader-calls-switches-off.md).
 - Only read: a leader that is elected in mid-trial still keeps the old plan standing by, for up to 20 s, but then lets the new one stay however late it is. No request hangs on that.

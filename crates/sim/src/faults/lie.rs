@@ -1,8 +1,9 @@
 //! Untrue reports to the controller: a client that says it is far ahead or badly served, or a node that understates its memory.
 
 use retune_protocol::Message;
-use retune_protocol::report::ClientReport;
+use retune_protocol::report::{ClientReport, TrialReport};
 
+use super::Fault;
 use crate::process::Pid;
 use crate::world::World;
 
@@ -17,12 +18,25 @@ impl World {
         {
             profile.memory_bytes = bytes;
         }
-        if let Message::Watch { report: ClientReport::Consumer(consumer), .. } = &mut message
-            && let Some(trial) = &mut consumer.trial
-            && self.mischief.lying_about_trials.get(&sender).is_some_and(|&until| self.now() < until)
+        if let Message::Watch { report: ClientReport::Consumer(consumer), .. } = &message
+            && let Some(trial) =
+                consumer.trial.filter(|_| !self.mischief.lying_about_trials.contains_key(&sender))
         {
-            trial.helps = u32::MAX;
-            self.tally.lies += 1;
+            self.tally.most_helps = self.tally.most_helps.max(trial.helps);
+        }
+        if let Message::Watch { report: ClientReport::Consumer(consumer), .. } = &mut message
+            && let Some(&(lie, until)) = self.mischief.lying_about_trials.get(&sender)
+            && self.now() < until
+        {
+            let log = &self.control.records.view.plans.log;
+            let [oldest, newest] = [log.first(), log.last()].map(|it| it.map_or(0, |entry| entry.epoch));
+            let complaint = |epoch| TrialReport { epoch, helps: u32::MAX };
+            self.tally.lies += u64::from(consumer.trial.is_some());
+            (consumer.epoch, consumer.trial) = match lie {
+                Fault::NeverPassTrials(..) => (oldest, Some(complaint(newest))),
+                Fault::PassAllTrials(..) => (newest, None),
+                _ => (consumer.epoch, consumer.trial.map(|trial| complaint(trial.epoch))),
+            };
         }
         if let Message::Watch { report, .. } = &mut message
             && self.mischief.lying.get(&sender).is_some_and(|&until| self.now() < until)

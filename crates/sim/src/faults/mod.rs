@@ -69,6 +69,10 @@ pub enum Fault {
     LieAboutPosition(Target, Duration),
     /// A consumer reports that every new plan keeps being late.
     LieAboutTrials(Target, Duration),
+    /// The same, and that none ever passes.
+    NeverPassTrials(Target, Duration),
+    /// A consumer reports that every new plan has passed at once.
+    PassAllTrials(Target, Duration),
     /// The machines read a clock that should never step, but a virtual machine's can.
     StepClock {
         target: Target,
@@ -93,6 +97,8 @@ pub enum Fault {
     LateBeats(usize, Duration),
     /// Or lossy ones, as TCP turns loss into delay.
     SlowLinks(Target, Duration),
+    /// Each message from one node to another takes up to the first duration longer.
+    SlowPeerLinks(Duration, Duration),
     BreakConnections(Target),
     FullDisk(usize, Duration),
     FailingSyncs(usize, Duration),
@@ -174,7 +180,7 @@ pub struct Mischief {
     /// Until when each node is slow to prepare, and each client lies.
     unprepared: BTreeMap<usize, Time>,
     lying: BTreeMap<Pid, Time>,
-    lying_about_trials: BTreeMap<Pid, Time>,
+    lying_about_trials: BTreeMap<Pid, (Fault, Time)>,
     trusting: Option<usize>,
     flipped: Vec<Label>,
     /// For each node whose disk has lost something, the first process number that can know of it.
@@ -331,9 +337,11 @@ impl World {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
                 self.mischief.lying.insert(pid, until);
             }
-            Fault::LieAboutTrials(target, duration) => {
+            Fault::LieAboutTrials(target, duration)
+            | Fault::NeverPassTrials(target, duration)
+            | Fault::PassAllTrials(target, duration) => {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
-                self.mischief.lying_about_trials.insert(pid, until);
+                self.mischief.lying_about_trials.insert(pid, (fault, until));
             }
             Fault::StepClock { target, is_forward, by } => {
                 let (pid, now) = (self.find(target)?, self.now());
@@ -363,6 +371,9 @@ impl World {
             }
             Fault::SlowLinks(target, duration) => {
                 self.cut_both_ways(self.side(target)?, Side::All, Some(ms(1500)), duration)
+            }
+            Fault::SlowPeerLinks(delay, duration) => {
+                self.cut(Side::NodesFrom(0), Side::NodesFrom(0), Some(delay), duration)
             }
             Fault::BreakConnections(target) => {
                 for end in self.processes[self.find(target)?].links.clone().into_values() {
