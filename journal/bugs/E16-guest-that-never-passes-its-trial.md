@@ -39,12 +39,16 @@ Seeds in which the host stalled after the `add`, in that scenario and in variant
 
 The seed with state stalls for 0.6 s before the guest begins, with the fix or without, while its unit waits for input. In the other, of 501 ms, the host's task waited the 100 ms for a guest's.
 
+On real processes, two nodes of one core carried a guest of hidden cost, of 0.9 s for a frame every 0.8 s, for 30 s. The host's worst stall was 0.02 s.
+`tests/regressions/switches/test_guest_stalls.py` needs six quiet cores, and was not run with this fix.
+
 ## Cost
 
-- The stream that a guest reads is now a task's result, and may cross a link. FIGURES
+- The stream that a guest reads is now a task's result, and may cross a link. In one noisy run of `bench/guests.py 160 4` on two cores, `bursts.toml` raised the processor time
+  of the standard chain 2.6 times, and 2.1 times before the fix. The plan that was chosen sends the voltages between nodes, which the fused one did not. A guest that reads the beams cost nothing that showed.
+  So a guest of a heavy stream needs more memory and links, and may be refused where it just fitted.
 - A task of the host can wait 100 ms for a guest's.
 - Behind a backlog, the host runs ahead of a slow guest. What the guest reads may then have to be computed twice.
-- No forecast was eased, so no guest is accepted that was refused for its transit.
 
 ## What was tried and failed
 
