@@ -20,7 +20,8 @@ It takes a queue of over 4 s that several nodes share. The tests of C8 give each
 There was a second cause. A request stands at all three candidates of a frame, and a reader cancels it only once it has the answer. If that took over 800 ms,
 the next candidate made and sent the answer too (`ANSWER_TIMEOUT` in `node/work/takeover.rs`).
 
-What is left was found by reading. Two candidates may both finish a task that is late, and a first holder still makes an answer again 800 ms after another has taken it over and finished it.
+What is left has three causes. A first holder still makes an answer again 800 ms after another has taken it over and finished it. A reader that has waited 2 s turns to the next candidate,
+although the answer is in its queue. And two candidates may both finish a task that is late.
 
 ## Fix
 
@@ -38,6 +39,8 @@ With a queue of 40 s the old code broke a promise. Two unit tests in `uplink/pee
 
 `a_reader_keeps_up_with_a_stream_that_...` there took 208 s for a stream of 80 s before the second cause was removed, and must take under 96 s.
 
+`a_reader_keeps_up_although_the_tasks_of_a_slow_node_...` is marked as open. It takes 197 s for such a stream.
+
 The test with the first one's name in `tests/regressions/flow/test_slow_client_link.py` allows for two copies, and is still marked as open. On starved cores it failed in 4 runs of 23, with 24 to 36 of its 40 frames.
 There the first answers took over 800 ms to make, so copies got in between them. Without the second cause it passed 8 runs of 8 on crowded cores, but took 21 to 37 s for output that crosses in 20 s.
 
@@ -52,6 +55,10 @@ A result that is slow to leave a node which still answers pings is no longer mad
 ## What was tried and failed
 
 The first rule alone left a mean of about 30 s in the simulator, since copies got ahead of first answers. To hold back hedged requests too made almost no difference, and was dropped.
+
+A candidate that knows that another has the result can first ask the reader whether it still lacks it. That question queues behind the answer, so it needs no timeout.
+With one new message for this, the marked simulator test took 87 s and passed. On starved cores the real one took 25 to 42 s in eight runs, against 28 to 41 s in four without it, so it would keep its mark.
+It is not in the code, since it shifts the simulator's timings, and only 80 of those 209 tests were run with it. They passed.
 
 ## Attacks
 

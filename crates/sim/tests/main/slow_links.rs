@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use retune_compiler::Layout;
 use retune_graph::Position;
 use retune_protocol::frames::position_bytes;
-use retune_sim::Scenario;
+use retune_protocol::view::Dealing;
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Scenario};
 use retune_stages::random::Case;
 
 use crate::holds;
@@ -62,4 +65,21 @@ fn a_reader_keeps_up_with_a_stream_that_its_slow_link_can_carry_once() {
     });
     let (mean, stream) = (tally.simulated / SEEDS, period * FRAMES as u32);
     assert!(mean < stream * 12 / 10, "{mean:?} for a stream of {stream:?}");
+}
+
+#[test]
+fn a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over() {
+    const SEEDS: u32 = 8;
+    let (crossing, period) = (Duration::from_secs(72), Duration::from_secs(2));
+    let tally = holds(0..SEEDS.into(), |index| {
+        let mut scenario = behind_one_queue(index, crossing);
+        let workload = &mut scenario.programs[0];
+        workload.lengthen(FRAMES, period);
+        (workload.cost, workload.dealing) = (Duration::from_millis(100), Dealing::Ring);
+        (workload.switches, workload.layouts) = (vec![Duration::ZERO], vec![Layout::Dealt]);
+        let slow = Fault::SlowNode(0, 10, period * FRAMES as u32);
+        Scenario { faults: vec![(When::After(Duration::ZERO), slow)], ..scenario }
+    });
+    let (mean, stream) = (tally.simulated / SEEDS, period * FRAMES as u32);
+    retune_sim::open_bug("C38", || assert!(mean < stream * 12 / 10, "{mean:?} for a stream of {stream:?}"));
 }
