@@ -240,7 +240,7 @@ impl Holdings {
             let Some(binding) = write.awaits.take_if(|it| it.label == old) else { continue };
             let label = write.held.item.label;
             // A source that needs a digest could have forged the checksum, which is all that is left to go by.
-            let is_trusted = label.digest.is_none() || label.incarnation == old.incarnation;
+            let is_trusted = label.digest.is_none();
             match body.map_or(is_trusted, |body| binding.allows(body, label, &write.bytes)) {
                 true => self.out.push_back(Effect::Write(label, write.bytes.clone())),
                 false => different.push(label),
@@ -557,6 +557,17 @@ mod tests {
         let new = Label { incarnation: 2, ..label(&other) }.with_digest(&other);
         assert_eq!(holdings.put(Item { label: new, settled: 0 }, other, None), Ok(None));
         assert_eq!(holdings.resume_writes(label(&LONG), None), [(new, vec![])]);
+    }
+
+    /// Its jury has not seen a block that only repeats what it found.
+    #[test]
+    fn nor_does_it_replace_one_of_its_own_by_a_longer_one() {
+        let mut holdings = Holdings::default();
+        let other = Bytes::from([forged(&LONG), b" and more".into()].concat());
+        let [old, new] = [&LONG, &other].map(|bytes| label(bytes).with_digest(bytes));
+        holdings.recover(vec![(old, LONG.len())]);
+        assert_eq!(holdings.put(Item { label: new, settled: 0 }, other, None), Ok(None));
+        assert_eq!(holdings.resume_writes(old, None), [(new, vec![])]);
     }
 
     #[test]
