@@ -41,15 +41,13 @@ pub(super) struct Held {
     pub partner: Option<Holder>,
     /// The version of our roster when it was synced, or when the first block was that it has replaced.
     pub arrived: u64,
-    /// How many of its bytes another node has agreed to, without taking a copy.
-    pub witnessed: usize,
     /// Of the form in which it rests, which may be packed.
     body_len: usize,
 }
 
 impl Held {
     pub fn new(item: Item, body_len: usize) -> Held {
-        Held { item, partner: None, arrived: 0, witnessed: 0, body_len: body_len.min(item.label.len) }
+        Held { item, partner: None, arrived: 0, body_len: body_len.min(item.label.len) }
     }
 
     /// The partner, if its word still stands.
@@ -156,25 +154,6 @@ impl Holdings {
             .iter()
             .rfind(|write| write.awaits.is_none())
             .map(|write| (write.held.item, write.bytes.clone()))
-    }
-
-    /// Whether all that is `standing` of our blocks under `key` is known to agree with `bytes`, as far as both go.
-    /// A block that is not in memory is read, for the next time.
-    pub fn agrees(&mut self, key: Key, bytes: &[u8], standing: impl Fn(Item) -> usize) -> bool {
-        let shared = |own: Item| standing(own).min(bytes.len());
-        let repeats =
-            |own: Item, body: &Bytes| own.label.unpack(body, 0..shared(own)) == bytes[..shared(own)];
-        let may_repeat =
-            |own: Item| shared(own) < own.label.len || own.label.describes(&bytes[..shared(own)]);
-        let held = self.held.get(&key).map(|held| held.item);
-        held.is_none_or(|own| self.body(key).is_some_and(|body| repeats(own, &body)))
-            && self
-                .writing
-                .get(&key)
-                .into_iter()
-                .flatten()
-                .all(|write| repeats(write.held.item, &write.bytes))
-            && self.quarantine.under(key).all(may_repeat)
     }
 
     /// [`Self::put_over`], for a block of which no part can be overruled.
@@ -568,17 +547,6 @@ mod tests {
         holdings.recover(vec![(old, LONG.len())]);
         assert_eq!(holdings.put(Item { label: new, settled: 0 }, other, None), Ok(None));
         assert_eq!(holdings.resume_writes(old, None), [(new, vec![])]);
-    }
-
-    #[test]
-    fn bytes_agree_with_a_block_only_once_that_has_been_read_and_as_far_as_it_stands() {
-        let (mut holdings, whole) = (Holdings::default(), |own: Item| own.label.len);
-        holdings.recover(vec![(label(&LONG), LONG.len())]);
-        assert!(!holdings.agrees(KEY, &LONG, whole));
-        holdings.read_succeeded(label(&LONG), LONG);
-        assert!(holdings.agrees(KEY, &SHORT, whole) && holdings.agrees(KEY, b"samples and more", whole));
-        assert!(!holdings.agrees(KEY, &forged(&LONG), whole) && !holdings.agrees(KEY, b"samovar", whole));
-        assert!(holdings.agrees(KEY, b"samovar", |_| SHORT.len()));
     }
 
     #[test]

@@ -37,7 +37,7 @@ pub(super) struct Repair {
     worries: BTreeMap<Key, Worry>,
     due: BTreeSet<(Time, Key)>,
     /// Blocks to copy and where to, those that hold up output first.
-    to_copy: BTreeMap<(bool, Key), (NodeId, Purpose)>,
+    to_copy: BTreeMap<(bool, Key), NodeId>,
     copying: BTreeMap<Label, (NodeId, Time)>,
     shunned_until: BTreeMap<NodeId, Time>,
     next_copy: Time,
@@ -50,14 +50,6 @@ struct Worry {
     awaited_until: Time,
     /// The candidates that said they lack it, since it was last compared.
     lacking: Nodes,
-}
-
-/// Why a block is sent to another node.
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    Copy,
-    /// See [`super::witness`].
-    Witness,
 }
 
 fn frame(key: Key) -> Option<u64> {
@@ -109,17 +101,6 @@ fn can_settle(up: &Uplink, held: &Held, partner: NodeId) -> bool {
 /// Whether nobody can compute from the block until it is repaired.
 fn is_urgent(up: &Uplink, held: &Held, candidates: &[NodeId]) -> bool {
     held.item.settled < held.item.label.len || !up.me.is_some_and(|me| candidates.contains(&me))
-}
-
-/// Whether some of the block is acknowledged, and yet cannot be computed from.
-fn needs_witness(up: &Uplink, held: &Held) -> bool {
-    held.item.settled.max(held.witnessed) < up.outlook.acknowledged_bytes(held.item)
-}
-
-/// Whom to show a block to if no other node is in service. A drained one takes no copy, but can still agree to it.
-fn idle_witness(up: &mut Uplink) -> Option<NodeId> {
-    let idle: Nodes = up.view().roster.alive().filter(|&node| Some(node) != up.me).collect();
-    (!idle.is_empty()).then(|| up.dice.pick(idle.iter().copied()))?
 }
 
 impl Repair {
@@ -247,15 +228,6 @@ impl Repair {
         self.shunned_until.get(&node).is_some_and(|&until| now < until)
     }
 
-    /// Which full node to show a block to, if output waits for it. Chance decides, so that one which will not agree
-    /// keeps the block neither from the others nor from being copied.
-    fn witness(&self, up: &mut Uplink, held: &Held, lacking: &[NodeId]) -> Option<NodeId> {
-        let now = up.now;
-        let is_full = |node: &NodeId| self.is_shunned(now, *node);
-        let is_needed = lacking.iter().any(is_full) && needs_witness(up, held);
-        is_needed.then(|| up.dice.pick(lacking.iter().copied()))?.filter(is_full)
-    }
-
     /// Where to copy a block, given the candidates that lack it. `None` if it can wait for one that has refused.
     fn destination(&self, up: &Uplink, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
         let is_willing = |node: &NodeId| !self.is_shunned(up.now, *node);
@@ -311,9 +283,7 @@ impl Repair {
             match holdings.held.get(&key) {
                 Some(held) if is_safe(up, held, &candidates) => self.forget(key),
                 Some(held) if !lacking.is_empty() => {
-                    let witness = self.witness(up, held, &lacking).map(|to| (to, Purpose::Witness));
-                    let copy = || self.destination(up, held, frame, &lacking).map(|to| (to, Purpose::Copy));
-                    if let Some(to) = witness.or_else(copy) {
+                    if let Some(to) = self.destination(up, held, frame, &lacking) {
                         self.to_copy.insert((!is_urgent(up, held, &candidates), key), to);
                     }
                     self.worry(key, up.now + RETRY_INTERVAL);
@@ -322,12 +292,6 @@ impl Repair {
                     let is_queued = [false, true].iter().any(|&calm| self.to_copy.contains_key(&(calm, key)));
                     if !is_queued && !self.copying.contains_key(&held.item.label) {
                         others.iter().for_each(|&node| compare.entry(node).or_default().push(held.item));
-                        if others.is_empty()
-                            && needs_witness(up, held)
-                            && let Some(to) = idle_witness(up)
-                        {
-                            self.to_copy.insert((false, key), (to, Purpose::Witness));
-                        }
                     }
                     self.worry(key, up.now + RETRY_INTERVAL);
                 }
@@ -343,7 +307,7 @@ impl Repair {
     }
 
     pub fn copy(&mut self, up: &mut Uplink, holdings: &mut Holdings, me: Holder) {
-        while let Some((&(is_calm, key), &(to, purpose))) = self.to_copy.first_key_value()
+        while let Some((&(is_calm, key), &to)) = self.to_copy.first_key_value()
             && self.copying.keys().map(|label| label.len.max(PAGE)).sum::<usize>() < COPY_BYTES
             && !(is_calm && up.now < self.next_copy)
         {
@@ -354,13 +318,9 @@ impl Repair {
                 let pause = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
                 self.next_copy = self.next_copy.max(up.now.saturating_sub(ms(100))).min(up.now) + pause;
                 self.copying.insert(item.label, (to, up.now));
-                let message = match purpose {
-                    Purpose::Copy => Message::Put(item),
-                    Purpose::Witness => Message::Witness { label: item.label },
-                };
-                up.send_with(Link::Node(to), message, bytes);
+                up.send_with(Link::Node(to), Message::Put(item), bytes);
                 // The receiver would otherwise count its copy as the only one, until it hears from us again.
-                if item.settled == item.label.len && purpose == Purpose::Copy {
+                if item.settled == item.label.len {
                     up.send(Link::Node(to), Message::Settled { label: item.label, holders: [me, me] });
                 }
                 up.watch(to);
