@@ -25,13 +25,15 @@ Any two nodes acknowledge a block, and the rest hear nothing of it. Among four n
 
 No node takes a second content, so it no longer matters who holds a block, restarts or has a damaged copy.
 
-- **Within an incarnation, a jury decides** (`view/jury.rs`). The adoption commits up to five nodes as jurors. A node takes new tokens only with the signed votes of a majority, for a label with a BLAKE3 digest.
-  A juror votes for one content of each frame (`node/juror.rs`), and any two majorities meet. It is shown the blocks of a flushed frame whole, to see that each begins with the last. No controller takes part.
-- **A juror that has restarted, or was marked down, never votes again.** So it keeps nothing on disk, and an old disk cannot mislead it.
+- **Within an incarnation, a jury decides** (`view/jury.rs`). The adoption commits up to five nodes as jurors. A node takes new tokens only with the signed votes of a quorum, for a label with a BLAKE3 digest.
+  A juror votes for one content of each frame (`node/juror.rs`), and any two quorums meet. It is shown the blocks of a flushed frame whole, to see that each begins with the last. No controller takes part.
+- **A juror that has restarted never votes again.** So it keeps nothing on disk, and an old disk cannot mislead it.
 - **A jury changes only with the incarnation.** A source that is short of jurors succeeds itself (`source/renewal.rs`), keeps its buffer, and tells its caller nothing.
-  It does so early, once its jury can spare nobody and no node is in doubt, since the next crash may come with no controller.
+  It does so early, once a new jury could lose more and no node is in doubt ([C44](C44-jury-lost-to-one-fault.md)), since the next crash may come with no controller.
 - **Between incarnations, the survey is the handover.** The census checks that it leaves out nothing that is on two nodes, beyond a gap too. A node takes any token that it found only after comparing it with a readable copy.
-- A node serves a block that is not settled only as far as a second node has *witnessed* it (`node/witness.rs`). That was the first part of this fix. The jury may have made it needless, but it was left in.
+
+So the parts that stand of any two blocks of a frame are the same bytes, whoever wrote them. And tokens that the view shows as acknowledged stand for ever, since no adoption or fill may leave them out.
+A node can therefore serve such tokens from a block that only it has ([C28](C28-restart-behind-full-disks.md)). The first part of this fix had a second node *witness* it first, and that has been deleted.
 
 **Why honest sources must pay.** Take nodes a, b and c, and fixed tables.
 
@@ -47,31 +49,30 @@ So no protocol keeps all of P10, P12, P26, P37 and P41 against such a caller. Th
 Each of these was seen to fail with its part of the fix switched off.
 
 - In `access/test_feed_right.py`: `..._two_pairs_of_nodes_two_contents`, `..._only_with_the_votes_of_a_majority`, `test_a_juror_that_has_restarted_...` and `test_a_new_jury_lets_no_other_bytes_in_...`.
-- Unit tests in `node/juror.rs`, and one in `node/holdings.rs` for a copy that cannot be read.
+- Unit tests in `node/juror.rs`, and two in `node/holdings.rs` for a copy that cannot be read.
 - In the simulator's `juries`, honest sources get through a power cut and a rolling restart, and through a crash with no controller after an earlier restart.
 
-The tests of the first part are in the same Python file, and in `node/witness.rs`, `controller/census.rs` and `bounds.rs`.
+The tests of the first part are in the same Python file, and in `controller/census.rs` and `bounds.rs`.
 
-The simulator's sources have only the right to feed, so its whole suite runs with juries, and passes. It has no source with two faces. 300 more seeds now run with members as sources.
+The simulator's sources have only the right to feed, so its whole suite runs with juries, and passes. It has no source with two faces. 600 seeds also run with members as sources.
 Three older tests do too, with their seeds and limits as they were: one needs a source that writes while it reaches a single node, and two count guests whose draw shifts with every message.
 
 The new timings stalled two seeds of `room`, where a restarted source writes found blocks again. A block that is pushed did not say where its copy to compare is, so such blocks are now always offered.
 And a block that one node refused was fetched again even after two others had stored it.
 
-One run of the outside scene `rights` broke no promise. Not run: a gateway with only the right to feed, and the planted bugs.
+One run of the outside scene `rights` broke no promise. Not run: the planted bugs.
 
 ## Cost
 
 Only for sources that are no members, unless it says otherwise.
 
-- **Waits.** If a majority of a jury is lost before it is renewed, input waits for a controller and a survey. That needs all nodes but one, and none other in doubt.
-  It takes two of three or four nodes, or three jurors of five. Examples are a power cut after which one machine stays dead, the loss of one of only two hosts, and the smaller side of a partition.
-  Input then waits until the nodes return, or `forget --accept-loss`. A source that cannot reach a majority of its jurors waits too, and one that renews after acknowledged input was lost is refused.
+- **Waits.** If a jury has lost its quorum before it is renewed, input waits for a controller and a survey. That needs all nodes but one, and none other in doubt.
+  It takes two jurors of three, or three of four or five. Examples are a power cut after which one machine stays dead, and the smaller side of a partition.
+  Input then waits until the nodes return, or `forget --accept-loss`. A source that cannot reach a quorum of its jurors waits too, and one that renews after acknowledged input was lost is refused.
 - A renewal pauses input for two commits and a survey. If the last controller goes between those commits, input waits for one. Each renewal raises the incarnation that `status` shows.
 - Each block takes one more round trip, and six to ten small messages. The source and both holders hash it, each on its event loop. The blocks of a flushed frame also go to every juror. Speed was not measured.
-- A juror keeps up to 256 labels for each of its sources. A source takes up to 21 more bytes of the view.
+- A juror keeps up to 256 labels for each of its sources. A source takes up to 19 more bytes of the view.
 - For all: the protocol and the view's format have changed. A page of a survey lists half as many blocks as before there were digests.
-- For all: a restarted node serves its blocks only after it has asked the others. Behind full disks that takes a second or so more. If one of two nodes stays dead after a power cut, the backlog can be read only once a node is added.
 - For all: an adoption waits for the last live node's answer if some node holds a block that the survey missed.
 
 ## What was tried and failed
@@ -84,7 +85,20 @@ Digests and witnesses alone were built first. They held only on three nodes, and
 
 ## Attacks
 
-The jury has not been attacked by a second reader yet. These were on the first part:
+On the jury:
+
+- **Broke:** one fault could stop an honest source ([C44](C44-jury-lost-to-one-fault.md)), and a running one could fail ([C45](C45-forgotten-renewal.md)).
+- **Broke, by reading and in a unit test:** no juror sees a block that only repeats what was found. If a node then failed to read its copy, the same incarnation could replace it by a longer block that began with other bytes
+  of the same checksum. Such a write is now refused, and tried again.
+- **Held in the simulator:** 18 other kinds of single fault, each on 3, 4 and 6 nodes and four seeds, beside the same with members. They include a paused leader, full and stuck disks, a drain, an empty disk and no controller.
+  A rolling restart made output up to 2.7 s late, where a member's was 1 s late.
+- **Held on real processes:** a Python source that flushes all the time, on 3 and 4 nodes, through restarts in turn with and without repair, a pause, a drain, an empty disk, a kill with no controller, and the killing of every process.
+  Its longest flush took 0.7 s. A gateway, and a pair whose takeover races with a renewal, lost nothing (`clients/test_juries.py`).
+- **Only read, and nothing found:** `Writer::resume_from`; a renewal that races with a fill; a juror's seat across a restart; other roads to two contents. Renewals without end are throttled like any `Open`.
+  Folders of a789985 have labels that still decode, and its control stores lack the mark of the format, so they are refused and left alone. That release was not built.
+- **The changed tests** of `test_feed_right.py` are as strict. The three in the simulator no longer tried sources that are no members. Two now run with both kinds. The third cannot be staged with a jury as it is, and an attempt with failing syncs in place of cut links left no overruled blocks.
+
+On the first part:
 
 - **Broke:** a drained node was never asked to witness ([C42](C42-no-witness-in-service.md)).
 - **Only read, and real:** a witness that had restarted agreed to a second content. No node holds one now.

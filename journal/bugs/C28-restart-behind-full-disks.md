@@ -16,17 +16,17 @@ Repair makes that copy only while some other node has room. Room comes only as o
 
 ## Fix
 
-A node also serves the part of a block that stands and that the view shows as acknowledged (`Outlook::acknowledged_bytes`), once a full node has [witnessed](A22-two-faced-source.md) it. That need not be the very block that was
+A node also serves the part of a block that stands and that the view shows as acknowledged (`Outlook::acknowledged_bytes`). That need not be the very block that was
 acknowledged, but the parts that stand of any two blocks of a frame are [the same bytes](A8-overruled-blocks.md). The block stays unsettled for repair and surveys.
 
 ## Tests
 
-`tests/regressions/suite/test_drained_holders.py`, `test_output_flows_after_one_holder_is_lost_and_the_other_restarts`. It fails if no witness is asked.
-`of_a_block_that_is_not_settled_only_the_witnessed_part_that_stands_is_served` fails without the limit to what stands.
+`tests/regressions/suite/test_drained_holders.py`, `test_output_flows_after_one_holder_is_lost_and_the_other_restarts`.
+`of_a_block_that_is_not_settled_only_the_acknowledged_part_that_stands_is_served` fails without the limit to what stands.
 
 ## Cost
 
-It relies on [A20](A20-planted-blocks.md). At first there was no witness, which made [A22](A22-two-faced-source.md) easier. Tokens that no leader ever heard to be acknowledged still need a second copy before they are used.
+It relies on [A20](A20-planted-blocks.md), and on the jury of [A22](A22-two-faced-source.md). Before there was one, a second node had to witness the block. Tokens that no leader ever heard to be acknowledged still need a second copy before they are used.
 
 ## What was tried and failed
 
@@ -39,4 +39,4 @@ But such a node frees those blocks before it serves any, so this says nothing of
 with the limit to what stands taken out of `acknowledged_bytes`, these seeds and 1,000 drawn ones still passed.
 
 Since C37, input alone fills the test's small nodes only to about 55%, so its staging always failed. Now repair fills them, and a subscription that never reads keeps the floor at 0.
-They have room for a fifth of the blocks, so the rest must be witnessed. This form was not run without the witness.
+They have room for a fifth of the blocks, so the rest are served unsettled. This form was not run without the fix.

@@ -10,15 +10,15 @@ One of three nodes was drained. The other two were killed, and one of them came 
 
 ## Cause
 
-A restarted node serves a block only once a second node has taken or witnessed it. Repair asked only the frame's candidates, and those are nodes in service.
+A restarted node served a block only once a second node had taken or witnessed it. Repair asked only the frame's candidates, and those are nodes in service.
 
 ## Fix
 
-Where a frame has no other candidate, `Repair::tick` shows the block to any live node.
+At first, the block was shown to any live node. Now there are no witnesses, since the jury of A22 has made them needless, and a node serves acknowledged input by itself.
 
 ## Tests
 
-`test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained` in `tests/regressions/suite/test_drained_holders.py`. It fails without the fix.
+`test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained` in `tests/regressions/suite/test_drained_holders.py`. It failed without the first fix.
 
 ## Cost
 

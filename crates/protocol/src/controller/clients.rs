@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use retune_compiler::NodeId;
 use retune_graph::{Position, Slice, StreamId, overlap};
 
 use super::log::edit;
@@ -13,7 +14,7 @@ use crate::outlook::Running;
 use crate::report::{ClientReport, ConsumerReport};
 use crate::request::{Adoption, Reply, Request};
 use crate::settings::{CONTACT_TIMEOUT, MAX_UNSEEN_FRAMES};
-use crate::view::{Jury, RunId, SourceEntry, Subscription};
+use crate::view::{Jury, Roster, RunId, SourceEntry, Subscription};
 use crate::{Failure, Link, Secret, Time};
 
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
@@ -179,13 +180,37 @@ impl Controller {
     ) -> Outcome {
         self.current(Some(run))?;
         let view = self.view();
-        let is_worth_it = |jury: &Jury| jury.is_worth_renewing(&view.roster);
+        let is_worth_it = |jury: &Jury| jury.is_worth_renewing(&view.roster, source);
         match view.sources.get(source).filter(|entry| entry.is_opened_by(incarnation, secret)) {
             // The request may have waited for a leader, while other nodes went.
             Some(entry) if is_stuck || entry.jury.as_ref().is_some_and(is_worth_it) => {
                 self.open(run, entry.input, entry.range.clone(), entry.is_absent, secret)
             }
             _ => DONE,
+        }
+    }
+
+    /// A new process must not vote, since it does not know how the last one did.
+    pub(super) fn unseat(&mut self, node: NodeId) {
+        self.change_juries(|jury, _| {
+            let mut jury = jury.has_seat(node).then(|| jury.clone())?;
+            jury.unseat(node);
+            Some(jury)
+        });
+        self.name_chairs();
+    }
+
+    pub(super) fn name_chairs(&mut self) {
+        self.change_juries(Jury::with_chair);
+    }
+
+    /// `change` returns `None` for a jury that stays as it is.
+    fn change_juries(&mut self, change: impl Fn(&Jury, &Roster) -> Option<Jury>) {
+        for source in 0..self.view().sources.len() {
+            let view = self.view();
+            if let Some(jury) = view.sources[source].jury.as_ref().and_then(|it| change(it, &view.roster)) {
+                edit!(self, sources)[source].jury = Some(jury);
+            }
         }
     }
 
@@ -277,7 +302,7 @@ impl Controller {
         if write_offs.is_some() {
             self.expel_written_off();
         }
-        let jury = needs_jury.then(|| Jury::appoint(&self.view().roster, source, self.log.next()));
+        let jury = needs_jury.then(|| Jury::appoint(&self.view().roster, source));
         let entry = &mut edit!(self, sources)[source];
         entry.adoptions.push(incarnation, found);
         entry.jury = jury;

@@ -70,6 +70,7 @@ impl Controller {
                 Some(place) => *place = member,
                 None => members.push(member),
             }
+            self.unseat(node);
             self.detector.restarted(self.now, node);
             self.reports.remove(&node);
         }
@@ -157,6 +158,7 @@ impl Controller {
             tracing::warn!(node = self.view().roster.name(node), "its disk has failed");
             self.mark_down(node);
         }
+        self.name_chairs();
         self.clear_doubts();
     }
 

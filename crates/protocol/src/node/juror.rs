@@ -80,7 +80,7 @@ impl Node {
             return self.up.send(from, Message::Refused { label, why: Refusal::Fenced });
         }
         let (Some(me), Some(jury)) = (self.up.me, &entry.jury) else { return };
-        if jury.has_seat(&self.up.view().roster, me) && entry.is_opened_by(label.incarnation, secret) {
+        if jury.has_seat(me) && entry.is_opened_by(label.incarnation, secret) {
             let plain = body.map(|body| label.unpack(&body, 0..label.len));
             if self.juror.agrees(label, plain.as_deref()) {
                 self.up.send(from, Message::Voted { label, vote: Some(self.receipt_key.vote(label, me)) });

@@ -138,19 +138,16 @@ impl Node {
         }
     }
 
-    /// Whether a majority of the jury has voted for a block, or it only repeats what the incarnation found.
+    /// Whether a quorum of the jury has voted for a block, or it only repeats what the incarnation found.
     fn is_agreed(&self, label: Label, votes: &[Vote]) -> bool {
         let (Key::Input { frame, source }, Some(run)) = (label.key, &self.up.outlook.run) else {
             return false;
         };
         let entry = &self.up.view().sources[source];
         let has_voted =
-            |&&node: &&_| votes.iter().any(|&it| it.node == node && self.receipt_key.has_voted(label, it));
+            |node| votes.iter().any(|&it| it.node == node && self.receipt_key.has_voted(label, it));
         label.len <= found_bytes(&run.graph, entry, frame)
-            || entry
-                .jury
-                .as_ref()
-                .is_some_and(|jury| jury.nodes.iter().filter(has_voted).count() >= jury.majority())
+            || entry.jury.as_ref().is_some_and(|jury| jury.is_quorum(has_voted))
     }
 
     fn is_opener(&self, label: Label, secret: Secret) -> bool {

@@ -8,7 +8,7 @@ use retune_compiler::NodeId;
 
 use crate::block::{Key, Label};
 use crate::machine::ms;
-use crate::settings::{MAX_OPEN_BALLOTS, RETRY_INTERVAL, TRANSFER_TIMEOUT};
+use crate::settings::{MAX_OPEN_BALLOTS, TRANSFER_TIMEOUT};
 use crate::uplink::Uplink;
 use crate::view::Jury;
 use crate::{Link, Message, Secret, Time, Vote};
@@ -18,7 +18,7 @@ const RETRY_DELAY: Duration = ms(20);
 
 #[derive(Default)]
 pub(super) struct Ballots {
-    /// By frame, those that have no majority yet.
+    /// By frame, those that have no quorum yet.
     open: BTreeMap<u64, Ballot>,
     /// The frames of which only a beginning has been put to the vote.
     flushed: BTreeSet<u64>,
@@ -32,6 +32,12 @@ struct Ballot {
     /// When each juror may be asked again.
     next_ask: BTreeMap<NodeId, Time>,
     opened: Option<Time>,
+}
+
+impl Ballot {
+    fn has_vote(&self, node: NodeId) -> bool {
+        self.votes.iter().any(|vote| vote.node == node)
+    }
 }
 
 impl Ballots {
@@ -50,25 +56,34 @@ impl Ballots {
         self.open.contains_key(&frame)
     }
 
-    /// Whether the oldest has waited for longer than a jury takes.
-    pub fn is_overdue(&self, now: Time) -> bool {
-        let opened = self.open.first_key_value().and_then(|(_, ballot)| ballot.opened);
-        opened.is_some_and(|opened| now > opened + RETRY_INTERVAL)
+    /// Since when the oldest has been put to the vote.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.open.first_key_value().and_then(|(_, ballot)| ballot.opened)
     }
 
     pub fn drop_before(&mut self, frame: u64) {
         self.open.extract_if(..frame, |_, _| true).count();
     }
 
-    /// Asks whoever is due, about the frames before `limit`. Nothing is queued for a juror that is silent.
-    pub fn ask(&mut self, up: &mut Uplink, jury: &Jury, secret: Secret, limit: u64) {
-        let Some((&oldest, _)) = self.open.first_key_value() else { return };
-        for (_, ballot) in self.open.range_mut(..limit.min(oldest + MAX_OPEN_BALLOTS)) {
+    /// Of the frames before `limit`, returns those that have a quorum, with its votes. About the others it asks whoever
+    /// is due. Nothing is queued for a juror that is silent.
+    pub fn advance(
+        &mut self,
+        up: &mut Uplink,
+        jury: &Jury,
+        secret: Secret,
+        limit: u64,
+    ) -> Vec<(u64, Vec<Vote>)> {
+        let window = |open: &BTreeMap<u64, _>| {
+            ..open.first_key_value().map_or(0, |(oldest, _)| limit.min(oldest + MAX_OPEN_BALLOTS))
+        };
+        let decided =
+            self.open.extract_if(window(&self.open), |_, it| jury.is_quorum(|node| it.has_vote(node)));
+        let decided = decided.map(|(frame, ballot)| (frame, ballot.votes)).collect();
+        for (_, ballot) in self.open.range_mut(window(&self.open)) {
             let opened = *ballot.opened.get_or_insert(up.now);
-            for &node in &jury.nodes {
-                if !jury.has_seat(&up.view().roster, node)
-                    || ballot.votes.iter().any(|vote| vote.node == node)
-                {
+            for node in jury.jurors() {
+                if ballot.has_vote(node) {
                     continue;
                 }
                 up.watch_since(node, opened);
@@ -81,27 +96,17 @@ impl Ballots {
                 }
             }
         }
+        decided
     }
 
-    /// Returns the frame and its votes, once they are a `majority`.
-    pub fn count(
-        &mut self,
-        now: Time,
-        node: NodeId,
-        label: Label,
-        vote: Option<Vote>,
-        majority: usize,
-    ) -> Option<(u64, Vec<Vote>)> {
-        let Key::Input { frame, .. } = label.key else { return None };
-        let ballot = self.open.get_mut(&frame).filter(|ballot| ballot.label == label)?;
+    pub fn count(&mut self, now: Time, node: NodeId, label: Label, vote: Option<Vote>) {
+        let Key::Input { frame, .. } = label.key else { return };
+        let Some(ballot) = self.open.get_mut(&frame).filter(|ballot| ballot.label == label) else { return };
         match vote {
-            Some(vote) if !ballot.votes.contains(&vote) => ballot.votes.push(vote),
+            Some(vote) if !ballot.has_vote(vote.node) => ballot.votes.push(vote),
             Some(_) => {}
             None => _ = ballot.next_ask.insert(node, now + RETRY_DELAY),
         }
-        (ballot.votes.len() >= majority)
-            .then(|| self.open.remove(&frame))?
-            .map(|ballot| (frame, ballot.votes))
     }
 
     pub fn lost(&mut self, node: NodeId) {

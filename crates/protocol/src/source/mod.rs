@@ -66,6 +66,8 @@ pub struct Source {
     renewal: Option<u64>,
     next_renewal: Time,
     predecessor: Option<Box<Writer>>,
+    /// The version of the roster under which its jury was last found good enough.
+    jury_kept_under: u64,
     mark: Mark,
     role: Role,
     filling: Filling,
@@ -103,6 +105,7 @@ impl Source {
             renewal: None,
             next_renewal: Time::ZERO,
             predecessor: None,
+            jury_kept_under: 0,
             mark: Mark::Done,
             role: Role::Real,
             filling: Filling::Undecided,
@@ -324,10 +327,7 @@ impl Client for Source {
                 }
             }
             (Message::Voted { label, vote }, Phase::Writing(writer)) => {
-                let entry = self.up.view().sources.get(writer.id.source);
-                if let Some(jury) = entry.and_then(|entry| entry.jury.as_ref()) {
-                    writer.copies.voted(self.up.now, node, label, vote, jury.majority());
-                }
+                writer.copies.ballots.count(self.up.now, node, label, vote)
             }
             (Message::Grant { label }, Phase::Writing(writer)) => {
                 writer.copies.granted(&mut self.up, node, label)

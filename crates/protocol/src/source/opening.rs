@@ -39,12 +39,12 @@ impl Source {
             return Err(if entry.is_absent { Failure::Absent } else { Failure::Fenced });
         }
         self.survey()?;
-        if let Phase::Adopting(request, _) = self.phase
-            && let Some(reply) = granted(&mut self.up, request)?
-        {
-            self.adopted(reply)?;
+        let Phase::Adopting(request, _) = self.phase else { return Ok(()) };
+        match granted(&mut self.up, request) {
+            // A source that has begun must not fail, and another survey is always safe.
+            Err(Failure::OutcomeUnknown) if self.predecessor.is_some() => self.adopted(Reply::SurveyAgain),
+            reply => reply?.map_or(Ok(()), |reply| self.adopted(reply)),
         }
-        Ok(())
     }
 
     fn adopted(&mut self, reply: Reply) -> Result<(), Failure> {

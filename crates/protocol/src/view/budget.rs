@@ -22,7 +22,7 @@ impl Profile {
 
 impl Jury {
     /// The number of a node takes two bytes at most.
-    pub(crate) const MAX_BYTES: usize = NUMBER + 1 + 2 * MAX_JURORS;
+    pub(crate) const MAX_BYTES: usize = 1 + 3 * MAX_JURORS + 3;
 }
 
 impl SourceEntry {

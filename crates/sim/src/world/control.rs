@@ -135,8 +135,9 @@ impl World {
         }
         let view = &mut records.view;
         self.tally.expulsions += u64::from(new.marks.last_expulsion == commit.version);
-        let juries = view.sources.iter().zip(new.sources.iter()).map(|(old, new)| (&old.jury, &new.jury));
-        self.tally.juries_renewed += juries.filter(|(old, new)| old.is_some() && old != new).count() as u64;
+        let juries = view.sources.iter().zip(new.sources.iter()).filter(|(old, _)| old.jury.is_some());
+        self.tally.juries_renewed +=
+            juries.filter(|(old, new)| old.adoptions.latest() != new.adoptions.latest()).count() as u64;
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
         }

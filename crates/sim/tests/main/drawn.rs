@@ -26,7 +26,7 @@ fn two_thousand_seeds_keep_every_promise() {
 /// As on a cluster without credentials, they need no juries.
 #[test]
 fn sources_that_are_members_keep_every_promise() {
-    let tally = holds(0..300, |seed| Scenario { trusts_sources: true, ..draw(seed) });
+    let tally = holds(0..600, |seed| Scenario { trusts_sources: true, ..draw(seed) });
     assert!(tally.disks_destroyed > 0 && tally.juries_renewed == 0);
 }
 

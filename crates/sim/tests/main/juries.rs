@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Tally, Target, open_bug};
+use retune_sim::{Fault, Return, Scenario, Target, open_bug};
 
 use crate::control::steady_stream;
 use crate::holds;
@@ -25,12 +25,15 @@ fn script(seed: u64, nodes: usize, faults: &[(u64, Fault)]) -> Scenario {
 }
 
 /// The sources send whole frames by the clock, so any delay is the cluster's.
-fn holds_evenly(nodes: usize, faults: &[(u64, Fault)]) -> Tally {
-    holds(0..8, |seed| {
-        let mut scenario = script(seed, nodes, faults);
-        scenario.programs[0].feeds.iter_mut().for_each(|feed| feed.is_uneven = false);
-        scenario
-    })
+fn even_script(seed: u64, nodes: usize, faults: &[(u64, Fault)]) -> Scenario {
+    let mut scenario = script(seed, nodes, faults);
+    scenario.programs[0].feeds.iter_mut().for_each(|feed| feed.is_uneven = false);
+    scenario
+}
+
+/// The worst delay of an output, with `neighbours` nodes on each host.
+fn delay_on_hosts(nodes: usize, neighbours: usize, faults: &[(u64, Fault)]) -> Duration {
+    holds(0..3, |seed| Scenario { neighbours, ..even_script(seed, nodes, faults) }).worst_delay
 }
 
 #[test]
@@ -51,14 +54,42 @@ fn a_juror_may_die_while_there_is_no_controller_although_another_has_restarted_b
         (9000, Fault::ControllersDown(ms(20_000))),
         (10_000, crash(1, Return::Intact, 19_000)),
     ];
-    let tally = holds_evenly(3, &faults);
+    let tally = holds(0..8, |seed| even_script(seed, 3, &faults));
     assert!(tally.worst_delay < ms(8000), "an output was {:?} late", tally.worst_delay);
 }
 
 #[test]
 fn a_jury_that_can_spare_a_juror_is_kept() {
-    let tally = holds_evenly(5, &[(1000, crash(0, Return::Never, 0))]);
-    assert!(tally.disks_destroyed > 0 && tally.juries_renewed == 0);
+    let faults = [(1000, crash(0, Return::Never, 0))];
+    // With two nodes on each host, it would now depend on one host.
+    for neighbours in [1, 5] {
+        let tally = holds(0..8, |seed| Scenario { neighbours, ..even_script(seed, 5, &faults) });
+        assert!(tally.disks_destroyed > 0 && tally.juries_renewed == 0);
+    }
+}
+
+#[test]
+fn a_source_goes_on_while_the_leader_is_cut_off_from_most_of_its_jurors() {
+    for nodes in [4, 6] {
+        let delay = delay_on_hosts(nodes, 1, &[(1000, Fault::LateBeats(2, ms(20_000)))]);
+        assert!(delay < ms(8000), "on {nodes} nodes, an output was {delay:?} late");
+    }
+}
+
+#[test]
+fn a_source_goes_on_after_the_loss_of_one_of_two_hosts() {
+    for first in [0, 2] {
+        let delay =
+            delay_on_hosts(4, 2, &[first, first + 1].map(|it| (1000, crash(it, Return::Intact, 20_000))));
+        assert!(delay < ms(8000), "an output was {delay:?} late");
+    }
+}
+
+#[test]
+fn a_source_goes_on_after_the_loss_of_a_host_although_a_juror_has_restarted_before() {
+    let lost = |node| (9000, crash(node, Return::Intact, 20_000));
+    let delay = delay_on_hosts(6, 2, &[(1000, crash(4, Return::Intact, 100)), lost(0), lost(1)]);
+    assert!(delay < ms(8000), "an output was {delay:?} late");
 }
 
 #[test]
