@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, as the scenario has not been run again: it needs 16 quiet cores and 50 GB. The causes that reading shows are mended.
+Open. With the mends below it was run again on 16 cores, and three switches stalled for 4.5 to 5.7 s. Every output was exact. It takes some sixty nodes for each core.
 
 ## How it showed
 
@@ -14,6 +14,10 @@ so five of the ten never came. On 28 cores it passed once, with 248 ms at worst.
 - The scenario forces a switch to `corner-turn`, which those cores cannot carry, and nothing called it off.
 - A switch left out its stragglers and was proposed again. All nodes then had to prepare again, and others were late.
 
+What is left was traced in that run. The switches to `fetched` and back to `dealt` were sound. The stalls began 0.4 s after the one to `corner-turn` was asked for, nine seconds before its commit.
+Every node then takes in a plan that names 1,000 nodes, all at once on the same cores. After the commit those cores did not carry the plan, and the old one could not stand in, since it was starved too.
+The forecast let the switch through because it gives each node the core that it claims: 1,000, where there are 16.
+
 ## Fix
 
 - A forced switch now meets [the forecast](E6-slow-frames-on-one-core.md) and [the trial](E7-slow-links.md). So on 16 cores the switch to `corner-turn` may be refused or called off,
@@ -23,7 +27,7 @@ so five of the ten never came. On 28 cores it passed once, with 248 ms at worst.
 
 ## Tests
 
-Unit tests in `controller/preparation.rs`, and `a_switch_is_made_although_another_node_is_slow_to_prepare_each_time` in the simulator. None shows the stall itself.
+Unit tests in `controller/preparation.rs`, and `a_switch_is_made_although_another_node_is_slow_to_prepare_each_time` in the simulator. `test_switches_do_not_stall` in `tests/large/test_thousand_nodes.py` runs the scenario, and is marked as open. It is too large for the test command.
 
 ## Cost
 
@@ -31,7 +35,8 @@ A plan can now be committed with a few nodes that have not built its kernels. Ot
 
 ## What was tried and failed
 
-Nothing. Whether the stall is gone is not known.
+The mends above. To give the forecast the host's cores was weighed, and not built. It expects 1.6 core-seconds for each GB under `dealt`, and 1,000 processes take 60,
+most of it whether or not input flows. So it would still be far out, and it would refuse sound switches on small shared machines, whose measured speeds count the sharing already.
 
 ## Attacks
 

@@ -2,7 +2,18 @@
 
 ## Status
 
-Open, as it has not been run again: it needs most of a large machine. Three waits that had no bound now have one. The cores may simply be too few.
+Open. Three waits that had no bound now have one, but 1,000 processes on too few cores still recover slowly, or not in minutes. Nothing was lost, and every output was exact.
+
+They were run again on 16 cores at 100 MB/s, which takes 7 to 10 of those cores with no fault. All nodes were held to one core for 30 s.
+
+| build | delay 35 s after the cores came back |
+|---|---|
+| a789985 | under 0.1 s, having been over 2 s for about 25 s |
+| with the fixes | 2.1 s and 3.1 s, in two runs |
+| with the fixes, and a second such overload 30 s after the first | output had stopped again before the second. It was still over 100 s behind two minutes later |
+
+The last run kept no logs, and was not traced. These are too few runs to say whether the fixes have made it worse. One may have: a leader that hears few nodes now [stands aside](C9-deaf-leader.md) each time,
+and did so once in the second row, so that all nodes had to find another.
 
 ## How it showed
 
@@ -27,6 +38,7 @@ By reading:
 
 `a_long_partition_does_not_put_off_the_verdict_on_nodes_that_die_after_it` in `controller/detector.rs`, and the unit tests of `controller/preparation.rs`.
 The model's tests of overload (`overload::` in the simulator, on 200 nodes) pass as before.
+Two tests in `tests/large/test_thousand_nodes.py` stage the overloads and a partition, and are marked as open. They are too large for the test command.
 
 ## Cost
 
@@ -38,4 +50,4 @@ Nothing. The stalls with no fault were not looked into.
 
 ## Attacks
 
-Without the bound on the detector's patience, its unit test fails. Nothing was run at this size.
+Without the bound on the detector's patience, its unit test fails.

@@ -1,0 +1,30 @@
+# C46: among 1,000 nodes, one of little memory goes beyond it under overload
+
+## Status
+
+Open. No process ran out of memory, and every output was exact.
+
+## How it showed
+
+In the runs of [E13](E13-switches-on-a-thousand-nodes.md) and [G1](G1-overload-of-a-thousand-nodes.md), nodes with `--memory 52MB` peaked at 50 to 51 MB while all was well. Under overload they reached 55 to 66 MB.
+In the same scenario a789985 took 63 MB with no fault, and 67 MB under overload.
+
+## Cause
+
+Not traced. A node sets 20 MiB aside for its code, stacks and heap, whatever the size of the cluster. The view, the plans and the links grow with it, and are not counted.
+
+## Fix
+
+None.
+
+## Tests
+
+`test_nodes_stay_within_their_memory_through_an_overload` in `tests/large/test_thousand_nodes.py`, marked as open. It is too large for the test command.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+No fix was tried.
