@@ -22,7 +22,7 @@ short feedback the loop is serial, and keeps both in registers.
 - **The loop does only whole periods.** Tasks begin and end anywhere, so the stages' own kernels do the firings before and after, and tapes and
   state are the same at the hand-over. We considered padding the ends with zeros. That is simpler without state, but cannot give an exact carry, so
   it would have meant two mechanisms.
-- **Size.** A period that would take over 8 MiB to compile is parted into smaller loops. See [C43](bugs/C43-starved-loop-beyond-memory.md).
+- **Size.** A period that would take over about 10 MiB to compile is parted into smaller loops. See [C43](bugs/C43-starved-loop-beyond-memory.md).
 - **Faults.** The loop knows only that something failed. The task is then run again without loops, and reports as it always did.
 - **NaN.** Arithmetic stores one NaN, and movement keeps every bit. So each inlined value remembers which it came from.
 

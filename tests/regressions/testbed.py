@@ -152,8 +152,8 @@ class Testbed:
         # With a name of its own, no client left over from another test can join through a reused port.
         self._name = secrets.token_hex(8)
 
-    def start(self, nodes, *, memory="256MiB", disk="256MiB", credentials=False, etcd=False, shim=None):
-        """Starts a controller and nodes n0, n1, ... of one core each, and returns a client."""
+    def start(self, nodes, *, cores=1, memory="256MiB", disk="256MiB", credentials=False, etcd=False, shim=None):
+        """Starts a controller and nodes n0, n1, ..., and returns a client."""
         if credentials:
             init = [RETUNE, "init", "--dir", self.folder, "--controllers", f"127.0.0.1:{self.port}"]
             subprocess.run(init, check=True, capture_output=True)
@@ -164,7 +164,7 @@ class Testbed:
         self.names = [f"n{index}" for index in range(nodes)]
         for name in self.names:
             identity = ["--name", name, "--host", name, "--dir", self._data / name]
-            allowance = ["--cores", "1", "--memory", memory, "--disk", disk]
+            allowance = ["--cores", str(cores), "--memory", memory, "--disk", disk]
             self.spawn(name, self.command("node", *identity, *allowance), shim)
         self.cluster = retune.Cluster(self.file)
         require(eventually(lambda: self.nodes_that_are("up") == self.names, 20), "all nodes to come up")

@@ -14,6 +14,7 @@ mod versions;
 mod workshop;
 
 pub use local::{Local, LocalError, Stretch};
+pub use retune_lang::compile_in_turns_beyond;
 pub use schedule::Scratch;
 pub use sharing::width;
 pub use versions::Tables;

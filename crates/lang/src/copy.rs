@@ -36,7 +36,7 @@ pub fn fits_variables(body: &Body, array: ArrayId) -> bool {
     body[array].elements() * body[array].ty.parts() <= MAX_VARIABLES && !has_computed_index(body, array)
 }
 
-fn gains_from_unrolling(body: &Body) -> bool {
+pub fn gains_from_unrolling(body: &Body) -> bool {
     body.work(&body.steps) <= MAX_UNROLLED_WORK && body.length(&body.steps) <= MAX_UNROLLED_STEPS
 }
 

@@ -1,7 +1,6 @@
 //! Offers the longest run of written stages that can be one loop, and feeds that loop its tokens.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::{
@@ -9,6 +8,7 @@ use retune_graph::{
 };
 
 use crate::addressing::{Shapes, local_bytes};
+use crate::compiling::in_turn;
 use crate::copy::unrolled;
 use crate::fuse::{Fusion, Link, fuse};
 use crate::interchange::{MAX_LOCAL_BYTES, MIN_ROWS, interchange};
@@ -18,8 +18,9 @@ use crate::written::{SECONDS_PER_WORK, Written};
 
 /// Limits on a fused loop, which keep its inner tokens in the first cache and its compilation quick.
 const MOST_ELEMENTS_BETWEEN: usize = 1024;
-const MOST_REGISTERS: usize = 20_000;
 const MOST_STAGES: usize = 32;
+/// For compiling it, beyond its largest stage, which the plan has counted.
+const MAX_UNCOUNTED_BYTES: usize = 16 << 20;
 
 /// One call of the compiled code handles about this much, so that what is gathered or zeroed stays in cache.
 const CHUNK_BYTES: usize = 128 << 10;
@@ -67,14 +68,17 @@ impl Fused {
         let graph = chain.graph;
         let sliced = |shape: &Shape| shape.sliced(chain.slice);
         let mut members: Vec<Member> = vec![];
-        let (mut registers, mut turns) = (0, 1);
+        let (mut compiling_bytes, mut counted_bytes, mut turns) = (0, 0, 1);
         for (index, &id) in chain.stages.iter().enumerate().take(MOST_STAGES) {
             let Some(written) = Written::of(&graph[id]) else { break };
             let stage = &graph[id];
-            registers += written.body.regs.len();
+            compiling_bytes += written.compiling_bytes;
+            counted_bytes = counted_bytes.max(written.compiling_bytes);
             if let Some(writer) = members.last_mut() {
                 let times = times(&graph[chain.stages[index - 1]], stage);
-                let fits = |times: &u64| registers <= MOST_REGISTERS && turns * times <= 1 << 16;
+                let fits = |times: &u64| {
+                    compiling_bytes - counted_bytes <= MAX_UNCOUNTED_BYTES && turns * times <= 1 << 16
+                };
                 let Some(times) = times.filter(fits) else { break };
                 (writer.times, turns) = (times, turns * times);
             }
@@ -144,6 +148,34 @@ impl Fused {
             reads.map(|(port, shape)| self.rates.tokens_read(port, firings.min(self.chunk)) * shape.bytes());
         [locals + between, state].into_iter().chain(reads).map(|bytes| bytes.next_multiple_of(64)).collect()
     }
+
+    fn compile(&self, tables: &[Bytes]) -> Box<dyn Kernel> {
+        let links =
+            self.members.iter().map(|m| Link { body: &m.written.body, times: m.times, pops: &m.pops });
+        let Fusion { body, mut partial_writes } = fuse(&links.collect::<Vec<_>>());
+        let body = unrolled(&body).unwrap_or(body);
+        let can_fault = any_step(&body.steps, &|step| matches!(step, Step::Check { .. }));
+        let independent = &self.members[0].written.independent;
+        let calls = Calls { max_firings: self.chunk, are_whole: false };
+        let by_rows = self.has_long_columns().then(|| interchange(&body, &self.shapes, independent));
+        let code = match by_rows.flatten() {
+            Some(new) => {
+                partial_writes.retain(|port| !new.whole_writes.contains(port));
+                Code::compile(&new.body, &new.shapes, &new.independent, &self.rates, calls)
+            }
+            None => Code::compile(&body, &self.shapes, independent, &self.rates, calls),
+        };
+        match code {
+            Ok(code) => Box::new(Compiled {
+                fused: self.clone(),
+                code,
+                tables: tables.to_vec(),
+                partial_writes,
+                can_fault,
+            }),
+            Err(misfit) => Box::new(misfit),
+        }
+    }
 }
 
 impl Recipe for Fused {
@@ -168,31 +200,7 @@ impl Recipe for Fused {
     }
 
     fn build(&self, tables: &[Bytes]) -> Box<dyn Kernel> {
-        let links =
-            self.members.iter().map(|m| Link { body: &m.written.body, times: m.times, pops: &m.pops });
-        let Fusion { body, mut partial_writes } = fuse(&links.collect::<Vec<_>>());
-        let body = unrolled(&body).unwrap_or(body);
-        let can_fault = any_step(&body.steps, &|step| matches!(step, Step::Check { .. }));
-        let independent = &self.members[0].written.independent;
-        let calls = Calls { max_firings: self.chunk, are_whole: false };
-        let by_rows = self.has_long_columns().then(|| interchange(&body, &self.shapes, independent));
-        let code = match by_rows.flatten() {
-            Some(new) => {
-                partial_writes.retain(|port| !new.whole_writes.contains(port));
-                Code::compile(Arc::new(new.body), &new.shapes, &new.independent, &self.rates, calls)
-            }
-            None => Code::compile(Arc::new(body), &self.shapes, independent, &self.rates, calls),
-        };
-        match code {
-            Ok(code) => Box::new(Compiled {
-                fused: self.clone(),
-                code,
-                tables: tables.to_vec(),
-                partial_writes,
-                can_fault,
-            }),
-            Err(misfit) => Box::new(misfit),
-        }
+        in_turn(self.members.iter().map(|it| it.written.compiling_bytes).sum(), || self.compile(tables))
     }
 }
 

@@ -8,6 +8,7 @@
 
 mod addressing;
 mod check;
+mod compiling;
 mod copy;
 mod fuse;
 mod interchange;
@@ -19,5 +20,6 @@ mod subgraph;
 mod written;
 
 pub use check::define;
+pub use compiling::compile_in_turns_beyond;
 pub use jit::KERNELS_VARIABLE;
 pub use subgraph::{Import, Interruption, Member, Product, Subgraph, subgraphs};

@@ -19,6 +19,7 @@ pub struct Written {
     pub independent: Vec<String>,
     /// In a whole token.
     pub lanes: usize,
+    pub compiling_bytes: usize,
 }
 
 impl Written {

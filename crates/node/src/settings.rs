@@ -57,15 +57,24 @@ impl Settings {
         let frames =
             (position_bytes(graph) * graph.frame as f64) as u64 * FRAMES_IN_FLIGHT * self.cores as u64;
         let tables: u64 = graph.tables.iter().map(|table| table.shape.bytes() as u64).sum();
-        (
-            (frames + tables).min(budget(self.memory_bytes - PROCESS_BYTES)) as usize,
-            (frames + tables).min(self.disk_bytes / 2),
-        )
+        let in_use = frames + tables;
+        (in_use.min(self.buffer_budget(Some(graph))) as usize, in_use.min(self.disk_bytes / 2))
     }
 
     /// What the allowance leaves for buffers, busy or idle, if code, stacks and the heap take `other_bytes`.
-    pub(crate) fn buffer_bytes(&self, other_bytes: u64) -> usize {
-        self.memory_bytes.saturating_sub(other_bytes).max(budget(self.memory_bytes - PROCESS_BYTES)) as usize
+    pub(crate) fn buffer_bytes(&self, graph: Option<&Graph>, other_bytes: u64) -> usize {
+        self.memory_bytes.saturating_sub(other_bytes).max(self.buffer_budget(graph)) as usize
+    }
+
+    /// The share of the budget that is not set aside for keeping and compiling the program, which the heap does.
+    fn buffer_budget(&self, graph: Option<&Graph>) -> u64 {
+        let program_bytes = graph.map_or(0, |graph| graph.expense.node_bytes());
+        budget(self.memory_bytes - PROCESS_BYTES).saturating_sub(program_bytes as u64)
+    }
+
+    /// What each worker and the preparer may take for compiling, all at once, out of the reserve.
+    pub(crate) fn compiling_bytes(&self) -> usize {
+        self.memory_bytes as usize / 16 / (self.cores + 1)
     }
 
     pub(crate) fn limits(&self) -> Limits {

@@ -27,6 +27,7 @@ const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// There is no orderly shutdown, because whatever a node has promised is already on its disk.
 pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     crate::check_allowance(settings.cores, settings.memory_bytes, settings.disk_bytes)?;
+    retune_exec::compile_in_turns_beyond(settings.compiling_bytes());
     let security = Security::new(&settings.cluster)?;
     let memo_file = retune_store::Memo::in_folder(&settings.dir);
     let (store, labels, memo) = recover(&settings, &memo_file)
@@ -192,7 +193,8 @@ impl Shell {
         self.node.meter_client_links(self.links.client_bytes());
         let (traffic, resident_bytes) = (self.links.total(), meters::resident_bytes());
         let other_bytes = resident_bytes.saturating_sub(retune_buffer::usage().resident as u64);
-        retune_buffer::limit(self.settings.buffer_bytes(other_bytes));
+        let graph = self.node.outlook().run.as_ref().map(|run| &*run.graph);
+        retune_buffer::limit(self.settings.buffer_bytes(graph, other_bytes));
         self.node.meter(Meters {
             processor: meters::process_time(),
             workers: self.workers.time(),

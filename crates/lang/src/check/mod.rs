@@ -45,7 +45,6 @@ const TIME_PER_EXPRESSION: Duration = Duration::from_nanos(500);
 const TIME_PER_ITEM: Duration = Duration::from_micros(1);
 /// Long runs of `sin`, `exp` and integer division take this much. Plain arithmetic takes a fifth of it.
 const COMPILING_TIME_PER_STEP: Duration = Duration::from_micros(40);
-const COMPILING_BYTES_PER_STEP: usize = 4 << 10;
 
 type Checked<T> = Result<T, Diagnostic>;
 

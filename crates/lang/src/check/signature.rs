@@ -11,7 +11,8 @@ use super::module::stage_decorator;
 use super::names::{Binding, Frame, Value};
 use super::numbers::Number;
 use super::ports::{Axes, Port, Role};
-use super::{COMPILING_BYTES_PER_STEP, COMPILING_TIME_PER_STEP, Checked, Checker};
+use super::{COMPILING_TIME_PER_STEP, Checked, Checker};
+use crate::compiling::stage_bytes;
 use crate::copy::compiled_steps;
 use crate::ir::{Array, Home, Scalar, Type};
 use crate::written::Written;
@@ -53,12 +54,12 @@ impl<'a> Checker<'a> {
         self.fill_fuel();
         self.stage_body(def)?;
         self.allowance.keep(self.b.body.bytes());
-        let steps = compiled_steps(&self.b.body);
-        self.allowance.compile(COMPILING_TIME_PER_STEP * steps, COMPILING_BYTES_PER_STEP * steps as usize);
+        let compiling_bytes = stage_bytes(&self.b.body);
+        self.allowance.compile(COMPILING_TIME_PER_STEP * compiled_steps(&self.b.body), compiling_bytes);
 
         let independent: Vec<String> = lanes.iter().map(|axis| axis.name.clone()).collect();
         let count = lanes.iter().map(|axis| axis.len).product();
-        let written = Written { body: Arc::new(self.b.body), independent, lanes: count };
+        let written = Written { body: Arc::new(self.b.body), independent, lanes: count, compiling_bytes };
         // A plan slices every read by name, even one that only drives the stage and has lengths of its own.
         let is_alike = |lane: &&Axis| {
             site.reads.iter().flat_map(|read| &read.shape.axes).all(|it| it.name != lane.name || it == *lane)

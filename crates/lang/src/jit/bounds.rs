@@ -94,8 +94,6 @@ impl Lanes<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use retune_graph::Elem;
 
     use super::super::{Calls, Code};
@@ -125,7 +123,7 @@ mod tests {
         let mut rates = Rates { pops: vec![1], peeks: vec![2], pushes: vec![1, 2], spans: vec![1, 2] };
         spoil(&mut shapes, &mut rates);
         let (body, calls) = (Body { arrays, ..Body::default() }, Calls { max_firings: 1, are_whole: false });
-        Code::compile(Arc::new(body), &shapes, &["lane".into()], &rates, calls)
+        Code::compile(&body, &shapes, &["lane".into()], &rates, calls)
     }
 
     #[test]

@@ -17,7 +17,7 @@ mod variance;
 mod wide;
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use cranelift_codegen::ir::types::{I8, I64};
@@ -28,7 +28,7 @@ use cranelift_jit::{JITBuilder, JITModule};
 use cranelift_module::{FuncId, Module, default_libcall_names};
 
 use crate::addressing::{Shapes, local_bytes};
-use crate::ir::{Body, Home, Step, any_step};
+use crate::ir::{Array, Body, Home, Step, any_step};
 pub use bounds::Misfit;
 use nest::Nest;
 use poll::{POLL_INTERVAL, Poller, emit_trampoline, trampoline_signature, worst_work};
@@ -107,7 +107,8 @@ pub struct Code {
     /// For all that `wide` leaves.
     narrow: Option<Narrow>,
     grain: u64,
-    body: Arc<Body>,
+    /// All that is kept of the body, whose steps take many times the room of their code.
+    arrays: Vec<Array>,
     shapes: Shapes,
     rates: Rates,
 }
@@ -145,14 +146,14 @@ impl Narrow {
 
 impl Code {
     pub fn compile(
-        body: Arc<Body>,
+        body: &Body,
         shapes: &Shapes,
         independent: &[String],
         rates: &Rates,
         calls: Calls,
     ) -> Result<Code, Misfit> {
-        bounds::check(&body, shapes, independent, rates)?;
-        let nest = |width| Nest::new(&body, shapes, independent, rates, calls.max_firings, width);
+        bounds::check(body, shapes, independent, rates)?;
+        let nest = |width| Nest::new(body, shapes, independent, rates, calls.max_firings, width);
         let compiled = target_in_use().and_then(|target| {
             let widest = nest(target.lanes());
             Some((Wide::compile(&widest, target)?, widest, target.lanes()))
@@ -165,7 +166,14 @@ impl Code {
             Some((wide, widest, width)) => (Some(wide), widest.remainder(width), 1),
         };
         let narrow = rest.map(|nest| Narrow::compile(&nest));
-        Ok(Code { wide, narrow, grain, body, shapes: shapes.clone(), rates: rates.clone() })
+        Ok(Code {
+            wide,
+            narrow,
+            grain,
+            arrays: body.arrays.clone(),
+            shapes: shapes.clone(),
+            rates: rates.clone(),
+        })
     }
 
     /// Every call must be for a multiple of this many firings.
@@ -183,7 +191,7 @@ impl Code {
         assert!(count > 0 && count.is_multiple_of(self.grain), "{count} firings are not whole vectors");
         let state = memory.state[..shapes.state.as_ref().map_or(0, |shape| shape.bytes())].as_mut_ptr();
         // Taking each start from a slice of the length that the code will use proves that length.
-        let starts = self.body.arrays.iter().map(|array| match &array.home {
+        let starts = self.arrays.iter().map(|array| match &array.home {
             &Home::Read(port) => memory.reads[port]
                 [..self.rates.tokens_read(port, count) * shapes.reads[port].bytes()]
                 .as_ptr(),

@@ -12,14 +12,12 @@ mod partition;
 mod stage;
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_graph::{Graph, Read, Shape, Slice, StageId, StreamId, TableId};
 
 use crate::addressing::local_bytes;
-use crate::copy::compiled_steps;
-use crate::ir::{Step, for_each_step};
+use crate::compiling::{MAX_LOOP_BYTES, in_turn, loop_bytes};
 pub use crate::jit::Interruption;
 use crate::jit::{Calls, Code, MAX_WIDTH, Memory};
 use inline::Inlined;
@@ -29,17 +27,14 @@ use partition::{Group, MAX_PERIOD_WORK};
 const CHUNK_BYTES: usize = 256 << 10;
 /// Or this much [`crate::ir::Body::work`] in each lane, so that a call needs no polling.
 const CHUNK_WORK: f64 = (1 << 22) as f64;
-/// No plan counts the memory for compiling a loop, so it must fit in a node's reserve.
-const MAX_COMPILING_BYTES: usize = 8 << 20;
-/// What that takes for each step, and more for each load or store whose lanes are not neighbours in memory.
-const BYTES_PER_STEP: usize = 2 << 10;
-const BYTES_PER_SCATTERED_ACCESS: usize = 20 << 10;
 
 pub struct Subgraph {
     pub members: Vec<Member>,
     pub imports: Vec<Import>,
     pub products: Vec<Product>,
     pub tables: Vec<TableId>,
+    /// Whether it is a part of a group that was too large to compile.
+    pub is_parted: bool,
     is_serial: bool,
     /// The most periods in one call.
     pub chunk: u64,
@@ -85,8 +80,10 @@ fn subgraphs_within(graph: &Graph, stages: &[StageId], slice: &Slice, max_work: 
     let mut subgraphs = Vec::new();
     for group in partition::groups(graph, stages, slice, max_work) {
         let inlined = inline::inline(graph, &group, slice);
-        if compiling_bytes(&group, &inlined) <= MAX_COMPILING_BYTES {
-            subgraphs.extend(Subgraph::compile(&group, inlined));
+        let bytes = compiling_bytes(&group, &inlined);
+        if bytes <= MAX_LOOP_BYTES {
+            let is_parted = max_work < MAX_PERIOD_WORK;
+            subgraphs.extend(in_turn(bytes, || Subgraph::compile(&group, inlined, is_parted)));
         } else {
             drop(inlined);
             let stages = Vec::from_iter(group.stages.iter().map(|&(stage, _)| stage));
@@ -103,13 +100,9 @@ fn compiling_bytes(group: &Group, Inlined { body, shapes, .. }: &Inlined) -> usi
         true => !group.is_serial,
         false => !shapes.reads.iter().chain(&shapes.writes).all(ends_in_lanes),
     };
-    let mut bytes = compiled_steps(body) as usize * BYTES_PER_STEP;
-    for_each_step(&body.steps, &mut |step| {
-        if is_scattered && matches!(step, Step::Load(_) | Step::Store(_)) {
-            bytes += BYTES_PER_SCATTERED_ACCESS;
-        }
-    });
-    bytes
+    // Lanes that are left over from the widest vectors have code of their own.
+    let copies = if group.lanes.iter().all(|axis| axis.len.is_multiple_of(MAX_WIDTH)) { 1 } else { 2 };
+    copies * loop_bytes(body, is_scattered)
 }
 
 impl Member {
@@ -128,20 +121,15 @@ impl Product {
 
 impl Subgraph {
     /// `None` if the loop would not fit its ports. The stages then fire one by one.
-    fn compile(group: &Group, inlined: Inlined) -> Option<Subgraph> {
+    fn compile(group: &Group, inlined: Inlined, is_parted: bool) -> Option<Subgraph> {
         let Inlined { body, shapes, rates, members, imports, products, tables, chunk } = inlined;
         let locals_bytes = body.arrays.iter().map(|array| local_bytes(array, MAX_WIDTH)).sum();
         let lanes: Vec<String> = group.lanes.iter().map(|axis| axis.name.clone()).collect();
-        let code = Code::compile(
-            Arc::new(body),
-            &shapes,
-            &lanes,
-            &rates,
-            Calls { max_firings: chunk, are_whole: true },
-        );
+        let code =
+            Code::compile(&body, &shapes, &lanes, &rates, Calls { max_firings: chunk, are_whole: true });
         debug_assert!(code.is_ok(), "a subgraph does not fit its own ports: {:?}", code.as_ref().err());
         let (code, is_serial) = (code.ok()?, group.is_serial);
-        Some(Subgraph { members, imports, products, tables, is_serial, chunk, locals_bytes, code })
+        Some(Subgraph { members, imports, products, tables, is_parted, is_serial, chunk, locals_bytes, code })
     }
 
     /// Every call must be for a multiple of this many periods.
