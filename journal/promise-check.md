@@ -497,3 +497,13 @@ Both breaches of P75 had the loop, 32 lanes and crowded cores, so they are count
 Four switches were refused in the first row, and three guests in the second.
 
 `checks/promises` kept every promise that it tested, with seed 330892 (`standard feedback guests`) and seed 125899 (`search fixed long trailing`).
+
+## Twenty runs each of tight and storm
+
+2027-01-05. With optimised debug builds, five runs at a time on six cores of a machine under a load of 220 to 400. The check was not changed.
+
+| build | seeds | scenes | broken |
+|---|---|---|---|
+| with the fixes of C43 and most of [C48](bugs/C48-memory-of-compiling.md) | 51007566 to 51007605 | `tight storm` | 51007568: P75, 129 MiB of 128 (C47) |
+
+These 40 had 1,228 faults and 607 switches, and compared 8.2 million tokens. No other promise was broken. The worst of the other 19 runs of `tight` took 82% of its memory, and the worst of `storm` 76%.

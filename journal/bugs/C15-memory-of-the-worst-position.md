@@ -75,3 +75,8 @@ It seems to have been slow, and not stuck: it needs over 20 s of a core. Two run
 
 `tests/regressions/flow/test_large_snapshots.py` kills every node after a snapshot that is cut between tokens, and compares all output. It held, with no axis and with a short one.
 By reading, tasks that take turns cannot hang, since one waits only while another runs. In little memory a slow guest with state can hold up the main chain for one of its tasks, as on one core. That was not staged.
+
+The last three fixes were read by someone else. A tape that leaves as carry is never written or lent again, since only a buffer with no other owner goes back to the scratch.
+The pool releases only chunks in which nothing is lent, and its limit cannot keep `reserve` from ending. The cost of touching fresh pages was not timed.
+Each of the six named-memory tests then passed ten times of ten on two shared cores. State behind a delay peaked at 90% to 100%, and the others at 82% or less.
+The changed tests are as strict. The two that were deleted are now cases of `test_the_memory_that_a_refusal_names_will_do`, and the unit test counts the carry as well as the tapes against the same bounds.

@@ -21,7 +21,7 @@ Starved cores only made it worse. A worker and the preparer then compiled differ
 
 ## Fix
 
-Once a period is written out, the memory for compiling it is estimated from its steps and its scattered loads and stores. Beyond 8 MiB its stages are parted into smaller loops, or left to their own kernels (`lang/src/subgraph/mod.rs`).
+Once a period is written out, the memory for compiling it is estimated from its steps and its scattered loads and stores. Beyond 8 MiB (10 by the estimate of [C48](C48-memory-of-compiling.md)) its stages are parted into smaller loops, or left to their own kernels (`lang/src/subgraph/mod.rs`).
 The same program's loops now take at most 11 MiB and 0.1 s, on 11 numbers of lanes from 1 to 32, under each instruction set.
 
 ## Tests
@@ -40,4 +40,13 @@ and the loops of `--example graphs` are far below the limit.
 
 A limit on steps alone left 20 MiB, since Cranelift takes ten times as much for a scattered load as for another step.
 
-Leaving bodies with many such loads to Cranelift saved only a fifth, and was dropped. One written stage with 1,001 of them takes 24 MiB to compile, of which [D11](D11-guests-and-compiling.md) counts 13. That is left as it was.
+Leaving bodies with many such loads to Cranelift saved only a fifth, and was dropped. One written stage with 1,001 of them takes 24 MiB to compile, of which [D11](D11-guests-and-compiling.md) counts 13. That was mended with [C48](C48-memory-of-compiling.md).
+
+## Attacks
+
+No test in the project showed that parted loops give the right bits. Now `subgraphs_that_were_parted_for_their_size_match_the_reference` in `exec/tests/main/subgraphs.rs` does, under random plans and each instruction set,
+and a second test shows that its graphs have parted loops with state and without. It held. Guests are compiled by the same code, and none with a parted loop was staged.
+
+The bound on memory did not hold for fused rows, for large stages, or for many threads at once: see [C48](C48-memory-of-compiling.md).
+
+The test of the starved loop passed ten times of ten on two cores, shared with other work, and its worst node took 79% of its memory. It lost only its mark.

@@ -29,3 +29,7 @@ See C43.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Its test passed ten times of ten on one core, shared with other work. It lost only its mark.
