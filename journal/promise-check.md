@@ -505,5 +505,8 @@ Four switches were refused in the first row, and three guests in the second.
 | build | seeds | scenes | broken |
 |---|---|---|---|
 | with the fixes of C43 and most of [C48](bugs/C48-memory-of-compiling.md) | 51007566 to 51007605 | `tight storm` | 51007568: P75, 129 MiB of 128 (C47) |
+| with all of C48, and the fix of C47 | 30018299 to 30018318; 27550765 and those after it; 51007568 twice | `tight` | no verdict, since none began: the copy of the build first lacked a file, and then had an old Python package |
+| the same | 17278688 to 17278707 | `tight` | none; the worst node took 84% |
+| the same | 51007568 | `tight`, again | none; 89% |
 
-These 40 had 1,228 faults and 607 switches, and compared 8.2 million tokens. No other promise was broken. The worst of the other 19 runs of `tight` took 82% of its memory, and the worst of `storm` 76%.
+The first 40 had 1,228 faults and 607 switches, and compared 8.2 million tokens. No other promise was broken. The worst of the other 19 runs of `tight` took 82% of its memory, and the worst of `storm` 76%. `storm` was not run again.
