@@ -1,4 +1,4 @@
-//! The answers that members have yet to read.
+//! The answers, or the copies of blocks, that members have yet to read.
 //!
 //! Members are trusted, but one that is paused, cut off or catching up can ask for far more than it reads. Its further
 //! requests then wait, which costs nothing, and not its answers. Unlike a client, it never loses its link for that.

@@ -11,6 +11,7 @@ use retune_buffer::PAGE;
 use retune_compiler::NodeId;
 
 use super::holdings::{Held, Holdings, keys};
+use super::members::Members;
 use crate::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::machine::ms;
 use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
@@ -29,6 +30,8 @@ const COPY_TIMEOUT: Duration = ms(4000);
 /// A node that has refused a copy is probably full, so others are tried for this long.
 const REFUSAL_TIMEOUT: Duration = ms(3000);
 const COPY_BYTES: usize = 24 << 20;
+/// How many blocks are looked at for one whose link is not full.
+const COPY_LOOKAHEAD: usize = 64;
 /// For blocks that can be computed from as they are.
 const BYTES_PER_SECOND: f64 = 150e6;
 
@@ -257,7 +260,7 @@ impl Repair {
         self.copying.retain(|_, &mut (to, _)| to != node);
     }
 
-    pub fn tick(&mut self, up: &mut Uplink, holdings: &mut Holdings, receipt: Receipt) {
+    pub fn tick(&mut self, up: &mut Uplink, holdings: &mut Holdings, unsent: &mut Members, receipt: Receipt) {
         let mut compare: BTreeMap<NodeId, Vec<Item>> = BTreeMap::new();
         let due: Vec<Key> = self
             .due
@@ -303,22 +306,31 @@ impl Repair {
             up.watch(node);
         }
         self.copying.retain(|_, &mut (_, since)| up.now < since + COPY_TIMEOUT);
-        self.copy(up, holdings, receipt.holder);
+        self.copy(up, holdings, unsent, receipt.holder);
     }
 
-    pub fn copy(&mut self, up: &mut Uplink, holdings: &mut Holdings, me: Holder) {
-        while let Some((&(is_calm, key), &to)) = self.to_copy.first_key_value()
+    /// Whether the copies for a node wait until it has read those before. Once they are overdue, the next are given up
+    /// instead, so that they hold up no others. Their blocks are still worried about.
+    fn waits_for(&self, node: NodeId, unsent: &Members) -> bool {
+        !unsent.has_room(Link::Node(node)) && self.copying.values().any(|&(to, _)| to == node)
+    }
+
+    /// `unsent` counts the copies that are still in memory, which on a slow link outlast their timeout.
+    pub fn copy(&mut self, up: &mut Uplink, holdings: &mut Holdings, unsent: &mut Members, me: Holder) {
+        while let Some((&(is_calm, key), &to)) =
+            self.to_copy.iter().take(COPY_LOOKAHEAD).find(|&(_, &to)| !self.waits_for(to, unsent))
             && self.copying.keys().map(|label| label.len.max(PAGE)).sum::<usize>() < COPY_BYTES
             && !(is_calm && up.now < self.next_copy)
         {
             if let Some(item) =
                 holdings.held.get(&key).map(|held| held.item).filter(|_| self.worries.contains_key(&key))
+                && unsent.has_room(Link::Node(to))
             {
                 let Some(bytes) = holdings.body(key) else { return };
                 let pause = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
                 self.next_copy = self.next_copy.max(up.now.saturating_sub(ms(100))).min(up.now) + pause;
                 self.copying.insert(item.label, (to, up.now));
-                up.send_with(Link::Node(to), Message::Put(item), bytes);
+                up.send_with(Link::Node(to), Message::Put(item), unsent.charge(Link::Node(to), bytes));
                 // The receiver would otherwise count its copy as the only one, until it hears from us again.
                 if item.settled == item.label.len {
                     up.send(Link::Node(to), Message::Settled { label: item.label, holders: [me, me] });
@@ -358,6 +370,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+    use crate::Net;
     use crate::view::{Member, Profile, RunId};
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
@@ -416,6 +429,34 @@ mod tests {
             node.hear_of_copy(2, longer);
             assert_eq!(node.report(), (2, 0));
         }
+    }
+
+    #[test]
+    fn copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others() {
+        let (mut node, mut unsent) = (Holder0::new(&["a", "b", "c"]), Members::new(128 << 20));
+        let (bytes, me) = (Bytes::from(vec![7; 1 << 20]), Holder { node: NodeId(0), since: 1 });
+        let keys = Vec::from_iter((0..100).map(|frame| Key::Input { frame, source: 0 }));
+        for &key in &keys {
+            let label = Label::new(RunId(1), key, 1, &bytes);
+            node.holdings.put(Item { label, settled: 0 }, bytes.clone(), None).unwrap();
+            node.holdings.written(label, true, 1);
+            node.repair.expect(Time::ZERO, key);
+        }
+        let mut copy = |node: &mut Holder0, keys: &[Key], to| {
+            node.repair.to_copy.extend(keys.iter().map(|&key| ((false, key), NodeId(to))));
+            node.repair.copy(&mut node.up, &mut node.holdings, &mut unsent, me);
+            let sent = node.up.out.iter().filter_map(|net| match net {
+                Net::Send { link, body, .. } if *link == Link::Node(NodeId(to)) => Some(body.len()),
+                _ => None,
+            });
+            sent.sum::<usize>() >> 20
+        };
+        assert_eq!(copy(&mut node, &keys[..40], 1), 5);
+        assert_eq!(copy(&mut node, &keys[98..99], 2), 1);
+        // They have timed out.
+        node.repair.copying.clear();
+        assert_eq!(copy(&mut node, &keys[..98], 1), 5);
+        assert_eq!(copy(&mut node, &keys[99..], 2), 2);
     }
 
     #[test]
