@@ -36,13 +36,13 @@ pub fn usage() -> Usage {
 /// Keeps `bytes` resident from now on, whether lent or not, and touches them at once.
 ///
 /// A first touch costs far more than filling the page, above all in a virtual machine. Paid under load, it
-/// builds a backlog, which needs more memory still.
+/// builds a backlog, which needs more memory still. Other threads keep the use of the idle pages meanwhile.
 pub fn reserve(bytes: usize) {
     lock().reserved = bytes;
-    let mut touched = Vec::new();
-    while usage().resident + CHUNK <= bytes {
-        touched.push(crate::Buffer::zeroed(CHUNK));
+    while let Some(start) = { lock().take_untouched() } {
+        crate::Buffer { start, len: CHUNK, pages: CHUNK / PAGE }.fill(0);
     }
+    keep_swept(&mut lock());
 }
 
 /// From now on, idle pages go back to the system as soon as the pool has more than `bytes`. No buffer is refused.
@@ -53,10 +53,14 @@ pub fn limit(bytes: usize) {
 pub fn take(pages: usize) -> NonNull<u8> {
     let mut pool = lock();
     let start = pool.take(pages);
+    keep_swept(&mut pool);
+    start
+}
+
+fn keep_swept(pool: &mut Pool) {
     if !pool.swept && pool.resident() > SLACK {
         pool.swept = thread::Builder::new().name("buffer-sweep".into()).spawn(sweep).is_ok();
     }
-    start
 }
 
 pub fn give_back(start: NonNull<u8>, pages: usize) {
@@ -121,6 +125,16 @@ impl Pool {
         start
     }
 
+    /// Lends a chunk that is not resident yet, while less is resident than was reserved.
+    fn take_untouched(&mut self) -> Option<NonNull<u8>> {
+        if self.resident() + CHUNK > self.reserved.min(self.limit) {
+            return None;
+        }
+        self.lent += CHUNK;
+        let start = self.regions.iter_mut().find_map(Region::take_untouched);
+        start.or_else(|| self.regions.push_mut(Region::reserve(REGION)).take_untouched())
+    }
+
     fn give_back(&mut self, start: NonNull<u8>, pages: usize) {
         let region = self.regions.iter_mut().find(|region| region.contains(start));
         region.expect("a buffer of this pool").give_back(start, pages);
@@ -181,6 +195,21 @@ mod tests {
         pool.give_back(last, (32 << 20) / PAGE);
         pool.limit(40 << 20);
         assert_eq!(pool.resident(), 40 << 20);
+    }
+
+    #[test]
+    fn a_reserve_grows_without_taking_the_idle_pages_and_stops_at_the_limit() {
+        let mut pool = Pool::new();
+        let pages = (8 << 20) / PAGE;
+        let idle = pool.take(pages);
+        pool.give_back(idle, pages);
+        (pool.reserved, pool.limit) = (64 << 20, 32 << 20);
+        while let Some(start) = pool.take_untouched() {
+            assert_eq!(pool.take(pages), idle);
+            pool.give_back(idle, pages);
+            pool.give_back(start, CHUNK / PAGE);
+        }
+        assert_eq!((pool.resident(), pool.lent), (32 << 20, 0));
     }
 
     #[test]

@@ -63,11 +63,22 @@ impl Region {
     }
 
     pub fn take(&mut self, pages: usize) -> Option<NonNull<u8>> {
-        let (&first, &gap) = self.gaps.iter().find(|&(_, &gap)| gap >= pages)?;
-        self.gaps.remove(&first);
-        if gap > pages {
-            self.gaps.insert(first + pages, gap - pages);
-        }
+        let (&first, _) = self.gaps.iter().find(|&(_, &gap)| gap >= pages)?;
+        Some(self.lend(first, pages))
+    }
+
+    /// Takes the lowest chunk that is not resident.
+    pub fn take_untouched(&mut self) -> Option<NonNull<u8>> {
+        let index = self.chunks.iter().position(|chunk| !chunk.resident)?;
+        Some(self.lend(index * CHUNK_PAGES, CHUNK_PAGES))
+    }
+
+    fn lend(&mut self, first: usize, pages: usize) -> NonNull<u8> {
+        let (&start, &gap) = self.gaps.range(..=first).next_back().expect("the pages are idle");
+        let after = (start + gap).checked_sub(first + pages).expect("the pages lie in one gap");
+        self.gaps.remove(&start);
+        let rests = [(start, first - start), (first + pages, after)];
+        self.gaps.extend(rests.into_iter().filter(|&(_, pages)| pages > 0));
         for (index, count) in by_chunk(first..first + pages) {
             let chunk = &mut self.chunks[index];
             chunk.lent_pages += count;
@@ -75,7 +86,7 @@ impl Region {
             chunk.resident = true;
         }
         // SAFETY: every gap lies inside the mapping.
-        Some(unsafe { self.base.add(first * PAGE) })
+        unsafe { self.base.add(first * PAGE) }
     }
 
     pub fn give_back(&mut self, start: NonNull<u8>, pages: usize) {

@@ -52,13 +52,14 @@ pub fn check_allowance(cores: usize, memory_bytes: u64, disk_bytes: u64) -> Resu
 }
 
 impl Settings {
-    /// The memory and the disk that a busy node keeps in use for this program.
-    pub(crate) fn working_set(&self, graph: &Graph) -> (usize, u64) {
+    /// The memory and the disk that a busy node keeps in use for this program, if the tables and tiles of its shards
+    /// take `shard_bytes`.
+    pub(crate) fn working_set(&self, graph: &Graph, shard_bytes: usize) -> (usize, u64) {
         let frames =
             (position_bytes(graph) * graph.frame as f64) as u64 * FRAMES_IN_FLIGHT * self.cores as u64;
         let tables: u64 = graph.tables.iter().map(|table| table.shape.bytes() as u64).sum();
-        let in_use = frames + tables;
-        (in_use.min(self.buffer_budget(Some(graph))) as usize, in_use.min(self.disk_bytes / 2))
+        let memory = (frames + tables.max(shard_bytes as u64)).min(self.buffer_budget(Some(graph)));
+        (memory as usize, (frames + tables).min(self.disk_bytes / 2))
     }
 
     /// What the allowance leaves for buffers, busy or idle, if code, stacks and the heap take `other_bytes`.

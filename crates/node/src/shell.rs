@@ -165,9 +165,7 @@ impl Shell {
             Effect::ProbeDisk { bytes } => self.writer.send(Change::Probe(bytes)),
             Effect::Read(label) => self.reads.send(label).expect("the reader outlives the shell"),
             Effect::Prepare { run, shards, tables } => {
-                if std::mem::replace(&mut self.run, run) != run {
-                    self.reserve();
-                }
+                self.reserve(run);
                 self.workers.prepare(run, shards, tables);
             }
             Effect::Run(work) => self.workers.run(work),
@@ -176,12 +174,16 @@ impl Shell {
         }
     }
 
-    /// Takes what a run will use before its input comes, and gives it back afterwards.
-    fn reserve(&self) {
+    /// Takes what a run will use before its input comes, and what a plan will use before this node says that it is
+    /// ready for it. Both are given back afterwards.
+    fn reserve(&mut self, run: Option<RunId>) {
+        let graph = self.node.outlook().run.as_ref().map(|run| &run.graph);
         let (memory, disk) =
-            self.node.outlook().run.as_ref().map_or((0, 0), |run| self.settings.working_set(&run.graph));
+            graph.map_or((0, 0), |it| self.settings.working_set(it, self.node.shard_bytes()));
         self.workers.reserve(memory);
-        self.writer.send(Change::Reserve(disk));
+        if std::mem::replace(&mut self.run, run) != run {
+            self.writer.send(Change::Reserve(disk));
+        }
     }
 
     /// Just before a tick, which may report the readings.

@@ -34,6 +34,8 @@ pub(super) struct Kernels {
     left_out: Vec<u64>,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
+    /// The part of that which is the shards' tables and tiles, and not the program itself.
+    pub shard_bytes: usize,
     /// While a new kernel is built, some of its tables lie in memory beside it.
     pub passing_bytes: usize,
 }
@@ -144,6 +146,7 @@ impl Kernels {
                     + later_versions_bytes(plan, *piece, slice, &order.tables);
             }
         }
+        self.shard_bytes = self.resident_bytes - program_bytes;
         if self.resident_bytes > resident_before || order.tables != self.built.tables {
             let passing = shards.iter().map(|(plan, piece, slice)| plan.passing_bytes(*piece, slice));
             self.passing_bytes = passing.max().unwrap_or(0);
