@@ -36,6 +36,7 @@ slow-shard           50%turned       slow-shard
 too-slow            125%turned       too-slow
 large-state          70%large        large-state
 large-state-layouts  70%unfused      large-state-layouts
+large-state-unfused  70%unfused      large-state-unfused
 long-frames          own             long-frames
 backlog             100%four         backlog
 overloaded           own             overloaded
