@@ -8,7 +8,7 @@ use retune_compiler::{Crew, Task};
 use retune_graph::{Fault, Part, Position};
 
 use super::guests::Precedence;
-use super::priority::{MAX_BRIDGING_TASK, MAX_SHORT_TASK, max_wait};
+use super::priority::{BRIEF_RATIO, MAX_BRIDGING_TASK, MAX_INTERRUPTIONS, MAX_SHORT_TASK, max_wait};
 use super::{Class, Entry, Phase, Priority, Work};
 use crate::node::serve::Asker;
 use crate::node::service::Kind;
@@ -49,11 +49,31 @@ impl Work {
         let horizon =
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
+        self.give_turn_to_overtaken(up);
         while let Some((priority, job)) = self.next_to_start(up, known_until, &tables.index, room) {
             if self.running.len() > self.cores {
                 return self.free_a_place(up, job);
             }
             self.run(up, job, priority, tables);
+        }
+    }
+
+    /// A task that began on an idle core has not gone out of turn, so one older task after another may overtake it.
+    /// Once the foremost reader waits for it, it counts as if it had, and no further one does.
+    fn give_turn_to_overtaken(&mut self, up: &Uplink) {
+        let Some((&ticket, &Started { job, priority, .. })) =
+            self.running.iter().max_by_key(|(_, it)| it.priority)
+        else {
+            return;
+        };
+        let is_overtaken = self.running.len() > self.cores
+            || (self.running.len() == self.cores && self.ready.first().is_some_and(|it| it.0 < priority));
+        if is_overtaken
+            && priority.class == Class::Live
+            && self.wanted_and_running().any(|(other, _)| other == job)
+            && self.awaited_by_the_foremost(up, [(priority, job)].into_iter()).is_some()
+        {
+            self.running.entry(ticket).and_modify(|started| started.priority.class = Class::Overdue);
         }
     }
 
@@ -105,7 +125,8 @@ impl Work {
             let [wait, time] = [self.deficit.wait(), self.cost(job)].map(|it| self.processor.time_for(it));
             self.deficit.covers(self.cost(job)) || (is_for_a_reader && wait > max_wait(time))
         };
-        let overdue = self.awaited_by_the_foremost(up).filter(may_go);
+        let overdue = self.awaited_by_the_foremost(up, self.ready.iter().copied()).filter(may_go);
+        let overdue = overdue.or_else(|| self.held_up_by_a_turn(up).filter(|it| can_run(&it)));
         let overdue = overdue.or_else(|| self.passed_over(up).filter(may_go).filter(has_earned));
         let overdue = overdue.map(|(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
         let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
@@ -118,6 +139,21 @@ impl Work {
         let overtakes = count == self.cores && self.running.values().any(is_passed);
         let is_barred = priority.class == Class::Watch && all_running().count() > count;
         ((count < self.cores || overtakes) && !is_barred).then_some((priority, job))
+    }
+
+    /// The most urgent task, if it would wait for far longer ones that have gone out of turn. An output may need
+    /// several such in a row, on as many nodes. Together they delay a turn by no more than [`MAX_INTERRUPTIONS`].
+    fn held_up_by_a_turn(&self, up: &Uplink) -> Option<(Priority, Job)> {
+        let (priority, job) = self.ready.first().copied().filter(|it| it.0.class == Class::Live)?;
+        let is_in_the_way = |Started { job: other, priority: turn, .. }: &Started| {
+            let time = self.processor.time_for(self.cost(*other));
+            turn.class == Class::Overdue
+                && turn.position > priority.position
+                && self.cost(job) * BRIEF_RATIO < self.cost(*other)
+                && self.entries.get(other).is_some_and(|it| up.now < it.since + time + MAX_INTERRUPTIONS)
+        };
+        let is_held_up = self.running.len() == self.cores && self.running.values().all(is_in_the_way);
+        (is_held_up && self.cost(job) > 0.0).then_some((priority, job))
     }
 
     /// The most carry that a further task may give out, if one that gives out carry is running.
@@ -155,11 +191,16 @@ impl Work {
         })
     }
 
-    /// A short task that the foremost reader's very next output waits for, while older work would go ahead of it.
+    /// The first of `tasks`, which are in order, that is short and that the foremost reader's very next output waits
+    /// for, while older work would go ahead of it.
     ///
     /// An output may need several tasks in a row, and each would have to earn its turn. So these go first and pay later.
     /// The next unit has no claim until the controller has heard of this one's output, and all get half a core at most.
-    fn awaited_by_the_foremost(&self, up: &Uplink) -> Option<(Priority, Job)> {
+    fn awaited_by_the_foremost(
+        &self,
+        up: &Uplink,
+        tasks: impl Iterator<Item = (Priority, Job)>,
+    ) -> Option<(Priority, Job)> {
         let (delivered, frame) = (up.view().marks.delivered, up.outlook.run.as_ref()?.graph.frame);
         let may_lend = self.processor.time_for(self.deficit.lead()) < MAX_SHORT_TASK / 2;
         if !may_lend || !self.is_catching_up(up) {
@@ -167,7 +208,7 @@ impl Work {
         }
         // An output may peek into the frame after its own.
         let end = Priority { class: Class::Live, position: Position(delivered.0.saturating_add(frame)) };
-        self.ready.iter().copied().take_while(|&(priority, _)| priority <= end).find(|&(priority, job)| {
+        tasks.take_while(|&(priority, _)| priority <= end).find(|&(priority, job)| {
             let is_ahead =
                 self.entries[&job].task.positions.end > delivered || priority.position >= delivered;
             is_ahead && self.processor.time_for(self.cost(job)) < MAX_BRIDGING_TASK
