@@ -38,8 +38,7 @@ Those two are `a_chain_that_is_slower_than_its_forecast_gets_no_long_units`. In 
 Without the sixth fix, one seed each of `a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` and `a_reader_of_state_that_is_behind_another_reader_does_not_wait_for_a_replay` stalls, for 504 and 538 ms.
 Under earlier timings, one seed of the loop stalled for 503 ms by the fourth cause, and up to 3 of 60 further seeds with two readers for 0.55 to 0.64 s.
 
-`tests/regressions/state/test_large_state.py` is marked as open. `beams` stalled for 0.6 to 2 s in five runs, but on a machine so busy that the control stalled for 1.2 s with no switch.
-On quiet cores it failed in two runs of two, with stalls of 2.2 s (`peaks`) and 1.35 s (`beams`), while its control had 0.23 and 0.19 s. So the stall is real. It was not traced, and those runs had only the fixes of the first three causes.
+The case on real processes has [a section of its own](#two-readers-that-are-apart).
 
 ## Cost
 
@@ -53,3 +52,25 @@ With no limit on the foremost reader's share, it kept a slow node from the other
 
 Both seeds of `a_chain_that_is_slower_than_its_forecast_gets_no_long_units` stall without the fifth fix, for 529 and 539 ms. The loop's test only had its scenario moved into a function, and is as strict.
 By reading, the fifth fix touches only plans with units of over a frame, and the sixth never makes a reader's task wait longer than before. The sixth was not undone again.
+
+## Two readers that are apart
+
+`tests/regressions/state/test_large_state.py` stalled for 1.2 to 1.4 s in three traced runs of three, always in `beams`, which needs no state.
+A slower plan lets `peaks` fall more than a window behind `beams`. Every frame is then computed twice, so the cluster stays overloaded. A cut goes by the state, so it lies *behind* `beams`.
+
+| cause | fix |
+|---|---|
+| Short of memory, a new plan waited up to 2 s for the old one to finish. But the old one's work was for `peaks`, and `beams` was waiting for the new one | Once the foremost reader has reached a plan, each of its live lanes may admit one task (`node/work/admission.rs`) |
+| The old plan was asked to help only after a second. A trial of some seconds had counted as one spacing between outputs | Such stretches are cut out of the history (`consumer/fallback.rs`) |
+| A task for `beams` that had begun on an idle core was overtaken by one older task after another, for 0.4 s. Only tasks that had yet to start could have a turn | Once the foremost reader waits for it, no further task overtakes it (`node/work/running.rs`) |
+| A task of 4 ms for `peaks` waited 0.2 s for one that had gone out of turn, after a like wait on another node | It goes ahead of one that is eight times as long, until that one is 100 ms late (the same file) |
+| The commit threw away the unit that `beams` had been waiting for, and the new plan began it again | A reader beyond the cut asks the old plan for that unit at once (`consumer/mod.rs`) |
+
+**Tests.** `a_reader_that_is_beyond_the_cut_does_not_wait_for_one_that_has_yet_to_reach_it` (`crates/sim/tests/main/state.rs`) stalls without the first fix, the third or the fourth.
+Of 120 seeds of it 20 stalled before, and none does now. `a_cut_behind_a_reader_does_not_make_its_next_output_begin_again` stalls without the fifth. The second has a unit test in its file.
+REAL_RUNS
+
+**Left.** At 125% load, 2 of 40 seeds stall for 0.77 and 0.79 s, and were not traced. That is `switches_do_not_stall_readers_that_are_apart_under_overload`, which is marked as open.
+The stall of 2.2 s in `peaks` that was seen earlier did not come again. The readers still do not find each other again while the overload lasts.
+
+**Cost.** A new plan's first tasks take their memory up to 2 s sooner. A switch may compute one more unit twice for each reader that is beyond its cut.
