@@ -51,10 +51,32 @@ No span makes that smaller, so the switch was refused for memory.
 - The stall at the end of a stream was put down to a lost carry, and later to tokens that a redefined task lets go. Neither needed mending.
 - `switches/chosen` was thought to have become easier when its switches became refusable. One refusal fails any scenario, and a test now shows it.
 
+## After the fixes of group E
+
+On six quiet cores of a machine whose other cores, memory and disk were busy.
+
+The reproductions of E1, E2 and E5 to E9 were run once, before the last fixes of [E11](bugs/E11-overload-with-state.md#two-readers-that-are-apart) and [G8](bugs/G8-forced-switch-of-kurtosis.md).
+All 12 tests passed, and 14 of their 16 controls. The other two had no verdict, as the machine stood still during their longest gap. Run again later, they had stalls of 0.01 s at most.
+That of E2 passed by luck: it then stalled for 1.2 to 1.4 s three times running, which was E11.
+
+`bench/switches.sh` needs 18 cores for two hours. Only these cases were run, once each, on 4 nodes in place of 12, and in a development build with the first four of E11's five fixes.
+Loads are shares of the flat-out rate.
+
+| case | MB/s | switches | stall in ms, median and worst | |
+|---|--:|--:|--:|---|
+| `slow-shard` | 380 | 8 | 140, 168 | It had 553 on twelve nodes |
+| `large-state-layouts` | 63 | 6 | **1,155**, **1,274** | 17 more were refused, and all that were looked at for memory. Not traced |
+| the same before those fixes, in a release build, on a starved machine | 71 | 5 | **1,072**, **2,138** | 788 with no switch near |
+| large state under `by-beam.plan`, flat out | 88 | 0 | **823** | A frame takes one core about that long |
+| large state under `unfused`, flat out | 90 | 0 | **639** | |
+
+So on four nodes large state has gaps over the limit with no switch, and switches add about 450 ms to them. That is counted under E11.
+No other case was run, nor `large-state-unfused`, which is back in the script. Nor were the three passes running, the 200 fresh seeds, the other timings, or the cases of twelve machines.
+
 ## Left
 
 - The cluster refuses no plan for units of one frame, however long they take. Beside a node at a fifth of its speed, `slow-shard` had gaps of 0.5 s with or without a switch.
-- A forced switch of `kurtosis` to `unfused` had gaps of 1.3 s and overstepped the memory. The bare switch no longer goes there, but nothing else about it has changed.
+- A forced switch of `kurtosis` to `unfused` had gaps of 1.3 s and overstepped the memory. The bare switch no longer goes there. The gaps were [traced later](bugs/G8-forced-switch-of-kurtosis.md).
 - Spare copies of input are never freed before the floor, so heavy overload still fills the disks. That now costs time only.
 - A plan with state that is run near or beyond its limit can still stall for a little over 500 ms ([E11](bugs/E11-overload-with-state.md)).
 - A node starts only one task beyond its cores. If a replay has been overtaken, a short urgent task then waits for a long one.

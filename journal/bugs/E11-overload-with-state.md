@@ -68,7 +68,8 @@ A slower plan lets `peaks` fall more than a window behind `beams`. Every frame i
 
 **Tests.** `a_reader_that_is_beyond_the_cut_does_not_wait_for_one_that_has_yet_to_reach_it` (`crates/sim/tests/main/state.rs`) stalls without the first fix, the third or the fourth.
 Of 120 seeds of it 20 stalled before, and none does now. `a_cut_behind_a_reader_does_not_make_its_next_output_begin_again` stalls without the fifth. The second has a unit test in its file.
-REAL_RUNS
+With all five, the workload of the test on real processes passed eight times running on quiet cores. Its worst stall was 0.36 s, and 8 to 11 switches were made in each run, with none refused. Before, 5 or 6 were made, and 3 refused or called off.
+The test keeps its mark: one of five undisturbed runs with only the first four fixes had 0.52 s, and eight runs are too few to show that it never fails.
 
 **Left.** At 125% load, 2 of 40 seeds stall for 0.77 and 0.79 s, and were not traced. That is `switches_do_not_stall_readers_that_are_apart_under_overload`, which is marked as open.
 The stall of 2.2 s in `peaks` that was seen earlier did not come again. The readers still do not find each other again while the overload lasts.
