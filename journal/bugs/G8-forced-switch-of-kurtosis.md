@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. The memory was never overstepped again, so no cause of that was found.
+Open only until its test has been seen to pass often enough. The cause of the stall is mended. The memory was never overstepped again, so no cause of that was found.
 
 ## How it showed
 
@@ -30,7 +30,9 @@ Touching used to borrow every idle page until it was done, which under load woul
 
 ## Tests
 
-`tests/regressions/switches/test_kurtosis.py` failed without the fix, and so did two more runs of its scenario. G8_RUNS
+`tests/regressions/switches/test_kurtosis.py` failed without the fix, and so did two more runs of its scenario. With it there were six passes of six, and stalls of 0.37 s in the two runs whose figures were kept.
+That is about one task of `dealt`, so cores that are a third slower might fail it, and the test does not ask the witness. It therefore keeps its mark.
+The 17 tests in `test_loop_memory.py`, `test_long_memory_programs.py` and `test_named_memory.py` passed once with the fix.
 `a_reserve_grows_without_taking_the_idle_pages_and_stops_at_the_limit` (`crates/buffer/src/pool.rs`) tests new code, so it was not run without the fix.
 
 ## Cost
