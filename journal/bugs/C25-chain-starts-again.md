@@ -2,7 +2,8 @@
 
 ## Status
 
-Open, but rarer. Output can still be slow in little memory, and a switch can stall it for up to a few seconds. Nothing is lost, and no answer is wrong.
+Open, but much rarer. Where the disks have room, a chain no longer starts again and again. But in the very least memory, output is still slow, and a switch stalled it for 0.5 to 0.9 s in 6 of 100 seeds.
+Nothing is lost, and no answer is wrong.
 
 ## How it showed
 
@@ -22,21 +23,35 @@ The cache had lost both the value that the reader needed next and every carry be
 6. An older carry was evicted part by part. What was left took room, and no chain could start from it.
 7. What readers and stages still need of state can be more than the sixth of the memory that it may take, or lie further back than is pinned.
 8. Behind a backlog, a chain has passed the position of the next snapshot before that is chosen. In little memory the carry there has gone, so the chain runs twice.
+9. A unit's output can have the very name of its carry. The carry then replaced it in the cache, so it had no pin, and went with the older carry.
+10. In the least memory, values without state are evicted between two tasks that need them, and are made two or three times. Readers of state then fall seconds behind, as under overload.
 
 ## Fix
 
 The first six are mended (`node/results.rs`, `node/pins.rs`, `node/memory.rs`). For the fourth, the view says where the last reader is that is within a window of the foremost.
 What a task there could need stays pinned, within the same sixth of the memory. For the fifth, pinned outputs may share the eighth that was safe for carry alone.
 
-The seventh needs a place on the disk for what state has made. The eighth needs snapshots to be placed ahead of the chains, which would hold input for longer on full disks. Neither was tried.
+For the seventh, a node whose pins do not fit *spills* (`node/spill.rs`). For ten seconds it copies all that state makes to its disk, ahead of eviction, and reads it back when it is wanted.
+Pins now reach to the readers within eight windows of the foremost. Copies go when the floor passes them, and none outlives the process. They take at most a quarter of `--disk`, and are freed,
+ahead of the next write, as blocks near three quarters. What is being written or read, and the index, count against `--memory`. If a read fails, or hangs for 2 s, the value is computed again.
+
+For the eighth, the next snapshot is announced beyond where the chains can have got, and is waited for (`controller/marks.rs`). If the disks are short of room, input has paused, or nothing moves, the floor rises as it did before.
+For the ninth, the output and the carry are kept apart.
+
+What is left:
+
+- The tenth cause. It was seen in four of the six stalls, none of which had a replay. One of those was a guest's reader, which got its initial tokens at once, and then waited for the backlog. The other two had a replay for a snapshot.
+- Nothing is spilled on a disk that is three quarters full or in trouble, nor a value of over an eighth of the memory. A snapshot's carry of that size can still cost one replay.
+- A reader over eight windows behind is served by a replay, unless the node is spilling anyway.
 
 ## Tests
 
-Two simulator tests are marked as open. Both use memory that the planner accepts, and have no fault.
-
-- `switches_do_not_stall_where_guests_have_filled_the_memory` (`crates/sim/tests/main/state.rs`). Of its first 8 seeds, 6 stalled before the fourth to sixth causes were mended, and none does now.
-  With only the fourth or only the fifth left as it was, 6 and 4 stall. It now has 40 seeds, of which 7 stall for 0.5 to 2 s. Outside the mark it demands that fewer than 18 do.
-- `a_chain_does_not_start_again_and_again_in_the_least_memory_that_is_accepted` (`crates/sim/tests/main/scripted.rs`). It runs about 4,200 tasks again, where it ran 4,900. The eighth cause was traced in it.
+- `switches_do_not_stall_where_guests_have_filled_the_memory` (`crates/sim/tests/main/state.rs`) is marked as open. Of its 40 seeds, 13 stalled for up to 2 s before the seventh to ninth causes were mended.
+  It now has 100 seeds, of which 6 stall, and none with ample memory. Outside the mark it still demands that fewer than 18 do.
+- `a_chain_does_not_start_again_and_again_in_the_least_memory_that_is_accepted` (`scripted.rs`) has lost its mark, and is otherwise unchanged. It ran 3,339 tasks again.
+  Over 24 seeds of its scenario, 17,355 ran again before and 1,271 do now. With only the spill switched off 4,552 did, and with only the announcing, 13,260. On the smallest disks, 16 seeds run 1,717 again.
+- `spill.rs` in the simulator runs 24 such seeds, with failing, hanging, full and rotten disks and power cuts, and with input that fills the disks.
+  `node/spill.rs` has unit tests of the disk's share and of reads that fail, and `node/results.rs` one of the ninth cause. The unit tests were not run without their fixes.
 
 `a_chain_that_starts_again_in_little_memory_is_not_starved_by_the_carry_of_its_own_later_tasks` is unchanged, and passes. `results.rs` has unit tests of the first, fourth, fifth and sixth causes.
 Each of the last three fails without its own fix, and only then. No test shows the second or the third cause alone. None of this was staged on real processes.
@@ -50,11 +65,17 @@ With 7 or 6 units of memory in place of 9, one seed in 48 took a node up to 4% b
 
 The view has one more mark, so the control store's format and the protocol's version have changed. No limit of memory has risen, but pins fill theirs more often, which leaves less for cached input.
 
+While a node spills, all that its state makes is also written to its disk, and a block may wait for up to 8 MiB of that, or one larger value. This was not measured on real disks.
+Even in the fullest memory, a 32nd of it may be on its way there. Stores can hold a new kind of block, which an earlier release cannot read.
+With room on the disks, snapshots are rarer: the floor trails by up to half a second more, or by two windows behind a backlog. So a crash can cost a longer replay.
+
 ## What was tried and failed
 
 Mending the first cause, or the first two, left 3 of 800 seeds.
 
 Pinning up to six units further back, for readers up to three windows behind, or in up to a third of the memory left 5 to 8 of 24 seeds stalling, against 3 without.
+
+Spilling only while no block was being written left 9 of 60 seeds stalling, against 5.
 
 ## Attacks
 

@@ -29,7 +29,9 @@ Six were traced.
 For the fifth, while output with state lags by half a window, units are judged by how fast it really comes, if that is slower than the forecast (`controller/stalls.rs`).
 For the sixth, the wait and the task together may take 350 ms, as long as the task gets no more than half of the core (`node/work/priority.rs`).
 
-The fourth has no cure. Unread state could be kept up with the readers, so that no snapshot needs a replay. That was not tried.
+The fourth is mended only in part. State that nobody reads now follows the last reader (`node/unread.rs`), so a snapshot no longer needs it all at once. Two things are left.
+Its tasks still go out of turn under overload, and one of 315 ms before a live one of 258 ms made a gap of 532 ms. That needs tasks which can be interrupted.
+And behind a backlog in little memory it can trail further than is pinned, so that what feeds it is replayed after all.
 
 ## Tests
 
@@ -40,13 +42,33 @@ Under earlier timings, one seed of the loop stalled for 503 ms by the fourth cau
 
 The case on real processes has [a section of its own](#two-readers-that-are-apart).
 
+In the simulator's `spill.rs`, one test shows that unread state follows the reader. It was not run without the fix. Another is marked as open: 8 seeds in little memory run 3,220 tasks again.
+The first of them runs none again, and 484 if unread state rests.
+
+`a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` is marked as open since snapshots are announced ahead: 2 of its 100 seeds stall, for 550 and 805 ms, and neither does with that switched off.
+Nothing is replayed or saved in either gap. On a node that is ten times slower, one plan's tasks of 200 to 280 ms go ahead of the other's. So it seems to be the shifted timing, but no further seeds were compared.
+
+On further seeds, with no control to say whether the switch is to blame:
+
+| scenario | seeds | stalls | how long |
+|---|---|---|---|
+| a loop under overload | 120 to 319 | 2, and 2 if unread state rests | 527 and 532 ms |
+| two readers in 8 units of memory | 0 to 159 | 2, and 4 before the spill of [C25](C25-chain-starts-again.md) | 657 and 951 ms |
+
+In one of each pair, the output just needs several long tasks of its chain in a row, and the switch plays no part that could be seen. The 532 ms are the fourth cause. In the 951 ms (seed 147), the foremost reader's
+unit was two frames long. Only tasks within a frame go first, so each of a row of tiny ones waited for a long task of the other reader.
+The other tests of switches were not run on fresh seeds, and none was run under other timings.
+
 ## Cost
 
+The view has one more mark. Unread state is computed up to the end of a stream, and not only to its last snapshot.
 A reader that is catching up gets as little as half of a core, where it got three quarters. Under overload, more plans have their spans cut to a frame. So do plans with state behind a slow reader.
 
 ## What was tried and failed
 
 With no limit on the foremost reader's share, it kept a slow node from the other reader for a second.
+
+Letting tasks go first for the longest unit, and not for a frame, cured seed 147. But seeds 96 and 150 then stalled for 0.7 s, so it was undone.
 
 ## Attacks
 

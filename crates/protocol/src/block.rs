@@ -1,4 +1,4 @@
-//! Blocks: the only bytes that are precious, and so the only ones on disk.
+//! Blocks: the only bytes that are precious, and so the only ones that must be on disk.
 
 use std::ops::Range;
 
@@ -35,6 +35,10 @@ pub enum Key {
     Table {
         hash: Hash,
         chunk: usize,
+    },
+    /// A result that a node has no memory for. Unlike the others it is not precious, and never leaves its node.
+    Spill {
+        number: u64,
     },
 }
 

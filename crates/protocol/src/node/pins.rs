@@ -85,11 +85,20 @@ impl Pins {
         }
     }
 
+    pub fn foremost_unit(&self, chain: Chain) -> Option<u64> {
+        self.foremost.get(&chain).copied()
+    }
+
+    /// Whether this carry lies at a cut or at the next snapshot.
+    pub fn is_handed_over(&self, name: &Name) -> bool {
+        self.carry.contains(&(name.stream, name.tokens.end))
+    }
+
     pub fn of_carry(&self, name: &Name, job: Job) -> Option<Pin> {
         if self.foremost.get(&Chain::of(job)) == Some(&job.task.unit) {
             return Some(Pin::Tip);
         }
-        self.carry.contains(&(name.stream, name.tokens.end)).then_some(Pin::Handover)
+        self.is_handed_over(name).then_some(Pin::Handover)
     }
 
     /// For what a task with state has made, in a unit that ends at `end`.

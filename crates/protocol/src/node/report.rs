@@ -55,6 +55,7 @@ impl Node {
         let tally = &self.work.tally;
         let in_use = self.work.bytes()
             + self.results.bytes()
+            + self.spill.bytes()
             + self.holdings.cached_bytes
             + self.holdings.writing_bytes;
         NodeReport {

@@ -2,7 +2,7 @@
 //! another release's entries could be misread without any error.
 
 /// Raise it with any change to how a section is encoded. The first format had no mark.
-const FORMAT: u8 = 8;
+const FORMAT: u8 = 9;
 const KEY: &str = "format";
 
 #[derive(Debug, thiserror::Error)]

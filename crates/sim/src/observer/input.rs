@@ -435,6 +435,7 @@ impl Observer {
                 (false, false)
             }
             Key::Snapshot { position, .. } => (position >= view.marks.floor, position == view.marks.floor),
+            Key::Spill { .. } => (false, false),
             Key::Table { hash, .. } => (
                 true,
                 view.tables.iter().any(|entry| entry.hash == hash && entry.from.is_some() && !entry.expired),
