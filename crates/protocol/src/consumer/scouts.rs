@@ -7,7 +7,11 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use retune_graph::{Graph, Slice};
+
+use crate::frames::input_width;
 use crate::settings::REQUESTS_IN_FLIGHT;
+use crate::view::{SourceEntry, View};
 
 /// Requests for consecutive tokens across all sources.
 #[derive(Default)]
@@ -52,6 +56,21 @@ impl Scouts {
     pub fn recall(&mut self) -> impl Iterator<Item = u64> + '_ {
         self.pending.drain(..).map(|(tokens, _)| tokens.start)
     }
+}
+
+/// The axes of `slice` along which an input is split among sources. With any such axis, the slice may be computed
+/// without some source, and so beyond where that one ends the stream.
+pub(super) fn split_axes<'a>(
+    graph: &'a Graph,
+    view: &'a View,
+    slice: &'a Slice,
+) -> impl Iterator<Item = &'a String> {
+    graph.inputs.iter().enumerate().filter_map(move |(input, endpoint)| {
+        let axis = &graph[endpoint.stream].shape.axes.first()?.name;
+        let is_whole =
+            |source: &SourceEntry| source.input == input && source.range.len() == input_width(graph, input);
+        (slice.0.contains_key(axis) && !view.sources.iter().any(is_whole)).then_some(axis)
+    })
 }
 
 #[cfg(test)]
