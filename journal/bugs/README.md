@@ -17,10 +17,10 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry |
+| [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s |
-| [E16](E16-guest-that-never-passes-its-trial.md) | A host stalls beside a slow guest whose plan never passes its trial |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
@@ -114,6 +114,10 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog |
 | [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there |
 | [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory |
+| [C44](C44-jury-lost-to-one-fault.md) | One fault could make a source with only the right to feed wait until a node returned |
+| [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal |
+| [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory |
+| [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory |
@@ -140,6 +144,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [E12](E12-first-plans.md) | The gaps of a first plan fell into the first switch |
 | [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off |
 | [E15](E15-stand-in-behind-a-slow-guest.md) | The old plan's stand-in waited behind a slow guest, and the host stalled |
+| [E16](E16-guest-that-never-passes-its-trial.md) | A host stalled beside a slow guest |
 | [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted |
 | [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster |
 | [F3](F3-after-a-guest.md) | After a guest, a history could not replay the host, and a best-effort reader was not told what it missed |
