@@ -4,9 +4,10 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
-from witness import Shortfall, excuse, seconds_of_family
+from witness import Shortfall, excuse, measure_slowness, seconds_of_family
 
 PAUSE = Shortfall(10, 10.2, "a pause")
 
@@ -54,6 +55,12 @@ def test_shortfalls_must_cover_a_tenth_of_every_span():
 
 def test_a_failure_with_no_span_needs_some_shortfall():
     assert excuse([PAUSE], []) and not excuse([], [])
+
+
+def test_a_disk_that_is_evenly_slow_counts_as_slowness(tmp_path, monkeypatch):
+    assert measure_slowness(tmp_path) >= 1
+    monkeypatch.setattr(os, "fdatasync", lambda _: time.sleep(0.01))
+    assert measure_slowness(tmp_path) >= 5
 
 
 def test_what_a_test_has_started_does_not_count_as_other_work():

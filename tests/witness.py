@@ -7,6 +7,7 @@ Nothing else is ever excused, least of all a wrong or lost output.
 
 import contextlib
 import hashlib
+import mmap
 import os
 import statistics
 import tempfile
@@ -24,6 +25,11 @@ MAX_SLOWDOWN = 1.6
 MIN_HASHED_BYTES_A_SECOND = 250e6
 # Shortfalls excuse a stretch of time only if they cover this much of it.
 MIN_SHARE_OF_A_SPAN = 0.1
+
+# The machine on which the limits of time were chosen, when it is quiet.
+USUAL_HASHED_BYTES_A_SECOND = 950e6
+USUAL_TOUCHED_BYTES_A_SECOND = 1e9
+USUAL_SYNC_SECONDS = 0.002
 
 NAP_SECONDS, ACCOUNT_SECONDS = 0.02, 0.5
 TRIFLE = bytes(32 << 10)
@@ -50,6 +56,37 @@ def assert_in_time(condition, message, *spans):
         failure = Late(message)
         failure.spans = spans
         raise failure
+
+
+def measure_slowness(folder):
+    """How many times slower than the usual one this machine is, at the worst of computing, taking memory and syncing.
+
+    One that is evenly slow never falls short, so a limit on how long work takes is multiplied by this. It is 1 at least.
+    Call it before the test starts anything, or the product's own load would ease its limits.
+    """
+
+    def seconds_of(work, clock):
+        timings = []
+        for _ in range(15):
+            start = clock()
+            work()
+            timings.append(clock() - start)
+        return statistics.median(timings)
+
+    piece = 1 << 20
+    with mmap.mmap(-1, 15 * piece, flags=mmap.MAP_PRIVATE) as memory, tempfile.TemporaryFile(dir=folder) as file:
+        zeros = bytes(piece)
+        return max(
+            1,
+            seconds_of(lambda: hashlib.blake2b(zeros), time.thread_time) * USUAL_HASHED_BYTES_A_SECOND / piece,
+            seconds_of(lambda: memory.write(zeros), time.thread_time) * USUAL_TOUCHED_BYTES_A_SECOND / piece,
+            seconds_of(lambda: sync_a_byte(file), time.monotonic) / USUAL_SYNC_SECONDS,
+        )
+
+
+def sync_a_byte(file):
+    os.pwrite(file.fileno(), b".", 0)
+    os.fdatasync(file.fileno())
 
 
 @dataclass
@@ -136,8 +173,7 @@ class Witness:
 
             def sync():
                 start = time.monotonic()
-                os.pwrite(file.fileno(), b".", 0)
-                os.fdatasync(file.fileno())
+                sync_a_byte(file)
                 return time.monotonic() - start
 
             while not self._done.is_set():

@@ -19,7 +19,7 @@ None. It needs work on speed, and real machines.
 
 ## Tests
 
-`test_the_standard_chain_keeps_up_with_the_whole_array` in `tests/regressions/suite/test_full_rate.py` is marked as open. It runs the telescope's scenario at its full shape, flat out for 3 s, on two nodes of one core each, and demands 40 GB/s.
+`test_the_standard_chain_keeps_up_with_the_whole_array` in `tests/large/test_full_rate.py` is marked as open, and runs only when named. It runs the telescope's scenario at its full shape, flat out for 3 s, on two nodes of one core each, and demands 40 GB/s.
 On crowded cores 0.1 to 0.4 GB/s came through.
 
 So it shows that the suite has never seen that rate, and how far the machine at hand is from it. It does not show that 200 machines would fall short, nor anything about 1,000.

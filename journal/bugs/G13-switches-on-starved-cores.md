@@ -21,7 +21,7 @@ None.
 
 ## Tests
 
-`test_switches_do_not_stall_on_starved_cores` in `tests/regressions/switches/test_starved_cores.py` is marked as open. Four nodes and their clients share two cores with 60 busy loops on each.
+`test_switches_do_not_stall_on_starved_cores` in `tests/large/test_starved_cores.py` is marked as open, and runs only when named. Four nodes and their clients share two cores with 60 busy loops on each.
 A frame of 4 ms comes every 0.1 s. It watches 10 s with no switch, and then three switches, which take longer. These are its longest stalls in three runs of each, on a machine that was busy besides:
 
 | loops on each core | in switches | with no switch |

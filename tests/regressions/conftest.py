@@ -1,11 +1,18 @@
 import pytest
 
 from testbed import Testbed
+from witness import measure_slowness
 
 
 @pytest.fixture
-def bed(tmp_path, request):
-    testbed = Testbed(tmp_path)
+def slowness(tmp_path, request):
+    """What to multiply a limit on the time for some work by. Only timed tests have such limits."""
+    return measure_slowness(tmp_path) if request.node.get_closest_marker("timed") else 1
+
+
+@pytest.fixture
+def bed(tmp_path, request, slowness):
+    testbed = Testbed(tmp_path, slowness)
     yield testbed
     crashed = testbed.crashed()
     testbed.close()

@@ -139,8 +139,8 @@ class Testbed:
 
     __test__ = False
 
-    def __init__(self, folder):
-        self.folder = folder
+    def __init__(self, folder, slowness=1):
+        self.folder, self.slowness = folder, slowness
         self.file = folder / "cluster.toml"
         self.port = free_port()
         self.names, self.processes, self.cluster = [], {}, None
@@ -260,11 +260,11 @@ class Testbed:
         require(eventually(lambda: reader.tokens >= 10 * 8192, 15), "output to flow")
 
     def wait(self, condition, seconds, what):
-        """Only a hang fails at once. That it took more than `seconds` is left to `assert_no_wait_was_long`."""
-        began = time.monotonic()
-        if not eventually(condition, seconds):
-            assert eventually(condition, HANG_SECONDS), f"it hangs: {what} has not come in {seconds + HANG_SECONDS} s"
-            self._long_waits.append(f"{what} took {time.monotonic() - began:.0f} s, and should take {seconds} s at most")
+        """Only a hang fails at once. That it took more than `seconds` on the usual machine is left to `assert_no_wait_was_long`."""
+        began, limit = time.monotonic(), seconds * self.slowness
+        assert eventually(condition, seconds + HANG_SECONDS), f"it hangs: {what} has not come in {seconds + HANG_SECONDS} s"
+        if (took := time.monotonic() - began) > limit:
+            self._long_waits.append(f"{what} took {took:.0f} s, and should take {limit:.0f} s at most")
 
     def assert_no_wait_was_long(self):
         """Call it last, so that lateness which the witness excuses has hidden nothing."""

@@ -6,12 +6,13 @@ import pytest
 import retune
 from gaps import HERE, TimedReader, assert_no_stall, processor_seconds
 from testbed import comes_within, require
-from witness import assert_in_time
 
 MAX_FRAMES_A_SECOND = 20
 # Of what the first plan sustains. A gap in `bandpass` is the time for 100 frames, so any overload looks like a stall.
 LOAD = 0.6
 FRAMES_A_BANDPASS = 100
+# The forecast for the slower plan is too gloomy, so it is forced.
+SWITCHES = [["--layout", "corner-turn"], ["--layout", "unfused", "--force"]]
 
 
 def sustained_rate(source, frame, beams):
@@ -25,6 +26,7 @@ def sustained_rate(source, frame, beams):
 
 
 def run_bandpass(bed, first, targets):
+    """Returns the processor time for a frame, which `tests/large/test_cost_of_bandpass.py` judges."""
     cluster = bed.start(4, memory="200MiB", disk="2GiB")
     cluster.submit(retune.Program.load(HERE / "programs/bandpass.toml"), tune=False, layout=first, fixed_tables=True)
     frame = np.random.default_rng(0).integers(-20, 20, (65536, 64, 2), np.int8)
@@ -37,16 +39,12 @@ def run_bandpass(bed, first, targets):
     bed.keep_feeding(frame, rate, source=source)
     seconds, frames = processor_seconds(bed), beams.tokens
     assert_no_stall(bed, [beams, bandpass], targets, every=2.3, seconds=40, warm_up=0)
-    # A slower product must not get by with a lighter load. Unlike a rate, this does not depend on the disk.
-    cost = sum(processor_seconds(bed) - seconds) / (beams.tokens - frames)
-    print(f"a frame takes {cost:.3f} s of a core")
-    assert_in_time(cost * MAX_FRAMES_A_SECOND <= len(bed.names), f"at {cost:.3f} s a frame, the cores cannot take the full load")
+    return sum(processor_seconds(bed) - seconds) / (beams.tokens - frames)
 
 
 @pytest.mark.timed
 def test_switches_do_not_stall_a_program_with_held_tokens(bed):
-    """The forecast for the slower plan is too gloomy, so it is forced."""
-    run_bandpass(bed, "unfused", [["--layout", "corner-turn"], ["--layout", "unfused", "--force"]])
+    run_bandpass(bed, "unfused", SWITCHES)
 
 
 @pytest.mark.timed

@@ -1,8 +1,12 @@
-"""Limits of time that other tests leave out, so that a slow machine cannot fail them. Here the witness judges them."""
+"""Limits of time that other tests leave out, so that a slow machine cannot fail them.
+
+Here the witness judges them, and they grow with the slowness of the machine.
+"""
 
 import json
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -32,18 +36,20 @@ def bench(folder, name, changes=""):
 
 
 @pytest.mark.parametrize("name", ["short/updates", "short/kills-in-switches", "short/privileged-updates", "demo"])
-def test_switches_and_updates_are_through_without_overtime(tmp_path, name):
-    report = bench(tmp_path, name, "load = { overtime = 0 }")
+def test_switches_and_updates_are_through_without_overtime(tmp_path, name, slowness):
+    """Only a slow machine gets some."""
+    hold = tomllib.loads((ROOT / f"scenarios/{name}.toml").read_text())["load"]["hold"]
+    report = bench(tmp_path, name, f"load = {{ overtime = {min(hold * (slowness - 1), 120):.1f} }}")
     unmet = [it for it in report["expectations"] if not it["met"]]
     assert_in_time(not unmet, str(unmet))
 
 
 @pytest.mark.parametrize("name", ["short/switches", "short/stateful"])
-def test_eight_switches_take_fourteen_seconds_at_most_beside_their_trials(tmp_path, name):
+def test_eight_switches_take_fourteen_seconds_at_most_beside_their_trials(tmp_path, name, slowness):
     """The simulator has the same limit with the trials."""
     switches = [it["during"] for it in bench(tmp_path, name)["switches"] if it["requested"]]
     seconds = [it["end"] - it["start"] for it in switches]
-    assert_in_time(len(seconds) == 8 and sum(seconds) <= 14, f"they took {seconds} s")
+    assert_in_time(len(seconds) == 8 and sum(seconds) <= 14 * slowness, f"they took {seconds} s")
 
 
 def test_privileged_no_single_copy_comes_back_after_the_time_for_repair(tmp_path):
@@ -60,7 +66,7 @@ def test_a_submit_takes_eight_seconds_at_most(bed):
     began = time.monotonic()
     cluster.submit(program)
     took = time.monotonic() - began
-    assert_in_time(took <= 8, f"it took {took:.1f} s")
+    assert_in_time(took <= 8 * bed.slowness, f"it took {took:.1f} s")
 
 
 def test_a_standby_does_not_take_over_from_a_sound_gateway(bed):

@@ -8,7 +8,7 @@ import pytest
 
 from testbed import RETUNE
 
-SCENARIO = Path(__file__).parents[3] / "bench/machines/telescope.toml"
+SCENARIO = Path(__file__).parents[2] / "bench/machines/telescope.toml"
 ARRAY_BYTES_A_SECOND = 40e9
 
 
