@@ -7,6 +7,7 @@ import json
 import subprocess
 import time
 import tomllib
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -53,10 +54,16 @@ def test_eight_switches_take_fourteen_seconds_at_most_beside_their_trials(tmp_pa
 
 
 def test_privileged_no_single_copy_comes_back_after_the_time_for_repair(tmp_path):
-    """The scenario's own limit passes over those that are counted only briefly. Its disks are full until 18 s."""
+    """The scenario's own limit passes over all that are counted only briefly. Its disks are full until 18 s.
+
+    A full node is taken out 7 s after its first write, whenever the dealer gives it one, and leaves single copies of its own.
+    """
     kill = bench(tmp_path, "short/privileged-full-repair")["faults"][-1]
-    lines = map(json.loads, (tmp_path / "records/trial0/statuses.ndjson").read_text().splitlines())
-    late = [it["at"] for it in lines if it["status"]["single_copies"] and kill["began"] + 13 < it["at"] < 18]
+    lines = [json.loads(line) for line in (tmp_path / "records/trial0/statuses.ndjson").read_text().splitlines()]
+    down = lambda line: {node["name"] for node in line["status"]["nodes"] if node["state"] == "down"}
+    taken_out = [after["at"] for before, after in pairwise(lines) if down(after) - down(before)]
+    counted = [it["at"] for it in lines if it["status"]["single_copies"] and kill["began"] + 13 < it["at"] < 18]
+    late = [at for at in counted if not any(-0.5 < at - out < 4 for out in taken_out)]
     assert_in_time(not late, f"status counted single copies at {late} s")
 
 
