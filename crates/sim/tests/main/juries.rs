@@ -61,11 +61,20 @@ fn a_juror_may_die_while_there_is_no_controller_although_another_has_restarted_b
 #[test]
 fn a_jury_that_can_spare_a_juror_is_kept() {
     let faults = [(1000, crash(0, Return::Never, 0))];
-    // With two nodes on each host, it would now depend on one host.
     for neighbours in [1, 5] {
         let tally = holds(0..8, |seed| Scenario { neighbours, ..even_script(seed, 5, &faults) });
         assert!(tally.disks_destroyed > 0 && tally.juries_renewed == 0);
     }
+}
+
+/// Of the four nodes that are left, two share a host.
+#[test]
+fn a_jury_that_has_come_to_depend_on_one_host_is_renewed_once() {
+    let faults = [(1000, crash(0, Return::Never, 0))];
+    let on_three_hosts = |seed| Scenario { neighbours: 2, ..even_script(seed, 5, &faults) };
+    let sources: usize = (0..8).map(|seed| on_three_hosts(seed).programs[0].feeds.len()).sum();
+    let renewed = holds(0..8, on_three_hosts).juries_renewed;
+    assert!((1..=sources as u64).contains(&renewed), "{sources} sources renewed {renewed} times");
 }
 
 #[test]
