@@ -18,7 +18,7 @@ the old block was settled, or if only its beginning was.
 
 - A source fetches every block that it sends again, and compares the bytes.
 - A node compares a new block with all that [stands](A8-overruled-blocks.md) of the old one, byte for byte. If the old one is not in memory,
-  the write waits until it has been read. Only a copy that cannot be read is still judged by its checksum.
+  the write waits until it has been read. Only a copy that cannot be read is still judged by its checksum, and since [A22](A22-two-faced-source.md) only for a member.
 - A node lets no incarnation replace a block before it has heard of that incarnation's adoption.
 
 ## Tests
@@ -33,7 +33,7 @@ read first. Neither was timed. Whole new frames cost nothing more.
 
 ## What was tried and failed
 
-Nothing. A strong hash in each label was not tried: sources and nodes would have to compute it for every block.
+Nothing. A strong hash in each label came only with A22, for sources that are no members.
 
 ## Attacks
 

@@ -98,6 +98,13 @@ On the jury:
   Folders of a789985 have labels that still decode, and its control stores lack the mark of the format, so they are refused and left alone. That release was not built.
 - **The changed tests** of `test_feed_right.py` are as strict. The three in the simulator no longer tried sources that are no members. Two now run with both kinds. The third cannot be staged with a jury as it is, and an attempt with failing syncs in place of cut links left no overruled blocks.
 
+On the deletion of the witness, by a second reader:
+
+- **Only read, and nothing found:** sources that are members, which have no jury. An honest incarnation writes one content. A node takes both what stands and what is acknowledged from one view,
+  and no later adoption may find less than that view shows, also with `--accept-loss`. So a stale view or an old disk serves nothing that is later overruled. A witness was asked only about the same bytes, so no wait is new.
+- The three unit tests that went with it tried only its code. The one that moved to `node/ingress.rs` is as strict about what stands, and fails if only settled bytes are served.
+  `nor_does_it_replace_one_of_its_own_by_a_longer_one` fails without its fix.
+
 On the first part:
 
 - **Broke:** a drained node was never asked to witness ([C42](C42-no-witness-in-service.md)).

@@ -23,8 +23,10 @@ No complete fix is possible. Take a cluster of two nodes, a and b, with fixed ta
 
 A controller is back, a stays away, a new node c joins (P50), and a new source opens. Every live process has the same state in both runs, so it does the same in both. In run 2 it must go on if a is dead (P37, and the ruling on K17).
 In run 1 it begins before what was acknowledged (P27), believes an old disk (P10), and gives a position two contents (P26), although a may only be paused, which K18 does not excuse. So no protocol keeps all of these. This one waits in both.
-A third witness of each acknowledgement cannot help, since there is no third process. On more nodes, run 1 is the same with c cut off: P12 and P41 each hold in full, so output must go on,
+A third witness of each acknowledgement cannot help, since there is no third process. On three nodes, run 1 is the same with c cut off: P12 and P41 each hold in full, so output must go on,
 and c knows no more than if nothing had been sent.
+On four or more it holds after a power cut, since any disk may then be old. It does not cover one crash and one restart among four or more, which is the case of the first test:
+there a third node could hear of each block although one is cut off.
 
 The proof needs a source that *may* have written more than the controller knows. That is so for any source that was killed, or is just idle, as in the test. The wait could be spared where the last incarnation had committed
 that it would write no more. Only ending the stream does that now, and after a power cut there is no such record.
@@ -40,7 +42,7 @@ None.
 
 ## What was tried and failed
 
-No fix was built, for the reason above. Nothing on the node's own disk can help, since an old copy has it too. These ways to narrow it were worked out, and none ends the wait in the test or after a power cut:
+No fix was built, since none can be complete. Nothing on the node's own disk can help, since an old copy has it too. These ways to narrow it were worked out, and none ends the wait after a power cut. Only the last would end it in the first test, and it was not tried:
 
 - **The committed marks** only say how much was acknowledged at least. The limit says how much at most, but that helps only if the store was full.
 - **A source that commits that it will write no more** helps only one that exits in good order. A gateway, or any source in a power cut, does not.
@@ -51,3 +53,4 @@ No fix was built, for the reason above. Nothing on the node's own disk can help,
 
 The first form of the proof had a source that reaches only two of its nodes, and a reader objected that P41 need not cover that.
 The present form needs only a sound cluster of two nodes with no controller, which P41 covers in so many words.
+A second reader found it sound on two and three nodes. It had claimed any number, which is corrected above.

@@ -30,9 +30,9 @@ Nothing.
 
 ## Attacks
 
-By reading only. A drained node is one of the at most three that A22's first fix counted, so any two that agree to a block still share a node with any other two.
+These were made on the first fix, by reading only. A drained node is one of the at most three that A22's first fix counted, so any two that agree to a block still share a node with any other two.
 
 The staging of the other tests in that file changed with [C37](C37-restarts-on-the-smallest-disks.md), as input alone no longer fills the small nodes.
 A second reader found it as strict: they are as full when the reader starts, and now stay so.
 
-Another reader found nothing in the commit itself. A witness is sought only for acknowledged bytes, and is drawn anew at each try, so one that hangs or refuses keeps the block from no other.
+Another reader found nothing in the commit itself. The deletion of the witness is attacked in [A22](A22-two-faced-source.md#attacks).

@@ -48,4 +48,8 @@ To renew as soon as a juror is drained was dropped, since the pause would fall i
 
 ## Attacks
 
-None by a second reader yet.
+- **Only read, and nothing found:** two quorums that do not meet. A node follows only committed views of one lineage, so two leaders cannot show it two chairs, and a stale view knows only fewer quorums.
+  The commit that lets a new process in also takes its seat, whatever its disk holds, and also if it reuses a freed number. No juror votes for an incarnation before its adoption, so no vote passes from one jury to the next.
+  Like every adoption, a chair relies on a control store that is not rolled back unnoticed.
+- With the old sizes of juries and the old rule for renewal, three of the unit tests fail.
+- **The changed test** is as strict where a jury can spare a host, but had lost the case of two nodes on each host. `a_jury_that_has_come_to_depend_on_one_host_is_renewed_once` now runs that on the same seeds.

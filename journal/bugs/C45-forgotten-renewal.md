@@ -19,7 +19,7 @@ The view says whether a renewal has acted, since it has the hash of the opener's
 
 ## Tests
 
-Two unit tests in `source/renewal.rs`. They were not run without the fix.
+Two unit tests in `source/renewal.rs`. Both fail without the fix.
 
 ## Cost
 
@@ -31,4 +31,4 @@ Nothing.
 
 ## Attacks
 
-None by a second reader yet. A sibling is left: a renewal is refused if the view's sources are full, which takes over a thousand of them (K39).
+A second reader found nothing, by reading. A sibling is left: a renewal is refused if the view's sources are full, which takes over a thousand of them (K39).

@@ -21,7 +21,7 @@ The cache of blocks gives way to them. Copies for other nodes pass those that wa
 
 ## Tests
 
-`copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others` in `node/repair.rs`. It was not run without the fix, since it uses the count that the fix adds.
+`copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others` in `node/repair.rs`. It fails if `Repair::copy` ignores the count: 24 MiB are sent, for 5.
 No test on a cluster shows the bug.
 
 ## Cost
@@ -31,3 +31,8 @@ A node of under about 800 MiB has less on its way to one other node, so repair m
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By reading, no stall was found. A link with nothing unsent always has room, however large the block, and a copy stops counting once it is written or its link's queue is dropped.
+A copy that is given up stays worried about, and goes next to a candidate that answers. More than 64 copies that wait for one node can hold up those for others, until it reads them or 4 s have passed.

@@ -26,7 +26,7 @@ The pool was warmed up to the node's whole budget, including the part that was s
 ## Tests
 
 `test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory` in `tests/regressions/flow/test_compiling_memory.py` failed twice of twice without the fix.
-Two in `lang/tests/main/compiling.rs` count what is allocated. They were not run without it, but the figures above are from the same stages, some at twice the length.
+Two in `lang/tests/main/compiling.rs` count what is allocated. With the old estimate and the old limit on rows both fail: 11 MiB where 6 were counted, and 84 MiB.
 
 ## Cost
 
@@ -39,3 +39,9 @@ The allocator can still keep about a tenth of a large compilation for each threa
 ## What was tried and failed
 
 Turns alone saved nothing, until the freed pages were returned. Turns for every process nearly doubled the time of a test of random graphs, so only nodes take them.
+
+## Attacks
+
+- **Only read, and nothing found:** no turn is taken within another, and its holder waits for no slot, so there is no deadlock. A panic leaves the turn free. The estimate of a loop cannot fall below zero.
+- **Held:** no file in `programs/` is counted at more than 0.5 MiB with its default settings, and the first 4 MiB come out of the reserve. So none is newly refused.
+- **Only read, and left:** a node runs one task more than it has cores, so small compilations can take one share beyond the sixteenth. The preparer may hold a turn at its lower priority while a worker waits.
