@@ -35,9 +35,10 @@ impl Holdings {
     }
 
     /// For those that come from another process.
-    pub fn is_well_formed(&self, antennas: usize) -> bool {
+    pub fn is_well_formed(&self, antennas: usize, max_runs: usize) -> bool {
         let ends = self.runs.iter().map(|run| run.0);
-        [self.start].into_iter().chain(ends).is_sorted()
+        self.runs.len() <= max_runs
+            && [self.start].into_iter().chain(ends).is_sorted()
             && self.runs.iter().all(|run| run.1.len() == antennas)
     }
 

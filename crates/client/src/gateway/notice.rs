@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use retune_net::limits::MAX_TEXT_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::backlog::Patch;
 use super::holdings::Holdings;
+use super::pool::{MAX_PEERS, max_runs};
 
 /// How to reach a gateway.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,9 +42,14 @@ pub(super) struct Body {
 }
 
 impl Body {
-    /// `None` unless it is one, for a slice of so many antennas.
+    /// `None` unless it is one, for a slice of so many antennas. It is kept, so it may be no larger than a real one.
     pub fn parse(bytes: &[u8], antennas: usize) -> Option<Body> {
-        let fits = |body: &Body| body.reach.len() == antennas && body.holdings.is_well_formed(antennas);
+        let fits = |body: &Body| {
+            body.reach.len() == antennas
+                && body.holdings.is_well_formed(antennas, max_runs(antennas))
+                && body.linked.len() <= MAX_PEERS
+                && body.contact.address.len() <= MAX_TEXT_BYTES
+        };
         postcard::from_bytes(bytes).ok().filter(fits)
     }
 }

@@ -427,7 +427,7 @@ impl Pool {
     }
 
     fn holdings(&self) -> Holdings {
-        self.backlog.holdings((MAX_HOLDINGS_BYTES / (self.settings.antennas.len() + OVERHEAD_BYTES)).max(1))
+        self.backlog.holdings(max_runs(self.settings.antennas.len()))
     }
 
     fn max_relayed_patches(&self) -> usize {
@@ -437,6 +437,11 @@ impl Pool {
     fn max_linked_patches(&self) -> usize {
         (MAX_LINKED_PATCH_BYTES / patch_bytes(&self.settings)).max(1)
     }
+}
+
+/// Of the holdings in one notice.
+pub(super) fn max_runs(antennas: usize) -> usize {
+    (MAX_HOLDINGS_BYTES / (antennas + OVERHEAD_BYTES)).max(1)
 }
 
 fn patch_bytes(settings: &Settings) -> usize {

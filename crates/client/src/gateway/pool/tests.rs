@@ -358,3 +358,19 @@ fn a_crowded_buffer_waits_for_a_link_and_one_about_to_overflow_does_so_briefly()
         assert_eq!(wait(&mut active), expected);
     }
 }
+
+#[test]
+fn a_notice_that_is_larger_than_any_real_one_is_not_kept() {
+    let is_kept = |enlarge: fn(&mut Body)| {
+        let mut body = Body::parse(&gateway(false, &[[1, 1]]).relayed_notice(), 2).unwrap();
+        enlarge(&mut body);
+        gateway(true, &[]).read_linked(0, &postcard::to_stdvec(&body).unwrap()).is_some()
+    };
+    fn runs(count: usize) -> Holdings {
+        Holdings::new(0, [&[0, 1][..], &[1, 0]].into_iter().cycle(), count)
+    }
+    assert!(is_kept(|body| (body.holdings, body.linked) = (runs(max_runs(2)), vec![0; MAX_PEERS])));
+    assert!(!is_kept(|body| body.holdings = runs(100_000)));
+    assert!(!is_kept(|body| body.linked = vec![0; 100_000]));
+    assert!(!is_kept(|body| body.contact.address = "a".repeat(100_000)));
+}
