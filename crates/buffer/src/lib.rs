@@ -27,6 +27,17 @@ pub use pool::{Usage, limit, reserve, usage};
 /// The alignment of every buffer, and the unit of its capacity. It suits direct disk I/O and any SIMD load.
 pub const PAGE: usize = 4096;
 
+/// Gives the free pages of the ordinary heap back to the system. By itself, glibc does so only at the heap's end.
+pub fn trim_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        unsafe extern "C" {
+            safe fn malloc_trim(pad: usize) -> std::ffi::c_int;
+        }
+        malloc_trim(0);
+    }
+}
+
 /// Whether `bytes` begins on a page, as direct disk I/O demands.
 pub fn is_aligned(bytes: &[u8]) -> bool {
     bytes.as_ptr().addr().is_multiple_of(PAGE)

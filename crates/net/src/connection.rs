@@ -1,6 +1,7 @@
 //! The task behind one link.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +28,8 @@ pub struct Exchange<L, M> {
     /// In the order of [`Right::ALL`].
     pub pools: [Pools; Right::ALL.len()],
     pub total: Arc<Meter>,
+    /// How many callers have yet to shake hands.
+    pub strangers: AtomicUsize,
     /// Its length is bounded by the pools, which every message and every caller has a place in.
     pub reports: mpsc::UnboundedSender<(Arc<Connection<L>>, Report<M>)>,
 }

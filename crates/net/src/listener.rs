@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use retune_rights::limits::max_handshakes;
@@ -60,6 +61,7 @@ impl Listener {
         let mut oldest_first = VecDeque::<(SocketAddr, AbortHandle)>::new();
         let mut numbers = 0..;
         loop {
+            exchange.strangers.store(handshakes.len().min(max_handshakes(exchange.limits.callers)), Relaxed);
             tokio::select! {
                 call = self.0.accept() => {
                     let out_of_sockets = call.is_err();

@@ -12,6 +12,7 @@ use std::task::Poll;
 use bytes::{Buf, Bytes};
 use retune_rights::limits::MAX_UNREAD_REPLY_BYTES;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use crate::meter::Meter;
 use crate::transport::Transport;
@@ -34,8 +35,22 @@ pub struct Outbox {
 struct Replies {
     bytes: AtomicUsize,
     /// The same, for all clients with its right.
-    total: Arc<AtomicUsize>,
+    total: Arc<UnreadReplies>,
     drained: Notify,
+}
+
+/// What all clients with one right have yet to read.
+#[derive(Default)]
+pub struct UnreadReplies {
+    bytes: AtomicUsize,
+    /// Notified while that is more than the limit.
+    overflow: Notify,
+}
+
+impl UnreadReplies {
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
 }
 
 /// Packed messages, which count as unread until they are dropped.
@@ -49,6 +64,18 @@ impl Replies {
     fn is_behind(&self) -> bool {
         self.bytes.load(Relaxed) > MAX_UNREAD_REPLY_BYTES
     }
+
+    /// Waits until all together are over the limit, and this client has more than an equal part of that.
+    async fn until_hoarding(&self, limits: &Limits) {
+        loop {
+            let overflow = self.total.overflow.notified();
+            let has_too_much = self.bytes.load(Relaxed) > limits.reply_bytes / limits.callers;
+            if has_too_much && self.total.bytes() > limits.reply_bytes {
+                return;
+            }
+            overflow.await;
+        }
+    }
 }
 
 impl Packed {
@@ -56,7 +83,7 @@ impl Packed {
         self.bytes.extend_from_slice(bytes);
         if let Some(replies) = replies {
             replies.bytes.fetch_add(bytes.len(), Relaxed);
-            replies.total.fetch_add(bytes.len(), Relaxed);
+            replies.total.bytes.fetch_add(bytes.len(), Relaxed);
             self.replies.get_or_insert_with(|| replies.clone());
         }
     }
@@ -72,7 +99,7 @@ impl Drop for Packed {
     fn drop(&mut self) {
         if let Some(replies) = &self.replies {
             replies.bytes.fetch_sub(self.bytes.len(), Relaxed);
-            replies.total.fetch_sub(self.bytes.len(), Relaxed);
+            replies.total.bytes.fetch_sub(self.bytes.len(), Relaxed);
             replies.drained.notify_one();
         }
     }
@@ -98,7 +125,7 @@ impl Queue {
 
 impl Outbox {
     /// `total` is shared by the outboxes of all clients with one right.
-    pub fn for_client(total: Arc<AtomicUsize>) -> Outbox {
+    pub fn for_client(total: Arc<UnreadReplies>) -> Outbox {
         let replies = Replies { bytes: AtomicUsize::new(0), total, drained: Notify::new() };
         Outbox { replies: Some(Arc::new(replies)), ..Outbox::default() }
     }
@@ -106,8 +133,7 @@ impl Outbox {
     pub fn push(&self, frame: &[u8], body: Bytes, limits: &Limits) -> Result<(), LinkError> {
         let mut queue = self.queue.lock().unwrap();
         let replies = self.replies.as_ref();
-        let is_hoarding =
-            replies.is_some_and(|it| it.is_behind() && it.total.load(Relaxed) > limits.reply_bytes);
+        let is_hoarding = replies.is_some_and(|it| it.is_behind() && it.total.bytes() > limits.reply_bytes);
         if is_hoarding || queue.bytes > limits.outbox_bytes {
             return Err(LinkError::Overflow(std::mem::take(&mut *queue).bytes));
         }
@@ -120,6 +146,9 @@ impl Outbox {
             queue.chunks.push_back(body);
         }
         drop(queue);
+        if let Some(replies) = replies.filter(|it| it.total.bytes() > limits.reply_bytes) {
+            replies.total.overflow.notify_waiters();
+        }
         self.filled.notify_one();
         Ok(())
     }
@@ -164,16 +193,48 @@ impl Outbox {
             };
             if !taken.is_empty() {
                 let slices: Vec<_> = taken.iter().take(SLICES_A_CALL).map(|it| IoSlice::new(it)).collect();
-                written = timed(transport.write(&slices), meter, limits).await?;
+                written = self.timed(transport.write(&slices), meter, limits).await?;
+                if self.replies.is_some() {
+                    // What waits in encrypted form is counted nowhere else.
+                    self.timed(transport.flush(), meter, limits).await?;
+                }
                 meter.sent(written);
                 discard(&mut taken, written);
             } else if closed {
                 return transport.finish().await;
             } else {
-                timed(transport.flush(), meter, limits).await?;
+                self.timed(transport.flush(), meter, limits).await?;
                 self.filled.notified().await;
             }
         }
+    }
+
+    /// Only a write that has to wait pays for a clock and a timer.
+    async fn timed<T>(
+        &self,
+        write: impl Future<Output = Result<T, LinkError>>,
+        meter: &Meter,
+        limits: &Limits,
+    ) -> Result<T, LinkError> {
+        let mut write = pin!(write);
+        if let Poll::Ready(result) = poll_fn(|context| Poll::Ready(write.as_mut().poll(context))).await {
+            return result;
+        }
+        // A client that is not listened to is sent nothing more, so `push` would never find it out.
+        let hoarding = async {
+            let Some(replies) = &self.replies else { return std::future::pending().await };
+            sleep(limits.reply_patience).await;
+            replies.until_hoarding(limits).await
+        };
+        meter.block();
+        let result = tokio::select! {
+            biased;
+            result = write => result,
+            () = sleep(limits.patience) => Err(LinkError::Slow("read")),
+            () = hoarding => Err(LinkError::Slow("read")),
+        };
+        meter.unblock();
+        result
     }
 }
 
@@ -184,20 +245,4 @@ fn discard(chunks: &mut VecDeque<Bytes>, mut bytes: usize) {
     if let Some(chunk) = chunks.front_mut() {
         chunk.advance(bytes);
     }
-}
-
-/// Only a write that has to wait pays for a clock and a timer.
-async fn timed<T>(
-    write: impl Future<Output = Result<T, LinkError>>,
-    meter: &Meter,
-    limits: &Limits,
-) -> Result<T, LinkError> {
-    let mut write = pin!(write);
-    if let Poll::Ready(result) = poll_fn(|context| Poll::Ready(write.as_mut().poll(context))).await {
-        return result;
-    }
-    meter.block();
-    let result = tokio::time::timeout(limits.patience, write).await;
-    meter.unblock();
-    result.unwrap_or(Err(LinkError::Slow("read")))
 }

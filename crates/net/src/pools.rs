@@ -6,17 +6,17 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use retune_rights::limits::Quota;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use crate::outbox::UnreadReplies;
 use crate::{Limits, Right};
 
-/// What an idle connection takes, mostly for TLS.
-const CONNECTION_BYTES: usize = 16 << 10;
+/// What a connection takes once it has been busy, mostly for TLS.
+const CONNECTION_BYTES: usize = 40 << 10;
 
 pub struct Pools {
     /// The switchboard's, tightened to the right's quota.
     pub limits: Limits,
     pub intake: Intake,
-    /// The bytes of replies that have yet to be read.
-    pub replies: Arc<AtomicUsize>,
+    pub replies: Arc<UnreadReplies>,
     /// A larger body is read and thrown away, unless it fits the main lane of the intake.
     pub useful_body_bytes: AtomicUsize,
     seats: Arc<Semaphore>,
@@ -45,7 +45,7 @@ impl Pools {
         self.intake.is_metered.store(true, Relaxed);
         self.intake.metered.notify_waiters();
         let connections = self.limits.callers - self.seats.available_permits();
-        connections * CONNECTION_BYTES + self.replies.load(Relaxed) + self.intake.held.load(Relaxed)
+        connections * CONNECTION_BYTES + self.replies.bytes() + self.intake.held.load(Relaxed)
     }
 
     pub fn has_use_for(&self, body_bytes: usize) -> bool {

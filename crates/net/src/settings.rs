@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_rights::limits::Quota;
+use retune_rights::limits::{MAX_OBSTRUCTION, Quota};
 
 use crate::credentials::Tls;
 use crate::{ClusterFile, Right, SetupError};
@@ -54,8 +54,12 @@ pub struct Limits {
     pub outbox_bytes: usize,
     /// Messages, not counting large bodies, that clients have yet to read. Beyond it, those that are behind are lost.
     pub reply_bytes: usize,
+    /// How long their sockets must have been full for that. One view for every caller can take a controller beyond it.
+    pub reply_patience: Duration,
     /// Beyond this many accepted connections, new ones are dropped.
     pub callers: usize,
+    /// The same for clients, as opposed to members.
+    pub client_callers: usize,
     /// For connecting and shaking hands.
     pub handshake: Duration,
     /// How long a peer may stall in the middle of a message, either way.
@@ -75,7 +79,7 @@ impl Limits {
             head_bytes,
             body_bytes,
             intake_bytes: self.intake_bytes.min(8 * (head_bytes + body_bytes)),
-            callers: self.callers.min(quota.links),
+            callers: self.callers.min(self.client_callers).min(quota.links),
             ..self.clone()
         }
     }
@@ -91,7 +95,9 @@ impl Default for Limits {
             intake_bytes: 256 << 20,
             outbox_bytes: 2 << 30,
             reply_bytes: 64 << 20,
+            reply_patience: MAX_OBSTRUCTION,
             callers: member.links,
+            client_callers: member.links,
             handshake: Duration::from_secs(10),
             patience: Duration::from_secs(30),
         }

@@ -21,6 +21,9 @@ use crate::pools::Pools;
 use crate::reader::Received;
 use crate::{Limits, LinkError, Listener, Right, Security, Traffic};
 
+/// TLS keeps all of a message of up to 64 KiB until it is complete.
+const HANDSHAKE_BYTES: usize = 72 << 10;
+
 #[derive(Debug)]
 pub enum Event<L, M> {
     /// A caller has shown this right. It comes before the link's first message.
@@ -89,7 +92,8 @@ where
         }
         let (sender, reports) = mpsc::unbounded_channel();
         let pools = Right::ALL.map(|right| Pools::new(right, &limits));
-        let exchange = Exchange { security, version, limits, pools, total: Arc::default(), reports: sender };
+        let (total, strangers) = Default::default();
+        let exchange = Exchange { security, version, limits, pools, total, strangers, reports: sender };
         Switchboard {
             exchange: Arc::new(exchange),
             reports,
@@ -186,13 +190,15 @@ where
         self.open.values().map(|open| open.connection.outbox.bytes()).sum()
     }
 
-    /// About how much memory the links of clients take, without the large bodies that are being sent to them.
+    /// About how much memory the links of clients and strangers take, without the large bodies that are being sent to them.
     ///
     /// Call it regularly or never: a client's message that is larger than the intake waits until a call has counted it.
     /// The caller can then make room before it next lets the runtime run.
     pub fn client_bytes(&self) -> usize {
         let clients = Right::ALL.into_iter().filter(|&right| right != Right::Member);
-        clients.map(|right| self.exchange.pools(right).meter()).sum()
+        let handshake_bytes = if self.exchange.security.has_credentials() { HANDSHAKE_BYTES } else { 0 };
+        clients.map(|right| self.exchange.pools(right).meter()).sum::<usize>()
+            + self.exchange.strangers.load(Relaxed) * handshake_bytes
     }
 
     /// A body from a peer with `right` that is larger than this, and than the intake, never comes into memory. Its message

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use retune_compiler::{PROCESS_BYTES, budget};
 use retune_graph::Graph;
@@ -63,8 +64,10 @@ impl Settings {
     }
 
     /// What the allowance leaves for buffers, busy or idle, if code, stacks and the heap take `other_bytes`.
-    pub(crate) fn buffer_bytes(&self, graph: Option<&Graph>, other_bytes: u64) -> usize {
-        self.memory_bytes.saturating_sub(other_bytes).max(self.buffer_budget(graph)) as usize
+    /// They keep their budget in any case, less the `client_bytes` that connections take.
+    pub(crate) fn buffer_bytes(&self, graph: Option<&Graph>, other_bytes: u64, client_bytes: usize) -> usize {
+        let least = self.buffer_budget(graph).saturating_sub(client_bytes as u64);
+        self.memory_bytes.saturating_sub(other_bytes).max(least) as usize
     }
 
     /// The share of the budget that is not set aside for keeping and compiling the program, which the heap does.
@@ -86,7 +89,10 @@ impl Settings {
             // All the parts of one result are sent at once.
             outbox_bytes: usual.outbox_bytes.max(memory),
             reply_bytes: usual.reply_bytes.min(memory / 16),
+            reply_patience: Duration::ZERO,
             callers: usual.callers.min(memory / LINK_BYTES),
+            // There are four rights, and all may be in hostile hands.
+            client_callers: memory / LINK_BYTES / 4,
             ..usual
         }
     }

@@ -21,6 +21,8 @@ use crate::{Error, Settings, meters, reader};
 
 /// A node that has just been killed holds its folder until the system has cleared it away, which can take seconds.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
+/// The heap is trimmed when clients have given back one of so many parts of the memory.
+const TRIMMED_MEMORY_PARTS: usize = 16;
 
 /// Runs a node for ever. Give it a runtime with one thread, and make a panic end the process.
 ///
@@ -56,6 +58,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         run: None,
         refusal: None,
         disk_trouble: None,
+        peak_client_bytes: 0,
     };
     Ok(shell.run().await)
 }
@@ -115,6 +118,8 @@ struct Shell {
     /// What the log last said of each, so that it is said once.
     refusal: Option<String>,
     disk_trouble: Option<String>,
+    /// Since the heap was last trimmed.
+    peak_client_bytes: usize,
 }
 
 impl Shell {
@@ -192,11 +197,19 @@ impl Shell {
             return;
         }
         self.workers.tick();
-        self.node.meter_client_links(self.links.client_bytes());
+        let client_bytes = self.links.client_bytes();
+        self.node.meter_client_links(client_bytes);
+        // The caches grow back when a crowd has gone, so the heap must not keep what its connections took.
+        self.peak_client_bytes = self.peak_client_bytes.max(client_bytes);
+        if self.peak_client_bytes - client_bytes > self.settings.memory_bytes as usize / TRIMMED_MEMORY_PARTS
+        {
+            self.peak_client_bytes = client_bytes;
+            retune_buffer::trim_heap();
+        }
         let (traffic, resident_bytes) = (self.links.total(), meters::resident_bytes());
         let other_bytes = resident_bytes.saturating_sub(retune_buffer::usage().resident as u64);
         let graph = self.node.outlook().run.as_ref().map(|run| &*run.graph);
-        retune_buffer::limit(self.settings.buffer_bytes(graph, other_bytes));
+        retune_buffer::limit(self.settings.buffer_bytes(graph, other_bytes, client_bytes));
         self.node.meter(Meters {
             processor: meters::process_time(),
             workers: self.workers.time(),

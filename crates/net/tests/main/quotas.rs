@@ -89,3 +89,57 @@ async fn unread_replies_cost_a_client_its_link_and_not_the_server_its_memory() {
     }
     assert!(matches!(next(&mut server).await, Err(LinkError::Overflow(_))));
 }
+
+#[tokio::test]
+async fn many_clients_that_each_leave_a_little_unread_are_held_to_the_same_limit() {
+    let (authority, reply_bytes) = (Authority::generate().unwrap(), 100_000);
+    let limits = Limits { reply_bytes, patience: Duration::from_secs(600), ..Limits::default() };
+    let (mut server, address) = server(with_right(&authority, Right::Member), limits).await;
+    let (mut callers, large) = (Vec::new(), Bytes::from(vec![0; 64 << 20]));
+    for _ in 0..2 {
+        // Its intake is full after one message, so the next fills its socket.
+        let limits = Limits { intake_bytes: 10_000, ..Limits::default() };
+        let caller = callers.push_mut(Board::new(with_right(&authority, Right::Watch), VERSION, limits));
+        caller.route(Link::Server, [address.clone()]);
+        caller.send(Link::Server, &10, Bytes::new());
+        let (link, ..) = next(&mut server).await.unwrap();
+        server.send(link, &10, body(10_000));
+        server.send(link, &10, large.clone());
+        (0..30).for_each(|_| server.send(link, &10, body(2000)));
+    }
+    assert!(matches!(next(&mut server).await, Err(LinkError::Slow(_))));
+}
+
+#[tokio::test]
+async fn clients_may_have_fewer_seats_than_members() {
+    let authority = Authority::generate().unwrap();
+    let limits = Limits { client_callers: 1, ..Limits::default() };
+    let (address, mut seated) = (echo(with_right(&authority, Right::Member), limits).await, Vec::new());
+    for (right, is_let_in) in
+        [(Right::Feed, true), (Right::Feed, false), (Right::Member, true), (Right::Member, true)]
+    {
+        let caller = seated.push_mut(client(with_right(&authority, right), &address));
+        assert_eq!(round_trip(caller, 10, 0).await.is_ok(), is_let_in, "{right}");
+    }
+}
+
+#[tokio::test]
+async fn the_memory_of_unfinished_handshakes_is_counted_until_they_end() {
+    let (server, address) = server(
+        with_right(&Authority::generate().unwrap(), Right::Member),
+        Limits { handshake: Duration::from_secs(600), ..Limits::default() },
+    )
+    .await;
+    let comes_to = async |is_reached: fn(usize) -> bool| {
+        let wait = async {
+            while !is_reached(server.client_bytes()) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), wait).await.is_ok()
+    };
+    let strangers = Vec::from_iter((0..10).map(|_| std::net::TcpStream::connect(&address).unwrap()));
+    assert!(comes_to(|bytes| bytes >= 10 * (64 << 10)).await);
+    drop(strangers);
+    assert!(comes_to(|bytes| bytes == 0).await);
+}
