@@ -174,6 +174,16 @@ impl Work {
         })
     }
 
+    /// Whether another holder has long had the result, and we only keep the task in case its askers turn to us.
+    /// A reader that is paused leaves a whole window of these, and they are the oldest.
+    fn is_settled(&self, now: Time, demand: &Demand, job: Job) -> bool {
+        let entry = &self.entries[&job];
+        let rival = entry.contest.as_ref().and_then(|contest| contest.rival);
+        entry.phase == Phase::StandingBy
+            && rival.is_some_and(|rival| rival.left.is_none() && now >= rival.heard + ANSWER_TIMEOUT)
+            && !self.is_first(demand, job)
+    }
+
     /// Somebody relies on us first of all. Only a holder that has taken the task over from us may keep it.
     pub(super) fn assume(&mut self, up: &mut Uplink, job: Job) {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist are assumed");
@@ -190,7 +200,8 @@ impl Work {
     /// Bids for the tasks that are ours, and takes over one that is late. Call with every tick.
     pub(super) fn contest(&mut self, up: &mut Uplink, demand: &Demand, input: &Input) {
         let (now, hedging) = (up.now, up.outlook.run.as_ref().is_some_and(|run| run.hedging));
-        let mut queue: Vec<(Priority, Job)> = self.contested.iter().copied().take(MAX_CONTESTED).collect();
+        let open = self.contested.iter().filter(|&&(_, job)| !self.is_settled(now, demand, job));
+        let mut queue: Vec<(Priority, Job)> = open.copied().take(MAX_CONTESTED).collect();
         queue.retain(|(_, job)| self.entries[job].phase != Phase::Failed);
         let finishes = self.finishes(queue.iter().map(|&(_, job)| job), input.incoming_bytes);
 
