@@ -86,3 +86,6 @@ Giving up for another slice was attacked too, by reading. It lost a standby's sa
 - Once it had begun, it lasted as long as that slice was crowded, and a sound standby with no link supplied nothing meanwhile. `other_slices_count_only_while_...` has these two. Both tests fail with the mends undone.
 
 The field was first added with no new version of the protocol, so a mixed pair would have pooled nothing, and said nothing. `the_encoding_of_a_notice_...` now fails at any such change.
+
+Those mends were attacked by reading, and held. The argument under Status is upheld, and the changed test in `gateway/pool/` demands what it did. A reader that takes its output in bursts
+counts as away between them, so the standby is given up for another slice only at its next burst, which may be too late for that slice's buffer. That was not staged.

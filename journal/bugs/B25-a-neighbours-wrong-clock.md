@@ -5,7 +5,7 @@
 Open if the cluster cannot hold the jump, and no fix is possible for that. All of these must be so, in an array of two or three slices:
 
 - The slice has not heard its digitisers since that clock went wrong.
-- The readers have caught up with it, and the neighbour's samples still find no room.
+- The readers are within five seconds and a window of it, and the neighbour's samples still find no room.
 - The neighbour's buffer is a quarter full at the cluster's limit, or three quarters while nodes refuse its blocks.
 
 The slice then loses as many seconds as the clock is ahead. Fixed otherwise, however long the silence, and whatever hangs, stops or is restarted.
@@ -82,3 +82,14 @@ A third review broke the two cases that were left, as is told under Status.
 
 - The test of the minute in `gateway/vouching.rs` demanded that all doubt end then, and that of room demanded it of any crowded buffer. Both were the bug. They now demand the pace, and a lack of room.
 - By reading, and left: a lone digitiser that skips up to 16 heaps is taken to have lost them, so an error that small is followed. A stream that is closed is followed to its end at once, which can cost only samples that were taken after it was closed.
+
+A fourth review read the last mend, and upholds the argument under Status. Zeros that took no room would not help, since output would trail by the jump, and as many seconds of real samples would have to be held.
+It found no overflow or endless wait in the usual cases, and these at the edges, none of which was staged:
+
+- The code follows a jump in a few cases that the argument does not cover. A reader that has stopped, or a silent slice whose gateway is down, counts only after five seconds and a window, and a small buffer is a quarter full sooner.
+  And any refusal counts as a lack of room, also that of a node which is short of memory because its disk is slow.
+- A reader that takes its output in bursts, as when it also waits for a rare one, counts as away between them. The jump is then followed only at its next burst, and a buffer that lasts less long overflows. Before, it was followed at once.
+- The wait under Cost, after a restart with no pace known, is new and has no end while every digitiser is silent. Nothing is lost by it. The old unit test demanded the opposite, which could cost samples.
+
+The other changed tests are as strict as they were. `..._whose_buffer_fills_while_nodes_hang` has no reader, which is itself enough to keep the doubt, so only the unit tests show that hung nodes are told from full ones.
+It passed 36 runs of 36 on a crowded machine, 16 of them four at a time on one core. `test_a_slice_that_has_followed_...` passed 28 of 28, and `..._whose_digitiser_has_stopped` 2 of 2.
