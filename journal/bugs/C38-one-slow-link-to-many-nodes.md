@@ -74,6 +74,7 @@ The second cause's mend was attacked by reading. No output waits for ever on it 
 Broken and mended: the tasks that stood by for a paused reader filled the 64 that a node contests, so it no longer relieved a slow node for the other readers. That takes a pause during a backlog,
 since only frames that are dealt are asked for. At 100 frames a second the longest gap in output was 0.34 to 0.38 s, against 0.14 s before that mend.
 Tasks whose result another has had for 800 ms no longer count among the 64, and the gap is 0.13 to 0.16 s. `what_a_paused_reader_has_asked_for_...` in the simulator's `dealing.rs` demands under 0.3 s. Its scenario was run without the change, and gave those gaps.
+Of the other simulator tests, only those of `dealing.rs` and `slow_links.rs` and eleven more were run with it.
 
 Left, and older than that mend: a task that is done before its holder has bid for it is not announced, so the other candidates still count it. At 200 frames a second the gap is about 0.35 s with either mend or neither.
 To pass over those too, once the foremost reader has, made it 0.16 s. It was left out, since it would shift the timings of other runs with two readers.
