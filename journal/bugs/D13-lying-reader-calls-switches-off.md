@@ -32,14 +32,14 @@ In `slow_plans::` of the simulator:
 - `a_reader_whose_true_complaint_is_contradicted_keeps_the_old_plan_and_does_not_stall`, on slow links, with a control in which the switch is called off.
 - `the_only_reader_of_an_output_has_no_switch_called_off_by_lying`, marked as open.
 
-None of this was staged on real processes. Drains, amendments and a change of leader beside a plan that is kept were only read.
+None of this was staged on real processes.
 
 ## Cost
 
 - With several readers of one output, a bad switch is called off when the last of them has had seven helps, and not the first.
 - A liar can keep one old plan's kernels in the nodes' memory, and have the nodes work for it. A later switch may then be refused for want of memory.
 - A liar can now vouch for a plan that an honest reader finds late. That reader keeps the old plan's help, but its delay grows if the new plan cannot keep up, until somebody switches again.
-- The old plan goes at a drain, an amendment, `--stop-the-world`, or the loss of one of its nodes or of the leader. That reader then has the new plan's own gaps.
+- The old plan goes at a drain, an amendment, `--stop-the-world`, or the loss of one of its nodes or of the leader, or if three plans are in force 20 s after a switch. That reader then has the new plan's own gaps.
 
 ## What was tried and failed
 
@@ -47,3 +47,14 @@ None of this was staged on real processes. Drains, amendments and a change of le
 - **Never calling off** would close the rest, and was weighed but not built. The old plan's help is slower than the input by design, so an honest lone reader of a plan that cannot keep up would fall behind, and in the end stop
   the sources. That is worse than the bug. The right `read` can stop the whole stream anyway, by confirming nothing.
 - **The nodes' word** was not built either. It would catch only a liar that does not bother to ask the old plan.
+
+## Attacks
+
+In the simulator, beside a plan that is kept for a liar, with state and without:
+
+- **Broken, and mended:** the liar could have all later switches refused, and with state put a drain off for ever ([D25](D25-lying-reader-keeps-an-old-plan.md)).
+- **Held:** `--stop-the-world` and a switch under a new leader (`a_plan_that_stays_for_a_liar_gives_way_to_a_stopped_world_and_under_a_new_leader`), and a drain without state.
+  A guest joined in 8 of 8 seeds. A second one, asked for 8 s later, joined in 4, and in 3 of those only when the first one's trial had run out. The other 4 were not traced; the simulator often states a start that soon passes.
+- **Only read:** `stop` forgets the plan, and the floor does not depend on it. With state, a new leader too keeps the old plan for a reader that needs it.
+- With complaints always upheld, `the_plan_that_stays_for_a_liar_holds_up_no_later_switch` and `a_reader_whose_true_complaint_is_contradicted_keeps_the_old_plan_and_does_not_stall` fail.
+  The latter also fails if the plan is not kept. The former passes without `has_gone_by` in `controller/switch.rs`.

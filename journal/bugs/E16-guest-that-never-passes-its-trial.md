@@ -56,3 +56,13 @@ Nothing. Ending a guest that fails its trial was weighed. It would lose the outp
 
 A plan that the operator writes can still fuse a guest with its host. That is an ordinary switch, which can be refused or called off.
 The simulator does not model how workers share a core between two tasks. A guest whose kernel never lets its worker look up still keeps that core.
+
+## Attacks
+
+Nothing broke.
+
+- In 24 seeds, up to two slow guests joined three overloaded nodes, with state and without, and in 16 of them with tight memory. No promise was broken, and every stream ended.
+- By reading: on a node of several cores, the workers can leave a guest's task for as long as the host has a backlog. That ends at the latest when the floor stops the input. The simulator does not model it.
+- `programs/bursts.toml` joins `kestrel.toml` at full size, on four real nodes with the default memory, with 1 GiB and with 768 MiB, and on two with 768 MiB. No input flowed.
+  On four with 640 MiB it is refused for want of memory. What was needed before the fix was not measured.
+- `two_slow_guests_do_not_stall_a_busy_host` fails if the nodes do not tell a guest's tasks from the host's.

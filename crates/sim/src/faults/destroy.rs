@@ -149,6 +149,7 @@ impl World {
         if self.mischief.draining.get(&node).is_some_and(|&until| self.now() < until)
             && self.mischief.rolled_back.is_none()
         {
+            self.tally.drains += 1;
             if is_only_damage {
                 self.must_be_dispensable(node, "it was drained");
             }

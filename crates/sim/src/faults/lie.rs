@@ -33,7 +33,12 @@ impl World {
             let complaint = |epoch| TrialReport { epoch, helps: u32::MAX };
             self.tally.lies += u64::from(consumer.trial.is_some());
             (consumer.epoch, consumer.trial) = match lie {
-                Fault::NeverPassTrials(..) => (oldest, Some(complaint(newest))),
+                Fault::ClingToOldestPlan(..) if log.len() > 2 => {
+                    (oldest, Some(TrialReport { epoch: newest, helps: 0 }))
+                }
+                Fault::NeverPassTrials(..) | Fault::ClingToOldestPlan(..) => {
+                    (oldest, Some(complaint(newest)))
+                }
                 Fault::PassAllTrials(..) => (newest, None),
                 _ => (consumer.epoch, consumer.trial.map(|trial| complaint(trial.epoch))),
             };

@@ -71,6 +71,8 @@ pub enum Fault {
     LieAboutTrials(Target, Duration),
     /// The same, and that none ever passes.
     NeverPassTrials(Target, Duration),
+    /// The same, but it complains only while there is one old plan.
+    ClingToOldestPlan(Target, Duration),
     /// A consumer reports that every new plan has passed at once.
     PassAllTrials(Target, Duration),
     /// The machines read a clock that should never step, but a virtual machine's can.
@@ -339,6 +341,7 @@ impl World {
             }
             Fault::LieAboutTrials(target, duration)
             | Fault::NeverPassTrials(target, duration)
+            | Fault::ClingToOldestPlan(target, duration)
             | Fault::PassAllTrials(target, duration) => {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
                 self.mischief.lying_about_trials.insert(pid, (fault, until));
