@@ -1,16 +1,46 @@
-"""A shipped program at full size, through forced switches. Needs six free cores and 8 GB of memory."""
+"""A shipped program at full size, through forced switches. Needs six free cores and 10 GB of memory."""
 
+import json
 import os
 import subprocess
+import time
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
+
+from witness import assert_in_time
+
+SWITCH_STALL_PROMISE, SWITCH_STALL_SECONDS = 3, 0.5
+
+
+def events(record, kind):
+    entries = map(json.loads, record.read_text().splitlines())
+    return [(it["at"], it["event"][kind]) for it in entries if kind in it["event"]]
+
+
+def longest_gap(trial, start, end):
+    """Of the gaps in an output that touch these times of the trial, the longest, by `time.monotonic`."""
+    [(_, began)] = events(trial / "conductor.jsonl", "began")
+    zero = began["unix_time"] - time.time() + time.monotonic()
+    arrivals = ([at for at, _ in events(record, "received")] for record in trial.glob("consumer*.jsonl"))
+    gaps = [(first, last) for times in arrivals for first, last in pairwise(times) if first < end and start < last]
+    first, last = max(gaps, key=lambda gap: gap[1] - gap[0])
+    return zero + first, zero + last
 
 
 @pytest.mark.timed
 @pytest.mark.open_bug("G8", timing=True)
 def test_forced_switches_of_kurtosis_do_not_stall(tmp_path):
     scenario = Path(__file__).with_name("kurtosis.toml")
-    folders = ["--records", tmp_path / "records", "--scratch", tmp_path]
-    bench = subprocess.run([os.environ["RETUNE"], "bench", scenario, "--seed", "1", *folders], capture_output=True, text=True)
-    assert bench.returncode == 0, bench.stdout + bench.stderr
+    options = ["--seed", "1", "--json", "--records", tmp_path / "records", "--scratch", tmp_path]
+    bench = subprocess.run([os.environ["RETUNE"], "bench", scenario, *options], capture_output=True, text=True)
+    assert bench.stdout, bench.stderr
+    report = json.loads(bench.stdout)
+    broken = [it for it in report["promises"] if it["outcome"] == "broken"]
+    assert not [it for it in broken if it["number"] != SWITCH_STALL_PROMISE]
+
+    unmet = [it for it in report["expectations"] if not it["met"]]
+    stalled = [it["judged"] for it in report["switches"] if it["stall"] > SWITCH_STALL_SECONDS]
+    gaps = [longest_gap(tmp_path / "records/trial0", **judged) for judged in stalled]
+    assert_in_time(bench.returncode == 0, f"{broken + unmet}\n{bench.stderr}", *gaps)
