@@ -89,7 +89,7 @@ A slower plan lets `peaks` fall more than a window behind `beams`. Every frame i
 | The commit threw away the unit that `beams` had been waiting for, and the new plan began it again | A reader beyond the cut asks the old plan for that unit at once (`consumer/mod.rs`) |
 
 **Tests.** `a_reader_that_is_beyond_the_cut_does_not_wait_for_one_that_has_yet_to_reach_it` (`crates/sim/tests/main/state.rs`) stalls without the first fix, the third or the fourth.
-Of 120 seeds of it 20 stalled before, and none does now. `a_cut_behind_a_reader_does_not_make_its_next_output_begin_again` stalls without the fifth. The second has a unit test in its file.
+Of 120 seeds of it 20 stalled before, and none does now. `a_cut_behind_a_reader_does_not_make_its_next_output_begin_again` stalls without the fifth. The second has a unit test in its file, `the_time_in_which_the_old_plan_helped_does_not_count_as_spacing`, which was seen to fail without it.
 With all five, the workload of the test on real processes passed eight times running on quiet cores. Its worst stall was 0.36 s, and 8 to 11 switches were made in each run, with none refused. Before, 5 or 6 were made, and 3 refused or called off.
 The test keeps its mark: one of five undisturbed runs with only the first four fixes had 0.52 s, and eight runs are too few to show that it never fails.
 
@@ -97,3 +97,12 @@ The test keeps its mark: one of five undisturbed runs with only the first four f
 The stall of 2.2 s in `peaks` that was seen earlier did not come again. The readers still do not find each other again while the overload lasts.
 
 **Cost.** A new plan's first tasks take their memory up to 2 s sooner. A switch may compute one more unit twice for each reader that is beyond its cut.
+
+**Attacks.** The test's program ran once on four nodes of 640 MiB, about the least in which the harness's switches were accepted. It had both readers, 80 MB/s and four crowded cores.
+All six switches were made, every output was right, and the peak was 509 MiB. But there were stalls of 0.6 s and one of 3.8 s, which were not traced, and with no control to say whether a switch was to blame. The rest was only read.
+
+- The planner leaves the old plan's tasks out when it asks whether both plans fit. The first fix lets one task of each new lane lie beside them at once. That could happen before too, but only after 2 s.
+- Interruptions end when a turn is 100 ms behind its forecast. An unbroken row of them can thus delay it by its own length and 100 ms, but no more. Replay is older than live tasks as a rule, and is then not interrupted.
+- A guest's task can be given a turn too. The workers still rank it as a guest's, and the host passes it after 100 ms as before. A guest starts in the usual order, so it is not starved.
+- Tasks that are given a turn are paid for out of what passed-over lanes are owed. So while two readers are apart, a third that trails may get less than its quarter of a core. That was so before, and now holds for more tasks.
+- A reader that claims to be further than it is gains no more than an honest foremost one: half of the cores' time, and one task a lane. The fifth fix is all in the client, and asks for nothing that it could not ask for before.

@@ -31,7 +31,8 @@ Touching used to borrow every idle page until it was done, which under load woul
 ## Tests
 
 `tests/regressions/switches/test_kurtosis.py` failed without the fix, and so did two more runs of its scenario. With it there were six passes of six, and stalls of 0.37 s in the two runs whose figures were kept.
-That is about one task of `dealt`, so cores that are a third slower might fail it, and the test does not ask the witness. It therefore keeps its mark.
+That is about one task of `dealt`, so cores that are a third slower might fail it. It therefore keeps its mark.
+The test now gives the witness the longest gap of each switch that stalled, with the same limits. It passed once in that form, and has not been seen to fail in it.
 The 17 tests in `test_loop_memory.py`, `test_long_memory_programs.py` and `test_named_memory.py` passed once with the fix.
 `a_reserve_grows_without_taking_the_idle_pages_and_stops_at_the_limit` (`crates/buffer/src/pool.rs`) tests new code, so it was not run without the fix.
 
@@ -57,3 +58,22 @@ Earlier tries to reproduce it, in which all nodes shared four cores with other w
 | the same | 420 | made | 289 | 0.9 s, 2.5 s |
 
 No node overstepped its memory. Two of the longer gaps may be the stall, or may be the other work. A verdict needs six cores of their own, at half the program's full rate.
+
+## Attacks
+
+No node went beyond its memory, and no output was wrong or lost. Each case ran once, beside other work, with the pool's budget of [C48](C48-memory-of-compiling.md).
+
+| case | `--memory` in MiB | peak |
+|---|---|---|
+| `kurtosis` with 64 antennas under `dealt`, at 150 MB/s. The planner asks for 281 | 285 | 231 |
+| the same through four forced switches, which need about 421 | 422 | 383 |
+| full size, two switches, four nodes on two cores | 2,861 | 2,157 |
+
+In the last, the first plan took 11.6 s, and preparing for a switch 0.5 and 0.7 s. No node was left out. Both switches stalled for 0.56 s, on a third of the cores that the test has.
+
+The rest was only read.
+
+- Tables and tiles come out of the pool, so what was touched is what they then use. The touch stops at the pool's limit.
+- If all nodes are slow alike, none is left out: the controller's patience begins when half are ready.
+- The touch has no limit of time, and cannot be called off. A busy node that alone gets tiles of gigabytes may outlast a patience of 3 s, and be left out of that plan.
+  If the plan cannot do without it, the switch is dropped after 20 s, the pages go back, and the request is refused in the end. Only large tables could do that before. The old plan goes on meanwhile.

@@ -142,7 +142,7 @@ impl Work {
     }
 
     /// The most urgent task, if it would wait for far longer ones that have gone out of turn. An output may need
-    /// several such in a row, on as many nodes. Together they delay a turn by no more than [`MAX_INTERRUPTIONS`].
+    /// several such in a row, on as many nodes. They stop once a turn is late by [`MAX_INTERRUPTIONS`].
     fn held_up_by_a_turn(&self, up: &Uplink) -> Option<(Priority, Job)> {
         let (priority, job) = self.ready.first().copied().filter(|it| it.0.class == Class::Live)?;
         let is_in_the_way = |Started { job: other, priority: turn, .. }: &Started| {
