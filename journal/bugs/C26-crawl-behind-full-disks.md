@@ -31,6 +31,9 @@ There were four, and a rough network made each worse.
 On 32 further seeds the full disks may add 5 s, and the first limit of 5 s in all is kept beside that, marked as this bug. Two of those still trail by more than 5 s in all: seed 19 by 7.2 s and seed 44 by 5.2 s.
 With no fault at all they trail by 5.0 s and 2.5 s. Seed 19 has a plan with state whose 32 requests in flight do not cover that network's delays.
 
+Since snapshots are announced ahead (C25), seed 19 trails by 9.3 s, and by 3.8 s with no fault. So for that seed alone, the limit of 5 s more is marked too.
+That is a shift of timing: with the announcing switched off it trails by 7.8 s and 5.0 s. Under 15 other timings of that program, it is 7.0 s against 7.4 s in one, and at most 1.3 s either way in the rest.
+
 Seed 40 went from 30 s to 4.4 s. It trailed by 14.6 s with no fault at all until the second point was mended, since each of its tasks fetches a dozen frames of history.
 None of this was run on real processes.
 
