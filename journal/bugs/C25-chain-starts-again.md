@@ -51,10 +51,11 @@ What is left:
 - `a_chain_does_not_start_again_and_again_in_the_least_memory_that_is_accepted` (`scripted.rs`) has lost its mark, and is otherwise unchanged. It ran 3,339 tasks again.
   Over 24 seeds of its scenario, 17,355 ran again before and 1,271 do now. With only the spill switched off 4,552 did, and with only the announcing, 13,260. On the smallest disks, 16 seeds run 1,717 again.
 - `spill.rs` in the simulator runs 24 such seeds, with failing, hanging, full and rotten disks and power cuts, and with input that fills the disks.
-  `node/spill.rs` has unit tests of the disk's share and of reads that fail, and `node/results.rs` one of the ninth cause. The unit tests were not run without their fixes.
+  `node/spill.rs` has unit tests of the disk's share and of reads that fail, and `node/results.rs` one of the ninth cause. Each unit test fails without what it tests.
+- `tests/regressions/storage/test_spill.py` has real nodes spill, and checks every bit: undisturbed, after the copies have rotted, after a kill, and in the next run.
 
 `a_chain_that_starts_again_in_little_memory_is_not_starved_by_the_carry_of_its_own_later_tasks` is unchanged, and passes. `results.rs` has unit tests of the first, fourth, fifth and sixth causes.
-Each of the last three fails without its own fix, and only then. No test shows the second or the third cause alone. None of this was staged on real processes.
+Each of the last three fails without its own fix, and only then. No test shows the second or the third cause alone. No stall was staged on real processes.
 
 Of 800 seeds of that scenario, 4 did not end before the first three were mended, and 1 after. In 3 of 195, over 1,000 tasks were run again.
 Since a plan's memory counts its largest carry (C15), all 800 end, and none runs so many again. But they now make 420 switches where they first made 2,855.
@@ -97,3 +98,13 @@ Real nodes on crowded cores were run once each with and without the fourth and f
 (see [C15](C15-memory-of-the-worst-position.md)). With two readers, of which one trailed, and one switch, they peaked at 95 and 88 MiB of 96.
 So the pins may cost some 8 MiB there, but single runs cannot show that. By reading, a switch is accepted if its carry fits in the eighth, and pinned outputs can now fill the rest of that eighth on top.
 A switch that only just fits then leaves less of the reserve than it did. That was not staged.
+
+The spill and the announced snapshots were attacked last. No wrong answer, loss or hang was found.
+
+- On real nodes of 96 MiB, a reader 64 frames behind made one spill nearly all of those. Beside the cases in `test_spill.py`, these held, once each: input that fills the disks and then the loss of another node,
+  whose blocks were all copied again; draining the node that spilled; an old disk with the copies of an earlier run; a restart of the controller. At rest and at the end of a stream the floor rose to the last place for a snapshot.
+- If a new run does not clear the copies, the test of the next run gets a wrong answer. With no spill, the simulator's test of reruns fails.
+- `spilled_results_give_way_when_input_fills_the_disks` still passes if copies give way only when another is written. Only the unit test shows that they also do so for blocks alone.
+- Only read: amendments, guests, tables, other slices and input that is replaced, for all of which a copy is exactly as valid as a result in memory; `forget`; and that the store's journal,
+  which never shrinks, can grow by some 4% of a small disk through many tiny copies, within the 7% that blocks leave free.
+- The two tests of this bug that were changed are stricter than before.

@@ -42,11 +42,13 @@ Under earlier timings, one seed of the loop stalled for 503 ms by the fourth cau
 
 The case on real processes has [a section of its own](#two-readers-that-are-apart).
 
-In the simulator's `spill.rs`, one test shows that unread state follows the reader. It was not run without the fix. Another is marked as open: 8 seeds in little memory run 3,220 tasks again.
+In the simulator's `spill.rs`, one test shows that unread state follows the reader. It fails without the fix. Another is marked as open: 8 seeds in little memory run 3,220 tasks again.
 The first of them runs none again, and 484 if unread state rests.
 
 `a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` is marked as open since snapshots are announced ahead: 2 of its 100 seeds stall, for 550 and 805 ms, and neither does with that switched off.
-Nothing is replayed or saved in either gap. On a node that is ten times slower, one plan's tasks of 200 to 280 ms go ahead of the other's. So it seems to be the shifted timing, but no further seeds were compared.
+Nothing is replayed or saved in either gap. On a node that is ten times slower, one plan's tasks of 200 to 280 ms go ahead of the other's. That is this bug under shifted timing: of 200 further seeds, 4 stall with the announcing and 4 without.
+After later fixes only the longer gap is left (seed 502000). There the reader is a window and a half behind the other, so its task counts as replay. It waits for one that went out of turn,
+then for one that is just too short to earn it a turn, and then for a third.
 
 On further seeds, with no control to say whether the switch is to blame:
 
