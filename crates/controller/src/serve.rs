@@ -59,7 +59,7 @@ async fn stand_by(links: &mut Links, store: &mut Store) -> Result<Records, Store
             event = store.next() => if let StoreEvent::Elected(records) = event? {
                 return Ok(records);
             },
-            event = links.next(Time::MAX) => if let Some(Event::Message { link, .. }) = event {
+            event = links.next(Time::MAX) => if let Some(Event::Accepted { link, .. } | Event::Message { link, .. }) = event {
                 links.close(link);
             },
         }

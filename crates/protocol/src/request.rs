@@ -322,6 +322,19 @@ impl Request {
         self.is_query() || matches!(self, Request::Mark { .. } | Request::Confirm { .. })
     }
 
+    /// About how much of the controller's memory it takes while it waits. Submissions have a limit of their own.
+    pub(crate) fn waiting_bytes(&self) -> usize {
+        const FIXED_BYTES: usize = 2 << 10;
+        FIXED_BYTES
+            + match self {
+                Request::Probe { notice: Some(notice), .. } => notice.body.len(),
+                Request::Adopt { adoption, .. } => size_of_val(adoption.found.strays.as_slice()),
+                Request::Fill { gaps, .. } => size_of_val(gaps.as_slice()),
+                Request::Mark { note, .. } => note.len(),
+                _ => 0,
+            }
+    }
+
     pub fn right(&self) -> Right {
         use Request::*;
         match self {

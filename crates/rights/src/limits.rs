@@ -54,10 +54,14 @@ pub const MAX_OBSTRUCTION: Duration = Duration::from_secs(1);
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// Requests of one link that the controller has not answered yet. A client has one or two.
 pub const MAX_REQUESTS_PER_LINK: usize = 128;
+/// The memory of those requests for each right, and as much again for its queries.
+pub const MAX_WAITING_BYTES: usize = 32 * MIB;
 /// Submissions that wait for their turn to be checked. Each holds a program.
 pub const MAX_PENDING_SUBMISSIONS: usize = 8;
-/// While a node is reading this many whole blocks for others, it tells clients to ask again.
+/// While so many requests for whole blocks wait at a node, it tells the others with that right to ask again.
 pub const MAX_FETCHES: usize = 64;
+/// The same for members' requests for input.
+pub const MAX_MEMBER_FETCHES: usize = 1024;
 
 /// With more handshakes than this under way, the oldest is dropped. Anybody can begin one, and each costs as much
 /// memory as a connection, of which the process can afford `links`.

@@ -6,18 +6,15 @@ use retune_graph::Slice;
 use retune_rights::limits::*;
 
 use super::Controller;
-use crate::Link;
 use crate::bounds::{Checked, at_most};
 use crate::request::Request;
-use crate::view::{Fills, Jury, Profile, SourceEntry, Subscription, TableEntry, View};
+use crate::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, View};
+use crate::{Link, Right};
 
 /// Whether the view would stay within its budgets if the request were carried out.
 pub(super) fn check_room(view: &View, request: &Request) -> Checked {
     use Request::*;
-    let sources = |added: usize| {
-        let bytes = view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>() + added;
-        at_most("the size in bytes of all sources with their notes", bytes, MAX_SOURCES_BYTES)
-    };
+    let sources = |added| check_sources(view, added);
     match request {
         Submit(submission) => {
             let tables: usize = submission.tables.iter().map(TableEntry::max_bytes).sum();
@@ -36,15 +33,9 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
             let is_known = view.sources.iter().any(|old| old.input == *input && old.range == *range);
             sources(if is_known { 0 } else { SourceEntry::BASE_BYTES })
         }
-        Adopt { source, adoption, .. } => {
-            let has_jury = view.sources.get(*source).is_some_and(|it| it.jury.is_some());
-            let jury = if adoption.needs_jury && !has_jury { Jury::MAX_BYTES } else { 0 };
-            sources(SourceEntry::adoption_bytes(&adoption.found) + jury)
-        }
         Fill { gaps, .. } => sources(gaps.len() * Fills::ENTRY_BYTES),
-        Mark { source, note, .. } => {
-            sources(note.len().saturating_sub(view.sources.get(*source).map_or(0, |old| old.note.len())))
-        }
+        // Thousands of these may wait, and be tried with every tick. So they are checked only as they act.
+        Adopt { .. } | Mark { .. } => Ok(()),
         Subscribe { name, output, slice, .. } => {
             let others = view.subscriptions.iter().filter(|old| old.name != *name || old.output != *output);
             check_subscriptions(others.map(|old| (&old.name, &old.slice)).chain([(name, slice)]))
@@ -57,6 +48,12 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
         Status | LatestStatus | Why | Stored { .. } => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } | Probe { .. } => Ok(()),
     }
+}
+
+/// The same if the sources grew by so many bytes.
+pub(super) fn check_sources(view: &View, added: usize) -> Checked {
+    let bytes = view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>() + added;
+    at_most("the size in bytes of all sources with their notes", bytes, MAX_SOURCES_BYTES)
 }
 
 fn check_subscriptions<'a>(all: impl Iterator<Item = (&'a String, &'a Slice)>) -> Checked {
@@ -83,12 +80,17 @@ impl Controller {
     pub(super) fn has_room_to_wait(&self, link: Link, request: &Request) -> bool {
         let links =
             self.pending.iter().map(|pending| pending.link).chain(self.owed.iter().map(|owed| owed.1));
-        let links = links.chain(self.confirmations.links());
         let right = request.right();
         let alike = self.pending.iter().filter(|pending| pending.request.right() == right);
         let is_submission = |request: &Request| matches!(request, Request::Submit(_));
         let submissions = self.pending.iter().filter(|pending| is_submission(&pending.request));
-        links.filter(|&it| it == link).count() < MAX_REQUESTS_PER_LINK
+        let caller = self.right_of(link);
+        let bytes = match request.is_query() {
+            true => self.queries.bytes(caller),
+            false => alike.clone().map(|pending| pending.request.waiting_bytes()).sum(),
+        };
+        links.filter(|&it| it == link).count() + self.queries.count(link) < MAX_REQUESTS_PER_LINK
+            && (caller == Right::Member || bytes < MAX_WAITING_BYTES)
             && (!is_submission(request) || submissions.count() < MAX_PENDING_SUBMISSIONS)
             && alike.count() < Quota::of(right).pending_requests
     }

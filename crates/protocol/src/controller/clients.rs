@@ -5,6 +5,7 @@ use std::ops::Range;
 use retune_compiler::NodeId;
 use retune_graph::{Position, Slice, StreamId, overlap};
 
+use super::admission::check_sources;
 use super::log::edit;
 use super::requests::{DONE, Outcome};
 use super::{Client, Controller, Pending};
@@ -299,6 +300,10 @@ impl Controller {
                 Some(true) => {}
             }
         }
+        let jury_bytes =
+            if needs_jury && self.view().sources[source].jury.is_none() { Jury::MAX_BYTES } else { 0 };
+        check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes)
+            .map_err(|error| error.to_string())?;
         if write_offs.is_some() {
             self.expel_written_off();
         }
@@ -329,6 +334,8 @@ impl Controller {
         {
             return Ok(None);
         }
+        let added = note.len().saturating_sub(self.view().sources[source].note.len());
+        check_sources(self.view(), added).map_err(|error| error.to_string())?;
         let entry = &mut edit!(self, sources)[source];
         (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
         entry.last_mark = pending.id;

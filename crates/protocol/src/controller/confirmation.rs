@@ -10,29 +10,19 @@ use std::time::Duration;
 use super::log::edit;
 use super::{Controller, Pending, TICK};
 use crate::request::{Reply, Request};
-use crate::{Link, Message, Time};
+use crate::{Message, Time};
 
 /// So many commits are made at once for callers who change nothing. After that they share one for each tick.
 const BURST: u32 = 40;
 
-/// The queries that wait for a commit.
+/// The commits that are made only as proof.
 #[derive(Default)]
 pub(super) struct Confirmations {
-    /// Each with the version that must be committed first.
-    queries: Vec<(u64, Pending)>,
     /// A token bucket, kept as the time at which it would be full again.
     full_at: Time,
 }
 
 impl Confirmations {
-    pub fn links(&self) -> impl Iterator<Item = Link> {
-        self.queries.iter().map(|(_, query)| query.link)
-    }
-
-    pub fn forget(&mut self, link: Link) {
-        self.queries.retain(|(_, query)| query.link != link);
-    }
-
     fn may_commit_at_once(&mut self, now: Time) -> bool {
         let has_token = self.full_at <= now + TICK * BURST;
         self.full_at = self.full_at.max(now) + if has_token { TICK } else { Duration::ZERO };
@@ -54,14 +44,11 @@ impl Controller {
             Request::Probe { .. } => self.term_began,
             _ => self.confirmation(),
         };
-        self.confirmations.queries.push((version, query));
-        if version <= self.log.committed.version() {
-            self.release_confirmed();
-        }
+        let is_due = version <= self.log.committed.version();
+        self.queries.hold(self.right_of(query.link), version, query, is_due);
     }
 
-    /// Gives out the first views and the answers that need wait no longer. An answer is made only now, so that it
-    /// shows every request that had acted on the draft when it was asked for.
+    /// Gives out the first views that need wait no longer, and lets such queries take their turn.
     pub(super) fn release_confirmed(&mut self) {
         let committed = self.log.committed.version();
         let released = self.callers.iter_mut().filter_map(|(&link, caller)| {
@@ -70,19 +57,24 @@ impl Controller {
         released.collect::<Vec<_>>().into_iter().for_each(|link| self.tell(link));
 
         let is_hung = committed >= self.term_began && self.is_store_hung();
-        let is_due = |(version, query): &mut (u64, Pending)| {
-            *version <= committed || (is_hung && matches!(query.request, Request::LatestStatus))
+        self.queries.release(|version, request| {
+            version <= committed || (is_hung && matches!(request, Request::LatestStatus))
+        });
+    }
+
+    /// Takes up the query whose turn it is, and returns whether there was one. An answer is made only now, so that it
+    /// shows every request that had acted on the draft when it was asked for.
+    pub(super) fn answer_query(&mut self, now: Time) -> bool {
+        let Some((right, version, mut query)) = self.queries.next(now) else { return false };
+        let Some(mut reply) = self.carry_out(&mut query).transpose() else {
+            self.queries.hold(right, version, query, false);
+            return true;
         };
-        for (version, mut query) in self.confirmations.queries.extract_if(.., is_due).collect::<Vec<_>>() {
-            let Some(mut reply) = self.carry_out(&mut query).transpose() else {
-                self.confirmations.queries.push((version, query));
-                continue;
-            };
-            if let Ok(Reply::Status(status)) = &mut reply {
-                status.confirmed = version <= committed;
-            }
-            self.tell(query.link);
-            self.send(query.link, Message::Reply { id: query.id, reply: Box::new(reply) });
+        if let Ok(Reply::Status(status)) = &mut reply {
+            status.confirmed = version <= self.log.committed.version();
         }
+        self.tell(query.link);
+        self.send(query.link, Message::Reply { id: query.id, reply: Box::new(reply) });
+        true
     }
 }

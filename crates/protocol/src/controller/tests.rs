@@ -1,0 +1,97 @@
+//! What floods of requests may cost a controller.
+
+use std::time::Instant;
+
+use super::*;
+use crate::Right;
+use crate::request::Adoption;
+use crate::testing::{FRAME, RUN, SECRET, build, view};
+use crate::view::Adopted;
+
+const FRAMES: u64 = 10_000;
+
+fn controller(sources: usize) -> Controller {
+    Controller::new(view(sources, FRAMES), Default::default(), String::new(), 0, build, 1, Time::ZERO)
+}
+
+/// Each of the links shows `right`, and makes the request a hundred times.
+fn flood(controller: &mut Controller, links: std::ops::Range<u64>, right: Right, request: &Request) {
+    for client in links {
+        controller.accepted(Link::Caller(client), right);
+        for id in 1..=100 {
+            let origin = Origin { client, version: u64::MAX, run: Some(RUN) };
+            let message = Message::Request { id, origin, request: request.clone().into() };
+            controller.receive(controller.now, Link::Caller(client), message, Bytes::new());
+        }
+    }
+}
+
+/// One turn of a shell, which takes a millisecond to send a reply. Returns who got one.
+fn turn(controller: &mut Controller, now: &mut Time) -> Vec<Link> {
+    let mut answered = Vec::new();
+    controller.tick(*now);
+    while let Some(effect) = controller.poll(*now) {
+        match effect {
+            Effect::Commit { .. } => controller.committed(*now),
+            Effect::Net(Net::Send { link, message: Message::Reply { .. }, .. }) => {
+                answered.push(link);
+                *now += ms(1);
+            }
+            _ => {}
+        }
+    }
+    *now += TICK;
+    answered
+}
+
+#[test]
+fn a_flood_of_queries_is_answered_in_short_turns_and_holds_up_no_other_right() {
+    let (mut controller, mut now) = (controller(1), Time::ZERO);
+    turn(&mut controller, &mut now);
+    flood(&mut controller, 0..50, Right::Watch, &Request::Status);
+    flood(&mut controller, 50..51, Right::Control, &Request::Status);
+    let turns = Vec::from_iter((0..1000).map(|_| turn(&mut controller, &mut now)));
+    assert!(turns.iter().all(|answered| answered.len() < 100));
+    assert_eq!(turns[..10].concat().iter().filter(|&&link| link == Link::Caller(50)).count(), 100);
+    assert_eq!(turns.concat().len(), 5100);
+}
+
+#[test]
+fn large_requests_that_wait_take_a_bounded_memory() {
+    let (mut controller, strays) = (controller(1), vec![0..0; 4096]);
+    let bytes = size_of_val(strays.as_slice());
+    let found = Adopted { strays, ..Adopted::default() };
+    let adoption = Adoption { found, roster: 0, write_offs: None, needs_jury: true };
+    let request = Request::Adopt { run: RUN, source: 0, incarnation: 1, adoption, secret: SECRET };
+    flood(&mut controller, 0..30, Right::Feed, &request);
+    assert!((1..=33 << 20).contains(&(controller.pending.len() * bytes)));
+}
+
+#[test]
+fn a_mark_that_waits_costs_no_more_beside_many_sources() {
+    let (acknowledged, note) = (FRAMES * FRAME, "note".to_owned());
+    let request =
+        Request::Mark { run: RUN, source: 0, incarnation: 1, acknowledged, note, end: false, secret: SECRET };
+    let mut controllers = [1, 2000].map(controller);
+    controllers.iter_mut().for_each(|it| flood(it, 0..2, Right::Feed, &request));
+    // The least of many short times, which a busy machine does not spoil.
+    let mut least = [Duration::MAX; 2];
+    for _ in 0..200 {
+        for (controller, least) in controllers.iter_mut().zip(&mut least) {
+            let began = Instant::now();
+            controller.retry_pending();
+            *least = began.elapsed().min(*least);
+            assert_eq!(controller.pending.len(), 200);
+        }
+    }
+    assert!(least[1] < 5 * least[0], "{least:?}");
+}
+
+#[test]
+fn the_queries_of_callers_that_have_gone_are_not_answered_and_take_no_room() {
+    let (mut controller, mut now) = (controller(1), Time::ZERO);
+    flood(&mut controller, 0..3, Right::Watch, &Request::Status);
+    [0, 2].into_iter().for_each(|link| controller.lost(now, Link::Caller(link)));
+    let answered = Vec::from_iter((0..100).flat_map(|_| turn(&mut controller, &mut now)));
+    assert_eq!((answered, controller.queries.bytes(Right::Watch)), (vec![Link::Caller(1); 100], 0));
+}
