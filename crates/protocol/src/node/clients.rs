@@ -115,6 +115,11 @@ impl Clients {
         self.links.contains_key(&link)
     }
 
+    /// `None` for a member.
+    pub fn right(&self, link: Link) -> Option<Right> {
+        self.links.get(&link).map(|client| client.right)
+    }
+
     /// Whether all that it asks for is only to be looked at, since its right allows no subscription.
     pub fn is_watcher(&self, link: Link) -> bool {
         self.links.get(&link).is_some_and(|client| client.right != Right::Read)
@@ -152,6 +157,26 @@ impl Clients {
     /// Charges for bytes that are unpacked or read. [`Clients::has_room`] is false until the debt is paid.
     pub fn spend(&mut self, now: Time, link: Link, bytes: usize) {
         self.effort(link).into_iter().for_each(|effort| effort.bytes.spend(now, bytes));
+    }
+
+    /// Whether it may be sent the view or the deal log now.
+    pub fn may_be_told(&mut self, now: Time, link: Link) -> bool {
+        self.effort(link).is_none_or(|effort| effort.news.has_credit(now))
+    }
+
+    pub fn note_told(&mut self, now: Time, link: Link, bytes: impl FnOnce() -> usize) {
+        if let Some(effort) = self.effort(link) {
+            effort.news.spend(now, bytes());
+        }
+    }
+
+    /// Whether its survey may be answered now. If not, it asks again.
+    pub fn may_survey(&mut self, now: Time, link: Link) -> bool {
+        self.effort(link).is_none_or(|effort| effort.blocks.has_credit(now))
+    }
+
+    pub fn note_surveyed(&mut self, now: Time, link: Link, blocks: usize) {
+        self.effort(link).into_iter().for_each(|effort| effort.blocks.spend(now, blocks));
     }
 
     /// Charges for a look at a standing request, unless that has to be put off.

@@ -1,7 +1,7 @@
 //! How much of a node's event loop the clients with one right may use, beyond reading and answering their messages.
 //!
 //! A request of a few bytes can have megabytes unpacked, or be looked at again with every view. Such work is paid
-//! from token buckets. Nothing is refused when one is empty: the request waits, and everybody else goes on.
+//! from token buckets. Nothing is refused when one is empty: the request waits or is made again, and everybody else goes on.
 
 use std::time::Duration;
 
@@ -18,6 +18,10 @@ pub(super) struct Effort {
     pub looks: TokenBucket,
     /// Those that are looked at later, having been put off. A flood of changes cannot use these up.
     pub late_looks: TokenBucket,
+    /// Bytes of the view and the deal log that are encoded.
+    pub news: TokenBucket,
+    /// Blocks that are looked up for surveys.
+    pub blocks: TokenBucket,
 }
 
 impl Effort {
@@ -28,6 +32,8 @@ impl Effort {
             bytes: TokenBucket::new(bytes),
             looks: TokenBucket::new(looks),
             late_looks: TokenBucket::new(looks),
+            news: TokenBucket::new(16e6),
+            blocks: TokenBucket::new(1e6),
         }
     }
 }

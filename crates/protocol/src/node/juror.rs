@@ -9,12 +9,17 @@ use bytes::Bytes;
 
 use super::Node;
 use crate::block::{Key, Label, Refusal, SourceId};
+use crate::limits::max_standing_requests;
 use crate::settings::MAX_OPEN_BALLOTS;
 use crate::{Link, Message, Secret};
 
 /// What this process has voted for.
 #[derive(Default)]
-pub(super) struct Juror(BTreeMap<SourceId, Record>);
+pub(super) struct Juror {
+    records: BTreeMap<SourceId, Record>,
+    /// Of all records together.
+    blocks: usize,
+}
 
 /// Of one incarnation.
 #[derive(Default)]
@@ -30,8 +35,9 @@ impl Juror {
     /// Whether to vote for a block of the newest incarnation. If so, it is remembered.
     fn agrees(&mut self, label: Label, plain: Option<&[u8]>) -> bool {
         let Key::Input { frame, source } = label.key else { return false };
-        let record = self.0.entry(source).or_default();
+        let record = self.records.entry(source).or_default();
         if label.incarnation > record.incarnation {
+            self.blocks -= record.blocks.len();
             *record = Record { incarnation: label.incarnation, ..Record::default() };
         }
         let is_consistent = match record.blocks.get(&frame) {
@@ -42,19 +48,21 @@ impl Juror {
             }
             None => frame >= record.first_frame,
         };
+        self.blocks -= record.blocks.len();
         if is_consistent {
             record.blocks.insert(frame, (label, plain.map(blake3::hash)));
         }
         if record.blocks.len() > MAX_OPEN_BALLOTS as usize {
             record.first_frame = record.blocks.pop_first().map_or(0, |(oldest, _)| oldest + 1);
         }
+        self.blocks += record.blocks.len();
         is_consistent
     }
 
     /// No node votes for a frame that is freed.
     pub fn forget_before(&mut self, frame: u64) {
-        for record in self.0.values_mut() {
-            record.blocks.extract_if(..frame, |_, _| true).count();
+        for record in self.records.values_mut() {
+            self.blocks -= record.blocks.extract_if(..frame, |_, _| true).count();
         }
     }
 }
@@ -62,7 +70,7 @@ impl Juror {
 impl Node {
     /// It says nothing if it will never vote for this block.
     pub(super) fn vote(&mut self, from: Link, label: Label, secret: Secret, body: Option<Bytes>) {
-        let Key::Input { source, .. } = label.key else { return };
+        let Key::Input { frame, source } = label.key else { return };
         let is_ahead = self.is_ahead_of_view(label);
         if is_ahead {
             self.up.need_view(from, self.up.view().version() + 1);
@@ -70,6 +78,7 @@ impl Node {
         let is_possible = self.is_current(label.run)
             && self.is_wanted(label)
             && self.is_within_run(label)
+            && self.has_room_to_vote(frame)
             && label.len <= self.largest_block_bytes;
         let is_true = |body: &Bytes| label == label.with_digest(body) && label.fits(body);
         if is_ahead || !is_possible || label.digest.is_none() || !body.as_ref().is_none_or(is_true) {
@@ -86,6 +95,14 @@ impl Node {
                 self.up.send(from, Message::Voted { label, vote: Some(self.receipt_key.vote(label, me)) });
             }
         }
+    }
+
+    /// The limit of ingress leaves memory for every block before it. A source may know of a later limit than we do, and
+    /// all sources together get a share of the memory for that.
+    fn has_room_to_vote(&self, frame: u64) -> bool {
+        let limit = self.up.view().marks.limit.0;
+        self.juror.blocks < max_standing_requests(self.profile.memory_bytes)
+            || self.up.outlook.run.as_ref().is_some_and(|run| frame < limit.div_ceil(run.graph.frame))
     }
 }
 

@@ -1,13 +1,11 @@
-//! Whole blocks on their way back from the disk: for whoever fetches them, and to find those that are unreadable.
+//! Whole blocks on their way back from the disk, and those that are found to be unreadable.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_compiler::NodeId;
 
 use super::{Effect, Node, ReadError};
 use crate::block::{Hash, Key, Label, Refusal};
-use crate::limits::MAX_FETCHES;
 use crate::machine::ms;
 use crate::report::DiskCondition;
 use crate::view::RunId;
@@ -17,45 +15,6 @@ use crate::{Link, Message, Time};
 const MAX_TICK_DELAY: Duration = ms(100);
 
 impl Node {
-    pub(super) fn fetch(&mut self, from: Link, run: RunId, key: Key) {
-        let has_room = !self.clients.contains(from) || self.fetches.len() < MAX_FETCHES;
-        // A source must adopt every block that its survey found, even one whose sync will never end.
-        let is_stuck = self.disk.condition() != DiskCondition::Sound && matches!(key, Key::Input { .. });
-        if let Some((item, body)) = self.holdings.unsynced(key).filter(|_| is_stuck && self.is_current(run)) {
-            self.reply_to_fetch(from, Message::Fetched(item), body);
-        }
-        if has_room && self.is_current(run) && self.holdings.held.contains_key(&key) {
-            self.fetches.insert((key, from));
-            self.stirred.insert(key);
-        } else {
-            self.up.send(from, Message::Missing { key });
-        }
-    }
-
-    pub(super) fn serve_fetches(&mut self, key: Key) {
-        let all = (key, Link::Node(NodeId(0)))..=(key, Link::Caller(u64::MAX));
-        if self.fetches.range(all.clone()).next().is_none() {
-            return;
-        }
-        let reply = match self.holdings.held.get(&key).map(|held| held.item) {
-            Some(item) => self.holdings.body(key).map(|body| (Message::Fetched(item), body)),
-            None => Some((Message::Missing { key }, Bytes::new())),
-        };
-        if let Some((message, body)) = reply {
-            for (_, link) in self.fetches.extract_if(all, |_| true).collect::<Vec<_>>() {
-                self.reply_to_fetch(link, message.clone(), body.clone());
-            }
-        }
-    }
-
-    /// A client that gets no reply asks again.
-    fn reply_to_fetch(&mut self, link: Link, message: Message, body: Bytes) {
-        if self.clients.has_room(self.up.now, link) && !self.closing.contains(&link) {
-            let body = self.clients.charge(self.up.now, link, body);
-            self.up.send_with(link, message, body);
-        }
-    }
-
     pub(super) fn was_read(&mut self, label: Label, result: Result<Bytes, ReadError>) {
         self.disk.read_ended(result.is_ok() || !self.holdings.has(label));
         let is_news = result.is_err() || !self.holdings.is_only_checking(label);

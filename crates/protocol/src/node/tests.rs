@@ -1,0 +1,140 @@
+//! What floods of small messages may cost a node.
+
+use super::*;
+use crate::limits::max_standing_requests;
+use crate::testing::{RUN, SECRET, build, view};
+use crate::view::{Head, Jury, Member, View};
+
+const MEMORY_BYTES: u64 = 64 << 20;
+const BLOCK_BYTES: usize = 1 << 20;
+const WATCHER: Link = Link::Caller(0);
+const SOURCE: Link = Link::Caller(1);
+const MEMBER: Link = Link::Caller(2);
+
+fn node(mut view: View) -> Node {
+    let profile = Profile { memory_bytes: MEMORY_BYTES, disk_bytes: 1 << 30, ..Profile::default() };
+    let mut node = Node::new(profile.clone(), None, Vec::new(), build, 1);
+    view.roster.edit(1).0 = vec![Member::new(profile, node.boot, 1)];
+    (node.up.outlook, node.up.me) = (Outlook::new(view, build), Some(NodeId(0)));
+    node.largest_block_bytes = BLOCK_BYTES;
+    node.accepted(WATCHER, Right::Watch);
+    node.accepted(SOURCE, Right::Feed);
+    node
+}
+
+/// Gives it the messages in one batch, and returns what it then does.
+fn flood(node: &mut Node, link: Link, messages: impl IntoIterator<Item = Message>) -> Vec<Effect> {
+    messages.into_iter().for_each(|message| node.receive(Time::ZERO, link, message, Bytes::new()));
+    std::iter::from_fn(|| node.poll(Time::ZERO)).collect()
+}
+
+fn sent(effects: &[Effect]) -> impl Iterator<Item = &Message> {
+    effects
+        .iter()
+        .filter_map(|it| if let Effect::Net(Net::Send { message, .. }) = it { Some(message) } else { None })
+}
+
+fn reads(effects: &[Effect]) -> Vec<Label> {
+    effects.iter().filter_map(|it| if let Effect::Read(label) = it { Some(*label) } else { None }).collect()
+}
+
+fn label(frame: u64, source: SourceId, len: usize) -> Label {
+    Label { len, ..Label::new(RUN, Key::Input { frame, source }, 1, b"").with_digest(b"") }
+}
+
+/// They are all on its disk, and none in memory.
+fn node_with_blocks(count: u64) -> Node {
+    let mut node = node(view(1, count));
+    node.holdings.recover((0..count).map(|frame| (label(frame, 0, BLOCK_BYTES), BLOCK_BYTES)).collect());
+    node
+}
+
+fn fetches(frames: std::ops::Range<u64>) -> impl Iterator<Item = Message> {
+    frames.map(|frame| Message::Fetch { run: RUN, key: Key::Input { frame, source: 0 } })
+}
+
+#[test]
+fn a_watchers_fetches_take_the_disk_neither_from_tasks_nor_from_a_source() {
+    let mut node = node_with_blocks(200);
+    assert_eq!(reads(&flood(&mut node, WATCHER, fetches(0..100))).len(), 1);
+    assert!(node.can_read());
+    assert_eq!(reads(&flood(&mut node, SOURCE, fetches(199..200))), [label(199, 0, BLOCK_BYTES)]);
+}
+
+#[test]
+fn a_member_that_fetches_a_backlog_gets_all_of_it_and_no_faster_than_it_reads() {
+    let (mut node, body) = (node_with_blocks(200), Bytes::from(vec![0; BLOCK_BYTES]));
+    let (mut messages, mut fetched) = (Vec::from_iter(fetches(0..200)), 0);
+    for _ in 0..200 {
+        let (mut effects, mut unread) = (flood(&mut node, MEMBER, std::mem::take(&mut messages)), Vec::new());
+        while !effects.is_empty() {
+            reads(&effects)
+                .into_iter()
+                .for_each(|it| node.handle(Time::ZERO, Event::Read(it, Ok(body.clone()))));
+            unread.append(&mut effects);
+            effects = flood(&mut node, MEMBER, []);
+        }
+        let blocks = sent(&unread).filter(|it| matches!(it, Message::Fetched(_))).count();
+        assert!(blocks * BLOCK_BYTES <= MEMORY_BYTES as usize / 8, "it holds {blocks} blocks");
+        fetched += blocks;
+        messages.push(Message::Ping { version: 0 });
+    }
+    assert_eq!(fetched, 200);
+}
+
+#[test]
+fn many_sources_cannot_fill_a_juror_with_ballots_beyond_the_limit() {
+    let (sources, limit) = (200, 2);
+    let mut view = view(sources, limit);
+    view.sources.edit(1).iter_mut().for_each(|it| it.jury = Some(Jury { since: 1, nodes: vec![NodeId(0)] }));
+    let mut node = node(view);
+    let mut votes = |frames: std::ops::Range<u64>| {
+        let labels = frames.flat_map(|frame| (0..sources).map(move |source| label(frame, source, 1)));
+        let effects = flood(
+            &mut node,
+            SOURCE,
+            labels.map(|label| Message::Ballot { label, secret: SECRET, is_shown: false }),
+        );
+        sent(&effects).filter(|it| matches!(it, Message::Voted { vote: Some(_), .. })).count()
+    };
+    assert_eq!(votes(limit..250), max_standing_requests(MEMORY_BYTES));
+    assert_eq!(votes(0..limit), limit as usize * sources);
+}
+
+#[test]
+fn a_flood_of_questions_does_not_have_the_view_encoded_without_end() {
+    let mut node = node(view(2000, 1));
+    let mut bytes_for = |link| {
+        let effects = flood(&mut node, link, vec![Message::Tell { have: Head::default() }; 256]);
+        sent(&effects).map(crate::bounds::encoded_bytes).sum::<usize>()
+    };
+    assert!([WATCHER, SOURCE].into_iter().all(|link| (1 << 20..2 << 20).contains(&bytes_for(link))));
+    assert!(bytes_for(MEMBER) > 10 << 20);
+}
+
+#[test]
+fn a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end() {
+    let mut node = node(view(2, 1));
+    node.holdings.recover((0..20_000).map(|frame| (label(frame, 0, 1), 1)).collect());
+    let survey = Message::Survey { run: RUN, source: 1, incarnation: 1, from_frame: 0 };
+    assert_eq!(sent(&flood(&mut node, SOURCE, vec![survey.clone(); 256])).count(), 5);
+    node.receive(Time::from_secs(1), SOURCE, survey, Bytes::new());
+    assert_eq!(sent(&flood(&mut node, SOURCE, [])).count(), 1);
+}
+
+#[test]
+fn a_survey_lists_all_the_blocks_of_its_source_and_no_others() {
+    let labels = (0..40).flat_map(|frame| (0..5).map(move |source| (frame, source)));
+    let labels = labels
+        .filter(|&(frame, source)| frame >> source & 1 == 1)
+        .map(|(frame, source)| label(frame, source, 1));
+    let mut node = node(view(5, 1));
+    node.holdings.recover(labels.clone().map(|label| (label, 1)).collect());
+    for source in 0..5 {
+        let effects =
+            flood(&mut node, SOURCE, [Message::Survey { run: RUN, source, incarnation: 1, from_frame: 3 }]);
+        let Some(Message::Surveyed { page, .. }) = sent(&effects).next() else { panic!("it did not answer") };
+        let is_due = |it: &Label| matches!(it.key, Key::Input { frame: 3.., source: its } if its == source);
+        assert!(page.items.iter().map(|(item, _)| item.label).eq(labels.clone().filter(is_due)));
+    }
+}
