@@ -8,7 +8,12 @@ use retune_graph::{
     Builder, Definition, Edge, Elem, Fault, Firing, Graph, Op, Position, Program, Shape, StageId,
 };
 
-use crate::view::{Dealing, Member, PlanEntry, Profile, Run, RunId, View};
+use crate::Secret;
+use crate::view::{Adopted, Dealing, Member, PlanEntry, Profile, Run, RunId, SourceEntry, View};
+
+pub const RUN: RunId = RunId(1);
+pub const FRAME: u64 = 8;
+pub const SECRET: Secret = Secret([7; 16]);
 
 #[derive(Debug)]
 struct Idle;
@@ -51,5 +56,15 @@ pub fn view() -> View {
     plans.log.push(PlanEntry { epoch: 1, since: 1, cut: Position(0), plan, revision: 0, held: false });
     plans.basis = Vec::from_iter((0..3).map(NodeId));
     view.roster.edit(1).0 = vec![Member::new(Profile::default(), 1, 1); 3];
+    view
+}
+
+/// The same run with no nodes and no plan. Each source is in its first incarnation, and may write so many frames.
+pub fn view_with_sources(sources: usize, frames: u64) -> View {
+    let mut source = SourceEntry { incarnation: 1, opener: SECRET.hash(), ..SourceEntry::new(0, 0..1) };
+    source.adoptions.push(1, Adopted::default());
+    let mut view = View { run: view().run, ..View::default() };
+    *view.sources.edit(1) = vec![source; sources];
+    view.marks.edit(1).limit = Position(frames * FRAME);
     view
 }

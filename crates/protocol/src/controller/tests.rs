@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use super::*;
 use crate::Right;
+use crate::fixture::{FRAME, RUN, SECRET, build, view_with_sources as view};
 use crate::request::Adoption;
-use crate::testing::{FRAME, RUN, SECRET, build, view};
 use crate::view::Adopted;
 
 const FRAMES: u64 = 10_000;
