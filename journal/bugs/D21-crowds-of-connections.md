@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
 
 ## How it showed
 
@@ -22,7 +22,6 @@ Idle buffers give way to what is counted, and the heap is trimmed when a crowd h
 
 `clients_may_have_fewer_seats_than_members` and `the_memory_of_unfinished_handshakes_is_counted_until_they_end` in `net/tests/main/quotas.rs`.
 The trimming and the idle buffers have no test but the check itself.
-Each test was seen to fail with its part of the fix switched off.
 
 ## Cost
 
