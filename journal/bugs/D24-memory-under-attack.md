@@ -1,0 +1,30 @@
+# D24: attacks still take a small node up to a fifth beyond its memory
+
+## Status
+
+Open, with no marked test. No run showed memory that kept growing.
+
+## How it showed
+
+In [the check of the rights](../rights-check.md), nodes of 128 MiB with full caches peaked at 118 MiB with no attacker. They reached 130 MiB under `watch`, 139 to 143 MiB under each other right, and 153 MiB under all four at once.
+The worst shapes were unread answers on many connections, slivers of old blocks, and tasks that are asked for and cancelled.
+
+## Cause
+
+Not traced. An answer that waits in encrypted form is in memory twice, and is counted once. What the heap keeps of standing requests is not counted either. Larger nodes were not measured.
+
+## Fix
+
+None, beyond [D17](D17-unread-replies.md), [D18](D18-fetches.md), [D19](D19-ballots-of-many-sources.md) and [D21](D21-crowds-of-connections.md).
+
+## Tests
+
+None in the suite. `python checks/rights all` shows it once the trailing reader has filled the caches.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing more was tried, for want of time.
