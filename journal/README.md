@@ -82,6 +82,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [The harness](harness.md): a load that is never the bottleneck, and faults from outside.
 - [Failures on real processes](failures.md): what the simulator could not see.
 - [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.
+- [Attacking each right](rights-check.md): half an hour under each, eight bugs fixed, and two left.
 - [Tests that must not fail by chance](tests-and-chance.md): what that cost in strictness, and what was won back.
 - [The baseline](baseline.md): the first whole version, against which later ones are measured.
 - [On real machines](real-machines.md): rates and faults beyond one host.
