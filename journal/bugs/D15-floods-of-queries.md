@@ -14,12 +14,13 @@ A query of a few bytes can take milliseconds. Each connection could have 128 wai
 
 ## Fix
 
-Queries wait in a queue for each right (`controller/queries.rs`), and are answered one at a time as the shell polls. The time from one to the next, which includes encoding the reply, is charged to a token bucket.
+Clients' queries wait in a queue for each right (`controller/queries.rs`), and are answered one at a time as the shell polls. The time from one to the next, which includes encoding the reply, is charged to a token bucket.
 Each right but a member's gets a fifth of the leader's time, and 32 MiB for its queue.
 
 ## Tests
 
 `a_flood_of_queries_is_answered_in_short_turns_and_holds_up_no_other_right` in `controller/tests.rs`. Under the same attack, `many_readers`, the longest gap was then 0.3 s and the slowest order took 1.3 s.
+Each test was seen to fail with its part of the fix switched off.
 
 ## Cost
 

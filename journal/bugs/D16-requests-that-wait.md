@@ -20,6 +20,7 @@ A mark or an adoption is checked against the view's budget only as it acts. The 
 ## Tests
 
 `a_mark_that_waits_costs_no_more_beside_many_sources` and `large_requests_that_wait_take_a_bounded_memory` in `controller/tests.rs`.
+Each test was seen to fail with its part of the fix switched off.
 
 ## Cost
 

@@ -24,6 +24,7 @@ What waited in encrypted form, up to 256 KiB a link, was not counted at all. And
 
 `many_clients_that_each_leave_a_little_unread_are_held_to_the_same_limit` in `net/tests/main/quotas.rs`, and `a_flood_of_questions_does_not_have_the_view_encoded_without_end` in `node/tests.rs`.
 The counting of encrypted bytes has no test of its own.
+Each test was seen to fail with its part of the fix switched off.
 
 ## Cost
 

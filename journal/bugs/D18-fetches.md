@@ -22,6 +22,7 @@ and their replies count as unread answers. Members' requests for tables are serv
 ## Tests
 
 `a_watchers_fetches_take_the_disk_neither_from_tasks_nor_from_a_source` and `a_member_that_fetches_a_backlog_gets_all_of_it_and_no_faster_than_it_reads` in `node/tests.rs`. Under the same offers a node then peaked at 130 MiB.
+Each test was seen to fail with its part of the fix switched off.
 
 ## Cost
 

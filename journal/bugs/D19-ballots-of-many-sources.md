@@ -19,6 +19,7 @@ Once it remembers as many blocks as a right may have standing requests, it votes
 ## Tests
 
 `many_sources_cannot_fill_a_juror_with_ballots_beyond_the_limit` in `node/tests.rs`.
+Each test was seen to fail with its part of the fix switched off.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A notice with more runs or linked gateways than a real one can have, or an addre
 ## Tests
 
 `a_notice_that_is_larger_than_any_real_one_is_not_kept` in `gateway/pool/tests.rs`.
+Each test was seen to fail with its part of the fix switched off.
 
 ## Cost
 

@@ -22,6 +22,7 @@ Idle buffers give way to what is counted, and the heap is trimmed when a crowd h
 
 `clients_may_have_fewer_seats_than_members` and `the_memory_of_unfinished_handshakes_is_counted_until_they_end` in `net/tests/main/quotas.rs`.
 The trimming and the idle buffers have no test but the check itself.
+Each test was seen to fail with its part of the fix switched off.
 
 ## Cost
 

@@ -19,6 +19,7 @@ A survey looks up only its own source's place in each frame, and a right may hav
 ## Tests
 
 `a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end` in `node/tests.rs`. `a_survey_lists_all_the_blocks_of_its_source_and_no_others` checks the search.
+The first was seen to fail with its part of the fix switched off.
 
 ## Cost
 

@@ -352,7 +352,7 @@ impl Controller {
         if census.is_conclusive() && !was_conclusive {
             self.end_leases();
             self.retry_pending();
-            self.release_confirmed();
+            self.release_for_census();
         }
     }
 }

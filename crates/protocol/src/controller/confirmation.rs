@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::log::edit;
 use super::{Controller, Pending, TICK};
 use crate::request::{Reply, Request};
-use crate::{Message, Time};
+use crate::{Message, Right, Time};
 
 /// So many commits are made at once for callers who change nothing. After that they share one for each tick.
 const BURST: u32 = 40;
@@ -44,11 +44,14 @@ impl Controller {
             Request::Probe { .. } => self.term_began,
             _ => self.confirmation(),
         };
-        let is_due = version <= self.log.committed.version();
-        self.queries.hold(self.right_of(query.link), version, query, is_due);
+        let (right, is_due) = (self.right_of(query.link), version <= self.log.committed.version());
+        self.queries.hold(right, version, query, is_due && right != Right::Member);
+        if is_due && right == Right::Member {
+            self.release_confirmed();
+        }
     }
 
-    /// Gives out the first views that need wait no longer, and lets such queries take their turn.
+    /// Gives out the first views that need wait no longer, and the answers to such queries of members. Others wait their turn.
     pub(super) fn release_confirmed(&mut self) {
         let committed = self.log.committed.version();
         let released = self.callers.iter_mut().filter_map(|(&link, caller)| {
@@ -57,24 +60,34 @@ impl Controller {
         released.collect::<Vec<_>>().into_iter().for_each(|link| self.tell(link));
 
         let is_hung = committed >= self.term_began && self.is_store_hung();
-        self.queries.release(|version, request| {
+        self.queries.release(|_, version, request| {
             version <= committed || (is_hung && matches!(request, Request::LatestStatus))
         });
+        while let Some((version, query)) = self.queries.next_of(Right::Member) {
+            self.answer(Right::Member, version, query);
+        }
     }
 
-    /// Takes up the query whose turn it is, and returns whether there was one. An answer is made only now, so that it
-    /// shows every request that had acted on the draft when it was asked for.
+    /// Lets the metered queries see a census before the next begins. Their turn comes only after the tick that begins it.
+    pub(super) fn release_for_census(&mut self) {
+        let committed = self.log.committed.version();
+        self.queries.release(|right, version, _| right != Right::Member && version <= committed);
+    }
+
+    /// Takes up the query whose turn it is, and returns whether there was one.
     pub(super) fn answer_query(&mut self, now: Time) -> bool {
-        let Some((right, version, mut query)) = self.queries.next(now) else { return false };
+        self.queries.next(now).map(|(right, version, query)| self.answer(right, version, query)).is_some()
+    }
+
+    /// An answer is made only now, so that it shows every request that had acted on the draft when it was asked for.
+    fn answer(&mut self, right: Right, version: u64, mut query: Pending) {
         let Some(mut reply) = self.carry_out(&mut query).transpose() else {
-            self.queries.hold(right, version, query, false);
-            return true;
+            return self.queries.hold(right, version, query, false);
         };
         if let Ok(Reply::Status(status)) = &mut reply {
             status.confirmed = version <= self.log.committed.version();
         }
         self.tell(query.link);
         self.send(query.link, Message::Reply { id: query.id, reply: Box::new(reply) });
-        true
     }
 }

@@ -57,26 +57,33 @@ impl Queries {
         if is_due { queue.due.push_back((version, query)) } else { queue.held.push((version, query)) }
     }
 
-    pub fn release(&mut self, is_due: impl Fn(u64, &Request) -> bool) {
-        for Queue { held, due, .. } in self.queues.values_mut() {
-            due.extend(held.extract_if(.., |(version, query)| is_due(*version, &query.request)));
+    pub fn release(&mut self, is_due: impl Fn(Right, u64, &Request) -> bool) {
+        for (&right, Queue { held, due, .. }) in &mut self.queues {
+            due.extend(held.extract_if(.., |(version, query)| is_due(right, *version, &query.request)));
         }
     }
 
     /// The next to answer. All the time until the following call is charged for it, so call until there is none.
     pub fn next(&mut self, now: Time) -> Option<(Right, u64, Pending)> {
-        if let Some((right, began)) = self.unpaid.take().filter(|&(right, _)| right != Right::Member) {
+        if let Some((right, began)) = self.unpaid.take() {
             let queue = self.queues.entry(right).or_default();
             queue.full_at = queue.full_at.max(began) + now.saturating_sub(began).min(MAX_CHARGE) * TIME_PARTS;
         }
         self.drop_orphans();
         let has_turn = |queue: &Queue| !queue.due.is_empty() && queue.full_at <= now + BURST;
-        let (&right, queue) = self.queues.iter_mut().rfind(|(_, queue)| has_turn(queue))?;
+        let (&right, _) = self.queues.iter().rfind(|(_, queue)| has_turn(queue))?;
+        self.unpaid = Some((right, now));
+        self.next_of(right).map(|(version, query)| (right, version, query))
+    }
+
+    /// The next of one right, free of charge.
+    pub fn next_of(&mut self, right: Right) -> Option<(u64, Pending)> {
+        self.drop_orphans();
+        let queue = self.queues.get_mut(&right)?;
         let (version, query) = queue.due.pop_front()?;
         queue.bytes -= query.request.waiting_bytes();
         self.counts.entry(query.link).and_modify(|count| *count -= 1);
-        self.unpaid = Some((right, now));
-        Some((right, version, query))
+        Some((version, query))
     }
 
     /// Its queries are dropped later, so that a crowd which goes at once costs one pass over them.
