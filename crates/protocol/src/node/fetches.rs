@@ -12,6 +12,7 @@ use super::holdings::Holdings;
 use crate::block::{Key, Label};
 use crate::limits::{MAX_FETCHES, MAX_MEMBER_FETCHES};
 use crate::report::DiskCondition;
+use crate::settings::FETCHES_IN_FLIGHT;
 use crate::view::RunId;
 use crate::{Footprint, Link, Message, Right};
 
@@ -61,7 +62,9 @@ impl Node {
         };
         let is_held = self.is_current(run) && self.holdings.held.contains_key(&key);
         let waiting = &mut self.fetches.0.entry(right).or_default().waiting;
-        if is_held && waiting.len() < max_waiting {
+        // A node that restores a backlog, or is paused, must not keep out a source that has a few blocks to adopt.
+        let asks_little = || waiting.iter().filter(|it| it.1 == from).nth(FETCHES_IN_FLIGHT - 1).is_none();
+        if is_held && (waiting.len() < max_waiting || (right == Some(Right::Member) && asks_little())) {
             waiting.insert((key, from));
         } else {
             self.up.send(from, Message::Missing { key });

@@ -85,6 +85,29 @@ fn a_member_that_fetches_a_backlog_gets_all_of_it_and_no_faster_than_it_reads() 
 }
 
 #[test]
+fn a_member_that_reads_nothing_keeps_no_block_from_a_source_or_another_member() {
+    let (mut node, body) = (node_with_blocks(1200), Bytes::from(vec![0; BLOCK_BYTES]));
+    let mut fetch = |link, frames| {
+        let (mut effects, mut unread) = (flood(&mut node, link, fetches(frames)), Vec::new());
+        while !effects.is_empty() {
+            for label in reads(&effects) {
+                node.handle(Time::ZERO, Event::Read(label, Ok(body.clone())));
+            }
+            unread.append(&mut effects);
+            effects = flood(&mut node, link, []);
+        }
+        unread
+    };
+    let _unread = [fetch(MEMBER, 0..100), fetch(MEMBER, 100..1190)];
+    for (link, frame) in [(SOURCE, 1198), (Link::Caller(3), 1199)] {
+        let effects = fetch(link, frame..frame + 1);
+        let is_it =
+            |it: &Message| matches!(it, Message::Fetched(it) if it.label == label(frame, 0, BLOCK_BYTES));
+        assert!(sent(&effects).any(is_it));
+    }
+}
+
+#[test]
 fn many_sources_cannot_fill_a_juror_with_ballots_beyond_the_limit() {
     let (sources, limit) = (200, 2);
     let mut node = node(view(sources, limit));
@@ -117,7 +140,8 @@ fn a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end() {
     let mut node = node(view(2, 1));
     node.holdings.recover((0..20_000).map(|frame| (label(frame, 0, 1), 1)).collect());
     let survey = Message::Survey { run: RUN, source: 1, incarnation: 1, from_frame: 0 };
-    assert!((1..10).contains(&sent(&flood(&mut node, SOURCE, vec![survey.clone(); 256])).count()));
+    // Each takes 19,999 lookups, so five leave a little of the 100,000 that are saved up.
+    assert_eq!(sent(&flood(&mut node, SOURCE, vec![survey.clone(); 256])).count(), 6);
     node.receive(Time::from_secs(1), SOURCE, survey, Bytes::new());
     assert_eq!(sent(&flood(&mut node, SOURCE, [])).count(), 1);
 }
