@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, with no marked test. No output was wrong or lost.
+Open. No output was wrong or lost.
 
 ## How it showed
 
@@ -25,7 +25,8 @@ None. After the check, the queries of a crowd that is cut off were made cheaper 
 
 ## Tests
 
-None in the suite. `python checks/rights read many_names many_readers` shows it on overloaded cores.
+`test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output` in `tests/large/test_attacks.py` is marked as this bug, and runs only when named. The controller shares one core with ten busy loops.
+It was run once, on a busy machine, and failed narrowly: under `many_readers` an order took 2.6 s, against 0.2 s before. Output did not stop in that run.
 
 ## Cost
 

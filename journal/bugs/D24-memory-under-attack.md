@@ -2,7 +2,7 @@
 
 ## Status
 
-Open, with no marked test. No run showed memory that kept growing.
+Open. No run showed memory that kept growing.
 
 ## How it showed
 
@@ -19,7 +19,8 @@ None, beyond [D17](D17-unread-replies.md), [D18](D18-fetches.md), [D19](D19-ball
 
 ## Tests
 
-None in the suite. `python checks/rights all` shows it once the trailing reader has filled the caches.
+`test_nodes_keep_to_their_memory_under_all_rights_at_once` in `tests/large/test_attacks.py` is marked as this bug, and runs only when named.
+It was run once, and failed: a node of 128 MiB went from 59 to 140 MiB.
 
 ## Cost
 

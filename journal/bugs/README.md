@@ -19,6 +19,8 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
+| [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output |
+| [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |
@@ -131,6 +133,14 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [D11](D11-guests-and-compiling.md) | Guests' allowances added up, and compiling had no limit |
 | [D12](D12-flood-of-strangers.md) | A lasting flood of strangers kept a slow caller out of HTTP |
 | [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory |
+| [D15](D15-floods-of-queries.md) | A flood of queries stopped the controller, and with it output |
+| [D16](D16-requests-that-wait.md) | Requests that wait kept the controller busy, and had no limit in bytes |
+| [D17](D17-unread-replies.md) | Replies that many connections left unread had no common limit |
+| [D18](D18-fetches.md) | Requests for whole blocks took a node far beyond its memory |
+| [D19](D19-ballots-of-many-sources.md) | The ballots of many sources took a juror beyond its memory |
+| [D20](D20-huge-notices.md) | Huge notices filled a gateway's memory |
+| [D21](D21-crowds-of-connections.md) | A crowd's connections took a node beyond its memory |
+| [D22](D22-surveys.md) | A flood of surveys made nodes fall silent |
 | [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host |
 | [E2](E2-state-evicted-in-a-switch.md) | Large state in tight memory is evicted and replayed |
 | [E3](E3-old-plan-retired-too-soon.md) | The old plan goes while it still serves a reader |
