@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md).
 
 ## How it showed
 
@@ -29,3 +29,8 @@ The probes of gateways with `feed` share that fifth, and so do all honest querie
 ## What was tried and failed
 
 At first the queries of each lost connection were dropped in a pass of their own. On a starved machine, orders then took up to 10 s while a crowd was cut off. They are now dropped together.
+
+## Attacks
+
+Only read, by a second reader. An answer is still made after its commit, and later than before, so it is no staler ([A9](A9-deposed-leader.md)). A query is dropped only with its link, whose caller asks again.
+The charge is by the clock: a controller that is descheduled in mid-answer makes that right's queries, and so gateways' probes, wait up to 0.9 s more.

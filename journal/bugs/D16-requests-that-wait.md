@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md).
 
 ## How it showed
 
@@ -29,3 +29,7 @@ An adoption that does not fit the view is refused after its census, and no longe
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read, by a second reader. Both checks of size still come before any edit of the view. The 8,192 waiting requests that `feed` may have take half of its 32 MiB, unless they carry notes or strays.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md).
 
 ## How it showed
 
@@ -33,3 +33,8 @@ A slow client can be cut off with less unread than before, if its right is over 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read, by a second reader. A slow reader is cut off only while its right is over the limit, and with more than 16 KiB of small replies unread. Bodies of over 2 KiB do not count towards that.
+A crowd of honest readers on slow links can reach it. They dial again, and lose only time. A view or a deal that is not sent is asked for again.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md).
 
 ## How it showed
 
@@ -31,3 +31,11 @@ Blocks that are fetched from a disk come one after another. A hostile source can
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+A second reader broke it for honest callers. A node that restores a backlog, or is paused while it does, could hold all 1,024 places of the members. Without credentials a restarted source is a member, and its adoption then waited for that node.
+Now a member with fewer than four requests waiting always has a place. `a_member_that_reads_nothing_keeps_no_block_from_a_source_or_another_member` failed before that.
+
+Only read: whoever is refused or dropped asks again. The oldest frames are read first, so a source can wait for a disk that is busy with another node's backlog. A read that hangs holds up the right's other reads at that node.
+A source with `feed`, whose blocks are larger than a 64th of a node's memory, gets one from that node for each retry, which is every half second.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md).
 
 ## How it showed
 
@@ -28,3 +28,7 @@ With that many blocks open, a source that hears of a new limit before its jurors
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read, by a second reader. An honest source puts only frames before its own limit to the vote, and rounds that as the juror does. So however many sources there are, only a juror with an older view refuses, and it is asked again after 20 ms.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md).
 
 ## How it showed
 
@@ -28,3 +28,7 @@ None. A notice is still decoded before it is refused, one at a time, so the same
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+Only read, by a second reader. A gateway makes its notices with the same limit on runs, and has no more peers than a notice may list, so no real one is refused.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md).
 
 ## How it showed
 
@@ -31,3 +31,8 @@ A node takes a quarter as many clients with credentials as before: 1,000 sources
 ## What was tried and failed
 
 Counting 24 KiB, with the old number of connections, still let a node reach 157 MiB.
+
+## Attacks
+
+Only read, by a second reader. The most sources that the documents tell of, 256, need nodes of 64 MiB. `submit` does not check this.
+A source beyond a node's seats is dropped and dials again for ever, and only that node's log says why. Clusters without credentials keep their seats.

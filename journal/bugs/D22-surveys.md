@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md). No second reader has attacked the fix.
+Fixed. It was found by [the check of the rights](../rights-check.md).
 
 ## How it showed
 
@@ -28,3 +28,8 @@ Sources with `feed` that restart behind a backlog of over 100,000 blocks on one 
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+A second reader made the test's count exact again, after it had been eased to a range. It reads no clock, and without the charge all 256 surveys would be answered.
+Only read: a survey that gets no answer has still raised the fence, and is made again after half a second.
