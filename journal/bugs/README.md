@@ -141,6 +141,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [D20](D20-huge-notices.md) | Huge notices filled a gateway's memory |
 | [D21](D21-crowds-of-connections.md) | A crowd's connections took a node beyond its memory |
 | [D22](D22-surveys.md) | A flood of surveys made nodes fall silent |
+| [D25](D25-lying-reader-keeps-an-old-plan.md) | A lying reader kept an old plan for ever, and put off drains and switches |
 | [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host |
 | [E2](E2-state-evicted-in-a-switch.md) | Large state in tight memory is evicted and replayed |
 | [E3](E3-old-plan-retired-too-soon.md) | The old plan goes while it still serves a reader |
