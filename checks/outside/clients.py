@@ -74,7 +74,7 @@ def reader(output):
     )
     log("reading", position=opened.position, asked=start, missed=list(opened.missed))
     while True:
-        while name == "trailing" and board["due"] - board[slot] < 6 * settings["rate"] * model.FRAME:
+        while name == "trailing" and board["due"] - board[slot] < settings["trail"] * settings["rate"] * model.FRAME:
             time.sleep(0.02)
         told = len(opened.missed)
         if (tokens := next(opened, None)) is None:

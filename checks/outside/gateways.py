@@ -1,6 +1,8 @@
 """A run whose input comes as SPEAD, through a gateway and its standby for each half of an array. Also its scene, clients and judge."""
 
 import contextlib
+import json
+import random
 import socket
 import struct
 import sys
@@ -11,12 +13,13 @@ import numpy as np
 import record
 import retune
 from judge import Judge
+from machine import RETUNE
 from scenes import scene
-from trial import Trial, eventually
+from trial import Trial, background, eventually
 
 ANTENNAS, HEAP, STRETCH, RATE, PORT = 8, 2048, 64, 50_000, 7148
 PAIRS = [["gateway0", "gateway1"], ["gateway2", "gateway3"]]
-ARRAY_SCENES = ("array", "pooling")
+ARRAY_SCENES = ("array", "pooling", "skewed")
 PROGRAM = f"""frame = 4096
 [parameters]
 sample_rate = {RATE}
@@ -43,13 +46,13 @@ class ArrayTrial(Trial):
         self.readers = self.holders = ["samples", "flags"]
         flags = [f"--subscription={name}={name}" for name in self.readers]
         assert self.order("submit", self.folder / "array.toml", *flags).ok, "the program was refused"
+        right = "keys/feed.toml" if self.settings.credentials else "cluster.toml"
+        feeder = [RETUNE, "-c", self.folder / right]
         for half, pair in enumerate(PAIRS):
             for name in pair:
                 flags = f"--listen {self.machine.address(name)}:{PORT} --slice antenna={4 * half}..{4 * half + 4} --wait {self.settings.wait}"
                 flags += f" --link {self.machine.address(name)}:{PORT}"  # Where a cut can find it.
-                self.machine.start(
-                    name, [*self.machine.retune, "gateway", "antennas", *flags.split(), "--report", "1"]
-                )
+                self.machine.start(name, [*feeder, "gateway", "antennas", *flags.split(), "--report", "1"])
                 self.await_listening(name, 0)
         addresses = [self.machine.address(name) for pair in PAIRS for name in pair]
         for name, *arguments in ["samples"], ["flags"], ["digitisers", *addresses]:
@@ -132,6 +135,19 @@ def pooling(t):
     t.catches_up()
 
 
+@scene(wait=[0.2, 1], nodes=4, tune=True, seconds=60, credentials=[True, False], clocks=True, skew=[100, 1024])
+def skewed(t):
+    """As `array`, but the first digitiser's clock is `skew` heaps ahead, and the gateways' times of day step."""
+
+    def step_clocks(dice):
+        while not time.sleep(dice.uniform(1, 4)):
+            seconds = dice.choice([-1, 1]) * dice.choice([5, 40, 86_400, 10**9])
+            t.machine.set_clock(dice.choice(dice.choice(PAIRS)), seconds)
+
+    background(step_clocks, random.Random(t.settings.seed))
+    array(t)
+
+
 @contextlib.contextmanager
 def unheard(t, antennas):
     t.log("fault", fault="unheard", victims=list(antennas), arguments=list(antennas.values()), aimed=False)
@@ -145,19 +161,22 @@ def unheard(t, antennas):
 def digitisers(*addresses):
     """Sends by the clock. The board has a bit for each antenna that a gateway is not to hear."""
     senders, began = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(ANTENNAS)], time.monotonic()
+    skew = json.loads((folder / "settings.json").read_text()).get("skew", 0)
     for heap in range(2**30):
         time.sleep(max(0, began + heap * HEAP / RATE - time.monotonic()))
         samples, unheard = voltages(heap), [int(board[f"gateway{index}"]) for index in range(4)]
         for antenna, sender in enumerate(senders):
-            items = {1: heap + 1, 2: 2 * HEAP, 3: 0, 4: 2 * HEAP, 0x1600: heap * HEAP, 0x3101: antenna}
+            stamp = heap + skew * (antenna == 0)
+            items = {1: heap + 1, 2: 2 * HEAP, 3: 0, 4: 2 * HEAP, 0x1600: stamp * HEAP, 0x3101: antenna}
             words = [1 << 63 | item << 48 | value for item, value in items.items()] + [0x3300 << 48]
-            packet = struct.pack(">4B2H7Q", 0x53, 4, 2, 6, 0, 7, *words) + samples[:, antenna].tobytes()
+            packet = struct.pack(">4B2H7Q", 0x53, 4, 2, 6, 0, 7, *words)
+            packet += (samples if stamp == heap else voltages(stamp))[:, antenna].tobytes()
             hearers = [
                 index
                 for index in range(4)
                 if index // 2 == antenna // 4 and not unheard[index] >> antenna & 1
             ]
-            if not hearers:
+            if not hearers or stamp != heap:
                 log("withheld", heap=heap, antenna=antenna)
             for index in hearers:
                 sender.sendto(packet, (addresses[index], PORT))

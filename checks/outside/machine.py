@@ -4,11 +4,13 @@ Each process has a group id of its own, by which the firewall knows who dialled,
 """
 
 import contextlib
+import fcntl
 import hashlib
 import os
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import threading
 import time
@@ -18,6 +20,7 @@ from pathlib import Path
 RETUNE = os.environ.get("RETUNE", "retune")
 SHIM = Path(__file__).absolute().parents[2] / "tests/regressions/shims/faulty_disk.c"
 CLOCK = Path(__file__).absolute().with_name("stepped_clock.c")
+EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
 
 def shell(line, text=None):
@@ -42,7 +45,7 @@ def has_failed(process, seconds):
 
 
 class Machine:
-    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, credentials, **_):
+    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, credentials, hosts, power, **_):
         self.allowances, self.clocks = (
             defaultdict(lambda: {"memory": memory << 20, "disk": disk << 20}),
             clocks,
@@ -51,12 +54,18 @@ class Machine:
         self.ids, self.commands, self.processes, self.links, self.peaks = {}, {}, {}, {}, {}
         self.lock = threading.RLock()
         self.nodes = [f"node{index}" for index in range(nodes)]
+        self.hosts = {name: f"host{index % (hosts or nodes)}" for index, name in enumerate(self.nodes)}
         self.members = [f"etcd{index}" for index in range(3 * etcd)]
         self.controllers = [f"controller{index}" for index in range(3 if etcd else 1)]
         shell(f"mkdir {self.data} && mount -t tmpfs none {self.data} && ip link set lo up mtu 9000")
+        self.mount = f"mount -o loop,discard {self.data}.memory/image {self.data}"
+        if power:
+            shell(f"mkdir {self.data}.memory && mount -t tmpfs none {self.data}.memory")
+            shell(f"mkfs.ext4 -q {self.data}.memory/image 8G && {self.mount}")
         shell(
             f"tc qdisc add dev lo root handle 1: htb && cc -shared -fPIC -o {self.data}/shim.so {SHIM} {CLOCK if clocks else ''} -ldl"
         )
+        shell(f"sync -f {self.data}")
         self.apply_links()
         member = self.make_credentials() if credentials else 'name = "check"\n'
         for index in range(4):  # New clients do not all try the controllers in the same order.
@@ -125,13 +134,13 @@ class Machine:
             name,
             [
                 *self.retune,
-                *f"node --name {name} --host {name} --dir {self.data / name} --cores 1 "
-                f"--listen {self.address(name)}:7401 {allowances}".split(),
+                *f"node --name {name} --host {self.hosts.get(name, name)} --dir {self.data / name} "
+                f"--cores 1 --listen {self.address(name)}:7401 {allowances}".split(),
             ],
         )
 
     def start(self, name, command=None):
-        is_shimmed = name in self.nodes or self.clocks and name in self.controllers
+        is_shimmed = name in self.nodes or self.clocks and name.startswith(("controller", "gateway"))
         shim = {
             "LD_PRELOAD": f"{self.data}/shim.so",
             "DISK_FLAGS": f"{self.data / name}",
@@ -250,6 +259,19 @@ class Machine:
 
     def killed(self, names):
         self.kill(*names)
+        yield
+        for name in names:
+            self.start(name)
+
+    def powerless(self, names):
+        """These must be all that use the disk, and what they had not synced is lost."""
+        with self.lock:
+            send([self.processes[name] for name in names if name in self.processes], signal.SIGSTOP)
+            handle = os.open(self.data, os.O_RDONLY)
+            fcntl.ioctl(handle, EXT4_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+            os.close(handle)
+            self.kill(*names)
+            shell(f"umount {self.data} && {self.mount}")
         yield
         for name in names:
             self.start(name)

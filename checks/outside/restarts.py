@@ -4,7 +4,7 @@ import contextlib
 import time
 
 import model
-from scenes import scene
+from scenes import scene, storm
 from trial import eventually
 
 
@@ -102,3 +102,76 @@ def burst(t):
             "the old plan leaves within 20 s",
         )
     t.finish([7, 44])
+
+
+STORMY = {"seconds": 70, "flushes": True, "force": True, "tempo": 2}
+
+
+@scene(**STORMY, credentials=True, nodes=[3, 4, 5, 6], etcd=[True, False], chains=[None, False])
+def jury(t):
+    """A storm in which clients have only their own rights."""
+    storm(t)
+
+
+@scene(
+    **STORMY,
+    etcd=False,
+    nodes=[3, 4],
+    memory=[72, 80],
+    disk=[192, 1024],
+    lanes=128,
+    rate=10,
+    state=True,
+    chains=[None, True],
+    readers="who,plain,loop,trailing",
+    trails="loop",
+    trail=[1, 1, 2],
+)
+def spill(t):
+    """A storm in so little memory that what state has made for a trailing reader must go to the disks."""
+    storm(t)
+
+
+@scene(credentials=True, nodes=[4, 6], hosts=[2, 3], flushes=True, force=True, readers="who,plain,loop")
+def hosts(t):
+    """Clients have only their own rights. Whole hosts die, sleep, lose their disks or are cut off, and one stays away."""
+    t.operate("switches", "updates")
+    for turn in range(5):
+        if not t.expect([17], eventually(t.is_all_clear, 30), "status is all clear within 30 s"):
+            break
+        time.sleep(3)
+        host = t.machine.hosts[t.dice.choice(t.nodes)]
+        lost = [name for name in t.nodes if t.machine.hosts[name] == host]
+        faults = [("killed", lost), ("paused", lost), ("cut", lost, t.others(*lost))]
+        if turn == 4:
+            t.for_good(*t.dice.choice(faults))
+            break
+        with contextlib.ExitStack() as held:
+            emptied = [("lost_disk", [name]) for name in lost]
+            singles = [[each] for each in [*faults, ("cut", lost, [t.leader()])]]
+            for fault in t.dice.choice([*singles, emptied]):
+                held.enter_context(t.fault(*fault))
+            time.sleep(t.dice.uniform(1, 6))
+    t.expect([12, 37], t.flows(), "output flows without a host")
+    t.finish([12, 37])
+
+
+@scene(power=True, credentials=[True, False], etcd=[True, False], nodes=[3, 4, 5], flushes=True, force=True)
+def blackout(t):
+    """Again and again the power is cut, perhaps behind a backlog, or with a node cut off. The sources may outlive it."""
+    t.operate("switches", "updates")
+    for _ in range(6):
+        one = [t.dice.choice(t.nodes)]
+        before = [("killed", t.readers), ("cut", one, t.others(*one)), ("cut", one, t.sources)]
+        time.sleep(t.dice.uniform(0, 3))
+        with contextlib.ExitStack() as held:
+            for fault in t.dice.sample(before, t.dice.randrange(3)):
+                held.enter_context(t.fault(*fault))
+            time.sleep(t.dice.uniform(0.1, 3))
+            with t.fault("powerless", t.nodes + t.controllers + t.members + t.sources * t.dice.randrange(2)):
+                time.sleep(0.5)
+        acked = min(t.board["acked0"], t.board["acked1"])
+        goes_on = eventually(lambda at=acked: t.output() > at + 4 * model.FRAME, 40)
+        if not t.expect([15, 37], goes_on, "the stream goes on within 40 s of a power cut"):
+            return t.finish([], 0)
+    t.finish([15, 37])

@@ -38,6 +38,10 @@ def draw(name, seed):
         "clocks": False,
         "files": False,
         "credentials": False,
+        "hosts": 0,
+        "power": False,
+        "trails": "plain",
+        "trail": 6,
     }
     dice = random.Random(seed)
     return {

@@ -68,7 +68,8 @@ class Trial:
         """Submits the program, on the disks that a refusal names if need be, and starts its clients."""
         folder, settings = self.folder, vars(self.settings)
         model.write_programs(folder, **settings)
-        outputs = {"who": "who", "plain": "plain", "loop": "loop", "trailing": "plain", "casual": "plain"}
+        outputs = {"who": "who", "plain": "plain", "loop": "loop", "casual": "plain"}
+        outputs["trailing"] = settings["trails"]
         self.readers = [
             name for name in settings["readers"].split(",") if name != "loop" or settings["state"]
         ]
