@@ -1,5 +1,7 @@
 """Gateways and sources with only the right to feed need a jury, and ride out the faults that a member does."""
 
+import subprocess
+
 import numpy as np
 import pytest
 
@@ -81,4 +83,25 @@ def test_a_source_goes_on_after_the_loss_of_one_of_two_hosts(bed):
         stop(bed, name)
     reader, feeding = Reader(cluster, expected=tokens), Call(lambda: (source.send(tokens), source.close()))
     assert feeding.ends_within(SECONDS) and not feeding.error, bed.waiting_for()
+    assert reader.call.ends_within(SECONDS) and reader.tokens == len(tokens) and reader.is_exact
+
+
+@pytest.mark.open_bug("C49", timing=True)
+def test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away(bed):
+    cluster, tokens = bed.start(5, credentials=True), noise(40 * 1024, 4)
+    cluster.submit(bed.copying(frame=1024, lanes=4), tune=False)
+    source, gone = retune.Cluster(bed.folder / "feed.toml").source("x"), bed.names[:3]
+    source.send(tokens[:-1024])
+    require(eventually(lambda: mark(bed, "ingested") == len(tokens) - 1024, SECONDS), "the input to be known")
+    for name in gone:
+        stop(bed, name)
+    feeding = Call(lambda: (source.send(tokens[-1024:]), source.close()))
+    require(eventually(lambda: bed.nodes_that_are("down") == gone, SECONDS), "the nodes to be marked down")
+    for name in gone:
+        subprocess.run(bed.command("forget", name, "--accept-loss"), check=True, timeout=SECONDS)
+    feeding.ends_within(3)
+    for name in gone:
+        bed.spawn(name, bed.processes[name].args)
+    reader = Reader(cluster, expected=tokens)
+    assert feeding.ends_within(SECONDS) and not feeding.error, feeding.error
     assert reader.call.ends_within(SECONDS) and reader.tokens == len(tokens) and reader.is_exact
