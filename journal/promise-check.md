@@ -510,3 +510,32 @@ Four switches were refused in the first row, and three guests in the second.
 | the same | 51007568 | `tight`, again | none; 89% |
 
 The first 40 had 1,228 faults and 607 switches, and compared 8.2 million tokens. No other promise was broken. The worst of the other 19 runs of `tight` took 82% of its memory, and the worst of `storm` 76%. `storm` was not run again.
+
+## After juries, spilled state and snapshots that are announced ahead
+
+2027-01-05. By someone who wrote none of these fixes, with optimised debug builds, up to nine runs at a time on six cores of a machine under a load of 90 to 440. So gaps mean little here.
+**No token was wrong, no acknowledged input was lost, no node or controller died by itself, and no node exceeded its memory** (at worst 95%) **or its disk.** One new bug was found: [C49](bugs/C49-renewal-refused-after-a-write-off.md).
+
+`checks/outside` made 81 runs, with 93 GB of input, 1,375 faults and 532 switches. It compared 8.7 million tokens and 67,000 heaps. A seed's scene is the one at the seed's remainder in the row's list.
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| b2c5ebfa | 661365 to 661367 | `spill`, in a first form | none, but only one of them spilled |
+| b2c5ebfa | 3783036 to 3783047 | `spill` | none |
+| b2c5ebfa | 3045008 to 3045015 | `spill`, with `memory=72 disk=128 tempo=3` | none |
+| b2c5ebfa | 3916812 to 3916815 | `jury hosts blackout skewed` | none |
+| b2c5ebfa | 6161232 to 6161245 | `jury hosts blackout guests jury blackout skewed` | both `guests`, 6161235 and 6161242: P4 and P64, with stalls of up to 1.6 s |
+| b2c5ebfa | 10251108 to 10251119 | `tight hoard full_store least shrunk second_loss rights both_copies array pooling storm archive`, with `credentials=true` | 10251115: P42 (C49) |
+| b2c5ebfa | 1166205 to 1166207 | `both_copies`, with `credentials=true accept=false` | none |
+| b2c5ebfa | 15215238 to 15215255 | `members storm tuner signals clocks deposed etcd_disk deaf_leader rolling lasting bad_disk dead_start laggard fill leaderless hasty doubt late` | none, but 15215240 (`tuner`) gave no verdict |
+| 77b76004 | 6987022 to 6987028 | `spill jury hosts blackout crowd tuner tight` | none |
+
+`checks/promises` ran twice on b2c5ebfa at `--rate 8`, and kept every promise that it tested: seed 750707 (`feedback guests standard`, with `--faults 'power|stale|everything|storm'`), and seed 786475 (`long trailing search fixed`).
+
+- **The stalls** are like [G13](bugs/G13-switches-on-starved-cores.md). They were not traced, nor tried again on quiet cores, and they stand.
+- **No verdict.** For 25 s no `status` answered within 3 s, while output went on. The check itself took up to 7.6 s to notice those 3 s, which points at the machine.
+- **That `spill` spills** was seen through two lines of logging, which were added to the command of b2c5ebfa. In each of the second row's runs nodes wrote copies, and read 11 to 2,854 back.
+
+**What changed in the check.** The scenes `jury`, `hosts`, `spill`, `blackout` and `skewed` are new. With credentials, gateways now have only the right to feed. No limit was changed, and nor was the judge.
+
+**Not done.** `calm`, `overload`, `burst`, `slow_link` and `--spoil` were not run. In `skewed` the wrong digitiser has three sound ones beside it, so nothing staged the lone one of B25.
