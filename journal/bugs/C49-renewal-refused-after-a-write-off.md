@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It was found late, and no fix has been tried. Nothing acknowledged is lost by it, and no answer is wrong, but the source's buffer is. It came with the fix of [A22](A22-two-faced-source.md).
+Fixed. Nothing acknowledged was lost by it, and no answer was wrong, but the source's buffer was. It came with the fix of [A22](A22-two-faced-source.md).
 
 ## How it showed
 
@@ -13,19 +13,20 @@ A source that is a member keeps its buffer through the same. P51 allows such a r
 ## Cause
 
 The source has lost its jury, so it renews. `--accept-loss` lets its survey end without the absent nodes. The controller refuses an adoption that lacks acknowledged tokens (`controller/clients.rs`),
-and `Source::take_over` passes that on to the caller, even if the source has a predecessor. `Writer::resume_from` has a like refusal, for acknowledgements of which the controller had not heard.
+and `Source::take_over` passed that on to the caller, even if the source had a predecessor. `Writer::resume_from` had a like refusal, for acknowledgements of which the controller had not heard.
 
 ## Fix
 
-None. A source that has begun could keep its old writer, and survey again whenever the roster changes. Until then, do not give up nodes that may return while such a source runs.
+A source that has begun asks for no adoption that lacks what it or the view knows to be acknowledged (`source/opening.rs`). It keeps its old writer, and its survey goes on until the nodes are back
+or the floor has passed those tokens. The second refusal cannot happen any more, and is deleted.
 
 ## Tests
 
-`test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away` (`tests/regressions/clients/test_juries.py`) is marked as open. It was run once and failed, and once with a member's source, and passed.
+`test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away` (`tests/regressions/clients/test_juries.py`) failed before the fix. `a_renewal_adopts_nothing_while_...` is in `source/renewal.rs`.
 
 ## Cost
 
-None.
+If those nodes never return, such a source waits until the run is stopped, where it raised an error.
 
 ## What was tried and failed
 

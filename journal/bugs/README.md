@@ -120,6 +120,7 @@ E switches that stall output, F other broken promises, and G what was seen but n
 | [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal |
 | [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory |
 | [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory |
+| [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory |

@@ -86,7 +86,6 @@ def test_a_source_goes_on_after_the_loss_of_one_of_two_hosts(bed):
     assert reader.call.ends_within(SECONDS) and reader.tokens == len(tokens) and reader.is_exact
 
 
-@pytest.mark.open_bug("C49", timing=True)
 def test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away(bed):
     cluster, tokens = bed.start(5, credentials=True), noise(40 * 1024, 4)
     cluster.submit(bed.copying(frame=1024, lanes=4), tune=False)

@@ -40,25 +40,29 @@ impl Source {
         }
         self.survey()?;
         let Phase::Adopting(request, _) = self.phase else { return Ok(()) };
-        match granted(&mut self.up, request) {
+        let reply = match granted(&mut self.up, request) {
             // A source that has begun must not fail, and another survey is always safe.
-            Err(Failure::OutcomeUnknown) if self.predecessor.is_some() => self.adopted(Reply::SurveyAgain),
-            reply => reply?.map_or(Ok(()), |reply| self.adopted(reply)),
+            Err(Failure::OutcomeUnknown) if self.predecessor.is_some() => Some(Reply::SurveyAgain),
+            reply => reply?,
+        };
+        if let Some(reply) = reply {
+            self.adopted(reply);
         }
+        Ok(())
     }
 
-    fn adopted(&mut self, reply: Reply) -> Result<(), Failure> {
+    fn adopted(&mut self, reply: Reply) {
         if matches!(reply, Reply::SurveyAgain) && self.predecessor.is_some() {
             self.renew(true);
         } else if let Phase::Adopting(_, mut writer) =
             std::mem::replace(&mut self.phase, Phase::Opening(None))
             && !matches!(reply, Reply::SurveyAgain)
         {
-            let outcome = self.predecessor.take().map_or(Ok(()), |old| writer.resume_from(*old));
+            if let Some(old) = self.predecessor.take() {
+                writer.resume_from(*old);
+            }
             self.phase = Phase::Writing(writer);
-            return outcome;
         }
-        Ok(())
     }
 
     fn open(&mut self, run: RunId) -> Result<(), Failure> {
@@ -91,6 +95,12 @@ impl Source {
             return Ok(());
         };
         let (writer, found) = Writer::new(id.clone(), findings, up.view())?;
+        // Nodes that were given up have acknowledged tokens. A new source is refused for that. One that has begun
+        // keeps its buffer, and its survey goes on until they are back or the floor has passed those tokens.
+        let acknowledged = up.view().sources[source].acknowledged;
+        if self.predecessor.as_ref().is_some_and(|old| found.extent < old.settled.max(acknowledged)) {
+            return Ok(());
+        }
         let adoption = Adoption { found, roster, write_offs, needs_jury: id.has_jury };
         let request = up.request(Request::Adopt { run, source, incarnation, adoption, secret });
         self.phase = Phase::Adopting(request, Box::new(writer));

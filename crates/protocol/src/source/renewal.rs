@@ -137,6 +137,15 @@ mod tests {
     }
 
     #[test]
+    fn a_renewal_adopts_nothing_while_acknowledged_tokens_are_missing() {
+        let mut source = renewing();
+        source.up.outlook.view.sources.edit(1)[0].acknowledged = 1;
+        answer(&mut source, (2, SECRET), Reply::Opened { source: 0, incarnation: 2 });
+        assert!(matches!(source.phase, Phase::Surveying(..)));
+        assert!(source.failure().is_none() && source.found().is_some());
+    }
+
+    #[test]
     fn a_renewal_never_takes_the_slice_back_from_another_client() {
         for reply in [Reply::Done, Reply::OutcomeUnknown] {
             let mut source = renewing();
