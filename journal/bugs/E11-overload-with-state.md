@@ -120,3 +120,20 @@ Outside its mark, each forbids any more stalls than it has.
 | `readers_apart`, 200 ms, 8 units | 60 | 5, for up to 1 s | 3, for up to 0.8 s |
 
 So these stalls are older than that fix, and the counts are too small to say whether it adds to them. It stays, as it takes stalls in little memory from a third of the seeds to 6 in 100.
+
+### The three marked stalls, traced
+
+None is that fix's own work. In each, the reader that waits needs no state, and the node that it waits for is busy with stages that the two readers need. No task ran as replay or for a snapshot.
+Spills leave no line in a trace, but that node's core was never idle. The causes are older, and the fix only moves when switches and outputs fall.
+
+| seed | gap | what happened |
+|---|---|---|
+| 1, at 200 ms | 11.61 to 12.74 s | A snapshot ends at 11.35 s and frees a place in the view, so a switch commits at 11.55 s, with its cut far behind the reader. The reader withdraws its later units from the old plan, and what had been gathered for them is lost. It keeps only the unit that it awaits, and that comes 60 ms later. The next one that it lacks peeks into the unit before it. Those earlier tasks end at `delivered`, so they do not count as awaited by the foremost. They share a quarter of one core with the other lanes of both plans. One never runs there, and a stand-in is asked for it only after 0.8 s. |
+| 32, at 170 ms | 4.41 to 4.97 s | The new plan's first task may go first only once its node has heard that the reader has reached it. By way of a report, a commit and a beat, that takes 0.24 s. The task then takes 294 ms. |
+| 23, at 170 ms | 10.58 to 11.27 s | The same news takes 0.27 s. The output then needs three tasks of 70 ms in a row on one node, which get half of its core. The old plan is asked to help, and does the first again on that node. A snapshot begins in the last 0.1 s, and runs nothing there. |
+
+**Cures to try.** Neither was tried.
+
+- Let a reader mark the request that it is waiting for, and let the tasks that this needs inherit the mark, as they do `Urgency`. Marked tasks would go first in `awaited_by_the_foremost`, within the same half of a core.
+  That needs no news from the controller, and covers what an output peeks back into, so it bears on all three. It changes the protocol, and a lying reader must gain no more by it than now.
+- For seed 1 alone, a smaller change: `is_ahead` in that function could also accept tasks that end within the graph's longest peek before `delivered`, if their outputs are on the way to the foremost reader's.
