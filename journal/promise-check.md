@@ -539,3 +539,20 @@ The first 40 had 1,228 faults and 607 switches, and compared 8.2 million tokens.
 **What changed in the check.** The scenes `jury`, `hosts`, `spill`, `blackout` and `skewed` are new. With credentials, gateways now have only the right to feed. No limit was changed, and nor was the judge.
 
 **Not done.** `calm`, `overload`, `burst`, `slow_link` and `--spoil` were not run. In `skewed` the wrong digitiser has three sound ones beside it, so nothing staged the lone one of B25.
+
+## After the fix of C49
+
+2027-01-05. On 55879101, on fresh seeds, with neither check changed, by someone who wrote none of the fixes. The build was an optimised debug one. All ran side by side on 32 cores, with 13 fault runs at a time on 18 of them.
+Tests of CI and the attacks on [C49](bugs/C49-renewal-refused-after-a-write-off.md) ran beside them, and the load fell from 134 to 44. **No promise was broken, and every run gave a verdict.** None was run again.
+
+| seeds | scenes | broken |
+|---|---|---|
+| 5030044 to 5030084 | `spill jury spill jury hosts blackout blackout skewed storm tight archive hoard members crowd tuner storm tight second_loss full_store both_copies array pooling doubt slow_link late rights least shrunk signals clocks deposed etcd_disk deaf_leader rolling lasting bad_disk dead_start laggard fill leaderless hasty` | none; the worst node took 77% of its memory, and 98% of its disk |
+| 545972 to 545975 | `calm overload guests burst` | none; the longest stall was 0.18 s |
+| 10251115 | `both_copies`, with `credentials=true accept=true`, which had shown C49 | none |
+
+The first two rows had 34 GB of input, 655 faults and 272 switches, and compared 4.0 million tokens and 41,000 heaps. One switch and two guests were refused, all in the first row.
+`checks/promises` kept every promise that it tested, with seed 600119 (`standard feedback guests`) and seed 238195 (`search fixed long trailing`).
+
+**Not done.** Most scenes ran once, so this says little of the open bugs that show only now and then. `--spoil` was not run.
+Those two rows did not exercise P14, P16, P19, P22, P23, P32, P33, P35, P61, P62, P67, P78, P83, P85 to P87, or P89 to P98.

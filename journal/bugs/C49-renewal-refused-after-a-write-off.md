@@ -24,6 +24,19 @@ or the floor has passed those tokens. The second refusal cannot happen any more,
 
 `test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away` (`tests/regressions/clients/test_juries.py`) failed before the fix. `a_renewal_adopts_nothing_while_...` is in `source/renewal.rs`.
 
+## Attacks
+
+By someone who did not write the fix. None broke it. Seed 10251115 now keeps P42.
+
+- **Adopting too little**, by reading. The old writer stands still during a survey, so the check still holds when the new one resumes. All that the controller knows to be acknowledged came from the view or from a source's reports.
+- **Waiting for ever**, by reading. It waits only with less than was acknowledged, which it never adopted before either. It asks the nodes again only when the roster changes, but every return changes that.
+- **Real processes,** 16 runs of variants of the test that were not kept. The nodes came back five seconds apart in three orders, or only two did, or one had an empty disk, or the controller restarted first.
+  Each time the source went on and the output was exact. In one run none came back, and `stop` ended the wait with an error.
+- **Chance.** The test passed 26 times of 26, with up to four at once on one core. Blocks are placed at random, so now and then none is only on the three nodes. With 3 frames for 40 the source went on without them in three runs of six, and all six passed.
+
+Two things are left. While such a source waits, `status` says only that nothing has been acknowledged, and does not name the nodes (`controller/waiting.rs` leaves out those that were given up).
+And the source goes on as soon as it finds every token, so a node that returns a moment later is expelled.
+
 ## Cost
 
 If those nodes never return, such a source waits until the run is stopped, where it raised an error.
