@@ -39,6 +39,7 @@ By reading:
 `a_long_partition_does_not_put_off_the_verdict_on_nodes_that_die_after_it` in `controller/detector.rs`, and the unit tests of `controller/preparation.rs`.
 The model's tests of overload (`overload::` in the simulator, on 200 nodes) pass as before.
 Two tests in `tests/large/test_thousand_nodes.py` stage the overloads and a partition, and are marked as open. They are too large for the test command.
+The figures above come from `retune bench` itself. The partition has not been run again.
 
 ## Cost
 
