@@ -80,6 +80,18 @@ fn the_build_is_portable() {
     );
 }
 
+/// The README begins with a bare `cargo run`. Cargo counts the fuzzers among the binaries although they are
+/// not built, and will choose only if exactly one crate names a default.
+#[test]
+fn a_bare_cargo_run_means_the_command() {
+    let manifests = files(&["toml"]).into_iter().filter(|(path, _)| path.ends_with("Cargo.toml"));
+    let defaults = manifests.filter_map(|(_, text)| {
+        let manifest: toml::Table = text.parse().unwrap();
+        Some(manifest.get("package")?.get("default-run")?.as_str()?.to_owned())
+    });
+    assert_eq!(defaults.collect::<Vec<_>>(), ["retune"]);
+}
+
 #[test]
 fn dependencies_point_inward() {
     assert_none(&["toml"], "these depend on what they must not know", |path, text| {
