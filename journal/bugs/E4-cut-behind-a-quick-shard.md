@@ -25,7 +25,7 @@ could pass the cut by what it does while the commit is on its way. That was not 
 ## Tests
 
 `a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` (`crates/sim/tests/main/state.rs`). Two of its 100 seeds stalled for 5 s, and 176 tasks with state ran twice.
-Now none does either. It was not staged on real processes.
+With the fix none did either. Since then a seed has come to stall for another cause, so that part is marked as [E11](E11-overload-with-state.md). It was not staged on real processes.
 
 ## Cost
 

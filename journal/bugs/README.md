@@ -4,169 +4,171 @@ One file for each bug that was found in a789985 or since: how it showed, its cau
 The letter gives the kind, worst first: A wrong answers, B lost data, C crashes, hangs and memory, D a small right that harms everybody,
 E switches that stall output, F other broken promises, and G what was seen but not staged. A G that was staged took a number of its kind.
 [What the fixes cost in speed](../cost-of-fixes.md) was measured for all of them together.
+Under cost, "protocol" and "format" mean that messages or the control store have changed: see [Upgrades](../../docs/operations.md#upgrades).
 
 ## Open
 
-| bug | what happens |
-|---|---|
-| [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard |
-| [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock |
-| [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again |
-| [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled |
-| [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress |
-| [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |
-| [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |
-| [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry |
-| [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |
-| [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off |
-| [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output |
-| [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |
-| [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms |
-| [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s |
-| [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |
-| [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition |
-| [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory |
-| [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |
+| bug | what happens | mended in part by | marked test | what was tried |
+|---|---|---|---|---|
+| [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
+| [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
+| [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
+| [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
+| [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress | bde5f724, 1ee18134 | [test_with_no_controller_output_goes_on_without_a_standby_that_is_paused](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways. To give up a silent standby lost samples, as any fix of the rest would |
+| [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | No fix was built: its file shows that any would break P27 |
+| [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |  | [test_a_source_goes_on_after_one_crash_while_another_node_restarted](../../tests/regressions/storage/test_doubt.py) | No fix was built: its file shows that none can be complete, and weighs four ways to narrow it |
+| [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry | 654e2a0f, e9ac94eb | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | Two causes are mended. Asking the reader before an answer is made again helped only in the simulator, and was left out |
+| [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
+| [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
+| [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output |  | [test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output](../../tests/large/test_attacks.py) | Nothing beyond the fixes of D15 and D16 |
+| [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | Nothing beyond the fixes of D17 to D19 and D21 |
+| [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [switches_do_not_stall_readers_that_are_apart_under_overload](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
+| [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
+| [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | Nothing since a789985. It needs work on speed, and hundreds of machines |
+| [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
+| [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/regressions/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
+| [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
 
 ## Fixed
 
-| bug | what happened |
-|---|---|
-| [A1](A1-inner-axes.md) | `select`, `split` and `join` along an inner axis delivered other elements, or killed every node |
-| [A2](A2-ctrl-c-in-a-consumer.md) | Ctrl-C made a Python consumer skip an array |
-| [A3](A3-feed-after-a-fill.md) | A `feed` that began a file after a fill shifted its antennas in time |
-| [A4](A4-stale-snapshot.md) | After the last stage with state had left, `drain` hung and the floor could move back |
-| [A5](A5-axis-with-two-lengths.md) | A written stage read and wrote outside its tokens |
-| [A6](A6-removal-changed-the-carry.md) | Removing one output changed the bits of another |
-| [A7](A7-expired-table-version.md) | A best-effort reader got output made with the wrong version of a table |
-| [A8](A8-overruled-blocks.md) | Blocks that were never acknowledged came back, and replaced acknowledged input |
-| [A9](A9-deposed-leader.md) | A deposed leader answered from its old view |
-| [A10](A10-next-run.md) | `feed`, `read` and `set` acted on the next run |
-| [A11](A11-two-dumps.md) | Two dumps of one moment mixed their samples, and a dump overwrote a file |
-| [A12](A12-labels.md) | Labels and headers had wrong frequencies, times and bandwidths |
-| [A13](A13-python-changes-a-program.md) | Python silently changed a program |
-| [A14](A14-dada-inside-a-sample.md) | A DADA file that began inside a sample was fed with its antennas rotated |
-| [A15](A15-flags-after-a-fill.md) | After a fill, real samples were flagged as zeros |
-| [A16](A16-same-checksum.md) | Other bytes with the same CRC-32C replaced acknowledged samples |
-| [A17](A17-short-dump.md) | A dump to the newest sample lacked acknowledged samples, and reported success |
-| [A18](A18-guest-between-two-tokens.md) | A guest that started between two tokens took a table's new version one token late |
-| [A19](A19-retired-output-grew.md) | A removed output grew when it was retired |
-| [A20](A20-planted-blocks.md) | A caller with `feed` could plant other bytes for acknowledged input on a node that did not hold it |
-| [A21](A21-gateways-of-two-inputs.md) | Gateways of different inputs pooled each other's samples |
-| [A22](A22-two-faced-source.md) | A hostile source could give two contents to tokens that it wrote itself |
-| [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files |
-| [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good |
-| [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros |
-| [B4](B4-plain-stop-and-remove.md) | A plain `stop` or `remove` discarded acknowledged, unread data |
-| [B5](B5-one-host.md) | Both copies ended up on one host although another had room |
-| [B6](B6-surplus-copies.md) | Copies beyond the second were never freed |
-| [B7](B7-early-end.md) | A caller with only `feed` could free all unread, acknowledged input |
-| [B8](B8-drain.md) | `drain` returned while the node had a copy that mattered, and a drained node put itself back in service |
-| [B9](B9-background-check.md) | The documented background check of blocks did not exist |
-| [B10](B10-wrong-checksums-at-a-restart.md) | Three seconds of wrong checksums at a restart lost the whole backlog |
-| [B11](B11-freed-savings.md) | The limit counted room that freed input had saved |
-| [B12](B12-late-requests.md) | A `stop` or `submit` that was given up acted much later |
-| [B13](B13-deaf-gateway.md) | A deaf gateway wrote zeros for ever, while its standby heard everything |
-| [B14](B14-mistaken-takeover.md) | A mistaken takeover wrote zeros over samples that the other gateway held |
-| [B15](B15-wrong-clock.md) | One digitiser with a wrong clock zeroed all the others |
-| [B16](B16-timestamp-wrap.md) | When a 40-bit timestamp wrapped, every later heap was dropped as late |
-| [B17](B17-old-stop-heap.md) | One old stop heap ended the run at the next pause |
-| [B18](B18-followed-history.md) | `tables --save --follow` stopped when the first slice closed |
-| [B19](B19-force-and-locks.md) | `--force` overwrote a file that a `read` was writing |
-| [B20](B20-failing-last-reader.md) | A guest's fault halted the whole run if the guest was an input's last reader |
-| [B21](B21-old-etcd-disk.md) | A member of etcd with an old disk voted at once, and an update that had returned was lost |
-| [B22](B22-gateways-pool-samples.md) | A gateway wrote zeros for heaps that its standby had |
-| [B23](B23-flushed-tokens.md) | A doubt could clear, or a drain return, while flushed tokens were on one node |
-| [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held |
-| [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output |
-| [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan |
-| [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways |
-| [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output |
-| [C4](C4-needs-of-disk.md) | Needs of disk were measured before delays and held tokens had grown |
-| [C5](C5-default-disk-allowance.md) | With no `--disk`, a restart shrank the allowance below what the node held |
-| [C6](C6-doubt-after-one-crash.md) | After one crash, a restarted source waited for a person, and could stop repair |
-| [C7](C7-replay-of-state.md) | After one kill, the replay of state wedged the survivors, took several times their memory, or deadlocked |
-| [C8](C8-slow-links.md) | A client on a slow link never got an answer through |
-| [C9](C9-deaf-leader.md) | A leader that nobody could reach kept its office for ever |
-| [C10](C10-home-beyond-the-unit.md) | After a long `delay`, output waited for a frame that was never dealt |
-| [C11](C11-smallest-disks.md) | Disks that `submit` or `set` accepted could deadlock ingress |
-| [C12](C12-exit-in-a-takeover.md) | A gateway exited in the middle of a takeover |
-| [C13](C13-split-generator.md) | A stage with no `Read` killed every node when it was split |
-| [C14](C14-large-ports-little-work.md) | A one-line written stage took gigabytes and half a minute to compile |
-| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` |
-| [C16](C16-node-too-small.md) | A node that was too small built the kernels all the same, and blocked every later plan |
-| [C17](C17-large-units.md) | A unit with over 1 GiB of output was never delivered |
-| [C18](C18-add-at-rest.md) | `add` never returned if the stream rested with three plans in force |
-| [C19](C19-guest-at-the-end.md) | The reader of a guest that started at the end of the stream waited for ever |
-| [C20](C20-forked-child.md) | A new `Cluster` hung in a forked Python child |
-| [C21](C21-blocks-on-draining-nodes.md) | Output stopped for good when a block lay only on draining nodes and the others were full |
-| [C22](C22-many-states.md) | With thousands of states, a switch froze every node |
-| [C23](C23-idle-state.md) | A state that seldom changed was copied for every unit |
-| [C24](C24-unread-answers-of-members.md) | Under a feedback loop and faults, a node went to four times its memory |
-| [C28](C28-restart-behind-full-disks.md) | Behind full disks, output stopped if one holder was lost and the other restarted |
-| [C30](C30-lagging-source-on-full-disks.md) | With state and too few disks left, a lagging source held ingress |
-| [C31](C31-tiny-values.md) | Tasks with tiny values took a node beyond its memory |
-| [C32](C32-small-disks-and-slow-nodes.md) | On small disks, output waited for slow nodes although the quick ones could carry the load |
-| [C33](C33-switch-retried-without-end.md) | A switch that needed a node which never prepared was retried without end |
-| [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it |
-| [C36](C36-crawl-on-the-smallest-disks.md) | On the smallest disks that are accepted, input crawled |
-| [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts could stop input for good |
-| [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks |
-| [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why |
-| [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog |
-| [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there |
-| [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory |
-| [C44](C44-jury-lost-to-one-fault.md) | One fault could make a source with only the right to feed wait until a node returned |
-| [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal |
-| [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory |
-| [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory |
-| [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` |
-| [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state |
-| [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy |
-| [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory |
-| [D4](D4-packed-bomb.md) | `feed` could store a packed block that is a bomb |
-| [D5](D5-cost-of-checking.md) | A stage file of 400 bytes exhausted the memory of every process |
-| [D6](D6-deep-toml.md) | A program of 3 kB aborted the controller with a stack overflow |
-| [D7](D7-commits-by-readers.md) | `read` could make etcd grow by 33 MB a second |
-| [D8](D8-slice-beyond-the-token.md) | `read` could falsify the cost model |
-| [D9](D9-watchers-hold-up-orders.md) | `watch.token` could hold up operators' orders |
-| [D10](D10-gateway-port-and-table-hashes.md) | A gateway listened anywhere and to anybody, and nodes never checked a table against its hash |
-| [D11](D11-guests-and-compiling.md) | Guests' allowances added up, and compiling had no limit |
-| [D12](D12-flood-of-strangers.md) | A lasting flood of strangers kept a slow caller out of HTTP |
-| [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory |
-| [D15](D15-floods-of-queries.md) | A flood of queries stopped the controller, and with it output |
-| [D16](D16-requests-that-wait.md) | Requests that wait kept the controller busy, and had no limit in bytes |
-| [D17](D17-unread-replies.md) | Replies that many connections left unread had no common limit |
-| [D18](D18-fetches.md) | Requests for whole blocks took a node far beyond its memory |
-| [D19](D19-ballots-of-many-sources.md) | The ballots of many sources took a juror beyond its memory |
-| [D20](D20-huge-notices.md) | Huge notices filled a gateway's memory |
-| [D21](D21-crowds-of-connections.md) | A crowd's connections took a node beyond its memory |
-| [D22](D22-surveys.md) | A flood of surveys made nodes fall silent |
-| [D25](D25-lying-reader-keeps-an-old-plan.md) | A lying reader kept an old plan for ever, and put off drains and switches |
-| [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host |
-| [E2](E2-state-evicted-in-a-switch.md) | Large state in tight memory is evicted and replayed |
-| [E3](E3-old-plan-retired-too-soon.md) | The old plan goes while it still serves a reader |
-| [E4](E4-cut-behind-a-quick-shard.md) | The cut lies behind a quick shard, whose heir redoes its work |
-| [E5](E5-nobody-asks-for-the-old-state.md) | Nobody asks for the old plan's state while the new plan waits for memory |
-| [E6](E6-slow-frames-on-one-core.md) | A switch to a plan that gives a slow frame to one core stalled output |
-| [E7](E7-slow-links.md) | A switch to `fetched` stalled output on slow or busy links |
-| [E8](E8-slow-guest.md) | A slow guest stalled its host |
-| [E9](E9-drain-stalls.md) | A drain skipped every check of a switch |
-| [E10](E10-reader-waits-for-a-snapshot.md) | A reader that is behind another waits for a snapshot's replay |
-| [E12](E12-first-plans.md) | The gaps of a first plan fell into the first switch |
-| [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off |
-| [E15](E15-stand-in-behind-a-slow-guest.md) | The old plan's stand-in waited behind a slow guest, and the host stalled |
-| [E16](E16-guest-that-never-passes-its-trial.md) | A host stalled beside a slow guest |
-| [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted |
-| [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster |
-| [F3](F3-after-a-guest.md) | After a guest, a history could not replay the host, and a best-effort reader was not told what it missed |
-| [F4](F4-lead-after-a-pause.md) | After a pause of the input, output outlasted the controller by less than the lead |
-| [F5](F5-spead-and-sky.md) | Not every output could be sent as SPEAD, and `Sky.samples` ignored Ctrl-C |
-| [F6](F6-full-roster-and-retired-tables.md) | The roster never freed a name, and a long history could lose a retired table |
-| [F7](F7-stop-at-each-snapshot.md) | On small disks, output stood still at each snapshot |
-| [F8](F8-named-position.md) | After a rest, the position that a refusal named would not do |
-| [F9](F9-many-tables.md) | A cluster refused a sound program with over about 720 tables |
-| [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead |
-| [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s |
-| [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch |
-| [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s |
+| bug | what happened | main commits | main test | cost |
+|---|---|---|---|---|
+| [A1](A1-inner-axes.md) | `select`, `split` and `join` along an inner axis delivered other elements, or killed every node | be0a9025 | [test_a_move_along_an_inner_axis_equals_the_reference](../../tests/regressions/computation/test_computation.py) | None |
+| [A2](A2-ctrl-c-in-a-consumer.md) | Ctrl-C made a Python consumer skip an array | 4f6d33d8 | [test_ctrl_c_makes_no_gap_in_a_consumers_output](../../tests/regressions/clients/test_python_edges.py) | None |
+| [A3](A3-feed-after-a-fill.md) | A `feed` that began a file after a fill shifted its antennas in time | 4f6d33d8 | [test_a_late_feed_skips_the_part_of_its_file_that_was_filled](../../tests/regressions/clients/test_feeding.py) | A source's note is longer |
+| [A4](A4-stale-snapshot.md) | After the last stage with state had left, `drain` hung and the floor could move back | f57b2871 | [the_floor_leaves_its_snapshot_behind_when_the_last_state_has_gone](../../crates/sim/tests/main/names.rs) | None |
+| [A5](A5-axis-with-two-lengths.md) | A written stage read and wrote outside its tokens | cc659639 | [test_a_stage_cannot_read_beyond_its_tokens](../../tests/regressions/access/test_hostile_stages.py) | Such a stage is refused |
+| [A6](A6-removal-changed-the-carry.md) | Removing one output changed the bits of another | f57b2871 | [no_amendment_changes_the_carry_up_to_its_position](../../crates/stages/tests/main/amendments.rs) | None |
+| [A7](A7-expired-table-version.md) | A best-effort reader got output made with the wrong version of a table | f57b2871 | [no_task_runs_without_its_versions_when_the_floor_overtakes_a_best_effort_reader](../../crates/sim/tests/main/names.rs) | A check as each task starts; not timed |
+| [A8](A8-overruled-blocks.md) | Blocks that were never acknowledged came back, and replaced acknowledged input | 906ac129 | [the_first_seeds_do_not_revive_overruled_blocks_when_both_their_holders_return](../../crates/sim/tests/main/copies.rs) | New format of the control store; protocol |
+| [A9](A9-deposed-leader.md) | A deposed leader answered from its old view | 65e11c86 | [a_deposed_leader_gives_new_clients_no_view_and_no_answer](../../crates/sim/tests/main/leaders.rs) | A small commit for each query; no new client while the store hangs; protocol |
+| [A10](A10-next-run.md) | `feed`, `read` and `set` acted on the next run | 65e11c86 | [test_a_feed_does_not_put_its_samples_into_the_next_run](../../tests/regressions/control/test_own_run.py) | One more query as a command starts |
+| [A11](A11-two-dumps.md) | Two dumps of one moment mixed their samples, and a dump overwrote a file | ba7fcf7a | [test_two_dumps_of_one_moment_do_not_mix_their_samples](../../tests/regressions/clients/test_recordings.py) | A dump that is killed leaves its draft |
+| [A12](A12-labels.md) | Labels and headers had wrong frequencies, times and bandwidths | 4f6d33d8, 3009d354 | [test_a_pulse_is_labelled_with_its_own_time](../../tests/regressions/clients/test_labels.py) | Some outputs have no frequencies, and so no `.fil` or `.dada` |
+| [A13](A13-python-changes-a-program.md) | Python silently changed a program | 5c3b3c7c, 2b321b84 | [test_two_functions_of_one_name_are_kept_apart_or_refused](../../tests/regressions/clients/test_python_edges.py) | Stages whose names clash are refused |
+| [A14](A14-dada-inside-a-sample.md) | A DADA file that began inside a sample was fed with its antennas rotated | 4f6d33d8 | [test_a_dada_file_that_begins_inside_a_sample_does_not_swap_antennas](../../tests/regressions/clients/test_feeding.py) | None |
+| [A15](A15-flags-after-a-fill.md) | After a fill, real samples were flagged as zeros | fad7ba9a | [test_flags_agree_with_the_samples_after_a_fill](../../tests/regressions/clients/test_gateways.py) | One more survey for a fill of flags |
+| [A16](A16-same-checksum.md) | Other bytes with the same CRC-32C replaced acknowledged samples | 906ac129 | [other_bytes_with_the_same_checksum_replace_no_block_in_memory_or_on_disk](../../crates/protocol/src/node/holdings.rs) | A block that is sent again is fetched and compared; not timed |
+| [A17](A17-short-dump.md) | A dump to the newest sample lacked acknowledged samples, and reported success | 6b41584b | [test_a_dump_reaches_the_newest_acknowledged_sample](../../tests/regressions/clients/test_newest_sample.py) | Such a dump begins 0.1 s later, and needs all nodes but one; protocol |
+| [A18](A18-guest-between-two-tokens.md) | A guest that started between two tokens took a table's new version one token late | f57b2871 | [a_guest_takes_a_version_at_the_same_token_as_its_host_wherever_it_starts](../../crates/stages/tests/main/amendments.rs) | Such a guest has other bits next to an update |
+| [A19](A19-retired-output-grew.md) | A removed output grew when it was retired | f57b2871 | [retirement_changes_no_count](../../crates/stages/tests/main/amendments.rs) | None to speak of |
+| [A20](A20-planted-blocks.md) | A caller with `feed` could plant other bytes for acknowledged input on a node that did not hold it | c572d8d9 | [test_a_source_cannot_plant_other_samples_beside_acknowledged_ones](../../tests/regressions/access/test_feed_right.py) | 160 more bytes of messages for each block; protocol |
+| [A21](A21-gateways-of-two-inputs.md) | Gateways of different inputs pooled each other's samples | 46730af0 | [test_a_dead_antenna_is_not_given_the_samples_of_another_input](../../tests/regressions/clients/test_gateway_inputs.py) | Protocol |
+| [A22](A22-two-faced-source.md) | A hostile source could give two contents to tokens that it wrote itself | 494e7531, 30dd7fb1 | [test_a_source_cannot_give_two_pairs_of_nodes_two_contents](../../tests/regressions/access/test_feed_right.py) | For sources that are no members, a round trip and a hash for each block, and a wait after two faults; protocol and format |
+| [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/regressions/clients/test_recordings.py) | Two more syncs, five times a second |
+| [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/regressions/flow/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
+| [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/regressions/outside/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
+| [B4](B4-plain-stop-and-remove.md) | A plain `stop` or `remove` discarded acknowledged, unread data | 6f592422 | [test_stop_spares_unread_output_just_after_a_change_of_leader](../../tests/regressions/control/test_new_leader.py) | A plain `stop` or `remove` takes up to 0.1 s longer, and needs all nodes but one |
+| [B5](B5-one-host.md) | Both copies ended up on one host although another had room | 906ac129 | [test_a_drain_leaves_the_copies_on_two_hosts](../../tests/regressions/storage/test_hosts.py) | Some blocks are copied once more |
+| [B6](B6-surplus-copies.md) | Copies beyond the second were never freed | 906ac129 | [test_lost_copies_are_restored_after_other_nodes_have_paused](../../tests/regressions/storage/test_room.py) | Two reads for each copy that is freed; protocol |
+| [B7](B7-early-end.md) | A caller with only `feed` could free all unread, acknowledged input | 6f592422, c572d8d9 | [test_a_source_cannot_discard_acknowledged_input](../../tests/regressions/access/test_feed_right.py) | Closing or reopening a source takes 50 ms and a round trip longer |
+| [B8](B8-drain.md) | `drain` returned while the node had a copy that mattered, and a drained node put itself back in service | 906ac129, 1bc90d67 | [test_a_drained_node_is_not_one_of_the_two_copies](../../tests/regressions/storage/test_drain.py) | A drain takes one more commit, and a draining node no longer stands in for a lost one |
+| [B9](B9-background-check.md) | The documented background check of blocks did not exist | 6a2aeefe | [test_a_rotten_copy_is_found_before_it_is_the_last](../../tests/regressions/storage/test_bit_rot.py) | Each node reads up to 8 MB a second |
+| [B10](B10-wrong-checksums-at-a-restart.md) | Three seconds of wrong checksums at a restart lost the whole backlog | 442d25ae, 76592e4b | [test_a_backlog_survives_three_seconds_of_wrong_checksums_at_a_restart](../../tests/regressions/storage/test_garbled_restart.py) | An acknowledgement waits for two syncs |
+| [B11](B11-freed-savings.md) | The limit counted room that freed input had saved | 906ac129 | [test_room_that_freed_input_had_saved_is_not_offered_again](../../tests/regressions/storage/test_room.py) | One more number in each heartbeat |
+| [B12](B12-late-requests.md) | A `stop` or `submit` that was given up acted much later | 65e11c86, 7d29fc72 | [a_request_that_was_held_up_until_its_client_gave_up_does_not_act](../../crates/protocol/src/controller/leases.rs) | A request needs a round trip of under about 5 s; protocol |
+| [B13](B13-deaf-gateway.md) | A deaf gateway wrote zeros for ever, while its standby heard everything | fad7ba9a | [test_a_standby_takes_over_from_a_gateway_that_never_heard_its_digitisers](../../tests/regressions/clients/test_gateways.py) | That of B22 |
+| [B14](B14-mistaken-takeover.md) | A mistaken takeover wrote zeros over samples that the other gateway held | fad7ba9a | [test_a_takeover_by_mistake_keeps_what_the_active_gateway_had_heard](../../tests/regressions/clients/test_gateways.py) | That of B22 |
+| [B15](B15-wrong-clock.md) | One digitiser with a wrong clock zeroed all the others | 3fef371a | [test_one_digitiser_with_a_wrong_clock_does_not_cost_the_others_their_samples](../../tests/regressions/clients/test_gateways.py) | With under half of the digitisers left, output waits for up to a minute after an outage |
+| [B16](B16-timestamp-wrap.md) | When a 40-bit timestamp wrapped, every later heap was dropped as late | 3fef371a | [test_timestamps_of_40_bits_may_wrap](../../tests/regressions/clients/test_gateways.py) | None |
+| [B17](B17-old-stop-heap.md) | One old stop heap ended the run at the next pause | 3fef371a | [test_an_old_stop_heap_does_not_end_the_stream_at_a_later_hiccup](../../tests/regressions/clients/test_gateways.py) | A stream ends 5 s later if only some senders say stop |
+| [B18](B18-followed-history.md) | `tables --save --follow` stopped when the first slice closed | 4f6d33d8 | [test_a_followed_history_replays_the_run](../../tests/regressions/clients/test_history.py) | None |
+| [B19](B19-force-and-locks.md) | `--force` overwrote a file that a `read` was writing | ba7fcf7a | [test_no_flag_overwrites_any_file_that_a_read_is_writing](../../tests/regressions/clients/test_recordings.py) | `dump --force` needs leave to write the old file |
+| [B20](B20-failing-last-reader.md) | A guest's fault halted the whole run if the guest was an input's last reader | f57b2871, 60cca78a | [a_guest_that_fails_harms_only_itself_even_as_the_last_reader_of_an_input](../../crates/sim/tests/main/names.rs) | With no output left, input is kept until the disks are full |
+| [B21](B21-old-etcd-disk.md) | A member of etcd with an old disk voted at once, and an update that had returned was lost | 5668a31f | [test_a_member_that_restarts_while_another_is_away_does_not_vote_away_an_update](../../tests/regressions/outside/test_old_etcd_disk.py) | Each restart of a member is a rejoin, and waits if another is away; one more port |
+| [B22](B22-gateways-pool-samples.md) | A gateway wrote zeros for heaps that its standby had | fad7ba9a | [test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing](../../tests/regressions/clients/test_gateway_pooling.py) | Output waits for the standby at each missed heap; protocol |
+| [B23](B23-flushed-tokens.md) | A doubt could clear, or a drain return, while flushed tokens were on one node | 906ac129 | [flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has](../../crates/protocol/src/node/repair.rs) | A doubt or a drain can wait for one more block |
+| [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held | bde5f724 | [test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds](../../tests/regressions/clients/test_gateway_pooling.py) | A standby takes over when it is 2 MiB ahead, and not 128 KiB |
+| [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output | f57b2871 | [test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap](../../tests/python/test_guest_programs.py) | Such a `remove` ends a little later than was asked |
+| [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
+| [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
+| [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
+| [C4](C4-needs-of-disk.md) | Needs of disk were measured before delays and held tokens had grown | ce552b8c | [test_an_echo_that_the_disks_cannot_hold_is_refused](../../tests/regressions/computation/test_delays.py) | Less room for a backlog beside large snapshots |
+| [C5](C5-default-disk-allowance.md) | With no `--disk`, a restart shrank the allowance below what the node held | 8524642a | [test_privileged_the_stream_goes_on_after_a_power_cut_behind_a_backlog](../../tests/regressions/storage/test_default_disk.py) | One more file in a node's folder |
+| [C6](C6-doubt-after-one-crash.md) | After one crash, a restarted source waited for a person, and could stop repair | 5d0503ed | [test_a_source_goes_on_after_one_crash_while_another_node_paused](../../tests/regressions/storage/test_doubt.py) | Protocol and format |
+| [C7](C7-replay-of-state.md) | After one kill, the replay of state wedged the survivors, took several times their memory, or deadlocked | 5cf865e4 | [test_a_long_replay_stays_within_memory](../../tests/regressions/flow/test_replay_from_snapshot.py) | With over 2,000 states, a replay gathers less far ahead |
+| [C8](C8-slow-links.md) | A client on a slow link never got an answer through | 83b6ab62 | [test_a_reader_on_a_slow_link_gets_its_output](../../tests/regressions/flow/test_slow_client_link.py) | A node behind a very slow link is not marked down; protocol |
+| [C9](C9-deaf-leader.md) | A leader that nobody could reach kept its office for ever | c44fcc14 | [test_a_deaf_controller_stands_aside_each_time_that_it_is_elected](../../tests/regressions/control/test_deaf_leader.py) | If most nodes die, the leader changes a few times |
+| [C10](C10-home-beyond-the-unit.md) | After a long `delay`, output waited for a frame that was never dealt | 7facb860 | [test_the_output_of_a_delayed_stream_reaches_its_end](../../tests/regressions/computation/test_delays.py) | All nodes need the change |
+| [C11](C11-smallest-disks.md) | Disks that `submit` or `set` accepted could deadlock ingress | ce552b8c | [the_smallest_disks_still_do_when_a_node_is_lost_for_good](../../crates/sim/tests/main/room.rs) | The least disk is a tenth to two thirds larger |
+| [C12](C12-exit-in-a-takeover.md) | A gateway exited in the middle of a takeover | fad7ba9a | [test_gateways_that_contend_for_a_takeover_all_stay_up](../../tests/regressions/clients/test_gateways.py) | None |
+| [C13](C13-split-generator.md) | A stage with no `Read` killed every node when it was split | cc659639 | [a_generator_matches_the_reference_whatever_the_axes_of_its_driver](../../crates/exec/tests/main/axes.rs) | The stage is not split along that axis |
+| [C14](C14-large-ports-little-work.md) | A one-line written stage took gigabytes and half a minute to compile | 69a06f90 | [a_loop_does_not_take_in_many_firings_of_a_stage_that_is_large_but_does_little](../../crates/lang/tests/main/limits.rs) | Some graphs become several loops; not timed |
+| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` | e989cf3e, e5f3ee1b, d6b61e80 | [test_the_memory_that_a_refusal_names_will_do](../../tests/regressions/flow/test_named_memory.py) | Some programs need a larger `--memory`; protocol and format |
+| [C16](C16-node-too-small.md) | A node that was too small built the kernels all the same, and blocked every later plan | dcf03570 | [test_a_node_that_is_too_small_keeps_no_later_plan_from_the_others](../../tests/regressions/flow/test_small_node.py) | None that is new |
+| [C17](C17-large-units.md) | A unit with over 1 GiB of output was never delivered | 7b86c982 | [test_a_unit_of_more_than_a_gibibyte_is_delivered](../../tests/regressions/flow/test_large_unit.py) | None |
+| [C18](C18-add-at-rest.md) | `add` never returned if the stream rested with three plans in force | f57b2871 | [test_add_returns_with_three_plans_in_force](../../tests/regressions/control/test_add_at_rest.py) | Such an `add` takes up to 10 s |
+| [C19](C19-guest-at-the-end.md) | The reader of a guest that started at the end of the stream waited for ever | f57b2871 | [test_the_reader_of_a_guest_that_starts_at_the_end_finishes](../../tests/regressions/flow/test_guest_at_the_end.py) | None |
+| [C20](C20-forked-child.md) | A new `Cluster` hung in a forked Python child | 4f6d33d8 | [test_a_new_connection_in_a_forked_child_works_or_raises](../../tests/regressions/clients/test_python_edges.py) | None |
+| [C21](C21-blocks-on-draining-nodes.md) | Output stopped for good when a block lay only on draining nodes and the others were full | cb3200bd | [test_output_flows_while_one_holder_drains_and_the_other_is](../../tests/regressions/suite/test_drained_holders.py) | Output is slow until there is room |
+| [C22](C22-many-states.md) | With thousands of states, a switch froze every node | eed7eec0, 5cf865e4 | [test_a_switch_behind_a_small_backlog_does_not_freeze_the_nodes](../../tests/regressions/load/test_many_states.py) | None that was measured |
+| [C23](C23-idle-state.md) | A state that seldom changed was copied for every unit | eed7eec0 | [test_a_state_that_seldom_changes_stays_within_memory](../../tests/regressions/load/test_idle_state.py) | None |
+| [C24](C24-unread-answers-of-members.md) | Under a feedback loop and faults, a node went to four times its memory | aa47f76d | [test_answers_that_a_member_has_yet_to_read_stay_within_memory_and_all_come](../../tests/regressions/access/test_deaf_member.py) | Short answers are copied once more; not timed |
+| [C28](C28-restart-behind-full-disks.md) | Behind full disks, output stopped if one holder was lost and the other restarted | c572d8d9 | [test_output_flows_after_one_holder_is_lost_and_the_other_restarts](../../tests/regressions/suite/test_drained_holders.py) | It relies on the fixes of A20 and A22 |
+| [C30](C30-lagging-source-on-full-disks.md) | With state and too few disks left, a lagging source held ingress | ce552b8c | [test_there_is_room_for_a_lagging_source_up_to_the_next_snapshot](../../tests/regressions/storage/test_lagging_source.py) | On a cluster that has shrunk, more blocks stay single |
+| [C31](C31-tiny-values.md) | Tasks with tiny values took a node beyond its memory | 278a3631 | [test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory](../../tests/regressions/flow/test_tiny_values.py) | Fewer tiny tasks are admitted ahead; not timed |
+| [C32](C32-small-disks-and-slow-nodes.md) | On small disks, output waited for slow nodes although the quick ones could carry the load | 9a7e21fe | [small_disks_do_not_make_output_wait_for_slow_nodes](../../crates/sim/tests/main/dealing.rs) | Such frames cross the network once more |
+| [C33](C33-switch-retried-without-end.md) | A switch that needed a node which never prepared was retried without end | 822a5d2f, 18e125f8 | [a_switch_that_needs_nodes_which_never_prepare_is_refused_in_the_end](../../crates/sim/tests/main/slow_plans.rs) | A request is refused if a node takes over a minute to prepare |
+| [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it | ce071257 | [test_a_node_that_restarts_with_too_little_memory_stays_within_it](../../tests/regressions/flow/test_small_node.py) | Such a node gets no tasks until the plan is checked; protocol and format |
+| [C36](C36-crawl-on-the-smallest-disks.md) | On the smallest disks that are accepted, input crawled | d21299d1 | [input_does_not_crawl_on_the_smallest_disks](../../crates/sim/tests/main/room.rs) | That of C37 |
+| [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts could stop input for good | d21299d1, 1aebc40e | [the_smallest_disks_still_do_when_sources_restart](../../crates/sim/tests/main/room.rs) | The least disk is up to two frames larger; protocol |
+| [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks | f624f063 | [test_there_is_room_for_a_chain_of_units_that_do_not_line_up](../../tests/regressions/storage/test_room.py) | Such plans need larger disks |
+| [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why | 61168d35, 8c5ce66f | [a_long_stream_stays_within_the_allowances](../../crates/cli/tests/main/cluster.rs) | A nearly full disk takes one frame for each commit |
+| [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog | 2cad9f92, 1e3148a3 | [a_switch_just_after_a_burst_of_input_is_not_put_off_beyond_the_backlog](../../crates/sim/tests/main/state.rs) | Protocol |
+| [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there | 8b5a5794, 3ed6cb22 | [test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained](../../tests/regressions/suite/test_drained_holders.py) | None |
+| [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory | 24d8d0ba | [test_a_long_sum_over_few_lanes_is_compiled_within_the_memory](../../tests/regressions/flow/test_compiling_memory.py) | A long period over few lanes runs as several loops; not timed |
+| [C44](C44-jury-lost-to-one-fault.md) | One fault could make a source with only the right to feed wait until a node returned | e8f5f8f5 | [a_source_goes_on_while_the_leader_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | More renewals, of about 0.1 s each; format |
+| [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal | e8f5f8f5 | [a_source_goes_on_although_the_ledger_has_forgotten_its_requests](../../crates/protocol/src/source/renewal.rs) | None |
+| [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/repair.rs) | Repair may be slower on small nodes; not timed |
+| [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory | 3528da98 | [test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory](../../tests/regressions/flow/test_compiling_memory.py) | A very large stage may be refused on a small node, and threads take turns to compile |
+| [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` | aff5a211 | [test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away](../../tests/regressions/clients/test_juries.py) | Such a source waits where it raised an error |
+| [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/regressions/access/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
+| [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/regressions/access/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
+| [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/regressions/access/test_watch_right.py) | One more copy of some answers |
+| [D4](D4-packed-bomb.md) | `feed` could store a packed block that is a bomb | 752c93a0 | [test_a_packed_block_cannot_take_a_node_beyond_its_memory](../../tests/regressions/access/test_feed_right.py) | None |
+| [D5](D5-cost-of-checking.md) | A stage file of 400 bytes exhausted the memory of every process | 2549ff40, e84dd0b8 | [test_a_short_file_of_constants_cannot_exhaust_memory](../../tests/regressions/access/test_hostile_stages.py) | A very large program may be refused |
+| [D6](D6-deep-toml.md) | A program of 3 kB aborted the controller with a stack overflow | da2de066 | [deep_nesting_is_refused_on_a_small_stack](../../crates/lang/tests/main/limits.rs) | Programs nest at most 32 deep |
+| [D7](D7-commits-by-readers.md) | `read` could make etcd grow by 33 MB a second | 27e6b61f, 92fac8e9 | [a_flood_of_requests_is_answered_in_full_and_writes_little](../../crates/protocol/src/controller/throttle.rs) | In a flood, a request waits up to 50 ms longer |
+| [D8](D8-slice-beyond-the-token.md) | `read` could falsify the cost model | 8a25a62c, 92fac8e9 | [test_a_slice_beyond_the_token_does_not_spoil_the_cost_model](../../tests/regressions/access/test_read_right.py) | Plans allow for only one absent best-effort reader of an output |
+| [D9](D9-watchers-hold-up-orders.md) | `watch.token` could hold up operators' orders | 88552551 | [test_watchers_of_the_tables_do_not_hold_up_an_order](../../tests/regressions/access/test_http_callers.py) | One more thread |
+| [D10](D10-gateway-port-and-table-hashes.md) | A gateway listened anywhere and to anybody, and nodes never checked a table against its hash | 49625d9a | [a_node_takes_no_table_that_does_not_match_its_hash](../../crates/sim/tests/main/rogues.rs) | Real digitisers need a cluster with credentials; protocol and format |
+| [D11](D11-guests-and-compiling.md) | Guests' allowances added up, and compiling had no limit | 00d7bb34 | [test_guests_together_keep_a_node_within_its_memory](../../tests/regressions/access/test_costly_guests.py) | A very large program or guest may be refused |
+| [D12](D12-flood-of-strangers.md) | A lasting flood of strangers kept a slow caller out of HTTP | d07334c1 | [test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out](../../tests/regressions/access/test_http_callers.py) | None |
+| [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory | 4a8eb0d2, 11b98489 | [test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory](../../tests/regressions/access/test_feed_right.py) | Very large blocks wait up to 20 ms, and for each other |
+| [D15](D15-floods-of-queries.md) | A flood of queries stopped the controller, and with it output | 8200f873 | [a_flood_of_queries_is_answered_in_short_turns_and_holds_up_no_other_right](../../crates/protocol/src/controller/tests.rs) | A right's queries get a fifth of the leader's time |
+| [D16](D16-requests-that-wait.md) | Requests that wait kept the controller busy, and had no limit in bytes | 8200f873 | [large_requests_that_wait_take_a_bounded_memory](../../crates/protocol/src/controller/tests.rs) | An adoption that does not fit is refused later |
+| [D17](D17-unread-replies.md) | Replies that many connections left unread had no common limit | 6101f241, b6a407b9 | [many_clients_that_each_leave_a_little_unread_are_held_to_the_same_limit](../../crates/net/tests/main/quotas.rs) | A slow client can be cut off sooner |
+| [D18](D18-fetches.md) | Requests for whole blocks took a node far beyond its memory | b6a407b9, 62c6906a | [a_member_that_fetches_a_backlog_gets_all_of_it_and_no_faster_than_it_reads](../../crates/protocol/src/node/tests.rs) | Whole blocks are read one at a time for each right |
+| [D19](D19-ballots-of-many-sources.md) | The ballots of many sources took a juror beyond its memory | b6a407b9 | [many_sources_cannot_fill_a_juror_with_ballots_beyond_the_limit](../../crates/protocol/src/node/tests.rs) | With very many blocks open, a source can wait one beat |
+| [D20](D20-huge-notices.md) | Huge notices filled a gateway's memory | 0322dd0a | [a_notice_that_is_larger_than_any_real_one_is_not_kept](../../crates/client/src/gateway/pool/tests.rs) | None |
+| [D21](D21-crowds-of-connections.md) | A crowd's connections took a node beyond its memory | 6101f241 | [clients_may_have_fewer_seats_than_members](../../crates/net/tests/main/quotas.rs) | A node takes a quarter as many clients with credentials |
+| [D22](D22-surveys.md) | A flood of surveys made nodes fall silent | b6a407b9 | [a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end](../../crates/protocol/src/node/tests.rs) | Behind a long backlog a source restarts half a second later for each 100,000 blocks |
+| [D25](D25-lying-reader-keeps-an-old-plan.md) | A lying reader kept an old plan for ever, and put off drains and switches | ae0e7094 | [a_liar_cannot_put_a_drain_off](../../crates/sim/tests/main/slow_plans.rs) | After 20 s an honest reader too can lose the old plan |
+| [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host | b7f1bad4 | [test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host](../../tests/regressions/access/test_hostile_stages.py) | A client that is checking can delay an `add` by 20 s; protocol |
+| [E2](E2-state-evicted-in-a-switch.md) | Large state in tight memory is evicted and replayed | 2f8716be | [a_chain_keeps_its_carry_while_three_plans_fill_the_memory](../../crates/sim/tests/main/state.rs) | A switch can be refused for want of room for the carry; protocol and format |
+| [E3](E3-old-plan-retired-too-soon.md) | The old plan goes while it still serves a reader | 217895f2 | [a_fourth_plan_does_not_push_out_the_one_that_a_reader_lives_on](../../crates/sim/tests/main/state.rs) | Under overload a third switch in a row can be refused |
+| [E4](E4-cut-behind-a-quick-shard.md) | The cut lies behind a quick shard, whose heir redoes its work | 217895f2 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Behind a backlog, a switch with state takes effect later |
+| [E5](E5-nobody-asks-for-the-old-state.md) | Nobody asks for the old plan's state while the new plan waits for memory | 2f8716be | [test_switches_do_not_stall_a_program_with_held_tokens](../../tests/regressions/state/test_held_tokens.py) | A task takes its memory up to 2 s sooner |
+| [E6](E6-slow-frames-on-one-core.md) | A switch to a plan that gives a slow frame to one core stalled output | 81624138 | [test_a_switch_to_whole_frames_on_one_core_does_not_stall](../../tests/regressions/switches/test_slow_kernels.py) | Such a switch is refused, even with `--force` |
+| [E7](E7-slow-links.md) | A switch to `fetched` stalled output on slow or busy links | 81624138 | [test_a_switch_to_fetched_frames_does_not_stall](../../tests/regressions/switches/test_slow_links.py) | `switch` returns after 1.8 s in place of 0.8; protocol |
+| [E8](E8-slow-guest.md) | A slow guest stalled its host | 81624138 | [test_adding_a_guest_does_not_stall_the_host](../../tests/regressions/switches/test_guest_stalls.py) | A guest can be refused, even with `--force` |
+| [E9](E9-drain-stalls.md) | A drain skipped every check of a switch | 81624138 | [test_a_drain_does_not_stall](../../tests/regressions/switches/test_drain_stalls.py) | A drain can be refused |
+| [E10](E10-reader-waits-for-a-snapshot.md) | A reader that is behind another waits for a snapshot's replay | 7f1b9d7c | [a_reader_of_state_that_is_behind_another_reader_does_not_wait_for_a_replay](../../crates/sim/tests/main/state.rs) | A snapshot that needs a replay can take four times as long |
+| [E12](E12-first-plans.md) | The gaps of a first plan fell into the first switch | bda87854, 7facb860 | [the_long_units_of_a_first_plan_stall_no_switch](../../crates/sim/tests/main/amendments.rs) | A run cannot begin with units of over a frame |
+| [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off | afb3c720, f4aac4f4 | [test_a_switch_onto_links_that_were_never_used_does_not_stall](../../tests/regressions/switches/test_slow_links.py) | The old plan leaves a second later |
+| [E15](E15-stand-in-behind-a-slow-guest.md) | The old plan's stand-in waited behind a slow guest, and the host stalled | 2c35ee06, 51e2b471 | [the_old_plan_gets_past_the_tasks_of_a_slow_guest](../../crates/sim/tests/main/slow_plans.rs) | That of E16, whose fix replaced this one |
+| [E16](E16-guest-that-never-passes-its-trial.md) | A host stalled beside a slow guest | 51e2b471 | [a_slow_guest_does_not_stall_three_readers_up_to_the_end_of_its_trial](../../crates/sim/tests/main/slow_plans.rs) | A guest of a heavy stream needs more memory, links and processor time |
+| [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted | 906ac129 | [test_single_copies_are_counted_when_one_of_two_nodes_dies](../../tests/regressions/clients/test_last_two_nodes.py) | None |
+| [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster | 4f6d33d8 | [test_down_spares_another_program_that_names_a_nodes_folder](../../tests/regressions/clients/test_up_and_down.py) | `down` spares a node that was started by hand at another address |
+| [F3](F3-after-a-guest.md) | After a guest, a history could not replay the host, and a best-effort reader was not told what it missed | f57b2871 | [test_the_host_can_be_replayed_from_a_history_that_has_a_guests_table](../../tests/regressions/control/test_after_a_guest.py) | Such a subscription stays in the view for longer |
+| [F4](F4-lead-after-a-pause.md) | After a pause of the input, output outlasted the controller by less than the lead | 0bba4251 | [test_output_outlasts_a_controller_that_dies_after_a_pause](../../tests/regressions/outside/test_horizon.py) | After a stall the horizon can lie a little further ahead |
+| [F5](F5-spead-and-sky.md) | Not every output could be sent as SPEAD, and `Sky.samples` ignored Ctrl-C | 4f6d33d8 | [test_any_output_can_be_sent_as_spead](../../tests/regressions/clients/test_labels.py) | A thread for each call of `Sky.samples` |
+| [F6](F6-full-roster-and-retired-tables.md) | The roster never freed a name, and a long history could lose a retired table | 00993e61, 0a3bd04f | [test_a_node_that_is_forgotten_makes_room_for_another](../../tests/regressions/control/test_roster.py) | Format |
+| [F7](F7-stop-at-each-snapshot.md) | On small disks, output stood still at each snapshot | ce552b8c | [test_a_snapshot_does_not_hold_up_a_steady_stream](../../tests/regressions/storage/test_room.py) | More snapshots on nearly full disks |
+| [F8](F8-named-position.md) | After a rest, the position that a refusal named would not do | 6b41584b | [the_pace_leaves_out_a_rest_and_is_zero_in_one](../../crates/protocol/src/controller/flow.rs) | After a burst, the position that is named lies further ahead |
+| [F9](F9-many-tables.md) | A cluster refused a sound program with over about 720 tables | 1f77fc43 | [test_a_cluster_takes_a_thousand_stages_with_a_table_each](../../tests/regressions/load/test_many_tables.py) | At the limit, only about 300 later versions fit at once |
+| [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead | 91bc3e05 | [the_lead_outlasts_a_pause_with_a_few_tokens_in_it](../../crates/protocol/src/controller/trail.rs) | In a trickle the lead keeps the earlier pace for a while |
+| [F12](F12-cargo-run.md) | `cargo run --release -- demo`, the README's first command, did not run | d6e943e4 | [a_bare_cargo_run_means_the_command](../../xtask/src/tidy.rs) | None |
+| [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
+| [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
+| [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/regressions/outside/test_starved_loop.py) | That of C43 |
