@@ -27,13 +27,13 @@ const WARM_BYTES: usize = 192 << 20;
 #[derive(clap::Args)]
 pub struct Gateway {
     input: String,
-    /// Where the packets come: an address of this machine, or a multicast group
+    /// Where the packets come: an address of this machine, or a multicast group. Beyond loopback this needs credentials
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
     /// The address of the interface on which to join a multicast group [default: as the system routes it]
     #[arg(long, value_name = "IP")]
     interface: Option<Ipv4Addr>,
-    /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [default: from anywhere]
+    /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [default: any, or loopback without credentials]
     #[arg(long, value_name = "SUBNET", value_delimiter = ',')]
     senders: Vec<Subnet>,
     /// Where it takes calls from other gateways of its slice [default: any port, on the controllers' network]

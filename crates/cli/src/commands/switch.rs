@@ -15,7 +15,7 @@ use crate::progress::waiting;
 pub struct Switch {
     #[command(flatten)]
     plan: PlanArgs,
-    /// Finish the old plan before the new one starts. Only for comparison: it stalls output
+    /// Finish the old plan before the new one starts. This stalls output, and so makes a switch that would be refused for that
     #[arg(long)]
     stop_the_world: bool,
     /// Switch even if the plan is not expected to carry the load

@@ -22,6 +22,7 @@ pub struct Tables {
     /// Keep it up to date until the stream ends, so that no version's contents are missed
     #[arg(long, requires = "save")]
     follow: bool,
+    /// Print the list for programs to read
     #[arg(long, conflicts_with = "save")]
     json: bool,
 }
