@@ -141,4 +141,6 @@ def main(megabytes, antennas=32, width=1):
 
 
 if __name__ == "__main__":
+    # `--bare` shows what the system itself loses: none at 1,029 MB/s in one run, and 0.65% at 933 in another.
+    # Off because it measures no gateway. Turn it on when a gateway loses packets. See journal/gateway.md.
     (bare if "--bare" in sys.argv else main)(*(int(word) for word in sys.argv[1:] if word != "--bare"))

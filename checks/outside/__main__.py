@@ -130,6 +130,8 @@ parser.add_argument(
 )
 parser.add_argument("--keep", action="store_true", help="keep the records of good runs too")
 parser.add_argument("--judge", nargs="+", type=Path, metavar="FOLDER", help="only judge these records again")
+# Shows that the judge can fail: it caught all 12 spoiled records. Off because it tests the judge, and not
+# retune. Turn it on after a change to the judge. See journal/promise-check.md.
 parser.add_argument(
     "--spoil", type=Path, metavar="FOLDER", help="show that this record of `calm` fails when it is spoiled"
 )

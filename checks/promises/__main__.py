@@ -27,13 +27,19 @@ def parse():
     add("--jobs", nargs="+", choices=jobs.JOBS, help="by default all but large, or search in a soak")
     add("--faults", default="", metavar="REGEX", help="only those of faults.py whose names match, or `none`")
     add("--rate", type=float, default=16, help="MB/s of input")
+    # Finds leaks, which short runs cannot: nodes stayed flat in three soaks of an hour. Off because it takes
+    # that long. Turn it on after a change to what nodes keep. See journal/promise-check.md.
     add("--soak", type=float, metavar="SECONDS", help="one long run with drift, judged also for leaks")
     add("--cluster", type=Path, metavar="FILE", help="use this idle cluster, and harm only our own clients")
     add("--dealing", default="queue", metavar="HOW", help="as for `retune submit`")
+    # Checks the embedded store, and needs no etcd. There is no gain to measure. Off because no rival can then
+    # take over. Turn it on for a second run, or where etcd is missing. See journal/promise-check.md.
     add("--no-etcd", action="store_true", help="one controller with its embedded store")
     add("--retune", type=Path, metavar="FILE", help="the command, if not that of the Python package")
     add("--records", type=Path, metavar="FOLDER", help="a new folder for the records")
     add("--judge", type=Path, metavar="FOLDER", help="only judge the records of an earlier check")
+    # Shows that the judge can fail: it caught each of nine spoiled records. Off because it tests the judge,
+    # and not retune. Turn it on after a change to the judge. See journal/promise-check.md.
     add("--spoil", action="store_true", help="then spoil the first record, to show that the judge notices")
     options = parser.parse_args()
     options.command = (

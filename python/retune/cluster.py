@@ -56,6 +56,7 @@ class Cluster:
         """For `retune -c`."""
         self._client = _native.Client(file)
 
+    # When to use `fixed_tables` and `fill_after`: see crates/cli/src/commands/submit.rs.
     def submit(
         self,
         program: Program,
@@ -85,6 +86,7 @@ class Cluster:
         names = _listed(subscriptions)
         self._client.submit(program._check(), fixed_tables, wait, tune, layout, names, absence)
 
+    # When to use `best_effort` and `force`: see crates/cli/src/commands/add.rs.
     def add(
         self,
         program: Program,
@@ -113,6 +115,7 @@ class Cluster:
             *self._client.add(program._check(), name, dict(inputs or {}), at, names, best_effort, force)
         )
 
+    # When to use `discard_unread`: see crates/cli/src/commands/remove.rs.
     def remove(self, name: str, *, at: int | None = None, discard_unread: bool = False) -> int:
         """Ends an output or a guest at position `at`, or as soon as possible, and returns that position.
 
@@ -127,6 +130,7 @@ class Cluster:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it."""
         return Source(input, self._client.source(input, None if part is None else _ends(part)), self._client)
 
+    # When to use `close`: see crates/cli/src/commands/feed.rs.
     def feed(self, input: str, tokens: ArrayLike, *, close: bool = False) -> None:
         """Appends an array to an input, and returns when it is acknowledged. `close` ends the stream.
 
@@ -144,6 +148,7 @@ class Cluster:
         """
         self._client.fill(input, None if part is None else _ends(part))
 
+    # When to use `best_effort`: see crates/cli/src/commands/read.rs.
     def read(
         self,
         output: str,
@@ -178,6 +183,7 @@ class Cluster:
         token = find(tokens_by_name(tables), name, "table")
         return client.set_table(name, as_bytes(conform(values, token, name, stream=False)), at)
 
+    # When to use `force`: see crates/cli/src/commands/switch.rs.
     def switch(
         self, layout: str | None = None, *, without: str | Sequence[str] = (), force: bool = False
     ) -> int:
@@ -210,6 +216,7 @@ class Cluster:
         """Stops holding output for a subscription."""
         self._client.unsubscribe(subscription)
 
+    # When to use `discard_unread`: see crates/cli/src/commands/stop.rs.
     def stop(self, *, discard_unread: bool = False, run: str | None = None) -> None:
         """Ends the program and discards its data. The cluster stays up.
 

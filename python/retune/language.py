@@ -99,6 +99,9 @@ def stage(function: Callable[..., None], /) -> Stage: ...
 def stage(
     *, independent: str | Sequence[str] = (), budget: int = ...
 ) -> Callable[[Callable[..., None]], Stage]: ...
+# `independent` lets a stage be vectorised along those axes, and split over nodes. That gain was not measured
+# alone. Off because only the author knows which axes need no neighbours. Turn it on for every axis that needs
+# none. See journal/written-stages.md.
 def stage(
     function: Callable[..., None] | None = None,
     /,

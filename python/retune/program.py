@@ -139,6 +139,9 @@ class Program:
         """Makes a stage read other streams, for instance to put a stage of your own before it."""
         find(self._section("stages"), stage, "stage")["from"] = self._reads(reads)
 
+    # `overwrite` lets a script redefine an output. There is nothing to measure. Off because a repeated name
+    # would silently drop the first. Turn it on to change a program that was loaded. journal/refusals.md has
+    # the rule, but no entry names this switch.
     def output(self, name: str, stream: Stream, *, overwrite: bool = False) -> None:
         """Makes what a stage writes an output. With `overwrite`, it may take the place of another."""
         outputs, read = self._section("outputs"), self._reads((stream,))
@@ -194,6 +197,9 @@ class Program:
             raise ValueError(f"threads must be 1 or more, or None for all cores, not {threads}")
         return self._run(inputs, threads or len(os.sched_getaffinity(0)))
 
+    # `overwrite` saves removing files by hand; nothing was timed. Off because they may have been edited. Turn
+    # it on when the script is their only source. journal/refusals.md has the rule, and docs/python.md this
+    # switch.
     def save(self, path: str | os.PathLike[str], *, overwrite: bool = False) -> None:
         """Writes the TOML, with its written stages and large tables beside it, for the `retune` command.
 

@@ -171,6 +171,9 @@ class Consumer:
             self._native.commit()
         return data is not None
 
+    # `allow_empty` spares a script the error for a stream that it has read already. There is nothing to
+    # measure. Off because an empty array would look like a success. Turn it on in a script that is run again
+    # to collect what is left. journal/refusals.md has the rule, but no entry names this switch.
     def all(self, *, allow_empty: bool = False) -> Array:
         """All the rest of the stream, once it has ended. It is confirmed as it arrives.
 

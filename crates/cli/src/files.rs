@@ -31,6 +31,9 @@ pub struct FileArgs {
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
     /// Overwrite an output's file even if it is not what `run` or `reference` left there
+    // Saves removing a file by hand; nothing was timed. Off because the file may be a cluster's output, which
+    // cannot be made again. Turn it on when the old file is not wanted, or its hidden record was lost. See
+    // journal/refusals.md.
     #[arg(long)]
     force: bool,
 }

@@ -11,6 +11,7 @@ use crate::endpoint::find_input;
 use crate::submit::{first_versions, held_outputs};
 use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 
+// When to turn on those that are off: see crates/cli/src/commands/add.rs.
 #[derive(Clone, Debug)]
 pub struct AddOptions {
     /// The guest's outputs and tables are then called `name.theirs`. A run has each name once.

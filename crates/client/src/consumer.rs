@@ -12,6 +12,7 @@ use crate::driver::Driver;
 use crate::endpoint::{check_slice, find_output};
 use crate::{Client, DEFAULT_SUBSCRIPTION, Result};
 
+// When to turn on those that are off: see crates/cli/src/commands/read.rs.
 #[derive(Clone, Debug)]
 pub struct ConsumerOptions {
     /// Created if it is new. Consumers that read side by side need one each.

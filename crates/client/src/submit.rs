@@ -18,6 +18,7 @@ use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 /// The origin of a table that no file holds.
 pub(crate) const FROM_THE_PROGRAM: &str = "the program";
 
+// When to turn on those that are off: see crates/cli/src/commands/submit.rs.
 #[derive(Clone, Debug)]
 pub struct SubmitOptions {
     /// A promise that no table will change, which lets output go on with no controller at all.

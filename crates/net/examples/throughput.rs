@@ -19,6 +19,8 @@ struct Options {
     window: u64,
     #[arg(long, default_value_t = 4.0)]
     gigabytes: f64,
+    // Turn these on to measure encryption, which about doubles the cost of a crossing, and `--plain-bulk`,
+    // which wins that back. Off so that the plain link is the yardstick. See journal/network.md.
     #[arg(long)]
     credentials: bool,
     #[arg(long)]

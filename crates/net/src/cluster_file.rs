@@ -14,12 +14,20 @@ pub struct ClusterFile {
     #[serde(default = "version")]
     version: u32,
     /// Processes of differently named clusters refuse each other, so a reused port does no harm.
+    // Keeps a process from joining the wrong cluster. There is nothing to measure. Off only so that a bare
+    // address will do for whichever cluster answers; `retune up` and `retune init` always set it. Set it in
+    // any file that you write. No journal entry covers it: see docs/security.md.
     pub name: Option<String>,
     /// Each as `host:port`.
     pub controllers: Vec<String>,
     /// If false, links with nodes are authenticated when they open and then carry plain bytes.
+    // `retune init --plain-bulk` sets it to false, and says when to do so.
     #[serde(default = "yes")]
     pub encrypt_bulk: bool,
+    // Gives separate rights and encryption, and lets a cluster leave loopback. Off because keys must be made
+    // and handed out, and encryption about doubles the processor time of each crossing of the network. Turn
+    // it on, with `retune init`, for several machines or for one that others use. See journal/network.md and
+    // journal/watching.md.
     pub credentials: Option<Credentials>,
 }
 

@@ -16,6 +16,9 @@ struct Options {
     #[arg(long, default_value_t = 1)]
     cores: usize,
     /// Put all nodes on one machine with so many cores.
+    // This and `--overload` each add a limit to the model, and have no gain to measure. Off so that it shows
+    // a sound cluster of separate machines. Turn them on to study a crowded machine, or a recovery. No
+    // journal entry covers them: see docs/scale.md.
     #[arg(long)]
     shared_cores: Option<usize>,
     #[arg(long, default_value_t = 64)]

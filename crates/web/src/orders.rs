@@ -28,6 +28,8 @@ use crate::problem::{Answer, Problem};
 use crate::routes::Shared;
 use crate::upload::Upload;
 
+// The switches of these orders are the flags of the same commands. Each flag's definition, in
+// crates/cli/src/commands, says what it gains, why it is off and when to turn it on.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Submission {

@@ -26,9 +26,16 @@ pub struct Add {
     #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscriptions: Vec<String>,
     /// Hold no input back for those subscriptions
+    // As for `read --best-effort`: the guest's readers can then never fill the disks and stop the array.
+    // Nothing was measured. Off because they lose output when they fall behind. Turn it on for a guest that
+    // matters less than its host. See journal/best-effort.md.
     #[arg(long)]
     best_effort: bool,
     /// Add it even if the nodes are not expected to carry the load then
+    // Gets past a forecast that is too gloomy. That gain was not measured. Off because a guest that is too
+    // heavy holds up its host: one took the nodes from 2.11 to 4.02 core-seconds a GB
+    // (journal/amending-a-program.md). Turn it on if you know that the nodes have the time, or a backlog is
+    // acceptable. journal/switch.md has the rule that it waives.
     #[arg(long)]
     force: bool,
 }

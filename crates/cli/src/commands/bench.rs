@@ -65,9 +65,13 @@ struct Changes {
     #[arg(long, value_name = "SECONDS")]
     max_p99: Option<f64>,
     /// Leave out slowdowns, pauses and faults
+    // Shows what the disturbances cost: in memory, the main job sustained 3.34 GB/s without them and 2.21
+    // with (docs/performance.md). Off because they are what a scenario tests. Turn it on to find the most
+    // that the nodes carry. journal/harness.md describes the drift that it leaves out.
     #[arg(long)]
     undisturbed: bool,
     /// Keep data folders in memory
+    // `in_memory` and `encrypted` in crates/harness/src/scenario/mod.rs say when to use these two.
     #[arg(long)]
     in_memory: bool,
     /// Encrypt every link, as a cluster from `retune init` does
@@ -86,6 +90,7 @@ struct Changes {
     #[arg(long)]
     plan: Option<String>,
     /// Freeze the plan
+    // `no_tune` and `no_hedging` in submit.rs say when to use these two.
     #[arg(long)]
     no_tuner: bool,
     /// Never repeat late work
@@ -95,9 +100,13 @@ struct Changes {
     #[arg(long, value_name = "HOW")]
     dealing: Option<Dealing>,
     /// Send and store all eight bits of every byte, as if the input were too loud to pack
+    // Gains nothing but a figure for input that does not pack. Off because the main job sustained 1.61 GB/s
+    // on disk with packing, and 1.37 without, in one pair of searches. Turn it on if your input is loud, or
+    // floats. See journal/packing.md.
     #[arg(long)]
     no_packing: bool,
     /// Switch by stopping, draining and restarting, as a yardstick
+    // `stop_the_world` in switch.rs has its figures.
     #[arg(long)]
     stop_the_world: bool,
     /// Set a parameter of the program
@@ -123,6 +132,9 @@ struct Apart {
     /// For a meter: count only this interface, as a tunnel or a bond shows each byte twice [default: all]
     #[arg(long, requires = "role", value_name = "NAME")]
     interface: Option<String>,
+    // The source first tries to replace what was acknowledged, which tests that it cannot. There is nothing
+    // to measure. Off because it is a fault, which the conductor turns on when a scenario asks for it. No
+    // journal entry covers the flag; journal/one-content-for-ever.md has the rule that it tests.
     #[arg(long, requires = "role", hide = true)]
     other_bytes: bool,
 }

@@ -27,6 +27,9 @@ pub struct Controller {
     #[command(flatten)]
     etcd: EtcdArgs,
     /// Serve the dashboard, the API and the metrics here. Beyond loopback this needs credentials
+    // Gives the dashboard, the API and the metrics, for 0.5% of a core when nobody looks and about 3.5% with
+    // one waterfall. Off because it opens another port, which takes orders. Turn it on wherever people or
+    // Prometheus watch, as `retune up` and deploy/systemd do. See journal/watching.md.
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
     /// For that, a certificate that browsers already trust [default: the cluster's own]

@@ -16,6 +16,8 @@ pub struct Demo {
     #[arg(long, value_name = "FILE.png")]
     picture: Option<PathBuf>,
     /// Overwrite that file if it exists
+    // Saves removing a file by hand; nothing was timed. Off because a mistyped name would destroy a file.
+    // Turn it on to replace an earlier picture. See journal/refusals.md.
     #[arg(long, requires = "picture")]
     force: bool,
     /// Picks the sky, and the nodes that suffer [default: a new one]

@@ -38,15 +38,24 @@ pub struct Feed {
     #[arg(long, value_name = "SAMPLES", requires = "sky", conflicts_with = "from")]
     until: Option<u64>,
     /// Send by the clock, such as 200MB/s [default: as fast as the cluster takes it]
+    // Makes a file or the sky arrive as a live source would. That gains no speed, and none was measured. Off
+    // because a file has no reason to wait. Turn it on to rehearse an observation, or to leave the nodes time
+    // for other work. No journal entry covers it: see docs/clients.md.
     #[arg(long, value_parser = rate, requires = "samples")]
     rate: Option<f64>,
     /// End the stream afterwards, or with neither --from nor --sky, where it is
+    // Lets readers finish, since they learn where the stream ends. There is nothing to measure. Off because
+    // an end is final, and more may be fed later. Turn it on for the last feed of a run. No journal entry
+    // covers it: see docs/clients.md.
     #[arg(long)]
     close: bool,
     /// Begin at this sample of the stream. Whatever is there already must be the same
     #[arg(long, value_name = "SAMPLE", requires = "samples")]
     at: Option<u64>,
     /// Append the file even though it has been fed before
+    // Lets one file be fed twice; nothing was timed. Off because a repeated command would silently append a
+    // second copy. Turn it on if you mean to repeat a file, or if two long files were taken for one. See
+    // journal/refusals.md.
     #[arg(long, requires = "from", conflicts_with_all = ["at", "sky"])]
     again: bool,
     #[command(flatten)]

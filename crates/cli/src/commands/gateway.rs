@@ -34,6 +34,9 @@ pub struct Gateway {
     #[arg(long, value_name = "IP")]
     interface: Option<Ipv4Addr>,
     /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [default: any, or loopback without credentials]
+    // Keeps a stranger's heaps from being stored in place of a digitiser's. Its cost was not measured. Off
+    // because only the site knows its addresses. Turn it on for every gateway beyond loopback, but note that
+    // addresses can be forged. See journal/bugs/D10-gateway-port-and-table-hashes.md.
     #[arg(long, value_name = "SUBNET", value_delimiter = ',')]
     senders: Vec<Subnet>,
     /// Where it takes calls from other gateways of its slice [default: any port, on the controllers' network]
@@ -64,6 +67,9 @@ pub struct Gateway {
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "10")]
     report: Duration,
     /// End the stream when a sender says that it stops, and all have fallen silent
+    // Lets readers finish when the digitisers do, with no operator. There is nothing to measure. Off because
+    // an end is final, and a stop heap may come from a digitiser that only restarts. Turn it on if each run
+    // is one observation. See journal/bugs/B17-old-stop-heap.md.
     #[arg(long)]
     close: bool,
     #[command(flatten)]

@@ -21,6 +21,10 @@ pub struct Init {
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     controllers: Vec<String>,
     /// Authenticate links with nodes, but do not encrypt them. Only for a network that you trust
+    // About halves the processor time of each crossing of the network: from 0.8 to 0.4 core-seconds a GB,
+    // both ends together, on loopback. Off because whoever can tap the network can then read those links, and
+    // whoever can inject packets can take one over. Turn it on only if you trust the network and processors
+    // are the limit. See journal/network.md.
     #[arg(long)]
     plain_bulk: bool,
 }

@@ -50,6 +50,8 @@ pub struct Plan {
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
     /// Overwrite that file if it holds anything but the same plan
+    // Saves removing a file by hand; nothing was timed. Off because the file may be a plan that was edited by
+    // hand. Turn it on when the old file is not wanted. See journal/refusals.md.
     #[arg(long, requires = "save")]
     force: bool,
 }

@@ -37,9 +37,15 @@ pub struct Read {
     #[arg(long, value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscription: String,
     /// Hold no input back: skip the tokens that are gone when this falls behind, and name them on standard error
+    // A reader that is slow or gone can then never fill the disks and stop the array. Nothing was measured:
+    // the options were weighed on paper. Off because that reader loses output when it falls behind. Turn it
+    // on for displays and monitors, and not for an archive. See journal/best-effort.md.
     #[arg(long)]
     best_effort: bool,
     /// Overwrite a file that is not an earlier part of this recording, and accept a stream with nothing left to read
+    // Saves removing a file by hand; nothing was timed. Off because a cluster's output cannot be made again,
+    // and an empty recording would look like a success. Turn it on when the old file is not wanted, or an
+    // empty one is. See journal/refusals.md.
     #[arg(long)]
     force: bool,
     /// For SPEAD, the most to send in a second [default: 1.2GB/s]

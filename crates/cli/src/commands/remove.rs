@@ -14,6 +14,9 @@ pub struct Remove {
     #[arg(long, value_name = "SAMPLE")]
     at: Option<u64>,
     /// Let it end in the past, so that output which has not been read is lost, and a stage that hangs is given up
+    // Gives up a guest that hangs, which would hold up the whole run in the end. That gain was not measured.
+    // Off because its unread output is lost for good. Turn it on for such a guest, or for output that is not
+    // wanted. See journal/amending-a-program.md and journal/bugs/B4-plain-stop-and-remove.md.
     #[arg(long)]
     discard_unread: bool,
 }

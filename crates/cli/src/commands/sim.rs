@@ -17,6 +17,9 @@ pub struct Sim {
     #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
     nodes: Option<u16>,
     /// Also add guests to each program, and remove outputs from it
+    // Tests guests and removals too: the simulator found three mistakes in them in its first 250 seeds. Off
+    // so that a seed alone gives the scenario without them; no other reason is recorded. Turn it on after a
+    // change to amendments or switches. See journal/amending-a-program.md.
     #[arg(long)]
     amend: bool,
     /// Print the first seed's scenario, and all that happens in it, to standard error

@@ -18,6 +18,10 @@ pub struct Submit {
     #[command(flatten)]
     program: ProgramArgs,
     /// Promise never to `set` a table, so that output goes on even with no controller
+    // With no controller, output then goes on for as long as the disks hold the input, and not only for the
+    // lead. No gain in speed was measured. Off because the run then refuses every `set`. Turn it on if no
+    // table will ever change. journal/live-tables.md covers the lead, but no entry covers this switch: see
+    // docs/live-tables.md.
     #[arg(long)]
     fixed_tables: bool,
     /// How soon a new table can take effect, and so how long output goes on with no controller [default: 10]
@@ -27,15 +31,31 @@ pub struct Submit {
     #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscriptions: Vec<String>,
     /// Keep input for this long after it is needed, as far as the disks allow
+    // Lets `dump` fetch input whose output is done. That gain was not measured. Off because it takes up to
+    // half of the disk space for input. Turn it on if a trigger may ask for raw samples after the event.
+    // journal/live-tables.md records a flaw that it had, but no entry covers the choice: see "Dumps" in
+    // docs/formats.md.
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "0")]
     keep: Duration,
     /// Record flagged zeros for a source that stays away for this long [default: as the program says, or never]
+    // Output goes on past a dead source, which would otherwise stop the whole array. That was tested, but not
+    // measured at the array's full rate. Off because the zeros are for ever: a source that returns cannot
+    // replace them. Turn it on for live sources, where prompt output matters more than every sample. See
+    // journal/absent-sources.md.
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     fill_after: Option<Duration>,
     /// Start with the tuner paused
+    // Keeps the first plan, which makes runs comparable. No gain in speed was measured. Off because, under
+    // changing conditions, the tuner delivered 1.3 to 3.6 times what the best frozen plan did in the worst
+    // phase, though 0.74 to 1.45 times in the mean (docs/tuner.md). Turn it on to measure one plan, or to
+    // choose plans by hand. See journal/tuner-phases.md.
     #[arg(long)]
     no_tune: bool,
     /// Never ask a second node for work that is late
+    // Saves the work that a second request repeats. No figure is recorded for that, or for the delay that it
+    // costs. Off because a second request is the last resort against a slow or paused node. Turn it on only
+    // to measure hedging, as with scenarios/faults/hedging.toml. No journal entry covers this switch;
+    // journal/dealing.md says when work is repeated, and docs/clients.md lists the flag.
     #[arg(long)]
     no_hedging: bool,
     /// How input finds its holders: queue, or as yardsticks push (without grants) or ring (without a dealer)

@@ -16,9 +16,16 @@ pub struct Switch {
     #[command(flatten)]
     plan: PlanArgs,
     /// Finish the old plan before the new one starts. This stalls output, and so makes a switch that would be refused for that
+    // Makes a switch that would be refused as a stall, and is the yardstick for live ones. Off because it
+    // stalls output: at 314da62, for 484 ms in the median and 726 at worst over 20 switches, against 192 and
+    // 223 ms over 200 live ones. Turn it on when a switch or a drain is refused and a gap is acceptable. See
+    // journal/switch-cushion.md.
     #[arg(long)]
     stop_the_world: bool,
     /// Switch even if the plan is not expected to carry the load
+    // Gets past a forecast that is too gloomy. That gain was not measured. Off because a plan that is
+    // forecast to carry under 90% of the load is likely to fall behind. Turn it on to try a plan, or if you
+    // know better than the forecast. It does not allow a stall. See journal/switch.md.
     #[arg(long)]
     force: bool,
 }

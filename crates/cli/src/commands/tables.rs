@@ -20,6 +20,9 @@ pub struct Tables {
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
     /// Keep it up to date until the stream ends, so that no version's contents are missed
+    // Saves each version before the nodes drop it, so that the run can be replayed. There is nothing to
+    // measure. Off because the command then runs until the stream ends. Turn it on if tables change and their
+    // files are not kept. See journal/live-tables.md.
     #[arg(long, requires = "save")]
     follow: bool,
     /// Print the list for programs to read

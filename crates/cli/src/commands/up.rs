@@ -18,6 +18,9 @@ pub struct Up {
     #[arg(long)]
     dir: PathBuf,
     /// Run three controllers on three members of etcd, so that any one of either may fail
+    // A rival then takes over about 2.2 s after the leader falls silent. Off because etcd must be installed,
+    // and on one machine it is no help against that machine's loss. Turn it on to rehearse the loss of a
+    // controller. See journal/control-store.md.
     #[arg(long)]
     etcd: bool,
     /// For each node that is started [default: as before, or a share of the machine]

@@ -55,6 +55,7 @@ use crate::{Client, Error, Failure, Result, Source, SourceOptions, find_input};
 /// The sources of a gateway that has been deposed say so within this time.
 const DEPOSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
+// When to turn on those that are off: see crates/cli/src/commands/gateway.rs.
 #[derive(Clone, Debug)]
 pub struct GatewayOptions {
     /// The input that takes the flags.

@@ -29,6 +29,7 @@ pub(crate) struct InputOutline {
     pub token: Shape,
     /// The positions from one token to the next, if the program states them.
     pub every: Option<usize>,
+    // `retune submit --fill-after` for one input, which says when to use it. See journal/absent-sources.md.
     pub fill_after: Option<Duration>,
 }
 

@@ -28,6 +28,9 @@ pub struct Fault {
     /// Strike the targets one after another, so many seconds apart, and not all at once.
     pub apart: Option<f64>,
     /// If at its time `status` does not allow a disk to be lost, it waits for that, and all other faults stand still.
+    // Keeps a slow machine from losing both copies, and so failing by chance; how often was not measured. Off
+    // because it lets repair take a minute. Turn it on for a loss of a disk that follows another. See
+    // journal/tests-and-chance.md.
     #[serde(default)]
     pub when_safe: bool,
 }

@@ -21,6 +21,9 @@ pub const BOUNDLESS: ByteRate = ByteRate(1e13);
 pub struct Load {
     pub rate: Offer,
     /// Where the search for the sustained rate starts. It then makes no probe and no short trials.
+    // Shortens a search: a guess within 5% takes two trials. Off because it needs a rate that you know
+    // already. Turn it on to repeat a measurement. journal/harness.md has the search, but no entry covers the
+    // guess: see docs/benchmarks.md.
     pub guess: Option<ByteRate>,
     /// The most p99 delay at which a rate counts as held.
     pub max_p99: f64,
@@ -28,6 +31,9 @@ pub struct Load {
     pub hold: f64,
     /// The hold grows by up to so much, if that is what it takes for input to flow through every switch and update,
     /// and every fault that waits until it is safe.
+    // Keeps a slow machine from failing by chance: `short/switches` took 12 to 15 s with it, where it holds
+    // for 12. Off because it also excuses slow switches and updates. Turn it on for scenarios that run among
+    // the tests. See journal/tests-and-chance.md.
     pub overtime: f64,
     pub steps: Vec<Step>,
     /// How long to wait for the rest once the load has ended, the faults are over and nothing moves.

@@ -30,11 +30,21 @@ pub struct Scenario {
     #[serde(default)]
     pub define: BTreeMap<String, toml::Value>,
     /// Whether sources send the synthetic sky, and not its much cheaper load-test form.
+    // Gives output with something in it to find. Off because it costs the sources much more, and they must
+    // never be the bottleneck; no figure compares the two. Turn it on to look at the output, at a low rate.
+    // journal/harness.md has the cheaper form.
     #[serde(default)]
     pub sky: bool,
     /// Makes `ci8` noise Gaussian with this rms. Otherwise it is even within ±32.
+    // Gives input that packs as a telescope's does: to 81%, where the even noise packs to 77%
+    // (docs/performance.md). Off because the load test's samples were fixed before there was packing, and
+    // figures must stay comparable. Turn it on to size a real cluster. See journal/source-cost.md and
+    // journal/packing.md.
     pub gaussian_rms: Option<f64>,
     /// Tables of integers whose every version is drawn from the seed, over the whole range of their type.
+    // Shows the kernels' worst case: with AVX-512, one core took 445 MB/s with full-scale weights, and 510
+    // with the usual ones. Off so that a scenario runs with its program's own tables. Turn it on if your
+    // weights fill their range. See journal/kernels.md.
     #[serde(default)]
     pub full_range: Vec<String>,
     pub cluster: Cluster,
@@ -45,8 +55,13 @@ pub struct Scenario {
     #[serde(default)]
     pub consumers: Vec<Group>,
     /// Whether consumers leave what they got beside the record, as `.npy` files.
+    // Lets you look at the output, where the check needs only hashes. Its cost was not measured. Off because
+    // it takes room and time that the trial needs. Turn it on for a small run. No journal entry covers it:
+    // see docs/benchmarks.md.
     #[serde(default)]
     pub keep_output: bool,
+    // These five are what a scenario tests, and have no gain of their own. Each is off so that a scenario has
+    // only the troubles that it names. Turn on those whose effect you want to see. See journal/harness.md.
     #[serde(default, rename = "slowdown")]
     pub slowdowns: Vec<Slowdown>,
     pub pauses: Option<Pauses>,
@@ -71,15 +86,28 @@ pub struct Cluster {
     /// Whether each node is held to cores of its own.
     pub pinned: bool,
     /// The part of each of its cores that a node may use, so that a large cluster fits a small machine.
+    // Below 1 it saves cores, by a gain that was not measured. Off, at 1, because rates under a quota say
+    // little about real nodes. Turn it on to stage an overload, or on a small machine.
+    // journal/tuner-phases.md uses it, but no entry covers it: see docs/benchmarks.md.
     pub core_share: f64,
+    // Takes a shared disk out of the measurement: the main job sustained 2.21 GB/s so, and 1.61 on disk
+    // (docs/performance.md). Off because such folders would not survive a power cut. Turn it on to see what
+    // the processors allow. journal/baseline.md has both kinds of run, and journal/cheaper-bytes.md the cost
+    // of each write.
     pub in_memory: bool,
     /// Whether links are encrypted, as those of a cluster from `retune init` are.
+    // Gives the figures of a real installation, where a crossing of the network costs about twice the
+    // processor time. Off because a cluster on loopback needs no credentials, and faults are staged without
+    // them. Turn it on to size a cluster from `retune init`. See journal/network.md and journal/harness.md.
     pub encrypted: bool,
+    // Gives three controllers, of which a rival takes over in about 2.2 s. Off because etcd must be
+    // installed. Turn it on for faults of the leader or of etcd. See journal/control-store.md.
     pub etcd: bool,
     pub tuner: bool,
     pub hedging: bool,
     pub dealing: Dealing,
     pub packing: bool,
+    // As `retune submit --fixed-tables`, which says when to use it.
     pub fixed_tables: bool,
     /// Of the tables' horizon, in seconds.
     pub lead: f64,
@@ -129,6 +157,8 @@ pub struct Group {
     /// Instead of `shares`: so many equal ones.
     pub count: Option<usize>,
     /// For consumers: they take each output so many seconds after it fell due, and count towards no timing.
+    // Tests that a reader which trails stalls nobody else. It has no gain to measure. Off because such a
+    // reader's delays say nothing. Turn it on to test switches with state. See journal/switch.md.
     pub behind: f64,
 }
 
@@ -143,9 +173,13 @@ pub struct Switches {
     #[serde(default)]
     pub plans: Vec<String>,
     /// Stop, drain and restart, as a yardstick for the live switch.
+    // As `retune switch --stop-the-world`, which has its figures.
     #[serde(default)]
     pub stop_the_world: bool,
     /// Let the cluster refuse plans that it does not expect to carry the load. Otherwise they are forced.
+    // Tests the forecast too, since one refusal fails the scenario. It has no gain to measure. Off because on
+    // a crowded machine sound plans were refused, and some scenarios overload on purpose. Turn it on when the
+    // cluster chooses the plans. See journal/switch.md and journal/switch-stalls.md.
     #[serde(default)]
     pub refusable: bool,
 }
@@ -164,6 +198,9 @@ pub struct Updates {
 }
 
 /// Targets beyond the promises. A miss fails the run.
+// Each is a check, with no gain to measure. They are off because they ask for more than is promised, which
+// only some loads and machines allow. Turn one on where a scenario is meant to show that target. No journal
+// entry covers them: see docs/benchmarks.md.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Expect {

@@ -31,6 +31,9 @@ pub struct Options {
     seeds: u64,
     #[arg(long, default_value_t = 1)]
     first_seed: u64,
+    // These two and `--dealing` are as for `retune bench`. `--disk`, `--noise`, `--link`, `--odd-links` and
+    // `--spread` each add a limit to the model, and have no gain to measure. They are off so that only the
+    // processors limit it. Turn them on to match a real machine. See journal/drift.md and journal/dealing.md.
     #[arg(long)]
     undisturbed: bool,
     #[arg(long)]

@@ -28,10 +28,16 @@ pub fn channelize(site: &Site) -> Result<Definition, Diagnostic> {
         let help = format!("use {} or {above}", above / 2);
         return Err(site.argument_error("channels", "the number of channels must be a power of two", help));
     }
+    // `max_delay` turns tracking on, which kept over 99.6% of the ideal power through an hour. Off because it
+    // needs a table of delays, and leaves 88% of the speed. Turn it on for beams that follow the sky. See
+    // journal/real-sky.md.
     let (pop, max_delay) = (channels * encoding.tokens_per_pair(), site.optional::<usize>("max_delay")?);
     let peek = pop * taps + 2 * max_delay.unwrap_or(0);
     let negative_channels = if encoding.is_real() { 0 } else { channels / 2 };
     let tracking = max_delay.map(|max_delay| tracking::Geometry { pop, peek, max_delay, negative_channels });
+    // `filter` gives channels a shape of your own, at no measurable cost in speed. Off because the built-in
+    // one needs no table. Turn it on to match another instrument, or to change the filter in a run. See
+    // journal/real-sky.md.
     let (has_filter_table, coefficients) = (site.has("filter"), OnceLock::new());
 
     let op =

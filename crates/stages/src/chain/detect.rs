@@ -18,6 +18,8 @@ pub fn detect(site: &Site) -> Result<Definition, Diagnostic> {
     let [voltages] = site.expect_reads()?;
     let [beams, pols, channels] = feeds::expect_spectrum(site, Elem::Ci32, "beam")?;
     let integrate: usize = site.get("integrate")?;
+    // `stokes = "IQUV"` gives the polarisation too, at 98% of the speed. Off because the output is four times
+    // as large. Turn it on for polarimetry. See journal/real-sky.md.
     let products = match (pols, site.choice("stokes", &[("I", Products::I), ("IQUV", Products::Iquv)])?) {
         (1, None) => Products::Power,
         (1, Some(_)) => {

@@ -22,6 +22,9 @@ pub(super) enum Encoding {
 
 impl Encoding {
     pub fn of(site: &Site) -> Result<Encoding, Diagnostic> {
+        // `packed` halves the bytes of a sample, at the same time for each sample to within 3%. Off because
+        // bytes do not show that they hold two numbers. Turn it on if the digitisers send 4 bits. See
+        // journal/real-sky.md.
         let packed = site.choice("packed", &[("ci4", Encoding::Ci4), ("i4", Encoding::I4)])?;
         match (site.reads[0].shape.elem, packed) {
             (Elem::U8, Some(packed)) => Ok(packed),

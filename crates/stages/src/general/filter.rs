@@ -52,6 +52,9 @@ impl Filter {
     fn define(self, site: &Site<'_>) -> Result<Definition, Diagnostic> {
         let [read] = site.expect_reads()?;
         let typing = Typing::new(site, read.shape.elem)?;
+        // `complex` lets a filter treat positive and negative frequencies differently. Its cost was not
+        // measured. Off because real coefficients take fewer multiplications. Turn it on for a band that is
+        // not centred. No journal entry covers it: see docs/stages.md.
         let complex = site.optional("complex")?.unwrap_or(false);
         if complex && !read.shape.elem.is_complex() {
             return Err(site.read_error(

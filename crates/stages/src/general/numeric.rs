@@ -97,6 +97,10 @@ impl<'a> Typing<'a> {
         }
         let involved = site.reads.iter().map(|read| read.shape.elem).chain([natural, elem]);
         let float = involved.filter(|elem| elem.is_float()).map(Elem::real).max_by_key(|elem| elem.bytes());
+        // `overflow` lets a result have a type that it might not fit. No gain in speed was measured. Off so
+        // that no integer overflows by accident. Turn it on where clipping or wrapping is what you mean.
+        // journal/general-stages.md has the analysis of ranges, but no entry covers this: see
+        // docs/programs.md.
         let overflow =
             site.choice("overflow", &[("saturate", Overflow::Saturate), ("wrap", Overflow::Wrap)])?;
         if overflow == Some(Overflow::Wrap) && float.is_some() {

@@ -13,6 +13,9 @@ use super::shuffle::Strided;
 use crate::ir::{Operator, Scalar};
 
 /// The environment variable that overrides the choice of instruction set, here and for the library's kernels.
+// Lets one machine test and time the kernels of another. It changes no bit, and no gain in speed was
+// measured. Unset because the fastest set is then chosen. Set it to test a narrower one, or to size a cluster
+// of older processors. See journal/kernels.md and journal/kernels-avx2.md.
 pub const KERNELS_VARIABLE: &str = "RETUNE_KERNELS";
 
 /// An instruction set. The rest of the back end names an instruction by its code in AVX-512 if another set has it too,
