@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on computation.
+
 It needed an axis of 16 or more before the stage's own. With `f32[beam=16, stokes=4, channel=4]` and `axis = "stokes"`, compiled code moved
 along `channel`, with no error. With no short axis behind it, every node panicked as it prepared the plan. The reference was right.
 

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A run was stopped and another submitted while a client opened its second connection. `feed` put its samples into the new run and
+**How it showed.** Found by the review of a789985, in its part on the control plane.
+A run was stopped and another submitted while a client opened its second connection. `feed` put its samples into the new run and
 closed its input. A failed `read --best-effort` made the new run's subscription best-effort.
 
 **Cause.** A source or consumer bound itself to whichever run its own connection first saw. Commands of several steps asked for the run at each step.

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** Two dumps with one `--from` and no `-o` had one name. The first reported success, with the other's antennas in
+**How it showed.** Found by the review of a789985, in its part on the clients.
+Two dumps with one `--from` and no `-o` had one name. The first reported success, with the other's antennas in
 its file. A dump that waited for samples replaced a file that had appeared meanwhile.
 
 **Cause.** Both wrote the draft `FILE.part`, and the name was checked only at the start.

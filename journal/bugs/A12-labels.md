@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** Channels that a `select` had reordered kept the old order's frequencies. A delayed read made times late by half
+**How it showed.** Found by the review of a789985, in its part on the clients.
+Channels that a `select` had reordered kept the old order's frequencies. A delayed read made times late by half
 the delay. A dump of two polarisations had `NCHAN 2` and twice the bandwidth. Also, a `stack` along an axis called `channel` got
 frequencies, and `stack` then `unstack` made times late.
 So did `resample`: by 73 samples in `programs/resample.toml`.

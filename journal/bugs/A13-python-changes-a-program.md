@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed, and the causes
 
+Found by the review of a789985, in its parts on the clients and on computation.
+
 - **Inputs swapped** when a program was saved or changed, if the first was a table and a later one was not. TOML puts plain values before tables. The first input is the clock.
 - **Two functions of one name became one.** A stage's functions all go into one file, where they were kept by name.
 - **A local constant was stale.** The copy of the scope that the decorator took hid the closure.

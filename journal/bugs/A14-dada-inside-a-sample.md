@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** If the first file's `OBS_OFFSET` was no multiple of a sample's size, antenna 0 got another antenna's data.
+**How it showed.** Found by the review of a789985, in its part on the clients.
+If the first file's `OBS_OFFSET` was no multiple of a sample's size, antenna 0 got another antenna's data.
 
 **Cause.** `dada::Reader` counted tokens from the first byte.
 

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the clients.
+
 A gateway died with samples stored and their flags still to come. `retune fill` kept the samples and gave them flags of zero, so the output `real` was wrong.
 
 ## Cause

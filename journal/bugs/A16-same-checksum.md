@@ -6,6 +6,8 @@ Fixed. A caller that goes round the holders is [A20](A20-planted-blocks.md).
 
 ## How it showed
 
+Found by the review of a789985, in its parts on storage and on security.
+
 `retune feed --at 0` with five crafted bytes succeeded, and overwrote half a frame that was acknowledged. A caller with `feed` could do the
 same to a whole block, by sending it straight to its holders.
 

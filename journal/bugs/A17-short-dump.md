@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** `retune dump --from 0` just after an acknowledgement was short by all that had come since the controller's last commit. `--from -2.5s` counted
+**How it showed.** Found by the review of a789985, in its parts on the clients and on the test suite.
+`retune dump --from 0` just after an acknowledgement was short by all that had come since the controller's last commit. `--from -2.5s` counted
 back from the same stale point.
 
 **Cause.** The newest sample was taken from `marks.ingested` in the view, which trails the sources' reports, and knows nothing of a source that has stopped reporting.

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on computed values and their handover.
+
 Host and guest applied the same gain to a stream with a token every 1,000 positions. Both tables were set at 200,000. The guest changed at 201,000.
 
 ## Cause

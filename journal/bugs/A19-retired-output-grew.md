@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on computed values and their handover.
+
 An output had 1,000 tokens, since its input had ended, and was removed at 5,120. Once it had left the plan it counted as having 5,120, and a reader that had all of it was told of a loss.
 
 ## Cause

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A loop over a live consumer was interrupted and run again. One array was missing for each interruption, and was
+**How it showed.** Found by the review of a789985, in its part on the clients.
+A loop over a live consumer was interrupted and run again. One array was missing for each interruption, and was
 confirmed. An interrupted `all()` lost all that it had gathered.
 
 **Cause.** The native call returned its data, Python raised at once, and the native position had moved on.

@@ -6,6 +6,8 @@ Fixed, for the samples of any other source. Two contents for tokens that a hosti
 
 ## How it showed
 
+Who found it is not recorded. It was first written down with the fix of [A16](A16-same-checksum.md), in 906ac129.
+
 A block is acknowledged on two nodes. The caller sends other bytes under its name to the third, and says that they are settled. While the two
 holders are paused, a reader gets the output of those bytes. It could also plant them ahead of the real source.
 

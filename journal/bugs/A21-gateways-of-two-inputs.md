@@ -6,6 +6,8 @@ Fixed. It came with the fix of [B22](B22-gateways-pool-samples.md), and was in n
 
 ## How it showed
 
+Found by an attack on the fix of [B22](B22-gateways-pool-samples.md).
+
 A program had two inputs of eight antennas, each with its gateway and one dead antenna. The standby of one input supplied the dead antenna of the other: all 102,400 samples that were looked at were wrong.
 And with `fill_after`, an input whose gateway was dead was not filled in 60 s, because the other input's standby held samples.
 

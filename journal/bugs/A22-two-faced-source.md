@@ -9,6 +9,8 @@ Sources that are members, and so clusters without credentials, have no jury and 
 
 ## How it showed
 
+Who found it is not recorded. It was first written down with the fix of [A20](A20-planted-blocks.md), in c572d8d9.
+
 It wrote some bytes to two nodes and other bytes to a third, or to two more, and said that the tokens were acknowledged. A reader got the output of whichever it reached.
 
 ## Cause

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** Sample 0 of the file was put at the live position, so those antennas were late by the length of the fill, and
+**How it showed.** Found by the review of a789985, in its part on the clients.
+Sample 0 of the file was put at the live position, so those antennas were late by the length of the fill, and
 `feed` succeeded.
 
 **Cause.** `Feed::begin` began a new file at the end of the stream, zeros included.

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the control plane, and through the outside check.
+
 A guest with state joined a host without state, and was removed. `status` then counted one single copy for ever, and `drain` never returned.
 When another such guest joined, the floor jumped back. A new subscription then got nothing, or with `--keep` wrong bits.
 

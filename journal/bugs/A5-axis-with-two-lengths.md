@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 One read named an axis, and a later read had it at another length among its `...`. `retune check` accepted that. The compiled loop ran over the longer
 axis in every array, so it copied the heap into its output, and as a guest it corrupted its host's output.
 

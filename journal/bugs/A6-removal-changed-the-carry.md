@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the control plane.
+
 In a program with two inputs, one of which had ended, `remove --discard-unread` made an unrelated stage go on from another stage's value as its state.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its parts on the control plane and on computed values and their handover.
+
 The nodes were behind, the floor passed a best-effort reader that had not heard of it, and a version expired. The reader got whole frames made with a later version.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on storage.
+
 Two nodes died one after the other, each with the same unacknowledged blocks. A new source, or a fill, wrote other bytes there. When the two
 returned together, readers got the output of the old blocks. One such block also stood in for acknowledged input that had lost both copies,
 and one on a node that returned kept that node "catching up", and every `drain` waiting.

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A leader that was paused or cut off from etcd went on answering for up to 5 s. New clients were told that no program was
+**How it showed.** Found by the review of a789985, in its part on the control plane, and through the outside check. [An earlier check](../promise-check.md#after-guests-were-added) had seen one case.
+A leader that was paused or cut off from etcd went on answering for up to 5 s. New clients were told that no program was
 running or that a guest had no such output, `status` said `idle`, and `tables --save` took a committed version out of a saved history.
 
 **Cause.** Views and answers to queries needed no commit, and nothing else showed that the controller still led.

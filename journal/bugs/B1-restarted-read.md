@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A reader that was killed and started again at once shortened every beam's file, and then failed with "output N
+**How it showed.** Found by the review of a789985, in its part on the clients.
+A reader that was killed and started again at once shortened every beam's file, and then failed with "output N
 is gone". One file that had been cut short cut all the others, and the name of another subscription emptied them.
 
 **Cause.** `Recording::to_file` took the number of safe tokens from the committed view, which trails what the controller has

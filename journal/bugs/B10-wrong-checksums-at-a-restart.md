@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** All nodes restarted while their reads had one wrong bit. No byte was harmed, but the last group of blocks was dropped however old it was, or
+**How it showed.** Found by the review of a789985, in its part on storage.
+All nodes restarted while their reads had one wrong bit. No byte was harmed, but the last group of blocks was dropped however old it was, or
 every block was, or the file was set aside.
 
 **Cause.** Opening believed a wrong checksum after one second, and took it for a torn write.

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on storage.
+
 A backlog that packed well was freed at once, and input that did not pack took its place. After one loss, hundreds of blocks stayed single.
 
 ## Cause

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A request was held up on its way until its caller had given up, and `status` showed that it had not acted. Then it arrived.
+**How it showed.** Found by the review of a789985, in its part on the control plane, and through the outside check.
+A request was held up on its way until its caller had given up, and `status` showed that it had not acted. Then it arrived.
 A `submit` started, even after a whole other run, and a `stop --discard-unread` discarded input that was fed after the error.
 
 **Cause.** A request had no end: not on its way, not while it waited at the leader, and not once it had begun a switch.

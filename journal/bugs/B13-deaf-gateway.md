@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the clients.
+
 With two slices, the active gateway of one got no packets. It kept up with the other slice by writing zeros, and its standby never took over. One pause also handed a slice to a deaf standby for good.
 
 ## Cause

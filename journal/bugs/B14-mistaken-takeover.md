@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the clients.
+
 The nodes hung, so the active gateway held four seconds of samples. A standby was started, and took over in a pause of 0.7 s. All four seconds became zeros.
 A standby also deposed a sound gateway when nodes hung for 1.2 s.
 

@@ -7,6 +7,8 @@ Only a trusted time of day could do that: never to believe it would lose the sam
 
 ## How it showed
 
+Found by the review of a789985, in its part on the clients.
+
 One of eight was 42 s ahead, and started 0.15 s before the rest. The gateway settled 42 s of zeros, and dropped the heaps of the other seven as late.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the clients.
+
 With flavour 64-40 and an origin just below 2⁴⁰, the stream stopped at the wrap. At 39 MHz that comes every 7.8 hours.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its parts on the clients and on security.
+
 With `--close`, one digitiser or a stranger sent a stop heap. Seconds later a break of 0.4 s closed the stream for good.
 
 ## Cause

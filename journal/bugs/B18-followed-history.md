@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** It exited with 0 while other slices were being fed. The history could not be replayed, and later versions were
+**How it showed.** Found by the review of a789985, in its part on the clients.
+It exited with 0 while other slices were being fed. The history could not be replayed, and later versions were
 lost.
 
 **Cause.** It waited for the state `ended`, which only says that every input's end is known.

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** `dump -o beam1.dada --force` replaced the second file of a running recording.
+**How it showed.** Found by the review of a789985, in its part on the clients.
+`dump -o beam1.dada --force` replaced the second file of a running recording.
 
 **Cause.** Only the first beam's file was locked. Other commands looked at the lock once, and wrote later without it.
 

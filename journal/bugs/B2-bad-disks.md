@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** After one disk fault, `status` counted no single copy, and a second loss then lost acknowledged input. `drain` of another node
+**How it showed.** Found by the review of a789985, in its parts on storage and on flow and memory.
+After one disk fault, `status` counted no single copy, and a second loss then lost acknowledged input. `drain` of another node
 never returned. Output stopped at the next table update, or crawled through a backlog at half a frame a second. A restarted source opened again and again.
 
 **Cause.** Trouble with writes only steered the dealer and the choice of savers, and reads were not watched at all. The node answered pings, so it

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on computed values and their handover.
+
 A guest was to replace the host's output, whose removal was set far ahead, or it had taken over one of two inputs. When it failed, the run halted, and the readers of other outputs got its fault.
 
 ## Cause

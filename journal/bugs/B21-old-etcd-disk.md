@@ -4,7 +4,8 @@ This covers G11 too: a member that is started on an old disk can panic, and stay
 
 **Status.** Fixed for members that are started as `deploy/` and the documents say. Nothing can stop a person from starting etcd bare.
 
-**How it showed.** One of three members was away while `set` returned. The other two were killed, and one came back with an old copy of its disk.
+**How it showed.** Found by the review of a789985, through the outside check.
+One of three members was away while `set` returned. The other two were killed, and one came back with an old copy of its disk.
 It elected a leader with the one that had been away, and the update was gone.
 
 **Cause.** Only `retune up` compared a member's log with the others' before it started. Under a supervisor, etcd just started.

@@ -7,6 +7,8 @@ As first made, the fix left [B26](B26-crowded-buffer.md) and caused [C27](C27-po
 
 ## How it showed
 
+Who first found it is not recorded. The review of a789985 took it from [the entry on standbys](../standby-gateway.md).
+
 The active gateway was paused for about a tenth of a second while its socket was full. No takeover came, and 768 stretches became zeros although the standby had them all.
 The same happened to any heap that the active gateway alone missed, and to the last heaps of a stream.
 

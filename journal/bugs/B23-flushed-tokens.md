@@ -6,6 +6,8 @@ Fixed. It was listed as G3 until it had been staged.
 
 ## How it showed
 
+Found by the review of a789985, in its part on storage.
+
 It was found by reading, and staged on one node's state machine. A flushed block is settled with a partner, which then goes down or is drained.
 A longer block of the frame reaches only this node. The node then reported that all its older blocks were safe.
 

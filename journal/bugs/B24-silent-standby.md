@@ -20,6 +20,8 @@ Only T can be chosen. A second review found that the 2 s which it was put time b
 
 ## How it showed
 
+Found by the author of the fix of [B22](B22-gateways-pool-samples.md), who wrote it down as a limit of that fix.
+
 The standby was paused, with three heaps in its socket that the active gateway had missed. They were stored as zeros, and flagged as such.
 
 ## Cause

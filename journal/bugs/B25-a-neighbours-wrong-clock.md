@@ -23,6 +23,8 @@ Nor does it hold while nodes hang, a reader is away, or the silent slice's gatew
 
 ## How it showed
 
+Found by an attack on the fix of [B15](B15-wrong-clock.md).
+
 One slice had one digitiser, 42 s ahead. The seven of the other were silent for three seconds, and their gateway wrote zeros up to the wrong clock. All that they sent next was late.
 
 ## Cause

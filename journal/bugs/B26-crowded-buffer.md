@@ -6,6 +6,8 @@ Fixed. A buffer is finite, so a gateway whose link is down or too slow must stil
 
 ## How it showed
 
+Found by the author of the fix of [B22](B22-gateways-pool-samples.md), who wrote it down as a limit of that fix.
+
 Two gateways took 100 MB/s for four seconds, with buffers of 256 MiB, and each missed another fifth of the heaps. 6% of the samples became zeros. When each missed 1%, none did.
 A missed heap that waited for an [absent controller](C27-pooling-needs-a-controller.md) filled the buffer too.
 

@@ -6,6 +6,8 @@ Fixed, if the guest is added before the old output is removed, as the guide says
 
 ## How it showed
 
+Found by the review of a789985, in its part on computed values and their handover.
+
 By reading, and then staged. A guest that repeats a stage with a window of 8 tokens was added at a position, and the old output was removed at the same one. Seven tokens were in neither output.
 
 ## Cause

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A source that kept up was fenced and filled when it found a new leader 1.8 s after another source, or lost only its link to the leader.
+**How it showed.** Found by the review of a789985, in its parts on the control plane and on the clients, and through the outside check.
+A source that kept up was fenced and filled when it found a new leader 1.8 s after another source, or lost only its link to the leader.
 A gateway that waited for paused nodes was declared absent, because its source of flags had nothing to send meanwhile.
 
 **Cause.** Absence was judged by each source's own reports to one leader. The new leader's three seconds of grace were hidden by the first excuse that it gave.

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** Both went ahead just after a change of leader, and while another input lagged. `stop` also did while a source was cut off from the leader,
+**How it showed.** Found by the review of a789985, in its parts on the control plane and on computed values and their handover, and through the outside check.
+Both went ahead just after a change of leader, and while another input lagged. `stop` also did while a source was cut off from the leader,
 and while the holders of an ended stream were paused for three seconds.
 
 **Cause.** They went by `ingested`, which is what sources have told this leader of the slowest input. `stop` did not count what a connected reader was still

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on storage.
+
 With two hosts of two nodes, a drain or a short pause left blocks on one host. `status` was all clear, and the loss of that host lost them.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on storage.
+
 After five nodes had paused in turn behind a backlog, one loss left blocks single for as long as the reader was away. A rolling restart hung in
 its third `drain`. On small disks, one spell of slow syncs stopped ingress for good.
 

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** It opened a slice, and ended its stream at token 0. The subscription then counted as finished, and got none of 40,960 acknowledged tokens.
+**How it showed.** Found by the review of a789985, in its part on security.
+It opened a slice, and ended its stream at token 0. The subscription then counted as finished, and got none of 40,960 acknowledged tokens.
 
 **Cause.** The leader took the end on the source's word.
 

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its parts on storage and on the control plane.
+
 A block that was still being synced as a drain began was acknowledged on the drained node and one other. A drained node that was silent for
 three seconds came back as `up`, and was dealt input.
 

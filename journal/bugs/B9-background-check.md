@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A rotten copy in a store of under 1 MiB was unnoticed after 90 s. `status` was all clear, and the loss of one node lost the block.
+**How it showed.** Found by the review of a789985, in its part on storage.
+A rotten copy in a store of under 1 MiB was unnoticed after 90 s. `status` was all clear, and the loss of one node lost the block.
 
 **Cause.** No code read a block that nobody asked for.
 

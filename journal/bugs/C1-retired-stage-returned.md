@@ -6,6 +6,8 @@ Fixed. A node that lacks a version of a table prepares nothing, and runs the tas
 
 ## How it showed
 
+Found by the review of a789985, in its part on the control plane.
+
 An output was removed, and later one that was made from it. After both had left the plan, any further removal made the next switch abort every node, and again at each restart.
 
 ## Cause

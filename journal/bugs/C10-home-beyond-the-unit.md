@@ -6,6 +6,8 @@ Fixed, together with the part of E12 in which one node got all the first units o
 
 ## How it showed
 
+Found by the review of a789985, in its part on computation.
+
 The last outputs of a closed stream never came. If the delay was longer than the disks' backlog, none came at all.
 
 In the simulator, seed 131 of `stepping` stalled for 608 ms, while one node did the first ten units in turn (E12).

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on storage.
+
 On the smallest disks that were accepted, one lost node stopped a program with state before its first snapshot.
 An accepted `set` of a large table took the room of the input, so the floor never reached the new version.
 

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the clients.
+
 The loser of a race to take over exited with "the outcome is unknown". So did a standby whose controller was away for 15 s during its takeover, and its backlog went with it.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on computation.
+
 A generator that is independent along `channel=32` was driven by a stream with `channel=4`. Under `corner-turn` every node panicked.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on computation.
+
 `y[0] = x[0]` with `pop=1000`, followed by a `mean` over 1,000 tokens, took nodes with 256 MiB past twice that.
 
 ## Cause

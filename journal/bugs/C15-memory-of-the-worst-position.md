@@ -7,6 +7,8 @@ With one of eight nodes killed, its stand-in once reached 107%. That was before 
 
 ## How it showed
 
+Found by the review of a789985, in its parts on computation and on flow and memory.
+
 Nodes with 128 MiB reached 808 to 1,079 MiB with `delay = 200000` on tokens of 4 KiB, and 435 to 465 MiB with a `repeat` by 400,000 after a long `mean`.
 Under a loop with a long delay, nodes of 64 MiB reached 196 to 518 MiB.
 

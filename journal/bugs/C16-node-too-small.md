@@ -6,6 +6,8 @@ Fixed. A node that restarts with less memory while a plan counts on it is [C35](
 
 ## How it showed
 
+Found by the review of a789985, in its part on flow and memory.
+
 A node of 64 MiB joined the standard chain with 128 MiB of weights, and reached 156 to 169 MiB. From then on no plan was made, not even when a large node was killed or drained.
 
 ## Cause

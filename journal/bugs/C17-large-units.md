@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on flow and memory.
+
 `repeat` by 4,100 with the default frame: the reader waited for ever, with no error.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the control plane.
+
 Two guests came in quick succession, and the input paused before their cuts. The next `add` was neither carried out nor refused.
 
 ## Cause

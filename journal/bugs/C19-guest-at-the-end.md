@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on flow and memory.
+
 The guest had a table and initial tokens, so it had outputs although it got no input. They never came.
 
 ## Cause

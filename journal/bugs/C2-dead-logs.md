@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** The first line after a log's disk was full, or its pipe closed, panicked a controller and aborted a node. A
+**How it showed.** Found by the review of a789985, in its part on the clients.
+The first line after a log's disk was full, or its pipe closed, panicked a controller and aborted a node. A
 gateway exited when it could not print its counts. A pipe that was merely not read froze the controller. `submit`, `feed`, `dump`
 and `read` panicked if they could not print a note.
 

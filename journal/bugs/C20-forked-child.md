@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** The child waited for ever, and ignored Ctrl-C.
+**How it showed.** Found by the review of a789985, in its part on the clients.
+The child waited for ever, and ignored Ctrl-C.
 
 **Cause.** It inherited the client's runtime without its threads.
 

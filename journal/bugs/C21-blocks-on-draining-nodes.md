@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the test suite.
+
 Behind a full backlog, two nodes were drained, or one was drained and another lost. Output stopped, and `drain` never returned. Status said that the block
 "may be only on n1 (down)", although the draining n0 had it. It made `test_there_is_still_room_for_a_snapshot` time out now and then.
 

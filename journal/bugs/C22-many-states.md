@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on large programs.
+
 A chain of 5,000 `smooth` stages on three nodes, with a backlog of 50 frames. After `switch` all nodes fell silent, and now and then they did so with no switch.
 With 2,000 stages and a live stream, a switch stalled output for 0.6 to 0.9 s.
 

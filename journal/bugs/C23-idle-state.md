@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on large programs.
+
 A stage with 4 MiB of state fired once in 800 frames. Nodes with `--memory 192MiB` reached 760 to 1,000 MiB. A switch that split the state took them to 380 MiB.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches with state, and through the outside check.
+
 In the scene `tight` of the outside check, nodes of 128 MiB reached up to 544 MiB, in about one run of four. Nodes of 256 MiB went over in `storm` too.
 
 ## Cause

@@ -7,6 +7,8 @@ Nothing is lost, and no answer is wrong.
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches. The README already named a case like it.
+
 In the simulator, one stage with state feeds another whose carry is a fifth of a node's memory, under restarts and three switches.
 In 9 of 2,000 seeds, output had not ended a minute after the last fault.
 

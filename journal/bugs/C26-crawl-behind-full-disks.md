@@ -6,6 +6,8 @@ Open in part. Four causes are mended, but on a very rough network output still t
 
 ## How it showed
 
+Found by the review of a789985, in its part on the test suite.
+
 In the simulator, four of six disks are full for 10 s. Input was taken at its full rate, and output ran at 56% of that. A test's limit had been eased from 5 s to 8 s.
 Of 48 seeds, four trailed by 8 to 30 s.
 

@@ -12,6 +12,8 @@ Fixed otherwise. It came with the fix of [B22](B22-gateways-pool-samples.md), an
 
 ## How it showed
 
+Found by an attack on the fix of [B22](B22-gateways-pool-samples.md).
+
 The controller was paused, and output went on. The active gateway then missed three heaps of one antenna, and output stood still for the 15 s that were watched.
 
 ## Cause

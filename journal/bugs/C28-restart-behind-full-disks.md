@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by an attack on the fix of [C21](C21-blocks-on-draining-nodes.md).
+
 The first input lay on n0 and n1, and n2 and n3 were full. n1 was killed, and n0 was killed and restarted. Output stopped within a few frames, in five runs of five,
 and in two of two with a789985. The block was on n0's disk and n0 was asked for it, but status said that it "may be only on n1 (down)".
 

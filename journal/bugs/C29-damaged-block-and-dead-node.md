@@ -6,6 +6,8 @@ Open, and it cannot be fixed without breaking P27. It was G6. Nothing is lost, a
 
 ## How it showed
 
+Found by [the simulator](../simulator.md), before the review of a789985, which listed it as a bug.
+
 In the simulator one of three nodes dies for good and another is away, so nothing is acknowledged. Blocks on the third rot, and the source restarts with the same bytes.
 It goes on only once the operator has forgotten the dead node.
 

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the control plane.
+
 `add` of a guest with a table of 32 MiB was refused. A later `set` of a small table succeeded, and output stopped just after its position.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed. It was G5. The output that came was exact.
 
 ## How it showed
 
+Who first found it is not recorded. The review of a789985 took it from [the entry on headroom](../headroom.md).
+
 One of two sources of an `accumulate` ran to the limit of ingress, on six disks of 16 MiB. Four nodes were drained, and the other two filled up with copies. Then the second source began.
 Output stopped at token 288 of 4,000 in each run, and status said that a disk's allowance was used up. With `copy` in place of `accumulate`, all came.
 

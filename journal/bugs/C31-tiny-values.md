@@ -6,6 +6,8 @@ Fixed. It was the first half of G9. The second half, that attacks under several 
 
 ## How it showed
 
+Who first found it is not recorded. The review of a789985 took it from [the entry on small blocks](../small-blocks.md).
+
 A chain of 300 stages under `unfused`, with frames of one `f32`, worked off a backlog on nodes with `--memory 64MiB`. A node had 30 MiB when idle, and reached 94 MiB.
 With frames of 1,024, so that each value fills a page, it stayed at 56 MiB.
 

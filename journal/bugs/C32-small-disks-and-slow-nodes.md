@@ -6,6 +6,8 @@ Fixed. It was G7.
 
 ## How it showed
 
+Who first found it is not recorded. The review of a789985 took it from [the entry on the tuner's phases](../tuner-phases.md).
+
 First [on real processes](../tuner-phases.md#still-open). In the simulator, four of six nodes run at a twentieth of their speed, a frame comes every 20 ms and takes 25 ms, and input is kept for 2 s.
 With room for about 60 frames on each disk, output was over 25 s late in two seeds of four. With room for 150 it was at most 2 s late.
 

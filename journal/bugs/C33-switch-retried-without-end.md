@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by attacks on the fixes of [E6](E6-slow-frames-on-one-core.md), [E9](E9-drain-stalls.md) and [E13](E13-switches-on-a-thousand-nodes.md).
+
 In the simulator. Five nodes split frames that are too slow for three, and two of them were heard from but prepared no plan. `switch` and `drain` had no answer for as long as that lasted.
 
 ## Cause

@@ -7,6 +7,8 @@ Since the fix of [A22](A22-two-faced-source.md), a source that is no member also
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 In the outside check's scene `doubt`, with `how=killed`, in three runs of three. One node died for good, and another was killed and started again with its disk before repair had ended.
 The sources restarted, and never opened. The usual case is a power cut after which one machine stays dead.
 

@@ -7,6 +7,8 @@ until another plan has taken over or, if none fits, for good. `why` says so.
 
 ## How it showed
 
+Found by an attack on the fix of [C16](C16-node-too-small.md).
+
 A node of the standard chain, with 128 MiB of weights, was killed and at once started again with `--memory 64MiB`. It reached 125 MiB, and `why` said nothing of it.
 
 ## Cause

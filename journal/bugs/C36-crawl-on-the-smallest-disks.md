@@ -6,6 +6,8 @@ Fixed, as far as its test asks. Such disks still take only a few frames for each
 
 ## How it showed
 
+Found by an attack on the fix of [C4](C4-needs-of-disk.md).
+
 In the simulator, 400 frames of a program without state, which take 2 s to send, came out 36 to 83 s late on the least disks with one node lost.
 Seed 32 once ran past the simulator's limit. With disks 1.2, 2, 4 and 100 times as large it was 58, 26, 15 and 4 s late.
 

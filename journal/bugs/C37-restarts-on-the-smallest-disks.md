@@ -6,6 +6,8 @@ Fixed. Nothing acknowledged was lost, and no output was wrong. It was seen only 
 
 ## How it showed
 
+Found by the simulator. Who ran it is not recorded.
+
 The disks are full behind a slow reader, and sources restart. From then on the nodes refuse the next block, and the floor cannot rise without it.
 On the four programs that fill their disks most tightly, 30 restarts stalled 17 seeds of 64.
 

@@ -7,6 +7,8 @@ Nothing is lost, and no answer is wrong. It is what [C8](C8-slow-links.md) left.
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 In the outside check's scene `slow_link`, with `victim=plain`: three nodes share one link of 4 kB/s to a reader, which got nothing for 60 s in two runs of six.
 With a relay that has one queue for all nodes, a reader got 1 of 40 frames in 40 s, where the link could carry all in 20 s.
 

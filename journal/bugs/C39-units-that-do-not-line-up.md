@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by an attack on the fix of [C4](C4-needs-of-disk.md).
+
 Six pieces in a row had units of 11 to 16 frames, on disks of 15 MiB. `switch` took the plan, and no output ever came. A switch to another plan did not bring it back.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its parts on storage, on computation and on flow and memory.
+
 A program with a long delay, a long loop or a long held firing was accepted, filled the disks, and stopped for ever with no fault.
 So did a host, when such a guest joined it.
 

@@ -6,6 +6,8 @@ Fixed. It came with the fix of [C30](C30-lagging-source-on-full-disks.md), and w
 
 ## How it showed
 
+Who found it is not recorded.
+
 With state, nobody reading, and three disks of 48 MiB, ingress stopped at frame 22 of the 24 that its limit allowed, with the disks two thirds full. Status said only that nothing had been acknowledged.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed. No output was wrong, lost or stalled. It came with the fix of [E4](E4-cut
 
 ## How it showed
 
+Who found it is not recorded. A test that was already there failed on it.
+
 Six minutes of work were fed in two seconds. A switch that was asked for a moment later returned after 10 s, with its cut beyond the end of the stream, in two runs of two.
 Asked for 8 s later, it took effect at once.
 

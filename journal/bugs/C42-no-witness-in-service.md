@@ -6,6 +6,8 @@ Fixed. Nothing was lost, and no answer was wrong. It came with the fix of [A22](
 
 ## How it showed
 
+Found by an attack on the first fix of [A22](A22-two-faced-source.md).
+
 One of three nodes was drained. The other two were killed, and one of them came back. No output of the acknowledged input came in a minute. Without the drained node, the same wait is by design (K16).
 
 ## Cause

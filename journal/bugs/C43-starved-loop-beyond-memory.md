@@ -6,6 +6,8 @@ Fixed. No answer was wrong, and nothing was lost. Compiling a loop still takes u
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 In [the outside check](../promise-check.md#after-the-last-fixes), at a load of 200 to 370 on 32 cores. In `storm`, nodes of 256 MiB reached 381 and 390 MiB (seeds 13257929 and 13257935).
 In `rolling` one reached 258 MiB as a drain began (seed 7196233). All three had the loop, 32 lanes and a lead of 5 s, and switches that took up to tens of seconds.
 The memory rose in steps, over a minute or so.

@@ -6,6 +6,8 @@ Fixed. Nothing acknowledged was lost, and no answer was wrong, but a gateway's b
 
 ## How it showed
 
+Found by an attack on the fix of [A22](A22-two-faced-source.md).
+
 In the simulator, output was as late as the fault was long, where a member's was under a second late:
 
 - The leader was cut off from two of four nodes, or from three of six, which the source still reached.

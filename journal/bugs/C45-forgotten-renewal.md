@@ -6,6 +6,8 @@ Fixed. It came with the fix of [A22](A22-two-faced-source.md), and was found by 
 
 ## How it showed
 
+Found by an attack on the fix of [A22](A22-two-faced-source.md).
+
 A source that had begun raised "the outcome is unknown", against P42, and its buffer was lost. It takes about 2,000 requests of sources between a request and its second sending.
 A thousand sources that all renew after a power cut make that many, and so can one caller with the right to feed.
 

@@ -6,6 +6,8 @@ Open. No process ran out of memory, and every output was exact.
 
 ## How it showed
 
+Found by the runs of 1,000 nodes that were made for [E13](E13-switches-on-a-thousand-nodes.md) and [G1](G1-overload-of-a-thousand-nodes.md). Who made them is not recorded.
+
 In the runs of [E13](E13-switches-on-a-thousand-nodes.md) and [G1](G1-overload-of-a-thousand-nodes.md), nodes with `--memory 52MB` peaked at 50 to 51 MB while all was well. Under overload they reached 55 to 66 MB.
 In the same scenario a789985 took 63 MB with no fault, and 67 MB under overload.
 

@@ -6,6 +6,8 @@ Fixed. No answer was wrong, and nothing was lost.
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 In one of twenty runs of `tight` in [the outside check](../promise-check.md#twenty-runs-each-of-tight-and-storm), seed 51007568, a node of 128 MiB took 129, apart from its code.
 It could send only 2 MB a second, and another node had just lost its disk. Its own accounts stood at 74 MiB while the process grew from 105 to 117.
 

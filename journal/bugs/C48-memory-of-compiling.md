@@ -6,6 +6,8 @@ Fixed, as far as estimates can. It is what [C43](C43-starved-loop-beyond-memory.
 
 ## How it showed
 
+Found by an attack on the fix of [C43](C43-starved-loop-beyond-memory.md).
+
 - A written stage with 1,001 scattered loads took up to 63 MiB to compile, where 23 were counted. With as many stores under an `if` it took up to 161, where 4 were.
 - A row of 32 written stages with 100 `tan` each was fused into a loop that took 89 MiB, where 6 were counted.
 - Nodes of eight cores and 160 MiB, restarted with eight slices of a large stage to compile, reached 320 MiB. With small loops, nodes of 128 MiB reached 132.

@@ -6,6 +6,8 @@ Fixed. Nothing acknowledged was lost by it, and no answer was wrong, but the sou
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 In the outside scene `both_copies`, with `credentials=true accept=true` and seed 10251115. Three nodes of four died, and were given up. A source that was running then raised
 "544768 tokens were acknowledged, but no node in service has token 49152", against P42. It had 820,000 tokens in its buffer. The nodes came back ten seconds later, and the run went on.
 A source that is a member keeps its buffer through the same. P51 allows such a refusal, but the manual says that only of a source that restarts.

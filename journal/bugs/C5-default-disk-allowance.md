@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** After a power cut behind a backlog, a program with state delivered the backlog and then stopped, because no snapshot could be written.
+**How it showed.** Found by the review of a789985, in its part on storage.
+After a power cut behind a backlog, a program with state delivered the backlog and then stopped, because no snapshot could be written.
 
 **Cause.** Half of the free space was taken anew at each start, and the backlog counted as used.
 

@@ -6,6 +6,8 @@ Fixed. The case in which the second node has restarted is [C34](C34-one-crash-an
 
 ## How it showed
 
+Found by the review of a789985, in its part on storage.
+
 One node died for good. Another had been drained, stopped and started again, or had only paused for three seconds. All input was there, yet no source
 could open until `retune forget --accept-loss`. And after a power cut that left one node dead, a waiting source stopped the repair of acknowledged blocks, and their output.
 

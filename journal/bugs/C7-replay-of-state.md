@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on flow and memory.
+
 With 1,500 states, both survivors of a kill stopped answering and reached over 1 GiB of their 256 MiB. With one state and a snapshot 18,000 frames back,
 nodes of 96 MiB reached 148. With 50 states and 22,000 frames, the nodes went idle and output never resumed.
 

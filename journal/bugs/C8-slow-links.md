@@ -6,6 +6,8 @@ Fixed. One slow link that several nodes share is [C38](C38-one-slow-link-to-many
 
 ## How it showed
 
+Found by the review of a789985, in its part on flow and memory.
+
 If one block or answer took over 4 s on a link that lost nothing, it was sent again for ever. Two readers whose answers each took over a second cut each other off in turn.
 
 ## Cause

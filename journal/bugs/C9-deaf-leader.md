@@ -2,7 +2,8 @@
 
 **Status.** Fixed. Left: a leader that hears at least two nodes and a quarter of them, or that only clients cannot reach, still keeps its office.
 
-**How it showed.** A controller that was cut off from the nodes but not from etcd stood aside once, and stayed when it was elected again. It never stood
+**How it showed.** Found by the review of a789985, in its part on the control plane.
+A controller that was cut off from the nodes but not from etcd stood aside once, and stayed when it was elected again. It never stood
 aside if one node still reached it. Output stopped at the horizon, with a healthy controller standing by.
 
 **Cause.** It stood aside only once until it had heard a node, and only if every node was lost.

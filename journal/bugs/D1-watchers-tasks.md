@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 With 12 requests standing at each node, for units that the reader had just had, the reader got 0 of 150 frames in 15 s.
 
 ## Cause

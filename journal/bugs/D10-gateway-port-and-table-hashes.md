@@ -6,6 +6,8 @@ Fixed. With credentials and no `--senders`, a gateway still takes packets from a
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 Both halves were found by reading, and then staged.
 
 - Without credentials, a gateway listened on `0.0.0.0` and on a multicast group of any interface. A stranger's heaps that came first were stored in place of the digitiser's.

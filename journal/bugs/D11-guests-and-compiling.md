@@ -6,6 +6,8 @@ Fixed. It is what [D5](D5-cost-of-checking.md) left. The amounts are estimates f
 
 ## How it showed
 
+Found by an attack on the fix of [D5](D5-cost-of-checking.md).
+
 Guests of 25 written stages, each with a computed list of 2¹⁸ items, were added to an idle run on nodes with `--memory 256MiB`. All were accepted.
 A node peaked at 183 MiB with one, 217 MiB with two and 485 MiB with three.
 

@@ -6,6 +6,8 @@ Fixed. It was G10.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the test suite.
+
 A caller with `control.token` shook hands, 300 strangers connected from another address, and the caller then sent its request. Its connection had been closed, in three tries of three.
 
 ## Cause

@@ -6,6 +6,8 @@ Open, for a liar that no other reader can contradict. The case that was found, o
 
 ## How it showed
 
+Found by an attack on the fix of [E7](E7-slow-links.md).
+
 In the simulator, one of two readers reported that every new plan kept being late. The operator's switches were called off, although [security.md](../../docs/security.md#bad-callers)
 says that a caller cannot harm those with another right. The tuner's switches are judged in the same way.
 

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by an attack on the fix of [D3](D3-pinned-buffers.md).
+
 A message of `feed` may be half of `--memory`. Three connections each sent nearly all of one and then trickled, which took an idle node of 256 MiB to 276 MiB.
 A single one takes such a node to 337 MiB if its cache is full of input.
 

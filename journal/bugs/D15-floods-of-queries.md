@@ -2,9 +2,11 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md).
+Fixed.
 
 ## How it showed
+
+Found by [the check of the rights](../rights-check.md).
 
 A caller with `read` left 1,000 best-effort subscriptions, and asked for the status on some hundreds of connections. Output stopped for 20 s, and an operator's order failed after 15 s.
 

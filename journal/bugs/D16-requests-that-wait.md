@@ -2,9 +2,11 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md).
+Fixed.
 
 ## How it showed
+
+Found by [the check of the rights](../rights-check.md).
 
 A caller with `feed` opened 1,500 sources, and left 8,000 marks that claimed more than the nodes had. An operator's order took 7 s.
 By reading, 8,192 adoptions of up to 2 MiB each could wait too.

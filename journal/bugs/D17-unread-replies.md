@@ -2,9 +2,11 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md).
+Fixed.
 
 ## How it showed
+
+Found by [the check of the rights](../rights-check.md).
 
 A caller with `feed` posted 16 large notices, and asked for them on hundreds of connections that read nothing. The controller grew to 1.2 GiB in 20 s.
 With unread views and small answers, a node of 128 MiB reached 144 MiB.

@@ -2,9 +2,11 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md).
+Fixed.
 
 ## How it showed
+
+Found by [the check of the rights](../rights-check.md).
 
 A caller with `feed` offered old frames to every node, again and again, which needs no secret. A node of 128 MiB reached 583 MiB.
 With only `watch`, requests for whole blocks took one to 149 MiB.

@@ -2,9 +2,11 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md).
+Fixed.
 
 ## How it showed
+
+Found by [the check of the rights](../rights-check.md).
 
 A caller with `feed` opened 1,500 sources, and had 256 frames of each put to the vote. A node of 128 MiB grew from 101 to 183 MiB.
 

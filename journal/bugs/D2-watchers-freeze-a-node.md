@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 30,000 requests for slivers of a packed block stopped output for over 15 s. 300,000 requests that were set aside kept a node 82 to 95% busy.
 
 ## Cause

@@ -2,9 +2,11 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md).
+Fixed.
 
 ## How it showed
+
+Found by [the check of the rights](../rights-check.md).
 
 A caller with `feed` called a gateway with a buffer of 16 MiB, as several standbys, with notices of 4 MB. The gateway grew to 460 MiB, and 32 such would take over 2 GB.
 

@@ -2,9 +2,11 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md).
+Fixed.
 
 ## How it showed
+
+Found by [the check of the rights](../rights-check.md).
 
 2,000 connections with `feed` took a node of 128 MiB to 157 MiB. Unfinished handshakes, which need no credentials, added 35 MiB that nothing counted.
 

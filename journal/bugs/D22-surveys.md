@@ -2,9 +2,11 @@
 
 ## Status
 
-Fixed. It was found by [the check of the rights](../rights-check.md).
+Fixed.
 
 ## How it showed
+
+Found by [the check of the rights](../rights-check.md).
 
 Three nodes held 130,000 blocks each. A caller with `feed` asked again and again for the survey of a source that had none. All nodes fell silent, and a reader of acknowledged input went from 12,000 tokens a second to almost none.
 

@@ -6,6 +6,8 @@ Open. No output was wrong or lost.
 
 ## How it showed
 
+Found by [the check of the rights](../rights-check.md).
+
 In [the check of the rights](../rights-check.md), nine clusters and their attackers shared three cores. Orders beside no attacker took 0.7 s at most. Under these shapes an order failed after 15 s:
 
 - `replayed_hellos`, which needs no credentials, once;

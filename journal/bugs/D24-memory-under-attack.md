@@ -6,6 +6,8 @@ Open. No run showed memory that kept growing.
 
 ## How it showed
 
+Found by [the check of the rights](../rights-check.md).
+
 In [the check of the rights](../rights-check.md), nodes of 128 MiB with full caches peaked at 118 MiB with no attacker. They reached 130 MiB under `watch`, 139 to 143 MiB under each other right, and 153 MiB under all four at once.
 The worst shapes were unread answers on many connections, slivers of old blocks, and tasks that are asked for and cancelled.
 

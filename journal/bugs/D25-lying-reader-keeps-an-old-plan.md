@@ -6,6 +6,8 @@ Fixed. No output was wrong, lost or held up.
 
 ## How it showed
 
+Found by an attack on the fix of [D13](D13-lying-reader-calls-switches-off.md).
+
 In the simulator, one of two readers went on saying that it lived on the oldest plan.
 
 - In a program without state, the second switch after that was refused in 4 of 4 seeds, as three plans were in force. That came with the fix for [D13](D13-lying-reader-calls-switches-off.md).

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 About 825 unread answers of 4 KiB took a node of 256 MiB to over 512 MiB.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 A block of 448 KiB took nodes of 256 MiB to 586 MiB, and was stored.
 
 ## Cause

@@ -7,6 +7,8 @@ Fixed. The limits are for each program, so every guest has an allowance of its o
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 `T1 = (T0, T0)`, `T2 = (T1, T1)` and so on doubled the checker's memory with each line, in every node, controller and client, and again at each restart.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 A program with keys of 78 parts, in 40 inline tables within each other, was submitted over HTTP.
 
 ## Cause

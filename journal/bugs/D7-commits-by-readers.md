@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** Threads that subscribed again and again took a member of etcd to 1.3 GB of memory in 40 s.
+**How it showed.** Found by the review of a789985, in its part on the control plane.
+Threads that subscribed again and again took a member of etcd to 1.3 GB of memory in 40 s.
 
 **Cause.** Each request had a commit of its own, which rewrote all subscriptions and the ledger: about 100 kB. `feed` could do the same with the sources.
 

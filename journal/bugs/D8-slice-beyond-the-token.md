@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A subscription to lanes `0..2**63` of 16 was accepted. The capacity became 0 B/s, and a sound `switch` was refused.
+**How it showed.** Found by the review of a789985, in its part on security.
+A subscription to lanes `0..2**63` of 16 was accepted. The capacity became 0 B/s, and a sound `switch` was refused.
 
 **Cause.** Only the client checked a slice against the output, and the planner counts each subscription by the size of its slice.
 

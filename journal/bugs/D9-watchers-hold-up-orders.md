@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 With 150 callers polling `/api/tables` on a program of 12,000 stages, an order had no answer in 15 s.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed. A controller that has just been elected still checks the run's programs b
 
 ## How it showed
 
+Found by the review of a789985, in its part on security.
+
 A guest of 30 written stages, each with a computed table, stopped the host's output for 1.2 s on quiet cores, and for up to 42 s on busy ones.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches with state.
+
 In the simulator, a reader of state that trailed a reader of another output stood still for 4 s after a switch.
 
 ## Cause

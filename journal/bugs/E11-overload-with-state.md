@@ -6,6 +6,8 @@ Open, but rarer. No answer is wrong, and nothing is lost.
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches with state, and through the outside check.
+
 In the simulator, random plans for a loop at 125% load stalled for 0.53 to 0.68 s in 6 of 120 seeds. With two readers at 81% load, the one that was ahead stalled for 0.53 to 0.68 s in 4 of 60.
 On real processes, `beams` of a large `search` stalls for 0.6 s while `peaks` catches up.
 

@@ -6,6 +6,8 @@ Fixed, for the two causes that were ours. What remains is a plan's own unevennes
 
 ## How it showed
 
+Found by the review of a789985, in its parts on the test suite, on switches and on switches with state.
+
 In the simulator, as stalls of 0.5 to 0.9 s in the first switch of a run. Two tests had been eased to pass.
 
 ## Cause

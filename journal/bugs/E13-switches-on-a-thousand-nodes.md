@@ -6,6 +6,8 @@ Open. With the mends below it was run again on 16 cores, and three switches stal
 
 ## How it showed
 
+Found by the review of a789985, which ran the scenario again. [The entry on overload](../overload.md) had already said that it fails.
+
 `retune bench scenarios/scale/1000.toml --cores 0-15` failed twice in two runs. [One switch](../overload.md#what-is-left) was proposed five times and took 29 s,
 so five of the ten never came. On 28 cores it passed once, with 248 ms at worst.
 

@@ -6,6 +6,8 @@ Fixed. It was a gap in the fix of [E7](E7-slow-links.md), and was in no release.
 
 ## How it showed
 
+Who found it is not recorded. A test that was already there failed on it.
+
 On quiet cores, a switch onto slow links was called off after 10 s, and output then stood for 1.7 to 2 s.
 
 ## Cause

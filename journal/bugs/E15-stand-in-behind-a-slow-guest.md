@@ -6,6 +6,8 @@ Fixed. The fix below has since been replaced by that of [E16](E16-guest-that-nev
 
 ## How it showed
 
+Found by the project's own timed tests.
+
 As one of the failures of [G14](G14-gaps-in-timed-tests.md), which was taken for a slow machine. A guest of hidden cost was added, and the host stalled in three runs of seven, for up to 0.73 s.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed. No output was wrong or lost.
 
 ## How it showed
 
+Found by an attack on the fix of [E15](E15-stand-in-behind-a-slow-guest.md).
+
 In the simulator, beside a guest of hidden cost that takes one core 2.4 s over a frame, the host stalled for 0.5 to 2 s in 40 of 120 seeds. Most stalls came as the trial ran out, about 20 s after the `add`.
 
 ## Cause

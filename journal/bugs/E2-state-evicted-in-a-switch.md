@@ -6,6 +6,8 @@ Fixed. The case on real processes can still exceed 500 ms for another reason, wh
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches with state. The README already named a case like it.
+
 `peaks` of `search` stood still for 9 to 41 s in a switch near the plan's limit, while `beams` went on. In the simulator, a chain with memory for five units stalled for 6 to 10 s.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its parts on switches with state and on the test suite.
+
 In the simulator, a reader of state stood still for 3 to 15 s after the plan that it lived on had left the view.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its parts on switches with state and on flow and memory.
+
 In the simulator, beside a slow node, output came in a burst after the cut, and then stopped for 5 to 11 s.
 
 ## Cause

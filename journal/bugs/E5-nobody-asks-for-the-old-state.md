@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches with state.
+
 Switches of `bandpass` on four nodes of 200 MiB stalled `beams` for 1.3 to 4.5 s.
 
 ## Cause

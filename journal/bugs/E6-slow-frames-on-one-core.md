@@ -6,6 +6,8 @@ Fixed. Such a switch is refused.
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches.
+
 Five nodes at 40% load shared frames that take one core 3 s. `switch --layout dealt` stalled output for 1.1 to 2.3 s, `--force` onto one node for 1.4 s,
 and the tuner did the same unasked under overload, for up to 3.1 s.
 

@@ -6,6 +6,8 @@ Fixed on one machine with shaped links. It was not run again on twelve machines,
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches. The README already named a case like it.
+
 Eight equal links took 1.4 s over a frame, and were a quarter full. A switch to `fetched` stalled output for 1.8 to 3.2 s, again and again.
 
 ## Cause

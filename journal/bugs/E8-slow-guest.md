@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches.
+
 A guest that filled 40% of five nodes, and took one core 1.6 s over a frame, was accepted. The host's output stalled for 1.6 s, not at the cut but 2 s later, where the guest began.
 
 ## Cause

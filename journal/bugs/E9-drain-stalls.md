@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on switches.
+
 Three nodes shared slow frames at half load. `drain` of one stalled output for 1.3 s. In tight memory a drain also got a plan that waits for the old one to finish.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the clients.
+
 The dead node stayed `silent`, and `single_copies` stayed at zero, so the alert RetuneSingleCopies could not fire.
 
 ## Cause

@@ -6,6 +6,8 @@ Open. Only hundreds of machines could show whether it still holds.
 
 ## How it showed
 
+Who first found it is not recorded. The review of a789985 took it from the README.
+
 200 machines held 22 GB/s with an earlier design, and 66 nodes of the present design held [13 GB/s](../many-sources.md). Nothing has run on more than 600 machines.
 1,000 nodes have run only as processes on one machine, and [in a model](../../docs/scale.md).
 

@@ -6,6 +6,8 @@ Fixed. It was what [F4](F4-lead-after-a-pause.md) left.
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 In the outside check's scene `leaderless`, with a lead of 5 s and a pause of 2.5 s, output went on for 3.8 s without a controller. Status showed the lead falling from 5.0 to 3.7 s in the 2 s after the pause.
 
 ## Cause

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by a trial of the README in a fresh clone. Who made it is not recorded.
+
 In a fresh clone, Cargo said that it "could not determine which binary to run", and listed `cluster`, `handlers`, `retune` and `wire`.
 a789985 has the same binaries and the same line in its README.
 

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** Any program with `--dir X/node0` on its command line was killed. `up` in a folder with another cluster's
+**How it showed.** Found by the review of a789985, in its part on the clients.
+Any program with `--dir X/node0` on its command line was killed. `up` in a folder with another cluster's
 `cluster.toml` added nodes to that cluster.
 
 **Cause.** Processes were known by their folder alone, and a `cluster.toml` that was there was kept unread.

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the control plane.
+
 `reference --history` refused a history that had a guest's table. A best-effort reader that returned after its output had been retired got no tokens, and no list of missed ones.
 
 ## Cause

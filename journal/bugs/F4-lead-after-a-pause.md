@@ -2,7 +2,8 @@
 
 **Status.** Fixed. A pause that a few tokens cut in two was [F11](F11-pause-cut-in-two.md).
 
-**How it showed.** With a lead of 5 s, a pause of 2.7 s and then 2 s of input, output went on for less than 4 s without a controller.
+**How it showed.** Found by the review of a789985, through the outside check.
+With a lead of 5 s, a pause of 2.7 s and then 2 s of input, output went on for less than 4 s without a controller.
 
 **Cause.** A pause under three seconds counted towards the pace. And a leader that took over during a longer pause halved the lead that it had inherited, or dropped it.
 

@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A program with no `sample_rate` and `frequency` was refused. A large sky took seconds to notice Ctrl-C.
+**How it showed.** Found by the review of a789985, in its part on the clients.
+A program with no `sample_rate` and `frequency` was refused. A large sky took seconds to notice Ctrl-C.
 
 **Cause.** Every heap had a time. The sky was made in one call.
 

@@ -6,6 +6,8 @@ Fixed.
 
 ## How it showed
 
+Found by the review of a789985, in its part on the control plane.
+
 After some 1,500 names, or 70 with long folders, no new node could join, however many had been forgotten. And by reading: once the controller had dropped every
 version of a retired table, the next save took that table out of the history.
 

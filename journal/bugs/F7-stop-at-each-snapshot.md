@@ -6,6 +6,8 @@ Fixed, for disks with room for more than the least.
 
 ## How it showed
 
+Found by the review of a789985, in its part on storage.
+
 With 128 frames between snapshots and room for 131, output stood for 0.3 to 0.6 s at each snapshot.
 
 ## Cause

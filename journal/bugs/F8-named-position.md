@@ -2,7 +2,8 @@
 
 **Status.** Fixed.
 
-**How it showed.** A `set` that came too late named a position that should allow 2 s for asking again. In a stream's first second it held for 0.1 to 1.1 s,
+**How it showed.** Found by the review of a789985, in its part on the test suite.
+A `set` that came too late named a position that should allow 2 s for asking again. In a stream's first second it held for 0.1 to 1.1 s,
 which made `test_a_refusal_names_a_position_that_will_do` fail on a busy machine. `remove` did the same.
 
 **Cause.** The position went by the mean rate of the last 2 s, rest included, while the input moved at its true rate.

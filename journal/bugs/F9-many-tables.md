@@ -6,6 +6,8 @@ Fixed, in that a cluster takes about 1,000 tables and docs/programs.md says so. 
 
 ## How it showed
 
+Found by the review of a789985, in its part on large programs.
+
 `reference` ran a chain of 1,000 `gain` stages, and `submit` said "the size in bytes of the list of tables is 91000, and may be at most 65536". No document named a limit.
 
 ## Cause

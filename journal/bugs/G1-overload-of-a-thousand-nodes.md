@@ -17,6 +17,8 @@ and did so once in the second row, so that all nodes had to find another.
 
 ## How it showed
 
+Found by the review of a789985. [The entry on overload](../overload.md) had the like on 16 cores.
+
 After a partition had healed, one run of two had not recovered in 120 s. A killed node was not marked down for 100 s, and a switch was proposed again and again and never committed.
 Switches with no fault stalled for 0.7 to 2.3 s. 500 nodes were sound.
 

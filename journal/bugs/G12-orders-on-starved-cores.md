@@ -6,6 +6,8 @@ Fixed. Orders now slow down about as much as output does. A build that has begun
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 Once each in [the outside check](../promise-check.md#after-the-fixes-of-groups-c-to-f), seeds 6300002 and 9612036, at a load of 250 to 430 on 32 cores. Plans stayed proposed for 10 to 20 s.
 
 It was staged with four nodes and ten or twelve busy loops on one core, all in one session. The thread that builds kernels waited 4.1 s for the 4 ms that a `drain` needed of it, and 9.7 s for the 31 ms of a `submit`.

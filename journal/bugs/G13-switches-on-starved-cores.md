@@ -7,6 +7,8 @@ The same seeds stalled for 0.16 s at most with less beside them. The fall in rat
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 In [the outside check](../promise-check.md#after-the-fixes-of-groups-c-to-f), at a load of over 300 on 32 cores, the scene `guests` had four gaps of 0.52 to 0.64 s in switches.
 In `checks/promises`, on shared cores too, output fell to 11% of its rate in one switch to `fetched` behind a backlog.
 

@@ -6,6 +6,8 @@ Fixed. One failure was a real stall, [E15](E15-stand-in-behind-a-slow-guest.md).
 
 ## How it showed
 
+Found by the project's own timed tests.
+
 At d80ad6d, with nothing else running in the virtual machine, but with much steal and iowait. The same tests had passed twice shortly before.
 
 | test | gap |

@@ -6,6 +6,8 @@ Fixed, with [C43](C43-starved-loop-beyond-memory.md). The preparer still gives w
 
 ## How it showed
 
+Found by [the outside check](../promise-check.md).
+
 In the scene `rolling` of [the outside check](../promise-check.md#after-the-last-fixes), seed 7196233, in two runs of two beside six others on eight cores, and in one of one with the whole cluster on one core. On two cores it passed.
 In the record that was read, the drain's plan stayed proposed for all 25 s while input and output kept their rate. In a `storm` on two cores, an order had not returned 30 s after the faults had ended.
 

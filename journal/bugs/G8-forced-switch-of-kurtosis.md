@@ -6,6 +6,8 @@ Open only until its test has been seen to pass often enough. The cause of the st
 
 ## How it showed
 
+Who first found it is not recorded. The review of a789985 took it from [the entry on stalls](../switch-stalls.md).
+
 In the harness, as [switch-stalls.md](../switch-stalls.md#left) says.
 
 Later, with [the forecast](E6-slow-frames-on-one-core.md) and [the trial](E7-slow-links.md): four nodes of 3 GB at 100 MB/s went to `unfused` and back to `dealt`, twice.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was found in a789985 or since: how it showed, its cause, its fix, its tests, what the fix cost, and what was tried and failed.
+One file for each bug that was found in a789985 or since: who found it, how it showed, its cause, its fix, its tests, what the fix cost, and what was tried and failed.
 The letter gives the kind, worst first: A wrong answers, B lost data, C crashes, hangs and memory, D a small right that harms everybody,
 E switches that stall output, F other broken promises, and G what was seen but not staged. A G that was staged took a number of its kind.
 [What the fixes cost in speed](../cost-of-fixes.md) was measured for all of them together.
