@@ -54,6 +54,11 @@ pub enum Error {
         "another file was interrupted at sample {at}, and zeros follow it, so it is not known where this one begins"
     )]
     UnknownStart { at: u64 },
+    /// `at` is negative if they come before the stream's first sample.
+    #[error(
+        "earlier files of this observation put these at sample {at} of the stream, but they would be appended at {end}"
+    )]
+    OutOfPlace { at: i128, end: u64 },
     #[error(transparent)]
     Failed(#[from] Failure),
 }

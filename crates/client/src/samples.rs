@@ -69,6 +69,16 @@ impl Samples {
         reader.observation()
     }
 
+    /// For DADA files: a digest of their observation, and which of its samples is their first.
+    /// Files whose headers name no observation count as one, as they do when they are joined.
+    pub(crate) fn place_in_observation(&self) -> Option<(String, u64)> {
+        let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return None };
+        let name =
+            reader.whole_observation().map(|it| format!("{} {} {}", it.start, it.sample_rate, it.frequency));
+        let digest = blake3::hash(name.unwrap_or_default().as_bytes()).to_hex();
+        (reader.tokens() > 0).then(|| (digest[..12].into(), reader.first_sample()))
+    }
+
     /// Whether a part of a sample comes before the first token, and is left out.
     pub fn begins_inside_sample(&self) -> bool {
         matches!(&self.origin, Origin::File { reader, .. } if reader.begins_inside_sample())

@@ -67,10 +67,10 @@ def test_a_feed_that_was_away_between_two_files_stays_in_step(bed):
     assert np.array_equal(found, SAMPLES[200_000:300_000]), f"antennas 4..8 are 61,440 samples late: {is_shifted}"
 
 
-def write_dada(path, data, offset):
+def write_dada(path, data, offset, start="10:00:00"):
     header = (
         f"HDR_SIZE 4096\nNBIT 8\nNDIM 2\nNANT 8\nOBS_OFFSET {offset}\nFILE_SIZE {len(data)}\n"
-        "UTC_START 2027-01-04-10:00:00\nTSAMP 1\nFREQ 300\n"
+        f"UTC_START 2027-01-04-{start}\nTSAMP 1\nFREQ 300\n"
     )
     path.write_bytes(header.encode().ljust(4096, b"\0") + data)
 
@@ -171,3 +171,45 @@ def test_a_new_file_after_an_interrupted_one_and_zeros_is_refused(bed):
 
     assert [feed(bed, f"{index}.npy", "4..8").returncode for index in (0, 1)] == [0, 0]
     assert is_in_step(bed, 204_800)
+
+
+FILE = 8192
+"""Samples in each file of an observation."""
+
+
+def feed_files(bed, indices, *options, start="10:00:00"):
+    """Each observation has the same samples, but for their sign."""
+    samples = SAMPLES if start == "10:00:00" else -SAMPLES
+    paths = [bed.folder / f"{start}_{index}.dada" for index in indices]
+    for index, path in zip(indices, paths):
+        write_dada(path, samples[index * FILE :][:FILE].tobytes(), index * FILE * 16, start)
+    return bed.run("feed", "antennas", "--from", *paths, *options)
+
+
+def all_stored(bed):
+    return stored(bed, "antennas", 0, bed.cluster.source("antennas").position)
+
+
+def test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation(bed):
+    bed.start(2).submit(chain(bed))
+    require(feed_files(bed, [1, 2]).returncode == 0, "the first files to be fed")
+
+    for indices, advice in [([0], "--again"), ([1], "--at 0"), ([2], "--at 8192"), ([2, 3], "--at 8192"), ([4], "8192 samples")]:
+        fed = feed_files(bed, indices)
+        assert fed.returncode and advice in fed.stderr, (indices, fed.stderr)
+
+    assert [feed_files(bed, [2, 3], "--at", "8192").returncode, feed_files(bed, [4]).returncode] == [0, 0]
+    assert np.array_equal(all_stored(bed), SAMPLES[FILE : 5 * FILE])
+
+
+def test_an_observation_goes_on_from_where_it_was_last_placed(bed):
+    bed.start(2).submit(chain(bed))
+    require(feed_files(bed, [0, 1]).returncode == 0, "the first files to be fed")
+    assert feed_files(bed, [0], start="11:00:00").returncode == 0
+    assert feed_files(bed, [1]).returncode, "another observation has made the run forget the first"
+
+    fed = [feed_files(bed, *it) for it in [([1], "--again"), ([2],), ([4], "--at", str(5 * FILE)), ([5],)]]
+
+    assert not any(it.returncode for it in fed), fed
+    parts = [SAMPLES[: 2 * FILE], -SAMPLES[:FILE], SAMPLES[FILE : 3 * FILE], SAMPLES[4 * FILE : 6 * FILE]]
+    assert np.array_equal(all_stored(bed), np.concatenate(parts))

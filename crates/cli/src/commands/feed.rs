@@ -21,6 +21,19 @@ const INSIDE_SAMPLE_HELP: &str =
 const UNKNOWN_START_HELP: &str =
     "repeat the feed that was interrupted first, or give --at with the sample where this file begins";
 
+fn out_of_place_help(at: i128, end: u64) -> String {
+    match at - i128::from(end) {
+        gap @ 1.. => format!(
+            "{gap} samples lie between: feed their files first, or give --at {at} if zeros stand in for them; \
+             to close the gap up, give --at {end}"
+        ),
+        _ if at < 0 => {
+            "nothing can go before the stream's start; to append them all the same, add --again".into()
+        }
+        _ => format!("to add only what is new, give --at {at}; to append it all, add --again"),
+    }
+}
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("samples"))]
 pub struct Feed {
@@ -52,7 +65,7 @@ pub struct Feed {
     /// Begin at this sample of the stream. Whatever is there already must be the same
     #[arg(long, value_name = "SAMPLE", requires = "samples")]
     at: Option<u64>,
-    /// Append the file even though it has been fed before
+    /// Append the file even though it has been fed before, or is out of its place in its observation
     // Lets one file be fed twice; nothing was timed. Off because a repeated command would silently append a
     // second copy. Turn it on if you mean to repeat a file, or if two long files were taken for one. See
     // journal/refusals.md.
@@ -100,6 +113,7 @@ impl Feed {
                 Err(error @ Error::PartlyFed { .. }) => bail!(help = PARTLY_FED_HELP, "{error}"),
                 Err(error @ Error::BeginsInsideSample) => bail!(help = INSIDE_SAMPLE_HELP, "{error}"),
                 Err(error @ Error::UnknownStart { .. }) => bail!(help = UNKNOWN_START_HELP, "{error}"),
+                Err(error @ Error::OutOfPlace { at, end }) => bail!(help = out_of_place_help(at, end), "{error}"),
                 feeding => feeding.into_diagnostic()?,
             };
             if is_cut {

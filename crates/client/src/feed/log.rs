@@ -2,14 +2,18 @@
 
 use std::fmt;
 
-/// Keeps the note under 512 bytes.
+/// These keep the note under 800 bytes.
 const MAX_FILES: usize = 16;
+const MAX_OBSERVATIONS: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FeedLog {
     /// The digests of the files that were begun, oldest first. Each begins with its length and a colon.
     files: Vec<String>,
     newest: Newest,
+    /// The digests of the observations that DADA files were of, oldest first. Each has the token of the stream at
+    /// which its sample 0 would lie, going by the last of its files that was begun.
+    observations: Vec<(String, i128)>,
 }
 
 /// Where the newest file lies, in tokens of the stream.
@@ -38,7 +42,14 @@ impl FeedLog {
             (_, Some((files, end))) => (files, Newest::Finished { end }),
             _ => (list, Newest::Unknown),
         };
-        FeedLog { files: files.split_whitespace().map(Into::into).collect(), newest }
+        let mut log = FeedLog { newest, ..FeedLog::default() };
+        for word in files.split_whitespace() {
+            match word.split_once('@').and_then(|(digest, origin)| Some((digest, origin.parse().ok()?))) {
+                Some((digest, origin)) => log.observations.push((digest.into(), origin)),
+                None => log.files.push(word.into()),
+            }
+        }
+        log
     }
 
     pub fn contains(&self, digest: &str) -> bool {
@@ -50,6 +61,12 @@ impl FeedLog {
         self.files
             .iter()
             .filter_map(|digest| Some((digest.split_once(':')?.0.parse().ok()?, digest.as_str())))
+    }
+
+    /// The token of the stream at which this sample of an observation belongs, if any of its files was fed.
+    pub fn token_of(&self, observation: &str, sample: u64) -> Option<i128> {
+        let (_, origin) = self.observations.iter().find(|(digest, _)| digest == observation)?;
+        Some(origin.saturating_add(sample.into()))
     }
 
     pub fn has_unfinished(&self) -> bool {
@@ -83,26 +100,35 @@ impl FeedLog {
             files.drain(1..=files.len() + 1 - MAX_FILES);
         }
         files.push(digest.into());
-        FeedLog { files, newest: Newest::Unfinished { start } }
+        FeedLog { files, newest: Newest::Unfinished { start }, observations: self.observations.clone() }
+    }
+
+    /// Records that this sample of an observation is put at `token`.
+    pub fn place(&mut self, observation: String, sample: u64, token: u64) {
+        self.observations.retain(|(digest, _)| *digest != observation);
+        self.observations.push((observation, i128::from(token) - i128::from(sample)));
+        self.observations.drain(..self.observations.len().saturating_sub(MAX_OBSERVATIONS));
     }
 
     /// The log once all of the newest file is in the stream.
     pub fn finished(&self) -> FeedLog {
         let newest = self.end().map_or(Newest::Unknown, |end| Newest::Finished { end });
-        FeedLog { files: self.files.clone(), newest }
+        FeedLog { newest, ..self.clone() }
     }
 
     /// The log once something else is sent, after which no file can be resumed.
     pub fn abandoned(&self) -> FeedLog {
         let newest = if self.has_unfinished() { Newest::Unknown } else { self.newest };
-        FeedLog { files: self.files.clone(), newest }
+        FeedLog { newest, ..self.clone() }
     }
 }
 
 impl fmt::Display for FeedLog {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.files.is_empty() {
-            write!(f, "files {}", self.files.join(" "))?;
+            write!(f, "files ")?;
+            self.observations.iter().try_for_each(|(digest, origin)| write!(f, "{digest}@{origin} "))?;
+            write!(f, "{}", self.files.join(" "))?;
         }
         match self.newest {
             Newest::Unfinished { start } => write!(f, " at {start}"),
@@ -119,8 +145,11 @@ mod tests {
     #[test]
     fn a_long_log_stays_short_and_keeps_its_first_and_latest_files() {
         let digest = |file: u64| format!("{}:{file:012x}", 1u64 << 48);
-        let log = (0..100).fold(FeedLog::default(), |log, file| log.with_begun(&digest(file), u64::MAX));
+        let mut log = (0..100).fold(FeedLog::default(), |log, file| log.with_begun(&digest(file), u64::MAX));
         assert!(log.to_string().len() < 512);
+        (0..100).for_each(|observation| log.place(format!("{observation:012}"), u64::MAX, 0));
+        assert!(log.to_string().len() < 800);
+        assert_eq!([91, 92].map(|it| log.token_of(&format!("{it:012}"), u64::MAX - 1)), [None, Some(-1)]);
         assert!([0].into_iter().chain(85..100).all(|file| log.contains(&digest(file))));
         assert_eq!([98, 99].map(|file| log.unfinished_start(&digest(file))), [None, Some(u64::MAX)]);
         for log in [log.finished(), log.abandoned(), log, FeedLog::default()] {

@@ -2,7 +2,8 @@
 //!
 //! Before the first new token of a file, the source's note says which file it is and where in the stream it
 //! begins. After the last, the note says that it is finished. So a file that finds itself unfinished goes on, one
-//! that finds itself finished is refused, and any other is appended.
+//! that finds itself finished is refused, and any other is appended. DADA files say where in their
+//! observation they lie, so the note also has where that lies in the stream, and they are appended only in their place.
 //!
 //! Zeros that stood in for the source take the place of its samples, and move none. So a file is appended to what
 //! the source itself has sent, and as much of it is left out as the zeros cover.
@@ -23,10 +24,11 @@ use crate::{Error, Result, Samples, Source};
 /// Where in the stream a feed puts its samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum FeedPosition {
-    /// After what was sent before, or where their interrupted feed left off. A file that was fed before is refused.
+    /// After what was sent before, or where their interrupted feed left off. A file that was fed before is refused,
+    /// and so are DADA files that do not begin where the earlier ones of their observation end.
     #[default]
     Append,
-    /// The same, but a file that was fed before is appended once more.
+    /// The same, but those are appended too.
     AppendAgain,
     /// A file begins at this token whatever came before, and the sky is sent again from there.
     At(u64),
@@ -65,7 +67,17 @@ impl Feed {
                         check_appendable(&samples, &found, sent_before, extent)?;
                     }
                     let start = at.unwrap_or(sent_before);
-                    (start, found.with_begun(&digest, start))
+                    let mut log = found.with_begun(&digest, start);
+                    if let Some((observation, sample)) = samples.place_in_observation() {
+                        if position == FeedPosition::Append
+                            && let Some(at) = found.token_of(&observation, sample)
+                            && at != i128::from(start)
+                        {
+                            return Err(Error::OutOfPlace { at, end: start });
+                        }
+                        log.place(observation, sample, start);
+                    }
+                    (start, log)
                 }
             },
         };

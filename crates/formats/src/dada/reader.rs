@@ -83,8 +83,18 @@ impl Reader {
 
     /// What the headers say, if they say it all. It starts with our first token, which need not be the recorder's.
     pub fn observation(&self) -> Option<Observation> {
-        let whole = self.segments.first()?.observation?;
-        Some(Observation { start: whole.time((self.bytes().start / self.token_bytes) as f64), ..whole })
+        let whole = self.whole_observation()?;
+        Some(Observation { start: whole.time(self.first_sample() as f64), ..whole })
+    }
+
+    /// The same from the recorder's first sample, so that all files of one observation agree on it.
+    pub fn whole_observation(&self) -> Option<Observation> {
+        self.segments.first()?.observation
+    }
+
+    /// Which sample of the whole observation our first token is.
+    pub fn first_sample(&self) -> u64 {
+        self.bytes().start / self.token_bytes
     }
 
     /// Fills `into` with whole tokens, from number `first` on.
