@@ -157,9 +157,12 @@ class Consumer:
         """Confirms all that was fetched before, and adds an array to `_ready`. Returns false at the end."""
         try:
             first, end, data = self._native.next(self._fetched)
-        except StageFault:
+        except (StageFault, ClusterError) as error:
+            end = self._native.position()
+            self.missed += [range(self._fetched, end)] if self._fetched < end else []
+            self._fetched = end
             # If only a guest's output has ended, the program goes on, and this must not hold its input back.
-            if self._native.is_at_end():
+            if isinstance(error, StageFault) and self._native.is_at_end():
                 self._native.commit()
             raise
         missed = [range(self._fetched, first)] if self._fetched < first else []

@@ -90,14 +90,15 @@ impl Consumer {
 
     /// The next tokens, or nothing at the end of the stream. Loses nothing if cancelled.
     pub async fn next(&mut self) -> Result<Option<Delivery>> {
-        let delivery = self.driver.until(take).await?;
+        let delivery = self.driver.until(take).await;
         let (first, count) = match &delivery {
-            Some(delivery) => (delivery.first, delivery.count),
-            None => (self.driver.look(StateMachine::position).unwrap_or(self.position), 0),
+            Ok(Some(delivery)) => (delivery.first, delivery.count),
+            // However the stream ends, tokens may have been skipped on the way there.
+            Ok(None) | Err(_) => (self.driver.look(StateMachine::position).unwrap_or(self.position), 0),
         };
         self.missed = Some(self.position..first).filter(|missed| !missed.is_empty());
         self.position = first + count;
-        Ok(delivery)
+        delivery
     }
 
     /// The input that is zeros because its source was absent, as far as is known yet. That may trail the outputs
@@ -109,7 +110,8 @@ impl Consumer {
         })
     }
 
-    /// The tokens that the last call of [`Consumer::next`] passed over. Only a best-effort consumer misses any.
+    /// The tokens that the last call of [`Consumer::next`] passed over, even if it failed.
+    /// Only a best-effort consumer misses any.
     pub fn missed(&self) -> Option<Range<u64>> {
         self.missed.clone()
     }

@@ -212,7 +212,7 @@ impl Recording {
                 Some(deadline) => timeout_at(deadline, consumer.next()).await.ok(),
                 None => Some(consumer.next().await),
             };
-            if let (Some(Ok(_)), Some(missed)) = (&next, consumer.missed()) {
+            if let (Some(_), Some(missed)) = (&next, consumer.missed()) {
                 report(RecordingEvent::Missed(missed))?;
             }
             match next {
