@@ -8,6 +8,7 @@ use std::sync::Arc;
 use retune_formats::history::{Folder, History, Version};
 use retune_graph::{Graph, Position, TableId};
 use retune_protocol::Failure;
+use retune_protocol::request::Request;
 use retune_protocol::view::{TableEntry, View};
 
 use crate::submit::FROM_THE_PROGRAM;
@@ -19,6 +20,8 @@ pub struct SavedHistory {
     pub lost: Vec<Version>,
     /// Whether the stream has ended, and no table can change any more in a way that bears on it.
     pub is_final: bool,
+    /// The version of the view that was saved.
+    version: u64,
 }
 
 impl Client {
@@ -76,7 +79,18 @@ impl Client {
             }
         }
         folder.write_history(&history)?;
-        Ok(SavedHistory { lost, is_final: is_final(&graph, &view) })
+        Ok(SavedHistory { lost, is_final: is_final(&graph, &view), version: view.version() })
+    }
+
+    /// Has the nodes keep every version that came after `saved`, until a later call says that it is saved too.
+    /// They do so for a minute at most, and not if an update has waited 5 s for the room.
+    pub async fn follow_history(&self, saved: Option<&SavedHistory>) -> Result<()> {
+        self.order(Request::FollowTables { saved: saved.map_or(0, |saved| saved.version) }).await
+    }
+
+    /// Says that a follower needs nothing more.
+    pub async fn leave_history(&self) -> Result<()> {
+        self.order(Request::FollowTables { saved: u64::MAX }).await
     }
 
     /// A view that is no older than this call, and the graph of its run.

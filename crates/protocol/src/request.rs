@@ -165,6 +165,11 @@ pub enum Request {
         is_stuck: bool,
         secret: Secret,
     },
+    /// The caller saves the tables' history, and has all that was in this version of the view. For a while, the
+    /// nodes keep the contents of later updates until it says that it has those too.
+    FollowTables {
+        saved: u64,
+    },
 }
 
 /// What a new incarnation of a source concludes from its survey.
@@ -305,7 +310,7 @@ pub enum Reply {
 }
 
 impl Request {
-    /// Whether it changes nothing.
+    /// Whether it changes nothing, or only what the leader knows of its caller.
     pub fn is_query(&self) -> bool {
         matches!(
             self,
@@ -314,6 +319,7 @@ impl Request {
                 | Request::Why
                 | Request::Probe { .. }
                 | Request::Stored { .. }
+                | Request::FollowTables { .. }
         )
     }
 
@@ -338,7 +344,12 @@ impl Request {
     pub fn right(&self) -> Right {
         use Request::*;
         match self {
-            Status | LatestStatus | Why | Probe { notice: None, .. } | Stored { .. } => Right::Watch,
+            Status
+            | LatestStatus
+            | Why
+            | Probe { notice: None, .. }
+            | Stored { .. }
+            | FollowTables { .. } => Right::Watch,
             Probe { notice: Some(_), .. } => Right::Feed,
             Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
                 Right::Feed

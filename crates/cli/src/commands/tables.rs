@@ -4,14 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_client::{Client, Error};
+use retune_client::{Client, Error, SavedHistory};
 use retune_formats::history::Folder;
 
 use crate::cluster::ClusterArgs;
 use crate::progress::waiting;
 use crate::text::{columns, print};
 
-/// Far less than the lead, which is the least that the nodes keep a version while the stream flows.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -48,17 +47,30 @@ impl Tables {
     }
 }
 
-async fn save(client: &Client, folder: &Folder, follow: bool) -> Result<()> {
-    let mut has_begun = false;
-    let lost = loop {
+/// Saves the history again and again until it is final. The controller hears how far it has got.
+async fn follow(client: &Client, folder: &Folder) -> Result<SavedHistory, Error> {
+    client.follow_history(None).await?;
+    loop {
         match client.save_history(folder).await {
-            Ok(saved) if saved.is_final || !follow => break saved.lost,
-            Ok(_) => has_begun = true,
-            Err(Error::Unreachable { .. }) if has_begun => {}
-            Err(error) => return Err(error).into_diagnostic(),
+            Ok(saved) if saved.is_final => {
+                // This only spares a `stop` its wait, so it does not matter if it fails.
+                _ = client.leave_history().await;
+                return Ok(saved);
+            }
+            Ok(saved) => match client.follow_history(Some(&saved)).await {
+                Ok(()) | Err(Error::Unreachable { .. }) => {}
+                Err(error) => return Err(error),
+            },
+            Err(Error::Unreachable { .. }) => {}
+            Err(error) => return Err(error),
         }
         tokio::time::sleep(SAVE_EVERY).await;
-    };
+    }
+}
+
+async fn save(client: &Client, folder: &Folder, follows: bool) -> Result<()> {
+    let saved = if follows { follow(client, folder).await } else { client.save_history(folder).await };
+    let lost = saved.into_diagnostic()?.lost;
     if !lost.is_empty() {
         let places = lost.iter().map(|it| format!("{}, once {}", folder.path(it).display(), it.origin));
         bail!(

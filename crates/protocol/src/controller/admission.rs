@@ -45,7 +45,7 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
         // These are checked as they are committed.
         Add(_) | Remove { .. } => Ok(()),
         Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => Ok(()),
-        Status | LatestStatus | Why | Stored { .. } => Ok(()),
+        Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } | Probe { .. } => Ok(()),
     }
 }

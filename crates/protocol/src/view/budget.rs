@@ -78,6 +78,7 @@ impl View {
             control_ledger,
             feed_ledger,
             read_ledger,
+            is_followed,
         } = self;
         at_most("the size of the roster", encoded_bytes(&**roster), MAX_ROSTER_BYTES)?;
         run.iter().try_for_each(check_packed_run)?;
@@ -90,6 +91,10 @@ impl View {
         for ledger in [control_ledger, feed_ledger, read_ledger] {
             at_most("the size of a ledger", encoded_bytes(&**ledger), MAX_LEDGER_BYTES)?;
         }
-        at_most("the size of the rest of the view", encoded_bytes(&(lineage, marks)), MAX_OTHER_BYTES)
+        at_most(
+            "the size of the rest of the view",
+            encoded_bytes(&(lineage, marks, is_followed)),
+            MAX_OTHER_BYTES,
+        )
     }
 }

@@ -63,7 +63,7 @@ impl<T: Clone> Section<T> {
 }
 
 macro_rules! sections {
-    ($($name:ident: $kind:ty,)*) => {
+    ($($(#[$on_the_wire:meta])* $name:ident: $kind:ty,)*) => {
         #[derive(Clone, Debug, Default)]
         pub struct View {
             $(pub $name: Section<$kind>,)*
@@ -76,7 +76,7 @@ macro_rules! sections {
             pub head: Head,
             /// The leader's, as it sent this. Zero from anybody else.
             pub clock: Time,
-            $(pub $name: Option<Section<$kind>>,)*
+            $($(#[$on_the_wire])* pub $name: Option<Section<$kind>>,)*
             /// In place of the roster, if few of its members have changed.
             pub members: Option<Section<Vec<(NodeId, Member)>>>,
         }
@@ -140,6 +140,9 @@ sections! {
     control_ledger: Ledger,
     feed_ledger: Ledger,
     read_ledger: Ledger,
+    // Whether any client saves the history of the tables. Only the next leader needs it, and reads it from the store.
+    #[serde(skip)]
+    is_followed: bool,
 }
 
 impl View {
