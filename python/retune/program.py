@@ -52,7 +52,7 @@ class Stream:
         """
         if self._options:
             raise ProgramError(f"{self.name!r} is delayed already; give the whole delay in one call")
-        options = {"delay": tokens, "initial": initial, "token": token}
+        options = {"delay": tokens, "initial": _initial(initial), "token": token}
         return replace(
             self, _options={key: _plain(value) for key, value in options.items() if value is not None}
         )
@@ -218,7 +218,12 @@ class Program:
             else:
                 _place_table(document, name, value)
         for index, (name, _) in enumerate(loaded.tables()):
-            if name in self._tables or loaded.table_file(index):
+            if name not in self._tables and not loaded.table_file(index):
+                continue
+            if _is_listed(self._document, name):
+                # The list may be all that gives the table its length.
+                _place_table(document, name, _plain(self.table(name)))
+            else:
                 np.save(array := io.BytesIO(), self.table(name))
                 files[path.parent / f"{path.stem}.{name}.npy"] = array.getvalue()
                 _place_table(document, name, f"{path.stem}.{name}.npy")
@@ -244,10 +249,7 @@ class Program:
         return f"{file}:{stage.name}"
 
     def _check(self) -> _native.Loaded:
-        defines = {
-            name: value if isinstance(value, str) else json.dumps(value)
-            for name, value in self._defines.items()
-        }
+        defines = {name: it if isinstance(it, str) else _inline(it) for name, it in self._defines.items()}
         text = _toml(self._document) if self._text is None else self._text
         loaded = _native.Loaded(self._file, text, defines, self._includes)
         tables = tokens_by_name(loaded.tables())
@@ -290,10 +292,32 @@ def _plain(value: Any) -> Any:
     if isinstance(value, np.ndarray | np.generic):
         return _plain(value.tolist())
     if isinstance(value, complex):
-        return [value.real, value.imag]
+        # As [re, im] it could be read as two numbers along an axis.
+        return {"re": value.real, "im": value.imag}
     if isinstance(value, list | tuple):
         return [_plain(item) for item in value]
     return value if isinstance(value, int | float | str | dict) else str(value)
+
+
+def _initial(values: ArrayLike | None) -> Any:
+    """Marks two numbers as one for each token. A complex stream would take them for the parts of one."""
+    plain = None if values is None else _plain(values)
+    if isinstance(plain, list) and len(plain) == 2 and not any(isinstance(it, list | dict) for it in plain):
+        return [{"re": it} for it in plain]
+    return plain
+
+
+def _inline(value: Any) -> str:
+    """A plain value as one line of TOML."""
+    if isinstance(value, dict):
+        return f"{{ {', '.join(f'{key} = {_inline(it)}' for key, it in value.items())} }}"
+    return f"[{', '.join(map(_inline, value))}]" if isinstance(value, list) else json.dumps(value)
+
+
+def _is_listed(document: dict[str, Any], table: str) -> bool:
+    stage, _, argument = table.rpartition(".")
+    value = (document["stages"][stage] if stage else document["tables"]).get(argument)
+    return isinstance(document.get("parameters", {}).get(value) if isinstance(value, str) else value, list)
 
 
 def _place_table(document: dict[str, Any], name: str, contents: Any) -> None:

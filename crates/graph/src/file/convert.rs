@@ -159,7 +159,7 @@ fn piece(value: &Value, text: &str) -> Value {
     Value { span: value.span.clone(), data: Data::Text(text.trim().into()) }
 }
 
-/// One element, written as a number or as `[re, im]`.
+/// One element, written as a number, as `[re, im]`, or as `{ re = 1, im = 2 }`, which no axis can be mistaken for.
 pub(crate) struct Element {
     pub bytes: Vec<u8>,
     pub bounds: Interval,
@@ -167,11 +167,23 @@ pub(crate) struct Element {
 
 pub(crate) fn element(value: &Value, elem: Elem, parameters: &Parameters) -> Result<Element, Diagnostic> {
     let zero = Value { span: value.span.clone(), data: Data::Number(Number::Whole(0)) };
-    let parts = match (value.list(), elem.is_complex()) {
-        (Some([re, im]), true) => vec![re, im],
-        (Some(_), true) => return Err(value.expected("a complex number", "[1, 0]")),
-        (None, true) => vec![value, &zero],
-        (_, false) => vec![value],
+    let (re, im) = match (&value.data, value.list()) {
+        (Data::Section(parts), _) => {
+            parts.allow(&["re", "im"], "a complex number has no")?;
+            (parts.get("re").unwrap_or(&zero), parts.get("im"))
+        }
+        (_, Some([re, im])) if elem.is_complex() => (re, Some(im)),
+        (_, Some(_)) if elem.is_complex() => return Err(value.expected("a complex number", "[1, 0]")),
+        _ => (value, None),
+    };
+    let parts = match (im, elem.is_complex()) {
+        (im, true) => vec![re, im.unwrap_or(&zero)],
+        (None, false) => vec![re],
+        (Some(_), false) => {
+            return Err(Diagnostic::new(format!("expected a real number, since the elements are {elem}"))
+                .at(value.span.clone(), "this is complex")
+                .help("give a real number, or `cast` the stream to a complex type"));
+        }
     };
     let (room, mut bytes, mut bounds) = (Interval::of(elem), vec![], vec![]);
     for part in parts {
@@ -199,9 +211,9 @@ pub(crate) fn initial_elements(
     parameters: &Parameters,
 ) -> Result<Element, Diagnostic> {
     let value = parameters.resolve(value);
-    let is_one_complex = |items: &&[Value]| {
-        elem.is_complex() && items.len() == 2 && items.iter().all(|it| it.list().is_none())
-    };
+    let is_plain = |item: &Value| !matches!(item.data, Data::List(_) | Data::Section(_));
+    let is_one_complex =
+        |items: &&[Value]| elem.is_complex() && items.len() == 2 && items.iter().all(is_plain);
     let Some(items) = value.list().filter(|items| !is_one_complex(items)) else {
         return element(value, elem, parameters);
     };
