@@ -116,6 +116,6 @@ impl Uplink {
         // Whoever hears of a view compares it with the present one, so several updates must count as one.
         let later = std::mem::replace(&mut self.news, news);
         self.news.extend(later.into_iter().filter(|it| !matches!(it, News::View(_))));
-        self.news.push_back(News::View(old));
+        self.news.push_back(News::View(Box::new(old)));
     }
 }

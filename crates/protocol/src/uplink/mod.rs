@@ -37,7 +37,7 @@ const TICK: Duration = ms(20);
 
 pub(crate) enum News {
     /// With the view before.
-    View(View),
+    View(Box<View>),
     /// These frames have been dealt, or dealt anew, or now go by the ring.
     Dealt(Range<u64>),
     /// All that was asked of it is forgotten.
