@@ -56,6 +56,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A21](A21-gateways-of-two-inputs.md) | Gateways of different inputs pooled each other's samples | 46730af0 | [test_a_dead_antenna_is_not_given_the_samples_of_another_input](../../tests/regressions/clients/test_gateway_inputs.py) | Protocol |
 | [A22](A22-two-faced-source.md) | A hostile source could give two contents to tokens that it wrote itself | 494e7531, 30dd7fb1 | [test_a_source_cannot_give_two_pairs_of_nodes_two_contents](../../tests/regressions/access/test_feed_right.py) | For sources that are no members, a round trip and a hash for each block, and a wait after two faults; protocol and format |
 | [A23](A23-dada-across-feeds.md) | A later feed doubled or skipped samples of a DADA observation | ca21799f | [test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation](../../tests/regressions/clients/test_feeding.py) | A longer note; files that do not continue each other need `--at` or `--again` |
+| [A24](A24-complex-arguments.md) | Python turned complex arguments into pairs of real numbers, and the reverse | 0bd1dc8b | [test_a_complex_number_is_not_taken_for_two_real_ones](../../tests/regressions/clients/test_python_arguments.py) | Two numbers given to `delayed` are always two tokens |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/regressions/clients/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/regressions/flow/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/regressions/outside/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -81,6 +82,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B23](B23-flushed-tokens.md) | A doubt could clear, or a drain return, while flushed tokens were on one node | 906ac129 | [flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has](../../crates/protocol/src/node/repair.rs) | A doubt or a drain can wait for one more block |
 | [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held | bde5f724 | [test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds](../../tests/regressions/clients/test_gateway_pooling.py) | A standby takes over when it is 2 MiB ahead, and not 128 KiB |
 | [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output | f57b2871 | [test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap](../../tests/python/test_guest_programs.py) | Such a `remove` ends a little later than was asked |
+| [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault | f5455ae5 | [test_a_follower_gets_the_versions_that_output_passed_while_it_was_not_looking](../../tests/regressions/clients/test_followers.py) | A `stop` or an update may wait 5 s for a follower that hangs; protocol |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
