@@ -41,12 +41,9 @@ impl Controller {
     fn describe(&self) -> Status {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
         let shares = self.dealer.as_ref().map(Dealer::shares).unwrap_or_default();
-        let last_loss =
-            view.roster.0.iter().filter_map(|member| Some(member.doubt?.version)).max().unwrap_or(0);
         let members = view.roster.iter().filter(|(_, member)| member.standing == Standing::Member);
-        let nodes = members.map(|(node, member)| {
-            self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0), last_loss)
-        });
+        let nodes = members
+            .map(|(node, member)| self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0)));
         let mut nodes: Vec<NodeStatus> = nodes.collect();
         // The last two nodes are never marked down, so the one that is left still counts on the other's copies.
         let mut left = view.roster.alive().filter(|&node| !self.detector.is_overdue(self.now, node));
@@ -77,10 +74,11 @@ impl Controller {
         }
     }
 
-    /// A node counts the copies that it shared with a lost one only once it has the view of version `last_loss`.
-    fn node_status(&self, node: NodeId, member: &Member, share: f64, last_loss: u64) -> NodeStatus {
+    fn node_status(&self, node: NodeId, member: &Member, share: f64) -> NodeStatus {
         let report = self.report(node).cloned().unwrap_or_default();
-        let is_fresh = self.detector.is_report_fresh(self.now, node) && report.version >= last_loss;
+        // A node counts its single copies by the roster that it has: the loss of a node makes more, and so does a new host.
+        let is_fresh =
+            self.detector.is_report_fresh(self.now, node) && report.version >= self.view().roster.changed;
         let state = match member.state {
             State::Down => "down",
             _ if self.is_quiet(node) => "silent",

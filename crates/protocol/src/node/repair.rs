@@ -81,12 +81,15 @@ fn worth(up: &Uplink, partner: Option<Holder>, candidates: &[NodeId]) -> Worth {
     }
 }
 
-/// Whether we are a candidate and `node` would fail together with us, although some other candidate would not.
-fn is_too_near(up: &Uplink, node: NodeId, candidates: &[NodeId]) -> bool {
+/// Whether `node` would fail together with us, although some candidate would not.
+fn is_needlessly_near(up: &Uplink, node: NodeId, candidates: &[NodeId]) -> bool {
     let is_near = |node| up.me.is_some_and(|me| up.view().roster.share_a_host(me, node));
-    is_near(node)
-        && up.me.is_some_and(|me| candidates.contains(&me))
-        && !candidates.iter().all(|&it| is_near(it))
+    is_near(node) && !candidates.iter().all(|&it| is_near(it))
+}
+
+/// The same, if we are a candidate. Any other holder only hands its copy over, and any candidate will do for that.
+fn is_too_near(up: &Uplink, node: NodeId, candidates: &[NodeId]) -> bool {
+    up.me.is_some_and(|me| candidates.contains(&me)) && is_needlessly_near(up, node, candidates)
 }
 
 fn is_safe(up: &Uplink, held: &Held, candidates: &[NodeId]) -> bool {
@@ -342,7 +345,7 @@ impl Repair {
     }
 
     /// Returns the newest roster under which all older blocks are safe, and how many have no partner or only one
-    /// that is too near.
+    /// that is needlessly near.
     pub fn report(&mut self, up: &Uplink, holdings: &Holdings) -> (u64, u64) {
         let roster = up.view().roster.changed;
         let worried = || self.worries.keys().filter_map(|key| holdings.held.get(key));
@@ -358,7 +361,7 @@ impl Repair {
         let is_single = |held: &&Held| {
             let candidates =
                 up.outlook.candidates(frame(held.item.label.key).expect("only input is worried about"));
-            held.live_partner(up).is_none_or(|partner| is_too_near(up, partner, &candidates))
+            held.live_partner(up).is_none_or(|partner| is_needlessly_near(up, partner, &candidates))
         };
         let singles = worried().filter(is_overdue).filter(is_single).count();
         (self.repaired, (singles + unreadable) as u64)
@@ -470,6 +473,15 @@ mod tests {
 
         node.set_state(3, State::Down);
         assert_eq!(node.report(), (2, 0));
+    }
+
+    #[test]
+    fn a_block_on_one_host_is_single_although_neither_holder_is_a_candidate() {
+        let mut node = Holder0::new(&["b", "c", "d", "a", "a"]);
+        node.up.me = Some(NodeId(4));
+        let label = node.store(b"samples");
+        node.hear_of_copy(3, label);
+        assert_eq!(node.report(), (1, 1));
     }
 
     #[test]

@@ -153,22 +153,28 @@ impl Placements {
     }
 
     /// Up to three serving nodes: those of `dealt` that may still have the frame, and then the ring's. They are on
-    /// different hosts if there are any nearby in the order.
+    /// one host only if all serving nodes are. Repair relies on that, and so does the count of single copies.
     pub fn candidates(&self, roster: &Roster, frame: u64, dealt: &[NodeId]) -> Nodes {
         let is_willing =
             |&node: &NodeId| roster.serves(node) && self.of(frame).is_none_or(|it| it.includes(node));
         let mut chosen: Nodes = dealt.iter().copied().filter(is_willing).take(CANDIDATES).collect();
-        if let [first, second, third] = &mut chosen[..] {
-            // The dealer passes over nodes that are slow just now, but a copy on another host is worth the wait.
-            if roster.share_a_host(*first, *second) && roster.share_a_host(*first, *third) {
-                let mut nearby = self.order(roster, frame).take(TURNS);
-                *third = nearby.find(|&node| !roster.share_a_host(*first, node)).unwrap_or(*third);
-            }
-            return chosen;
+        if chosen.len() < CANDIDATES {
+            self.complete(roster, frame, &mut chosen);
         }
-        let host = |node| roster.get(node).map(|member| &member.profile.host);
+        // The dealer passes over nodes that are slow just now, but a copy on another host is worth the wait.
+        if let [first, second, third] = &mut chosen[..]
+            && roster.share_a_host(*first, *second)
+            && roster.share_a_host(*first, *third)
+        {
+            *third = self.apart_from(roster, frame, *first).unwrap_or(*third);
+        }
+        chosen
+    }
+
+    /// Adds the next nodes in the order, those of further hosts first if they are nearby.
+    fn complete(&self, roster: &Roster, frame: u64, chosen: &mut Nodes) {
         for node in self.order(roster, frame).take(TURNS) {
-            if chosen.len() < CANDIDATES && chosen.iter().all(|&other| host(other) != host(node)) {
+            if chosen.len() < CANDIDATES && chosen.iter().all(|&other| !roster.share_a_host(other, node)) {
                 chosen.push(node);
             }
         }
@@ -178,7 +184,16 @@ impl Placements {
         {
             chosen.push(node);
         }
-        chosen
+    }
+
+    /// A serving node on another host than `near`. The ring may have none nearby, or have been made before any came.
+    /// They then share out its places, in such a way that one which comes or goes moves no block between the others.
+    fn apart_from(&self, roster: &Roster, frame: u64, near: NodeId) -> Option<NodeId> {
+        let is_apart = |&node: &NodeId| !roster.share_a_host(near, node);
+        self.order(roster, frame).take(TURNS).find(is_apart).or_else(|| {
+            let place = mix(frame % self.ring(frame).len().max(1) as u64);
+            roster.serving().filter(is_apart).min_by_key(|node| mix(place ^ u64::from(node.0)))
+        })
     }
 }
 
@@ -196,6 +211,18 @@ mod tests {
         let shares = (0..4).map(|node| (NodeId(node), 1000));
         let placements = Placements(vec![Placement::new(0, shares.collect(), None)]);
         assert_eq!(placements.candidates(&roster, 5, &[0, 1, 2].map(NodeId))[..], [0, 1, 3].map(NodeId));
+    }
+
+    #[test]
+    fn a_host_that_the_ring_lacks_has_a_candidate_of_every_frame_and_its_nodes_share_them() {
+        let member = |host: &str| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, 1);
+        let roster = Roster(["a", "a", "a", "b", "b"].map(member).into());
+        let shares = (0..3).map(|node| (NodeId(node), 1000));
+        let placements = Placements(vec![Placement::new(0, shares.collect(), None)]);
+        for dealt in [&[][..], &[NodeId(2), NodeId(0)], &[0, 1, 2].map(NodeId)] {
+            let thirds = (0..100).map(|frame| placements.candidates(&roster, frame, dealt)[2]);
+            assert_eq!(BTreeSet::from_iter(thirds), [3, 4].map(NodeId).into(), "{dealt:?}");
+        }
     }
 
     #[test]
