@@ -16,7 +16,7 @@ use super::log::edit;
 use super::requests::{DONE, Outcome};
 use crate::Time;
 use crate::block::SourceId;
-use crate::frames::{frame_of, frame_tokens};
+use crate::frames::{frame_tokens, input_position};
 use crate::limits::MAX_FILLS;
 use crate::machine::ms;
 use crate::node::beat_interval;
@@ -77,12 +77,24 @@ impl Absences {
 }
 
 impl Controller {
-    /// How many frames a source has had acknowledged, counting one that it has begun.
-    fn frames_reached(&self, run: &Running, source: SourceId) -> u64 {
+    /// The position of a source's first token that has not been acknowledged, and the one after its last that has.
+    /// They differ where an input has fewer tokens than positions.
+    fn owed_and_shown(&self, run: &Running, source: SourceId) -> (u64, u64) {
         let input = self.view().sources[source].input;
         let tokens = self.acknowledged(run, source).min(run.bounds.ends[input]);
-        let begun = tokens.checked_sub(1).map_or(0, |last| frame_of(&run.graph, input, last) + 1);
-        begun.max(frame_of(&run.graph, input, tokens))
+        let position = |token| input_position(&run.graph, input, token).0;
+        (position(tokens), tokens.checked_sub(1).map_or(0, |last| position(last).saturating_add(1)))
+    }
+
+    /// How many frames a source has had acknowledged, counting one that it has begun, and any that have no token of it.
+    fn frames_reached(&self, run: &Running, source: SourceId) -> u64 {
+        let (owed, shown) = self.owed_and_shown(run, source);
+        shown.div_ceil(run.graph.frame).max(owed / run.graph.frame)
+    }
+
+    /// How far the acknowledged tokens of the sources that are present show the stream to have got.
+    fn furthest_shown(&self, run: &Running) -> u64 {
+        self.present_sources().map(|source| self.owed_and_shown(run, source).1).max().unwrap_or(0)
     }
 
     fn is_finished(&self, run: &Running, source: SourceId) -> bool {
@@ -100,7 +112,10 @@ impl Controller {
         }
         let reached = |source| self.frames_reached(run, source);
         let unfinished = self.present_sources().filter(|&source| !self.is_finished(run, source));
-        unfinished.map(reached).min().or_else(|| self.present_sources().map(reached).max()).unwrap_or(0)
+        match unfinished.map(reached).min() {
+            Some(slowest) => slowest.min(self.furthest_shown(run).div_ceil(run.graph.frame)),
+            None => self.present_sources().map(reached).max().unwrap_or(0),
+        }
     }
 
     /// Marks the sources that have trailed the others, with nothing on its way, for as long as the program allows.
@@ -158,10 +173,12 @@ impl Controller {
     /// Excuses all other sources.
     fn suspects(&mut self) -> Vec<Suspect> {
         let (view, Some(run)) = (&self.log.draft.view, &self.log.draft.run) else { return Vec::new() };
-        let reached = |source| self.frames_reached(run, source);
-        let furthest = self.present_sources().map(reached).max().unwrap_or(0);
+        let furthest = self.furthest_shown(run);
         let unfinished = self.present_sources().filter(|&source| !self.is_finished(run, source));
-        let mut sources = Vec::from_iter(unfinished.map(|source| (reached(source), source)));
+        let mut sources = Vec::from_iter(unfinished.map(|source| {
+            let (frames, (owed, _)) = (self.frames_reached(run, source), self.owed_and_shown(run, source));
+            (frames, source, owed < furthest && frames < furthest.div_ceil(run.graph.frame))
+        }));
         sources.sort_unstable();
 
         let (absences, mut suspects) = (&mut self.flow.absences, Vec::new());
@@ -169,12 +186,12 @@ impl Controller {
         // one, as a gateway's flags wait for their samples.
         let mut held_up_until = absences.grace_ends;
         for level in sources.chunk_by(|a, b| a.0 == b.0) {
-            let waits = level.iter().filter_map(|(_, source)| absences.waited.get(source).copied());
+            let waits = level.iter().filter_map(|(_, source, _)| absences.waited.get(source).copied());
             held_up_until = waits.fold(held_up_until, Time::max);
-            for &(frames, source) in level {
+            for &(_, source, is_trailing) in level {
                 let fill_after =
                     view.run.as_ref().and_then(|run| *run.fill_after.get(view.sources[source].input)?);
-                let Some(timeout) = fill_after.filter(|_| frames < furthest) else {
+                let Some(timeout) = fill_after.filter(|_| is_trailing) else {
                     absences.excuse(self.now, source);
                     continue;
                 };
