@@ -15,7 +15,7 @@ use super::log::edit;
 use crate::bounds::Checked;
 use crate::report::NodeReport;
 use crate::request::Request;
-use crate::view::{Doubt, Member, Profile, Standing, State};
+use crate::view::{Doubt, Member, PlanEntry, Profile, Standing, State};
 use crate::{Link, Time};
 
 impl Controller {
@@ -305,9 +305,15 @@ impl Controller {
                 State::Draining
             }
             State::Draining => {
-                // An older plan gives it work for as long as some consumer reads from before the cut.
+                // An older plan gives it work for as long as some consumer reads from before the cut. Those that were
+                // made without it do not, or switches beside a reader that trails would put the drain off for ever.
+                let counts_on_it = |old: &PlanEntry| {
+                    let teams = old.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
+                    old.since <= view.roster[node].changed
+                        || teams.flat_map(|team| &team.shards).any(|shard| shard.nodes.contains(&node))
+                };
                 let has_work = view.plans.basis.contains(&node)
-                    || (view.plans.log.len() > 1 && self.flow.is_moving())
+                    || (view.plans.log.iter().rev().skip(1).any(counts_on_it) && self.flow.is_moving())
                     || self.report(node).is_some_and(|report| report.usage.queue > 0);
                 let is_needed = has_work || self.scarce(view.roster.serving(), |_, _| true) > 0;
                 if is_needed || !self.is_repaired(view.roster.changed) {

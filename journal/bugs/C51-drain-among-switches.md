@@ -1,0 +1,31 @@
+# C51: `drain` did not return while switches went on beside a reader of state that trailed
+
+## Status
+
+Fixed.
+
+## How it showed
+
+Found by an independent tester who checked a record of requests against every promise.
+
+One reader trailed by 6 s, and a switch came every 2 s. The node stayed `draining`, with no block and no work, until the switches ceased. That is against P48 and P57. Nothing was lost.
+
+## Cause
+
+A drain waited until only one plan was in force, since an older one may give the node work. Each plan stays until the last reader has passed the next cut, so there were always several.
+
+## Fix
+
+A drain waits only for the old plans that were proposed before it began, or that name the node (`controller/membership.rs`).
+
+## Tests
+
+`test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails` (`tests/regressions/control/test_drained.py`), which failed without the fix.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.
