@@ -82,7 +82,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B23](B23-flushed-tokens.md) | A doubt could clear, or a drain return, while flushed tokens were on one node | 906ac129 | [flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has](../../crates/protocol/src/node/repair.rs) | A doubt or a drain can wait for one more block |
 | [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held | bde5f724 | [test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds](../../tests/regressions/clients/test_gateway_pooling.py) | A standby takes over when it is 2 MiB ahead, and not 128 KiB |
 | [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output | f57b2871 | [test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap](../../tests/python/test_guest_programs.py) | Such a `remove` ends a little later than was asked |
+| [B28](B28-a-host-that-was-out.md) | Input that came while a host was out stayed on one host, and `status` was all clear | 15d03a86 | [test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear](../../tests/regressions/storage/test_hosts.py) | A host that returns gets a copy of the backlog |
 | [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault | f5455ae5 | [test_a_follower_gets_the_versions_that_output_passed_while_it_was_not_looking](../../tests/regressions/clients/test_followers.py) | A `stop` or an update may wait 5 s for a follower that hangs; protocol |
+| [B31](B31-fill-of-a-source-in-step.md) | With `fill_after`, a source that was in step with a sparse input was replaced by zeros | 71577551 | [test_sources_that_rest_in_step_are_not_filled](../../tests/regressions/clients/test_sparse_inputs.py) | Beside only a sparse source, zeros come a period at a time |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
@@ -125,6 +127,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/repair.rs) | Repair may be slower on small nodes; not timed |
 | [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory | 3528da98 | [test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory](../../tests/regressions/flow/test_compiling_memory.py) | A very large stage may be refused on a small node, and threads take turns to compile |
 | [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` | aff5a211 | [test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away](../../tests/regressions/clients/test_juries.py) | Such a source waits where it raised an error |
+| [C50](C50-sparse-input-fed-first.md) | A sparse input could not be fed ahead of the others | 76cbdae7 | [test_a_sparse_input_can_be_fed_before_the_other](../../tests/regressions/clients/test_sparse_inputs.py) | Frames before such tokens go by the ring |
+| [C51](C51-drain-among-switches.md) | `drain` did not return while switches went on beside a trailing reader of state | 253fbb7a | [test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails](../../tests/regressions/control/test_drained.py) | None |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/regressions/access/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/regressions/access/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/regressions/access/test_watch_right.py) | One more copy of some answers |
