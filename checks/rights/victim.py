@@ -1,5 +1,6 @@
 """A small cluster with honest callers, and what an attack does to them."""
 
+import contextlib
 import itertools
 import multiprocessing
 import re
@@ -177,7 +178,12 @@ class Victim:
         return int(re.search(r"wchar: (\d+)", Path(f"/proc/{self.bed.processes['controller'].pid}/io").read_text())[1])
 
     def disk_mib(self, name):
-        return sum(it.stat().st_blocks for it in (self.bed.folder / "data" / name).rglob("*")) >> 11
+        blocks = 0
+        for path in (self.bed.folder / "data" / name).rglob("*"):
+            # A node's new memo is renamed at any moment.
+            with contextlib.suppress(FileNotFoundError):
+                blocks += path.stat().st_blocks
+        return blocks >> 11
 
     def marked_down(self):
         return len(re.findall(r"\bdown\b", (self.bed.folder / "controller.log").read_text()))
