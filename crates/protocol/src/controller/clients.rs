@@ -73,15 +73,23 @@ impl Controller {
 
     /// Also those that wait for output far in the future.
     pub(super) fn connected_consumers(&self) -> impl Iterator<Item = (&ConsumerReport, StreamId)> {
-        self.clients().filter_map(|report| {
-            let (ClientReport::Consumer(consumer), Some(run)) = (report, &self.log.draft.run) else {
-                return None;
-            };
-            Some((
-                consumer,
-                run.graph.outputs.get(consumer.output).filter(|_| consumer.run == run.id)?.stream,
-            ))
-        })
+        self.clients().filter_map(|report| self.as_consumer(report))
+    }
+
+    /// The first of those that reads this subscription.
+    pub(super) fn consumer_of(&self, subscription: &Subscription) -> Option<&ConsumerReport> {
+        let readers =
+            self.clients.readers(&subscription.name).filter(|it| self.now < it.heard + CONTACT_TIMEOUT);
+        let consumers = readers.filter_map(|client| self.as_consumer(&client.report));
+        consumers.map(|(consumer, _)| consumer).find(|it| it.output == subscription.output)
+    }
+
+    /// With the stream that it reads, if the report is that of a consumer of this run.
+    fn as_consumer<'a>(&self, report: &'a ClientReport) -> Option<(&'a ConsumerReport, StreamId)> {
+        let (ClientReport::Consumer(consumer), Some(run)) = (report, &self.log.draft.run) else {
+            return None;
+        };
+        Some((consumer, run.graph.outputs.get(consumer.output).filter(|_| consumer.run == run.id)?.stream))
     }
 
     pub(super) fn watch(&mut self, report: &ClientReport, version: u64) {

@@ -5,6 +5,7 @@ use std::time::Instant;
 use super::*;
 use crate::Right;
 use crate::fixture::{FRAME, RUN, SECRET, build, view_with_sources as view};
+use crate::report::ConsumerReport;
 use crate::request::Adoption;
 use crate::view::Adopted;
 
@@ -94,4 +95,40 @@ fn the_queries_of_callers_that_have_gone_are_not_answered_and_take_no_room() {
     [0, 2].into_iter().for_each(|link| controller.lost(now, Link::Caller(link)));
     let answered = Vec::from_iter((0..100).flat_map(|_| turn(&mut controller, &mut now)));
     assert_eq!((answered, controller.queries.bytes(Right::Watch)), (vec![Link::Caller(1); 100], 0));
+}
+
+#[test]
+fn the_readers_of_a_thousand_subscriptions_are_found_without_a_search() {
+    let [mut few, mut many] = [1, 1].map(controller);
+    for (controller, readers) in [(&mut few, 1), (&mut many, 1000)] {
+        for number in 0..1000 {
+            controller.subscribe(RUN, format!("s{number}"), 0, Default::default(), None, true).unwrap();
+        }
+        for number in 0..readers {
+            let report = ConsumerReport {
+                run: RUN,
+                subscription: format!("s{number}"),
+                output: 0,
+                confirmed: 0,
+                delivered: 0,
+                answered: Default::default(),
+                epoch: 0,
+                trial: None,
+                waiting: None,
+            };
+            controller.keep_report(Link::Caller(number), 0, false, ClientReport::Consumer(report));
+        }
+    }
+    many.lost(Time::ZERO, Link::Caller(7));
+    many.keep_report(Link::Caller(8), 0, false, ClientReport::Nothing);
+    // The least of many short times, which a busy machine does not spoil.
+    let mut least = [Duration::MAX; 2];
+    for _ in 0..200 {
+        for ((controller, readers), least) in [(&few, 1), (&many, 998)].into_iter().zip(&mut least) {
+            let (began, subscriptions) = (Instant::now(), controller.view().subscriptions.iter());
+            assert_eq!(subscriptions.filter_map(|it| controller.consumer_of(it)).count(), readers);
+            *least = began.elapsed().min(*least);
+        }
+    }
+    assert!(least[1] < 80 * least[0], "{least:?}");
 }

@@ -20,11 +20,6 @@ const LONG_TASK: Duration = ms(3000);
 const MOST_MENTIONED: usize = 4;
 
 impl Controller {
-    pub(super) fn consumer_of(&self, subscription: &Subscription) -> Option<&ConsumerReport> {
-        let mut consumers = self.connected_consumers().map(|(consumer, _)| consumer);
-        consumers.find(|it| it.subscription == subscription.name && it.output == subscription.output)
-    }
-
     pub(super) fn delay(&self, run: &Running, subscription: &Subscription) -> Duration {
         let stream = run.graph.outputs[subscription.output].stream;
         let next = self.consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
