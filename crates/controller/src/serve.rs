@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::panic::resume_unwind;
 
+use retune_net::limits::CONTROLLER_TURN;
 use retune_net::{Limits, Listener, Security};
 use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::deals::DealLog;
@@ -31,9 +32,15 @@ pub async fn serve(
     address: String,
     mut store: Store,
 ) -> Result<Infallible, Error> {
-    // No bulk bytes pass through a controller.
-    let limits =
-        Limits { body_bytes: 0, intake_bytes: 64 << 20, outbox_bytes: 64 << 20, ..Limits::default() };
+    let limits = Limits {
+        // No bulk bytes pass through a controller.
+        body_bytes: 0,
+        intake_bytes: 64 << 20,
+        outbox_bytes: 64 << 20,
+        // Without credentials all callers have the same right.
+        turn: security.has_credentials().then_some(CONTROLLER_TURN),
+        ..Limits::default()
+    };
     let mut links = Links::new(security.always_encrypted(), &[], limits);
     links.listen(listener);
     let mut handover = Handover::default();

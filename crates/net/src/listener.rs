@@ -2,23 +2,33 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use retune_rights::limits::max_handshakes;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::connection::Exchange;
 use crate::handshake::{self, is_loopback};
+use crate::turns::{Lane, Turns};
 use crate::{LinkError, Right, Security, SetupError};
 
 const BACKLOG: u32 = 4096;
 
 pub struct Listener(TcpListener);
+
+/// A caller that has yet to shake hands.
+struct Stranger {
+    peer: SocketAddr,
+    handshake: AbortHandle,
+    /// Shared by all from its address.
+    lane: Arc<Lane>,
+}
 
 impl Listener {
     /// Refuses an address beyond loopback unless there are credentials. Port 0 takes any free port.
@@ -58,31 +68,40 @@ impl Listener {
         M: DeserializeOwned + Send + 'static,
     {
         let mut handshakes = JoinSet::new();
-        let mut oldest_first = VecDeque::<(SocketAddr, AbortHandle)>::new();
+        let mut oldest_first = VecDeque::<Stranger>::new();
         let mut numbers = 0..;
+        let (turns, mut turn_began) = (Arc::new(Turns::new(exchange.limits.turn)), Instant::now());
         loop {
+            // Taking calls has turns of its own, or a call would wait behind all the handshakes.
+            if exchange.limits.turn.is_some_and(|turn| turn_began.elapsed() > turn) {
+                yield_now().await;
+                turn_began = Instant::now();
+            }
             exchange.strangers.store(handshakes.len().min(max_handshakes(exchange.limits.callers)), Relaxed);
             tokio::select! {
                 call = self.0.accept() => {
                     let out_of_sockets = call.is_err();
                     match call {
                         Ok((tcp, peer)) => {
-                            let exchange = exchange.clone();
-                            oldest_first.push_back((peer, handshakes.spawn(async move {
-                                let answer = handshake::answer(tcp, &exchange.security, exchange.version);
-                                let answer = timeout(exchange.limits.handshake, answer).await;
-                                (peer, answer.unwrap_or(Err(LinkError::Slow("shake hands"))))
-                            })));
+                            let neighbour = oldest_first.iter().rfind(|it| origin(it.peer) == origin(peer));
+                            let lane = neighbour.map(|it| it.lane.clone()).unwrap_or_default();
+                            let (exchange, turns, its_lane) = (exchange.clone(), turns.clone(), lane.clone());
+                            let handshake = handshakes.spawn(async move {
+                                let answer = pin!(handshake::answer(tcp, &exchange.security, exchange.version));
+                                let answer = timeout(exchange.limits.handshake, turns.run(Some(&its_lane), answer));
+                                (peer, answer.await.unwrap_or(Err(LinkError::Slow("shake hands"))))
+                            });
+                            oldest_first.push_back(Stranger { peer, handshake, lane });
                         }
                         Err(error) => {
                             tracing::warn!(%error, "cannot accept a connection");
                             sleep(Duration::from_millis(20)).await;
                         }
                     }
-                    oldest_first.retain(|(_, handshake)| !handshake.is_finished());
+                    oldest_first.retain(|it| !it.handshake.is_finished());
                     if out_of_sockets || oldest_first.len() > max_handshakes(exchange.limits.callers) {
-                        let index = stranger_to_drop(oldest_first.iter().map(|&(peer, _)| peer).enumerate());
-                        index.and_then(|index| oldest_first.remove(index)).inspect(|(_, it)| it.abort());
+                        let index = stranger_to_drop(oldest_first.iter().map(|it| it.peer).enumerate());
+                        index.and_then(|index| oldest_first.remove(index)).inspect(|it| it.handshake.abort());
                     }
                 }
                 (peer, answer) = next_finished(&mut handshakes) => match answer {
@@ -94,7 +113,8 @@ impl Listener {
                         let connection = exchange.connection(caller(numbers.next().unwrap()), right);
                         let exchange = exchange.clone();
                         tokio::spawn(async move {
-                            if let Err(error) = exchange.serve(connection, transport).await {
+                            let life = pin!(exchange.serve(connection, transport));
+                            if let Err(error) = exchange.pools(right).turns.run(None, life).await {
                                 tracing::debug!(%peer, %error, "dropped a caller");
                             }
                             drop(seat);
@@ -111,15 +131,18 @@ impl Listener {
 /// Which of these callers, listed oldest first, makes way for a new one: the oldest from the address that has most.
 /// So a flood displaces only itself, unless it comes from as many addresses as there are places.
 pub fn stranger_to_drop<T>(strangers: impl Iterator<Item = (T, SocketAddr)> + Clone) -> Option<T> {
-    // One machine may have a whole /64 of IPv6.
-    let origin = |peer: SocketAddr| match peer.ip().to_canonical() {
-        IpAddr::V6(ip) => IpAddr::V6(Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64)),
-        ip => ip,
-    };
     let mut counts = HashMap::<IpAddr, usize>::new();
     strangers.clone().for_each(|(_, peer)| *counts.entry(origin(peer)).or_default() += 1);
     let most = *counts.values().max()?;
     strangers.into_iter().find(|&(_, peer)| counts[&origin(peer)] == most).map(|(name, _)| name)
+}
+
+/// One machine may have a whole /64 of IPv6.
+fn origin(peer: SocketAddr) -> IpAddr {
+    match peer.ip().to_canonical() {
+        IpAddr::V6(ip) => IpAddr::V6(Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64)),
+        ip => ip,
+    }
 }
 
 async fn next_finished<T: 'static>(tasks: &mut JoinSet<T>) -> T {

@@ -7,6 +7,7 @@ use retune_rights::limits::Quota;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::outbox::UnreadReplies;
+use crate::turns::Turns;
 use crate::{Limits, Right};
 
 /// What a connection takes once it has been busy, mostly for TLS.
@@ -17,6 +18,7 @@ pub struct Pools {
     pub limits: Limits,
     pub intake: Intake,
     pub replies: Arc<UnreadReplies>,
+    pub turns: Turns,
     /// A larger body is read and thrown away, unless it fits the main lane of the intake.
     pub useful_body_bytes: AtomicUsize,
     seats: Arc<Semaphore>,
@@ -31,6 +33,7 @@ impl Pools {
         Pools {
             intake: Intake::new(limits.intake_bytes, outsize_bytes),
             replies: Arc::default(),
+            turns: Turns::new(limits.turn),
             useful_body_bytes: AtomicUsize::new(usize::MAX),
             seats: Arc::new(Semaphore::new(limits.callers)),
             queue: Arc::new(Semaphore::new(quota.queued_messages)),

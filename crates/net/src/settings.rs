@@ -64,6 +64,9 @@ pub struct Limits {
     pub handshake: Duration,
     /// How long a peer may stall in the middle of a message, either way.
     pub patience: Duration,
+    /// If set, the callers with each right take turns of this length at the thread, and so do those that have yet to
+    /// shake hands. It is for a runtime with one thread.
+    pub turn: Option<Duration>,
 }
 
 impl Limits {
@@ -100,6 +103,7 @@ impl Default for Limits {
             client_callers: member.links,
             handshake: Duration::from_secs(10),
             patience: Duration::from_secs(30),
+            turn: None,
         }
     }
 }

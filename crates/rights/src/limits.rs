@@ -50,6 +50,8 @@ pub const MAX_BODY_BYTES: usize = 1024 * MIB;
 pub const MAX_UNREAD_REPLY_BYTES: usize = 64 * KIB;
 /// How long a message may keep others waiting for memory before it has to make way.
 pub const MAX_OBSTRUCTION: Duration = Duration::from_secs(1);
+/// How long the connections with one right may keep a controller's thread before those with another get it.
+pub const CONTROLLER_TURN: Duration = Duration::from_millis(1);
 /// While a long message arrives, its receiver says this often that it has got further.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// Requests of one link that the controller has not answered yet. A client has one or two.

@@ -2,6 +2,7 @@
 
 use retune_net::Authority;
 use retune_net::limits::Quota;
+use tokio::runtime::{Builder, Runtime};
 
 use super::credentials::holding;
 use super::*;
@@ -142,4 +143,72 @@ async fn the_memory_of_unfinished_handshakes_is_counted_until_they_end() {
     assert!(comes_to(|bytes| bytes >= 10 * (64 << 10)).await);
     drop(strangers);
     assert!(comes_to(|bytes| bytes == 0).await);
+}
+
+/// A server with the shortest turns, which runs only when it is told to, while its callers run all the time.
+struct Stepped {
+    server: Board,
+    address: String,
+    authority: Authority,
+    serving: Runtime,
+    calling: Runtime,
+}
+
+impl Stepped {
+    fn new() -> Stepped {
+        let authority = Authority::generate().unwrap();
+        let limits = Limits { turn: Some(Duration::ZERO), ..Limits::default() };
+        let serving = Builder::new_current_thread().enable_all().build().unwrap();
+        let calling = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let (server, address) = serving.block_on(server(with_right(&authority, Right::Member), limits));
+        Stepped { server, address, authority, serving, calling }
+    }
+
+    fn connect(&mut self, right: Right) -> Board {
+        let mut caller = client(with_right(&self.authority, right), &self.address);
+        self.calling.block_on(async { caller.send(Link::Server, &10, Bytes::new()) });
+        self.receive();
+        while caller.total().sent_bytes == 0 {
+            std::thread::yield_now();
+        }
+        caller
+    }
+
+    fn receive(&mut self) -> u64 {
+        self.serving.block_on(next(&mut self.server)).unwrap().1
+    }
+}
+
+fn send_to_socket(caller: &mut Board, message: u64) {
+    let before = caller.total().sent_bytes;
+    caller.send(Link::Server, &message, Bytes::new());
+    while caller.total().sent_bytes == before {
+        std::thread::yield_now();
+    }
+}
+
+#[test]
+fn a_crowd_of_busy_connections_takes_turns_with_a_caller_of_another_right() {
+    let mut stepped = Stepped::new();
+    let mut crowd = Vec::from_iter((0..200).map(|_| stepped.connect(Right::Read)));
+    let mut operator = stepped.connect(Right::Control);
+    crowd[..150].iter_mut().for_each(|caller| send_to_socket(caller, 10));
+    send_to_socket(&mut operator, 11);
+    crowd[150..].iter_mut().for_each(|caller| send_to_socket(caller, 10));
+    let place = (0..=200).position(|_| stepped.receive() == 11).unwrap();
+    assert!(place < 50, "{place} went first");
+}
+
+#[test]
+fn a_crowd_of_new_calls_takes_turns_with_a_caller_that_has_shaken_hands() {
+    let mut stepped = Stepped::new();
+    let mut operator = stepped.connect(Right::Control);
+    let call = || std::net::TcpStream::connect(&stepped.address).unwrap();
+    let mut strangers = vec![call()];
+    send_to_socket(&mut operator, 11);
+    strangers.extend((0..100).map(|_| call()));
+    assert_eq!(stepped.receive(), 11);
+    // Each call that has been taken counts as 72 KiB.
+    let taken = stepped.server.client_bytes() / (72 << 10);
+    assert!(taken < 50, "{taken} went first");
 }
