@@ -83,6 +83,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held | bde5f724 | [test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds](../../tests/regressions/clients/test_gateway_pooling.py) | A standby takes over when it is 2 MiB ahead, and not 128 KiB |
 | [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output | f57b2871 | [test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap](../../tests/python/test_guest_programs.py) | Such a `remove` ends a little later than was asked |
 | [B28](B28-a-host-that-was-out.md) | Input that came while a host was out stayed on one host, and `status` was all clear | 15d03a86 | [test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear](../../tests/regressions/storage/test_hosts.py) | A host that returns gets a copy of the backlog |
+| [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | A heap that has lost a packet takes memory for twice as long |
 | [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault | f5455ae5 | [test_a_follower_gets_the_versions_that_output_passed_while_it_was_not_looking](../../tests/regressions/clients/test_followers.py) | A `stop` or an update may wait 5 s for a follower that hangs; protocol |
 | [B31](B31-fill-of-a-source-in-step.md) | With `fill_after`, a source that was in step with a sparse input was replaced by zeros | 71577551 | [test_sources_that_rest_in_step_are_not_filled](../../tests/regressions/clients/test_sparse_inputs.py) | Beside only a sparse source, zeros come a period at a time |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |

@@ -1,4 +1,7 @@
 //! Puts heaps together from packets that come in any order, twice, or never.
+//!
+//! A heap is awaited while its packets keep coming, and in a pause while its place is open. It is not kept for longer,
+//! since it takes memory, and a sender that starts again uses the same numbers for other samples.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -7,14 +10,16 @@ use std::time::Duration;
 
 use retune_buffer::Buffer;
 
-use super::Counts;
-use super::packet::{Items, Packet};
+use super::packet::{Counter, Items, Packet};
+use super::{Counts, TIMESTAMP};
 
 /// Senders count their heaps for themselves.
 type Key = (SocketAddr, u64);
 
 const MOST_HEAPS: usize = 1 << 16;
 const MOST_ITEMS: usize = 1 << 10;
+/// Even a heap whose place is open is given up after so many waits with no packet. It may be a stray from the future.
+const MOST_IDLE_WAITS: u32 = 32;
 
 pub(super) struct Heap<'a> {
     pub items: Items,
@@ -38,16 +43,20 @@ impl Deref for Payload<'_> {
 }
 
 pub(super) struct Heaps {
-    patience: Duration,
+    wait: Duration,
     most_bytes: usize,
     bytes: usize,
     /// `None` once it is whole, so that a repeat of one of its packets does not begin it again.
     begun: HashMap<Key, Option<Partial>>,
-    /// By the time of their first packets.
-    order: VecDeque<(Duration, Key)>,
+    /// Those that began less than `wait` ago, by the time of their first packets.
+    young: VecDeque<(Duration, Key)>,
+    /// The rest, by when they were last found to be worth keeping. They are the first to give way.
+    old: VecDeque<(Duration, Key)>,
 }
 
 struct Partial {
+    /// When its last new piece came.
+    heard_at: Duration,
     items: Items,
     /// Rubbish where no piece has come.
     payload: Buffer,
@@ -57,8 +66,15 @@ struct Partial {
 }
 
 impl Heaps {
-    pub fn new(patience: Duration, most_bytes: usize) -> Heaps {
-        Heaps { patience, most_bytes, bytes: 0, begun: HashMap::new(), order: VecDeque::new() }
+    pub fn new(wait: Duration, most_bytes: usize) -> Heaps {
+        Heaps {
+            wait,
+            most_bytes,
+            bytes: 0,
+            begun: HashMap::new(),
+            young: VecDeque::new(),
+            old: VecDeque::new(),
+        }
     }
 
     /// Returns the heap that this packet makes whole.
@@ -79,34 +95,52 @@ impl Heaps {
                 return None;
             }
             // Packets that announce huge heaps must not push out those that are half there.
-            if len > self.most_bytes / 64 && self.bytes + len > self.most_bytes / 2 {
-                counts.incomplete += u64::from(packet.offset == 0);
-                return None;
+            let is_huge = len > self.most_bytes / 64;
+            let most_bytes = if is_huge { self.most_bytes / 2 } else { self.most_bytes };
+            while self.bytes + len > most_bytes || self.begun.len() >= MOST_HEAPS {
+                if is_huge && self.old.is_empty() && self.bytes + len > most_bytes {
+                    counts.incomplete += u64::from(packet.offset == 0);
+                    return None;
+                }
+                let (_, oldest) = self.old.pop_front().or_else(|| self.young.pop_front())?;
+                self.forget(oldest, counts);
             }
-            while self.bytes + len > self.most_bytes || self.order.len() >= MOST_HEAPS {
-                self.forget_oldest(counts);
-            }
-            let partial =
-                Partial { items: Items::default(), payload: Buffer::new(len), lacking: len, pieces: vec![] };
-            self.begun.insert(key, Some(partial));
-            self.order.push_back((now, key));
+            self.begun.insert(key, Some(Partial::new(now, len)));
+            self.young.push_back((now, key));
             self.bytes += len;
         }
         let slot = self.begun.get_mut(&key)?;
-        slot.as_mut()?.add(packet);
+        let partial = slot.as_mut()?;
+        if partial.idle(now) >= self.wait && partial.contradicts(&packet) {
+            // Its number has been used again, and pieces of two heaps must not pass for one.
+            *partial = Partial::new(now, partial.payload.len());
+            counts.incomplete += 1;
+        }
+        partial.add(now, packet);
         let Partial { items, payload, .. } = slot.take_if(|partial| partial.lacking == 0)?;
         self.bytes -= payload.len();
         Some(Heap { items, payload: Payload::Assembled(payload) })
     }
 
-    pub fn expire(&mut self, now: Duration, counts: &mut Counts) {
-        while self.order.front().is_some_and(|&(since, _)| now.saturating_sub(since) >= self.patience) {
-            self.forget_oldest(counts);
+    /// `is_open` says whether a heap with that timestamp, and of so many bytes, would still be in time.
+    pub fn expire(&mut self, now: Duration, is_open: impl Fn(Counter, usize) -> bool, counts: &mut Counts) {
+        let wait = self.wait;
+        let is_due = |(since, _): &mut (Duration, Key)| now.saturating_sub(*since) >= wait;
+        let is_awaited = |it: &Partial| {
+            let is_in_time = || it.timestamp().is_some_and(|timestamp| is_open(timestamp, it.payload.len()));
+            it.idle(now) < wait || (it.idle(now) < wait * MOST_IDLE_WAITS && is_in_time())
+        };
+        while let Some((_, key)) = self.old.pop_front_if(is_due).or_else(|| self.young.pop_front_if(is_due)) {
+            if self.begun[&key].as_ref().is_some_and(is_awaited) {
+                self.old.push_back((now, key));
+            } else {
+                self.forget(key, counts);
+            }
         }
     }
 
-    fn forget_oldest(&mut self, counts: &mut Counts) {
-        if let Some(partial) = self.order.pop_front().and_then(|(_, key)| self.begun.remove(&key)?) {
+    fn forget(&mut self, key: Key, counts: &mut Counts) {
+        if let Some(partial) = self.begun.remove(&key).flatten() {
             self.bytes -= partial.payload.len();
             counts.incomplete += 1;
         }
@@ -114,11 +148,43 @@ impl Heaps {
 }
 
 impl Partial {
-    fn add(&mut self, packet: Packet) {
+    fn new(now: Duration, len: usize) -> Partial {
+        Partial {
+            heard_at: now,
+            items: Items::default(),
+            payload: Buffer::new(len),
+            lacking: len,
+            pieces: vec![],
+        }
+    }
+
+    fn idle(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.heard_at)
+    }
+
+    /// If that has come.
+    fn timestamp(&self) -> Option<Counter> {
+        let known = self.pieces.iter().fold(0, |end, piece| if piece.start == end { piece.end } else { end });
+        self.items.counter(TIMESTAMP, &self.payload[..known])
+    }
+
+    /// Whether the packet is of some other heap.
+    fn contradicts(&self, packet: &Packet) -> bool {
         let piece = packet.offset..packet.offset + packet.payload.len();
+        let is_repeat = || self.pieces.contains(&piece) && self.payload[piece.clone()] == *packet.payload;
+        packet.heap_bytes != self.payload.len() || (self.place_for(&piece).is_none() && !is_repeat())
+    }
+
+    /// Where it belongs among the pieces, unless it overlaps one.
+    fn place_for(&self, piece: &Range<usize>) -> Option<usize> {
         let place = self.pieces.partition_point(|other| other.end <= piece.start);
-        let is_new = self.pieces.get(place).is_none_or(|next| piece.end <= next.start);
-        if is_new && packet.heap_bytes == self.payload.len() {
+        self.pieces.get(place).is_none_or(|next| piece.end <= next.start).then_some(place)
+    }
+
+    fn add(&mut self, now: Duration, packet: Packet) {
+        let piece = packet.offset..packet.offset + packet.payload.len();
+        if let Some(place) = self.place_for(&piece).filter(|_| packet.heap_bytes == self.payload.len()) {
+            self.heard_at = now;
             self.payload[piece.clone()].copy_from_slice(packet.payload);
             self.lacking -= piece.len();
             self.pieces.splice(place..place, Some(piece).filter(|piece| !piece.is_empty()));

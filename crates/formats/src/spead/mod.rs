@@ -131,7 +131,7 @@ impl Receiver {
 
     /// The next stretch whose content is decided. Until it is asked for, latecomers can still get in.
     pub fn settle(&mut self, now: Duration) -> Option<Settled> {
-        self.heaps.expire(now, &mut self.counts);
+        self.heaps.expire(now, self.window.openness(now), &mut self.counts);
         self.window.settle(now, &mut self.counts)
     }
 

@@ -179,6 +179,28 @@ impl Window {
         }
     }
 
+    /// The timestamp of the clock's position.
+    fn expected(&self) -> u64 {
+        self.settings.origin.saturating_add(self.clock.position)
+    }
+
+    /// Tells whether a heap with some timestamp, and of at most so many bytes, may still be in time.
+    pub fn openness(&mut self, now: Duration) -> impl Fn(Counter, usize) -> bool {
+        let first_open = self.settings.origin.saturating_add(self.clock.overdue(now).max(self.settled));
+        move |timestamp, bytes| {
+            let first = timestamp.unwrap_near(self.expected(), self.settings.longest_gap);
+            first.saturating_add((bytes / self.settings.cell_bytes()) as u64) > first_open
+        }
+    }
+
+    /// What a heap has from the origin on. It may have begun some stretches before.
+    fn since_origin<'a>(&self, timestamp: u64, samples: &'a [u8]) -> Option<(u64, &'a [u8])> {
+        let early = self.settings.origin.saturating_sub(timestamp);
+        let rest = samples.get(usize::try_from(early).ok()?.checked_mul(self.settings.cell_bytes())?..)?;
+        let is_of_use = early == 0 || (early.is_multiple_of(self.settings.stretch) && !rest.is_empty());
+        is_of_use.then_some((timestamp + early, rest))
+    }
+
     /// Returns whether the heap belongs to this stream, whether or not it could be used.
     pub fn add(
         &mut self,
@@ -188,13 +210,13 @@ impl Window {
         samples: &[u8],
         counts: &mut Counts,
     ) -> bool {
-        let expected = self.settings.origin.saturating_add(self.clock.position);
+        let expected = self.expected();
         let timestamp = timestamp.unwrap_near(expected, self.settings.longest_gap);
         let is_of_our_time = timestamp.abs_diff(expected) <= self.settings.longest_gap;
-        if timestamp < self.settings.origin {
+        let Some((timestamp, samples)) = self.since_origin(timestamp, samples) else {
             counts.late += 1;
             return false;
-        }
+        };
         let (positions, column) = match self.locate(timestamp, antenna, samples.len()) {
             Ok(place) => place,
             Err(why) => {

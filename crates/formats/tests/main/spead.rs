@@ -118,6 +118,72 @@ proptest! {
     }
 }
 
+/// All packets are sent, each at the time that `due` gives for its heap, antenna and half.
+fn assert_all_is_kept(due: impl Fn(u64, u64, u64) -> u64, heaps: u64) {
+    let sent = everything().filter(|&(heap, ..)| heap < heaps);
+    let packets = sent.map(|(heap, antenna, half)| (due(heap, antenna, half), packet(heap, antenna, half)));
+    let mut receiver = receiver();
+    let (_, flags) = play(&mut receiver, packets.collect());
+    assert_eq!(flags, vec![1; (heaps * HEAP / STRETCH * ANTENNAS) as usize]);
+    assert_eq!(receiver.counts().incomplete, 0);
+}
+
+#[test]
+fn a_stall_of_all_digitisers_inside_a_heap_loses_nothing() {
+    for waits in [1, 2, 30] {
+        assert_all_is_kept(
+            |heap, _, half| heap + u64::from((heap, half) > (10, 0)) * (waits * WAIT + 1),
+            HEAPS,
+        );
+    }
+}
+
+#[test]
+fn heaps_whose_packets_are_further_apart_than_the_wait_are_kept() {
+    assert_all_is_kept(|heap, _, half| (2 * heap + half) * 2 * WAIT, 10);
+}
+
+#[test]
+fn a_digitiser_that_is_early_may_stall_inside_a_heap_until_the_others_have_passed_it() {
+    let is_early = |heap, antenna, half| antenna == 0 && (heap, half) <= (30, 0);
+    assert_all_is_kept(
+        |heap, antenna, half| if is_early(heap, antenna, half) { heap.min(10) } else { heap },
+        HEAPS,
+    );
+}
+
+#[test]
+fn a_heap_that_lacks_a_packet_is_given_up_soon_after_the_digitisers_have_passed_it() {
+    let mut receiver = receiver();
+    for (heap, antenna, half) in everything().filter(|&packet| packet != (5, 1, 1)) {
+        let now = Duration::from_millis(heap);
+        receiver.receive(now, ([127, 0, 0, 1], 1).into(), &packet(heap, antenna, half));
+        while receiver.settle(now).is_some() {}
+        assert!(heap <= 5 + 2 * WAIT || receiver.counts().incomplete == 1);
+    }
+}
+
+#[test]
+fn a_heap_is_not_made_of_pieces_from_before_and_after_its_sender_started_again() {
+    // Heap 1 is sent under the number of heap 0.
+    let renumbered = |half| [&packet(0, 0, half)[..16], &packet(1, 0, half)[16..]].concat();
+    let packets = vec![(0, packet(0, 0, 0)), (3 * WAIT, renumbered(0)), (3 * WAIT, renumbered(1))];
+    let (samples, _) = play(&mut Receiver::new(Settings { antennas: 0..1, ..settings() }, 0), packets);
+    let expected = (0..2 * HEAP).map(|sample| if sample < HEAP { 0 } else { value(sample, 0) });
+    assert_eq!(samples, Vec::from_iter(expected));
+}
+
+#[test]
+fn what_a_heap_has_after_the_origin_is_kept() {
+    for origin in (HEAP..=2 * HEAP).step_by(STRETCH as usize) {
+        let packets = everything().map(|(heap, antenna, half)| (heap, packet(heap, antenna, half)));
+        let (samples, _) = play(&mut Receiver::new(Settings { origin, ..settings() }, 0), packets.collect());
+        let expected =
+            (origin..HEAPS * HEAP).flat_map(|sample| (0..ANTENNAS).map(move |it| value(sample, it)));
+        assert_eq!(samples, Vec::from_iter(expected));
+    }
+}
+
 #[test]
 fn a_stray_from_the_future_moves_nothing() {
     let packets = everything().map(|(heap, antenna, half)| (heap, packet(heap, antenna, half)));

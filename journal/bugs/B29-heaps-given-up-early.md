@@ -1,0 +1,41 @@
+# B29: a gateway threw away heaps that came whole and in time
+
+## Status
+
+Fixed.
+
+## How it showed
+
+Found by an independent tester of the clients.
+Eight digitisers sent in step, four packets to a heap, and the gateway got every packet.
+
+- All stalled for 0.3 s between two packets of a heap. That heap of every antenna became flagged zeros.
+- They spread each heap's packets over 0.24 s. Nothing was ever stored.
+- `--origin` lay inside a heap. The rest of that heap became flagged zeros.
+
+## Cause
+
+A heap was given up `--wait` after its first packet, although no digitiser had passed it. And one that began before the origin was dropped whole.
+
+## Fix
+
+`spead/heaps.rs` keeps a heap while its packets keep coming. In a pause it keeps it until its place is settled or overdue, by the timestamp, for up to 32 times `--wait`.
+Heaps that are older than `--wait` are the first to give way when memory is short, so they crowd out no new one.
+
+A sender that starts again may use the number of a heap that is still kept. So after a pause, a packet that contradicts what has come begins the heap anew.
+A heap whose timestamp has not come is not kept through a pause, since the first packet of another would contradict nothing.
+
+`spead/window.rs` cuts off the stretches before the origin, and uses the rest.
+
+## Tests
+
+`test_a_heap_that_comes_whole_and_in_time_is_kept` in `tests/regressions/clients/test_gateway_packets.py` has the three cases, and each failed before.
+`a_stall_of_all_digitisers_inside_a_heap_loses_nothing` and the five tests after it are in `crates/formats/tests/main/spead.rs`.
+
+## Cost
+
+A heap that has lost a packet takes memory for about twice as long, within the same bound, and is counted as `incomplete` that much later.
+
+## What was tried and failed
+
+Nothing.
