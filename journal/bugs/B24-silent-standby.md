@@ -12,6 +12,9 @@ By the time the standby wakes, those zeros are acknowledged, and beams may have 
 The same two runs cover the other limits. A buffer is finite, so in the first run the zeros must come before it overflows, or every antenna is lost. That holds for another slice's buffer too, if its room waits for this one.
 A gateway that is told to stop must hand over the other antennas of that frame before it goes (P82), and a frame is stored whole.
 
+The other side of that choice is open too. The slice that is crowded overflows if its last quarter is gone before a reader frees room, as when the reader comes in rare bursts.
+To prevent that, the standby must be given up while the reader is away. If the standby then comes back before the reader does, its samples were lost for nothing.
+
 Only T can be chosen. A second review found that the 2 s which it was put time before samples, and made it a minute. More ideas were weighed:
 
 - The kernel of a paused process still answers, and that of a dead machine does not. But a process may hang for ever too, so T stays finite for both, and one that is cut off looks like the dead one.
@@ -36,6 +39,7 @@ It is then awaited for a minute, for whatever it holds or may have heard, and th
 of that silence, so that the buffer drains and has slack again. A gateway that starts also respects another for that minute, and the controller keeps a notice for 90 s.
 
 The cluster frees no room while output waits. So after half a second the gateway asks the controller after the other slices, those of other inputs too. One that is crowded for want of room ends the wait as its own buffer would, if the readers have caught up.
+A connected reader also counts as having caught up while the next token of a rarer output is awaited beyond the gap. Only a node's refusal for want of room counts as such. [B25](B25-a-neighbours-wrong-clock.md) shares both rules.
 
 ## Tests
 
@@ -46,6 +50,9 @@ So did `a_gateway_that_was_silent_for_most_of_a_minute_...` and `a_silent_gatewa
 `test_a_gateway_does_not_wait_for_its_standby_while_...` failed before too. It requires only that the wait ends, since the last quarter of a small buffer is too little slack on a crowded machine.
 In one run of its case with a buffer of 4 MiB, the other slice lost no heap, where it had lost 1,796 in 36 s. `a_silent_gateway_is_given_up_once_...` is in `gateway/pool/`.
 
+`..._behind_a_reader_that_waits_for_a_rare_output` failed before, and requires the same. In one run the other slice, with a buffer of 1 MiB, lost 16 heaps.
+`test_a_standby_is_given_up_for_another_slice_before_the_next_burst_...` is marked as open. That slice lost 116 and 140 heaps in two runs, and none in a run with the standby awake.
+
 ## Cost
 
 That of C27. Also, in the minute after a gateway of a pair hangs or its machine dies, output waits at the first heap that the other misses, until that minute ends or the buffer is crowded.
@@ -53,9 +60,11 @@ So does the end of the stream, and so does the successor of a gateway that had n
 
 A notice has more fields. The protocol's version is raised for that, so the controller refuses a gateway of another build, which would not pool. While output waits, the gateway probes each other slice up to ten times a second.
 
+A reader that is connected but has stopped, less than one rare token before the gap, looks like one that waits for that token. The standby can then be given up for another slice although that frees no room.
+
 ## What was tried and failed
 
-Nothing.
+To give the standby up for a crowded slice wherever the readers are. The test with bursts then passed. But that brings back the loss behind a reader that has stopped, which is told under Attacks, so it was not kept.
 
 ## Attacks
 
@@ -90,4 +99,6 @@ Giving up for another slice was attacked too, by reading. It lost a standby's sa
 The field was first added with no new version of the protocol, so a mixed pair would have pooled nothing, and said nothing. `the_encoding_of_a_notice_...` now fails at any such change.
 
 Those mends were attacked by reading, and held. The argument under Status is upheld, and the changed test in `gateway/pool/` demands what it did. A reader that takes its output in bursts
-counts as away between them, so the standby is given up for another slice only at its next burst, which may be too late for that slice's buffer. That was not staged.
+counts as away between them, so the standby is given up for another slice only at its next burst, which may be too late for that slice's buffer.
+
+Found by that reading, and since staged. A program that waits for a rare token before it takes a denser output never came to its next burst, so the wait lasted the minute. That is mended. Bursts by the clock are under Status.

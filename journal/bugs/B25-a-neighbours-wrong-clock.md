@@ -5,10 +5,11 @@
 Open if the cluster cannot hold the jump, and no fix is possible for that. All of these must be so, in an array of two or three slices:
 
 - The slice has not heard its digitisers since that clock went wrong.
-- The readers are within five seconds and a window of it, and the neighbour's samples still find no room.
-- The neighbour's buffer is a quarter full at the cluster's limit, or three quarters while nodes refuse its blocks.
+- The readers are within five seconds and a window of it, or wait for a rare token beyond it, and the neighbour's samples still find no room.
+- The neighbour's buffer is a quarter full at the cluster's limit, or three quarters while nodes have no room for its blocks.
 
-The slice then loses as many seconds as the clock is ahead. Fixed otherwise, however long the silence, and whatever hangs, stops or is restarted.
+The slice then loses as many seconds as the clock is ahead. Fixed otherwise, however long the silence, and whatever hangs, fails, stops or is restarted.
+One exception is a clock that skips again and again by up to 16 heaps. That looks just like a lossy network, so all but the longest skip are followed.
 
 Take two runs in which the lone digitiser's timestamps begin J seconds after the origin, where J is more than the cluster and that gateway's buffer hold together. The other slice hears nothing.
 In the first, that clock is right, and the other digitisers are dead. Nothing can be freed beyond the silent slice, so it must write zeros faster than time passes, or the buffer overflows.
@@ -20,6 +21,9 @@ To follow only a part would shorten the loss by about what the cluster holds, an
 
 This argument was first made for any silence of over a minute, and then for a digitiser that has stopped. It is false for both: output can go on at the pace of time, and no right clock trails that.
 Nor does it hold while nodes hang, a reader is away, or the silent slice's gateway is down. More zeros would free no room then, so the choice can wait.
+
+For a reader that is away, the wait has a price too, and both sides are open. If the clock is right, and the reader comes for one short burst, the zeros must be there before it, or the buffer overflows.
+If the clock is wrong, and the digitisers start just before that burst, those zeros cost samples. The two runs look the same until then. The five seconds only choose between them.
 
 ## How it showed
 
@@ -38,10 +42,12 @@ With fewer than three other slices, a gateway that hears nothing follows the fur
 A gateway with one digitiser also says in its notice how far it *vouches* for that: its position, less its jumps. The others follow no further, so output goes on at the true pace.
 A gateway that starts takes all before its start for a jump, so nothing need be remembered. It accepts jumps as far as the view says that all input is acknowledged, since the other slices have got there anyway.
 
-Only the active gateway ever vouches for more. It vouches for all in the case under Status, which at a high rate can take only seconds. `gateway/room.rs` tells a lack of room from nodes that hang,
-and the controller says how far the slowest reader asks.
+Only the active gateway ever vouches for more. It vouches for all in the case under Status, which at a high rate can take only seconds. `gateway/room.rs` tells a lack of room from nodes that hang or fail,
+and the controller says how far the slowest reader asks. One program may leave an output alone while it waits for a token of a rarer one, so a connected reader also counts as asking for that token, if the cluster has room to get there.
 
-A minute after its digitiser has stopped, it goes on at a pace that cannot be too high: the samples that it has heard, over the time from its opening to the last of them.
+The longest skip of up to 16 heaps is doubted too. To add them up would make output trail ever further on a lossy network.
+
+A minute after its digitiser has stopped, it goes on at a pace that cannot be too high: the samples that a gateway has heard, over the time since its opening. Notices carry the highest such pace, so a successor that never hears the digitiser knows it too.
 The minute begins anew when a gateway becomes active, and while any other hears the digitiser.
 
 ## Tests
@@ -54,19 +60,29 @@ In `tests/regressions/clients/test_gateways.py`, these failed before: `test_a_sl
 `a_lone_digitisers_jump_...` and the two tests after it are in `crates/formats/tests/main/spead.rs`. What it said of the minute and of the buffer is now tested in `gateway/vouching.rs`.
 A reader that is far behind, and nodes that refuse blocks short of the limit, are shown only there and in `gateway/room.rs`, and not on real processes.
 
+These failed before too: `..._whose_buffer_fills_while_disks_fail`, `..._a_clock_that_goes_wrong_by_a_few_heaps`, `test_a_right_jump_is_followed_while_a_reader_waits_for_a_rare_output` and `test_the_last_samples_of_a_lone_digitiser_...`.
+In the third, the lone gateway had lost 621 heaps after a minute. It lost none and 32 in two runs with the mend, since its buffer is small.
+`..._while_a_reader_has_just_stopped` and `test_a_right_jump_is_followed_before_the_next_burst_...` are marked as open.
+
 ## Cost
 
 In an array of two or three slices, a gateway probes the controller four times a second for each neighbour that has one digitiser.
 If that digitiser rightly jumps while all the others are dead, as after an outage of its own or of its gateway, output trails by the jump until they are back. Such jumps add up.
 Each jump or restart also leaves it behind by the time that the view takes to show input as acknowledged.
 If that digitiser stops as well, the samples by which output trails come out after a minute, at the stream's pace, or more slowly if the gateway had long been idle.
-If its gateway is then restarted too, no pace is known. Those samples stay stored, and their output waits until some digitiser is heard again. A guess could cost samples.
+If its only gateway is then down for over 90 s, or is restarted while the leader changes, no pace is known. Those samples stay stored, and their output waits until some digitiser is heard again. A guess could cost samples.
 
-A probe's reply has one more field, and the protocol's version is raised.
+While the others are dead, output also trails by up to 16 heaps once that digitiser has lost some. A connected reader that has stopped counts as waiting if the next token of a rare output is beyond the silent slice.
+
+A probe's reply and a notice each have one more field, and the protocol's version is raised.
 
 ## What was tried and failed
 
 To pass the doubt on in notices, which the controller keeps only for 90 s, and a new leader not at all.
+
+To follow a jump wherever the readers are. The test with a burst then passed. But behind a reader that had stopped 12 s before, the silent slice followed a wrong clock and all its heaps were late, which they are not now.
+
+The program's `sample_rate` was weighed as the pace, where none is known. It is optional, and nothing holds a sender to it. If it is too high, a wait that loses nothing becomes a loss.
 
 ## Attacks
 
@@ -83,15 +99,17 @@ The lasting doubt was attacked too.
 A third review broke the two cases that were left, as is told under Status.
 
 - The test of the minute in `gateway/vouching.rs` demanded that all doubt end then, and that of room demanded it of any crowded buffer. Both were the bug. They now demand the pace, and a lack of room.
-- By reading, and left: a lone digitiser that skips up to 16 heaps is taken to have lost them, so an error that small is followed. A stream that is closed is followed to its end at once, which can cost only samples that were taken after it was closed.
+- By reading, and mended since: an error of up to 16 heaps was taken for lost heaps, and followed.
+- By reading, and left: a stream that is closed is followed to its end at once, which can cost only samples that were taken after it was closed.
 
 A fourth review read the last mend, and upholds the argument under Status. Zeros that took no room would not help, since output would trail by the jump, and as many seconds of real samples would have to be held.
-It found no overflow or endless wait in the usual cases, and these at the edges, none of which was staged:
+It found no overflow or endless wait in the usual cases, and some at the edges, which have since been staged:
 
-- The code follows a jump in a few cases that the argument does not cover. A reader that has stopped, or a silent slice whose gateway is down, counts only after five seconds and a window, and a small buffer is a quarter full sooner.
-  And any refusal counts as a lack of room, also that of a node which is short of memory because its disk is slow.
-- A reader that takes its output in bursts, as when it also waits for a rare one, counts as away between them. The jump is then followed only at its next burst, and a buffer that lasts less long overflows. Before, it was followed at once.
-- The wait under Cost, after a restart with no pace known, is new and has no end while every digitiser is silent. Nothing is lost by it. The old unit test demanded the opposite, which could cost samples.
+- Mended. Any refusal counted as a lack of room, so a wrong clock was followed while disks failed.
+- Mended. A reader that waited for a rare output counted as away, so a right jump was not followed, and the buffer overflowed.
+- Mended, but for what is under Cost. After a restart with no pace known, the wait had no end while every digitiser was silent.
+- Open, and told under Status: a reader that has just stopped, and one that comes in bursts by the clock.
+- A silent slice's gateway that is down counts only after five seconds too. In one run it came back with its digitisers, followed nothing, and used every heap.
 
 The other changed tests are as strict as they were. `..._whose_buffer_fills_while_nodes_hang` has no reader, which is itself enough to keep the doubt, so only the unit tests show that hung nodes are told from full ones.
 It passed 36 runs of 36 on a crowded machine, 16 of them four at a time on one core. `test_a_slice_that_has_followed_...` passed 28 of 28, and `..._whose_digitiser_has_stopped` 2 of 2.

@@ -191,6 +191,7 @@ pub struct Probe {
     /// Whether a sound source could store more now: there is room, and no node has gone quiet or is in doubt.
     pub can_store: bool,
     /// The slowest reader that holds input asks for nothing beyond this position. So more input there frees no room yet.
+    /// It counts as asking for the next token of a rare output, if it may be waiting for that.
     pub wanted: u64,
     pub notices: Vec<PostedNotice>,
 }

@@ -9,7 +9,19 @@ import numpy as np
 import pytest
 
 from control.control_plane import Proxy, cluster_file
-from edge_tools import ANTENNAS, CHANNELS, HEAP, Digitisers, Gateway, chain, heap, mark, stored
+from edge_tools import (
+    ANTENNAS,
+    CHANNELS,
+    HEAP,
+    Digitisers,
+    Gateway,
+    chain,
+    heap,
+    mark,
+    read_by_rare_tokens,
+    stored,
+    take_one_burst,
+)
 from testbed import Reader, eventually, free_port, require
 
 PATIENCE = 60
@@ -229,6 +241,48 @@ def test_a_gateway_does_not_wait_for_its_standby_while_the_buffer_of_another_sli
     end = array.sent
 
     assert eventually(lambda: mark(bed, "ingested") > end, 50), "it is still waiting"
+
+
+def test_a_gateway_does_not_wait_for_its_standby_behind_a_reader_that_waits_for_a_rare_output(bed):
+    """That output has a token for 256 heaps. The cluster holds more, and another slice's buffer holds 32."""
+    bed.start(3, disk="24MiB").submit(chain(bed, live=True, rare=512), fixed_tables=True)
+    pair = [Gateway(bed, name, "--slice", "antenna=0..4") for name in ["active", "standby"]]
+    other = Gateway(bed, "other", "--slice", "antenna=4..8", "--buffer", "1MiB")
+    routes = {antenna: pair if antenna < 4 else [other] for antenna in range(ANTENNAS)}
+    array = Digitisers(bed, routes)
+    read_by_rare_tokens(bed, 512)
+    array.start()
+    require(eventually(lambda: mark(bed, "ingested") > 192 * HEAP, PATIENCE), "samples to flow")
+    _, standby = by_role(*pair)
+    standby.process.send_signal(signal.SIGSTOP)
+    array.routes = routes | {3: [standby]}
+    send_heaps(array, 2)
+    array.routes, end = routes, array.sent
+
+    assert eventually(lambda: mark(bed, "ingested") > end, 50), "it is still waiting"
+
+
+@pytest.mark.open_bug("B24", timing=True)
+def test_a_standby_is_given_up_for_another_slice_before_the_next_burst_of_a_reader(bed):
+    """That slice's buffer has room for 512 heaps of each antenna, and is crowded at 448."""
+    bed.start(3, disk="12MiB").submit(chain(bed, live=True), fixed_tables=True)
+    pair = [Gateway(bed, name, "--slice", "antenna=0..4") for name in ["active", "standby"]]
+    other = Gateway(bed, "other", "--slice", "antenna=4..8", "--buffer", "8MiB")
+    routes = {antenna: pair if antenna < 4 else [other] for antenna in range(ANTENNAS)}
+    beams, array = iter(bed.cluster.read("beams")), Digitisers(bed, routes)
+    Reader(bed.cluster, "real")
+    array.start()
+    send_heaps(array, 170)
+    _, standby = by_role(*pair)
+    standby.process.send_signal(signal.SIGSTOP)
+    array.routes = routes | {3: [standby]}
+    send_heaps(array, 2)
+    array.routes, limit = routes, mark(bed, "limit")
+    send_heaps(array, (limit - array.sent) // HEAP + 490)
+    take_one_burst(bed, beams)
+    send_heaps(array, 230)
+
+    assert other.counts["overflowed"] == 0
 
 
 def test_a_gateway_that_is_told_to_stop_does_not_wait_a_minute_for_one_that_hangs(bed):

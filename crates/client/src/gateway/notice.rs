@@ -36,6 +36,8 @@ pub(super) struct Body {
     /// These two as in [`Hearing`](retune_formats::spead::Hearing).
     pub reach: Vec<u64>,
     pub vouched: u64,
+    /// As in [`Pool`](super::pool::Pool).
+    pub pace: u64,
     /// Whether its buffer is crowded, and the cluster has no room for what is in it.
     pub needs_room: bool,
     pub patches: Vec<Patch>,

@@ -1,4 +1,4 @@
-//! Whether the active gateway's samples wait for room in the cluster, and not for nodes that hang or are slow.
+//! Whether the active gateway's samples wait for room in the cluster, and not for nodes that hang, are slow or fail.
 //!
 //! Only then can it help that another slice goes on with zeros, which may cost that slice samples.
 
@@ -18,7 +18,8 @@ const REFUSED_FOR: Duration = Duration::from_millis(500);
 pub(super) struct Room {
     /// Whether it has stored all that the cluster's limit allows.
     pub is_at_limit: bool,
-    /// How much longer its oldest block has lately been refused than not. Disks may fill before the limit is reached.
+    /// How much longer its oldest block has lately been refused for want of room than not.
+    /// Disks may fill before the limit is reached.
     refused_for: Duration,
 }
 
@@ -38,7 +39,7 @@ pub(super) async fn watch_room(client: &Client, samples: &Receipts, pool: &Share
     loop {
         sleep(STEP).await;
         let is_at_limit = samples.acknowledged() >= client.view().marks.limit.0;
-        pool.change(|pool| pool.room.step(is_at_limit, samples.is_refused()));
+        pool.change(|pool| pool.room.step(is_at_limit, samples.lacks_room()));
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! They follow that digitiser's pace, but not its jumps, nor whatever took it to where this gateway started. Such
 //! doubt only delays output, so a gateway need remember nothing across a restart. It accepts as much as the other
-//! slices have got past anyway. If the digitiser stops, it goes on at the pace that it has measured, which no right
-//! clock trails. It accepts the rest at once only if nothing else can keep it from losing samples.
+//! slices have got past anyway. If the digitiser stops, it goes on at the pace that the slice's gateways have measured,
+//! which no right clock trails. It accepts the rest at once only if nothing else can keep it from losing samples.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -27,9 +27,8 @@ const HEAD_START: Duration = Duration::from_secs(1);
 /// What a gateway sees at one step.
 #[derive(Clone, Default)]
 struct Observation {
-    /// The time since it was opened, and the samples of each antenna that it has settled in that time.
-    age: Duration,
-    samples: u64,
+    /// In samples a second.
+    pace: u64,
     hearing: Hearing,
     /// Whether it is active, and has not been told to stop. Any other may be alone in its silence or its backlog.
     speaks_for_slice: bool,
@@ -43,8 +42,7 @@ struct Observation {
 #[derive(Default)]
 struct Patience {
     heard_at: Option<Duration>,
-    /// The gateway's age, and what it vouched for, when the digitiser was last heard or the silence began to count.
-    heard_for: Duration,
+    /// What it vouched for when the silence began to count.
     base: u64,
     /// It is counted in steps, so a pause of this process is no silence.
     silence: Duration,
@@ -62,16 +60,13 @@ impl Patience {
     /// Where time has taken a digitiser that has stopped, at least.
     fn paced(&mut self, seen: &Observation) -> u64 {
         let is_heard = std::mem::replace(&mut self.heard_at, seen.hearing.heard_at) != self.heard_at;
-        if is_heard {
-            self.heard_for = seen.age;
-        }
         let counts = seen.speaks_for_slice && !is_heard && !seen.others_hear;
         self.silence = if counts { self.silence + STEP } else { Duration::ZERO };
         let Some(stopped_for) = self.silence.checked_sub(STOP_TIMEOUT) else {
             self.base = seen.hearing.vouched;
             return 0;
         };
-        self.base + (seen.samples as f64 * stopped_for.div_duration_f64(HEAD_START + self.heard_for)) as u64
+        self.base.saturating_add((seen.pace as f64 * stopped_for.as_secs_f64()) as u64)
     }
 
     /// Whether its samples wait for room, the room waits for readers, and the readers wait for more to be vouched for.
@@ -84,6 +79,11 @@ impl Patience {
         let is_short = (is_filling && seen.room.is_at_limit) || (is_crowded && seen.room.is_lacking());
         seen.speaks_for_slice && is_short && seen.wanted > self.vouched[0]
     }
+}
+
+/// The least pace of a digitiser, if a gateway of that age has settled so many of its samples.
+fn least_pace(samples: u64, age: Duration) -> u64 {
+    (samples as f64 / (HEAD_START + age).as_secs_f64()) as u64
 }
 
 pub(super) async fn vouch(
@@ -101,10 +101,11 @@ pub(super) async fn vouch(
         let ingested = post.client.view().marks.ingested.0;
         // After a pause our clock must catch up first, or it would go on from the others' position by that much.
         sleep(STEP).await;
+        let pace = least_pace(monitor.counts().real_samples / antennas as u64, opened_at.elapsed());
+        pool.change(|pool| pool.pace = pool.pace.max(pace));
         let seen = pool.look(|pool| Observation {
-            samples: monitor.counts().real_samples / antennas as u64,
+            pace: pool.pace,
             hearing: monitor.hearing(),
-            age: opened_at.elapsed(),
             speaks_for_slice: pool.is_active && !pool.is_stopping,
             others_hear: pool.others_hear(),
             room: pool.room,
@@ -126,8 +127,7 @@ mod tests {
         let samples = heard_at.map_or(0, |time| (time.as_secs_f64() * RATE as f64) as u64);
         let hearing = Hearing { heard_at, vouched: samples, ..Hearing::default() };
         Observation {
-            age,
-            samples,
+            pace: least_pace(samples, heard_at.unwrap_or(age)),
             hearing,
             speaks_for_slice: true,
             wanted: u64::MAX,
@@ -194,7 +194,7 @@ mod tests {
         for (lag, ends) in [(4 * RATE, true), (6 * RATE, false)] {
             let seen = |time| {
                 let seen = short_of_room(time, time >= STOP_TIMEOUT, false, (true, false));
-                Observation { wanted: seen.samples.saturating_sub(lag), ..seen }
+                Observation { wanted: seen.hearing.vouched.saturating_sub(lag), ..seen }
             };
             assert_eq!(wait(&mut Patience::default(), seen), ends.then_some(STOP_TIMEOUT));
         }

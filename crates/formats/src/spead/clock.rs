@@ -30,7 +30,10 @@ pub(super) struct Clock {
     overdue: u64,
     /// How far the only digitiser has jumped. Its own gateway has no choice but to follow it, and others should not.
     /// Nothing is known of how it got to where the gateway started, so that counts as a jump too.
-    pub doubt: u64,
+    jumped: u64,
+    /// The most that it has skipped short of a jump, which may be an error of its clock too. Lost heaps look the same,
+    /// so skips are not added up, or a lossy network would make output trail ever further.
+    skipped: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -74,7 +77,8 @@ impl Clock {
             position,
             agreed: 0,
             overdue: position,
-            doubt: if senders == 1 { position } else { 0 },
+            jumped: if senders == 1 { position } else { 0 },
+            skipped: 0,
         }
     }
 
@@ -90,9 +94,21 @@ impl Clock {
         let skipped = sender.position().saturating_sub(before.max(self.position) + length);
         if skipped > if before == 0 { 0 } else { MAX_SKIPPED_HEAPS * length } {
             (sender.jump, sender.jumped_at) = (sender.jump + skipped, now);
-            self.doubt += if is_alone { skipped } else { 0 };
+            self.jumped += if is_alone { skipped } else { 0 };
+        } else if is_alone {
+            self.skipped = self.skipped.max(skipped);
         }
         sender.concede(self.position);
+    }
+
+    /// By how much the only digitiser's clock may be ahead.
+    pub fn doubt(&self) -> u64 {
+        self.jumped + self.skipped
+    }
+
+    pub fn limit_doubt(&mut self, most: u64) {
+        self.jumped = self.jumped.min(most);
+        self.skipped = self.skipped.min(most - self.jumped);
     }
 
     /// Brings `position` and `agreed` up to date.

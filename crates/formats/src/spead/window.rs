@@ -302,7 +302,7 @@ impl Window {
         Hearing {
             reach: self.used.iter().flat_map(|used| repeat_n(reach(used), heap_antennas)).collect(),
             agreed: self.clock.agreed,
-            vouched: self.reached().saturating_sub(self.clock.doubt),
+            vouched: self.reached().saturating_sub(self.clock.doubt()),
             heard_at: self.clock.heard_at,
             is_filling,
             is_crowded,
@@ -311,7 +311,7 @@ impl Window {
     }
 
     pub fn accept(&mut self, position: u64) {
-        self.clock.doubt = self.clock.doubt.min(self.reached().saturating_sub(position));
+        self.clock.limit_doubt(self.reached().saturating_sub(position));
     }
 
     fn reached(&self) -> u64 {

@@ -394,6 +394,29 @@ fn a_lone_digitisers_jump_is_vouched_for_only_as_far_as_it_is_accepted() {
 }
 
 #[test]
+fn a_lone_digitisers_small_jump_is_doubted_too() {
+    for error in 1..=16 {
+        let mut array = Array::new(1, 0);
+        array.run(100, |_| Some(0));
+        array.run(100, |_| Some(error));
+        assert!(array.receiver.hearing(array.now()).vouched <= array.time * HEAP);
+        assert!(doubt(&mut array) <= error as u64);
+        array.receiver.accept(u64::MAX);
+        assert_eq!(doubt(&mut array), 0);
+    }
+}
+
+#[test]
+fn the_heaps_that_a_lone_digitiser_loses_do_not_add_up_to_a_long_doubt() {
+    let mut array = Array::new(1, 0);
+    for lost in (1..=16).cycle().take(100) {
+        array.run(10, |_| Some(0));
+        array.run(lost, |_| None);
+    }
+    assert!(doubt(&mut array) <= 16);
+}
+
+#[test]
 fn a_receiver_doubts_how_a_lone_digitiser_got_to_where_it_starts() {
     let mut array = Array::new(1, 0);
     array.receiver = Receiver::new(array.settings.clone(), 500 * HEAP);

@@ -12,7 +12,7 @@ use crate::machine::ms;
 use crate::outlook::Running;
 use crate::report::ClientReport;
 use crate::request::{Notice, PostedNotice, Probe, SourceProgress};
-use crate::view::RunId;
+use crate::view::{Marks, RunId};
 use crate::{Link, Time};
 
 /// Longer than any gateway waits for another.
@@ -114,19 +114,60 @@ impl Controller {
 
     fn wanted(&self, run: &Running) -> u64 {
         let view = self.view();
-        let ends = view.holding_subscriptions().filter_map(|subscription| {
+        let readers = view.holding_subscriptions().filter_map(|subscription| {
             let stream = run.graph.outputs[subscription.output].stream;
-            let next = self.consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
-            (next < run.length(stream))
-                .then(|| run.graph.position_of(stream, next).0.saturating_add(view.marks.window))
+            let consumer = self.consumer_of(subscription);
+            let next = consumer.map_or(subscription.confirmed, |it| it.delivered);
+            let position = |token| run.graph.position_of(stream, token).0;
+            (next < run.length(stream)).then(|| Reader {
+                last: next.checked_sub(1).map_or(0, position),
+                next: position(next),
+                is_connected: consumer.is_some(),
+            })
         });
-        if run.has_subscribers(view) { ends.min().unwrap_or(u64::MAX) } else { 0 }
+        if run.has_subscribers(view) { wanted_by(&Vec::from_iter(readers), &view.marks) } else { 0 }
     }
+}
+
+/// A subscription that holds input, with the positions of the last token that it has and of the next.
+#[derive(Clone, Copy)]
+struct Reader {
+    last: u64,
+    next: u64,
+    is_connected: bool,
+}
+
+/// How far the slowest reader asks. One program may read two outputs, and leave one alone while it waits for a token
+/// of the rarer. So a connected reader also counts as asking for the token that another awaits across its position,
+/// unless the cluster has no room to get there.
+fn wanted_by(readers: &[Reader], marks: &Marks) -> u64 {
+    let asked = |it: &Reader| it.next.saturating_add(marks.window);
+    let connected = || readers.iter().filter(|it| it.is_connected);
+    let slowest = connected().map(asked).min().unwrap_or(u64::MAX);
+    let awaited = connected().filter(|it| it.last <= slowest && it.next < marks.limit.0);
+    let wanted = awaited.map(|it| it.next).fold(slowest, u64::max);
+    readers.iter().filter(|it| !it.is_connected).map(asked).fold(wanted, u64::min)
 }
 
 #[cfg(test)]
 mod tests {
+    use retune_graph::Position;
+
     use super::*;
+
+    #[test]
+    fn the_slowest_reader_may_be_waiting_for_one_rare_token_that_there_is_room_for() {
+        let marks = Marks { window: 10, limit: Position(1000), ..Marks::default() };
+        let reader = |last, next, is_connected| Reader { last, next, is_connected };
+        let beside = |other| wanted_by(&[reader(100, 101, true), other], &marks);
+        assert_eq!(beside(reader(100, 600, true)), 600);
+        assert_eq!(beside(reader(100, 600, false)), 111, "nobody waits for it");
+        assert_eq!(beside(reader(100, 1000, true)), 111, "it cannot come before the slowest goes on");
+        assert_eq!(beside(reader(400, 800, true)), 111, "it has let one pass");
+        assert_eq!(beside(reader(500, 501, true)), 111, "the other is only further on");
+        let beside_one_away = [reader(100, 101, false), reader(100, 600, true)];
+        assert_eq!(wanted_by(&beside_one_away, &marks), 111, "the token would not bring it back");
+    }
 
     #[test]
     fn a_gateway_gets_the_last_notice_of_each_other_of_its_slice() {

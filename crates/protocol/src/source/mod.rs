@@ -179,9 +179,9 @@ impl Source {
         self.writer().and_then(|writer| writer.copies.tokens(writer.id.frame_of(token)))
     }
 
-    /// Whether a node has refused the oldest block that is not on two nodes yet.
-    pub fn is_refused(&self) -> bool {
-        self.writer().and_then(|writer| writer.copies.oldest()).is_some_and(|(_, is_refused)| is_refused)
+    /// Whether a node has had no room for the oldest block that is not on two nodes yet.
+    pub fn lacks_room(&self) -> bool {
+        self.writer().is_some_and(|writer| writer.copies.lacks_room())
     }
 
     /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.

@@ -56,6 +56,8 @@ pub(super) struct Pool {
     pub room: Room,
     /// As in [`Probe`](retune_protocol::request::Probe).
     pub wanted: u64,
+    /// A lone digitiser takes at least so many samples a second, as this gateway or another of its slice has measured.
+    pub pace: u64,
     contact: Contact,
     /// The cluster has all samples before this position.
     acknowledged: u64,
@@ -114,6 +116,7 @@ impl Pool {
             hearing: Hearing::default(),
             room: Room::default(),
             wanted: 0,
+            pace: 0,
             contact,
             acknowledged: 0,
             ended_at: None,
@@ -250,6 +253,8 @@ impl Pool {
         for notice in notices {
             let Some(body) = Body::parse(&notice.body, self.settings.antennas.len()) else { continue };
             let id = body.contact.id;
+            // Even if it has exited, since we may never hear the digitiser ourselves.
+            self.pace = self.pace.max(body.pace);
             let is_stale = notice.age >= UNKNOWN_TIMEOUT || notice.hung_up_for.is_some();
             if is_stale && now < self.lenient_until && self.peers.contains_key(&id) {
                 continue;
@@ -337,6 +342,7 @@ impl Pool {
             holdings,
             reach: self.reach().collect(),
             vouched: self.hearing.vouched,
+            pace: self.pace,
             needs_room: self.hearing.is_crowded && self.room.is_lacking(),
             patches,
         };

@@ -184,12 +184,22 @@ fn other_slices_count_only_while_the_readers_wait_for_this_one() {
 }
 
 #[test]
+fn the_pace_outlasts_the_gateway_that_measured_it() {
+    let [mut first, mut second, mut third] = [true, false, true].map(|is_active| gateway(is_active, &[]));
+    first.pace = 1000;
+    second.read_relayed(&[PostedNotice { hung_up_for: Some(PEER_TIMEOUT), ..posted(&first) }]);
+    assert!(!second.has_peers());
+    tell(&second, &mut third);
+    assert_eq!(third.pace, 1000);
+}
+
+#[test]
 fn the_encoding_of_a_notice_changes_only_with_the_protocols_version() {
     let mut pool = gateway(true, &[[1, 0]]);
-    (pool.hearing.reach, pool.hearing.vouched) = (vec![5, 6], 7);
+    (pool.hearing.reach, pool.hearing.vouched, pool.pace) = (vec![5, 6], 7, 8);
     assert_eq!(
         pool.relayed_notice()[..],
-        [1, 0, 1, 0, 128, 225, 235, 23, 1, 0, 0, 0, 1, 1, 2, 1, 0, 0, 2, 5, 6, 7, 0, 0],
+        [1, 0, 1, 0, 128, 225, 235, 23, 1, 0, 0, 0, 1, 1, 2, 1, 0, 0, 2, 5, 6, 7, 8, 0, 0],
         "raise `Message::VERSION` too, or gateways of two builds would run side by side and pool nothing"
     );
 }
