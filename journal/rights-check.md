@@ -16,7 +16,7 @@ Short trials first found eight bugs, which are fixed. The long runs then left tw
 | [D20](bugs/D20-huge-notices.md) | feed | notices took a gateway to 460 MiB |
 | [D21](bugs/D21-crowds-of-connections.md) | feed, none | connections took a node to 157 MiB |
 | [D22](bugs/D22-surveys.md) | feed | surveys made all nodes fall silent |
-| [D23](bugs/D23-floods-at-a-starved-controller.md), open | none, watch, read, feed | floods at a starved controller made orders fail |
+| [D23](bugs/D23-floods-at-a-starved-controller.md), open | none, watch, read, feed | floods at a starved controller made orders fail. Since mended for callers that are connected |
 | [D24](bugs/D24-memory-under-attack.md), open | all | nodes of 128 MiB still reach 153 MiB |
 
 ## The long runs

@@ -406,11 +406,11 @@ def ports(a):
     return [*a.nodes, a.controller, a.target["http"], *a.target["links"]]
 
 
-def strangers(a, opening):
+def strangers(a, opening, addresses=None):
     held = collections.deque(maxlen=6000)
     while True:
         with contextlib.suppress(OSError):
-            held.append(dial(random.choice(ports(a)), source=f"127.0.3.{random.randrange(1, 20)}"))
+            held.append(dial(random.choice(addresses or ports(a)), source=f"127.0.3.{random.randrange(1, 20)}"))
             a.connected += 1
             opening(held[-1])
 
@@ -439,13 +439,18 @@ def unfinished_handshakes(a):
 
 
 @shape("none")
-def replayed_hellos(a):
+def replayed_hellos(a, addresses=None):
     """Each costs the server a key exchange and a signature, and the caller nothing."""
     tls, outgoing = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO()
     with contextlib.suppress(ssl.SSLWantReadError):
         tls.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="retune").do_handshake()
     hello, opening, http = outgoing.read(), greeting(a), endpoint(a.target["http"])
-    strangers(a, lambda link: link.sendall(hello if link.getpeername() == http else opening + hello))
+    strangers(a, lambda link: link.sendall(hello if link.getpeername() == http else opening + hello), addresses)
+
+
+@shape("none")
+def hellos_at_the_controller(a):
+    replayed_hellos(a, [a.controller])
 
 
 @shape("none")

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No output was wrong or lost.
+Open, and mended in part. Callers that are connected now get their turn. A flood of handshakes can still keep new callers out of a starved controller. No output was wrong or lost.
 
 ## How it showed
 
@@ -18,22 +18,48 @@ With three clusters on those cores, the same shapes held an order up for 1.3 s a
 
 ## Cause
 
-Not traced. By reading, one thread does all of the leader's work, and only the answering of queries is [metered](D15-floods-of-queries.md). Handshakes, decoding and other messages are limited
-in how many wait, but not in their share of the time. Each tick also looks for the reader of every subscription among all clients.
+One thread does all of the leader's work, and only the answering of queries was [metered](D15-floods-of-queries.md).
+
+1. The runtime runs connections in the order in which they became ready. So a thousand busy ones put a thousand steps ahead of each step of an order, and so did handshakes.
+2. The listener took up to 128 calls before anything else ran.
+3. Ticks and queries searched all clients for the reader of every subscription.
+4. What is left, by reading: calls wait in the kernel's one queue, in order of arrival, where nothing tells a stranger from an operator. If they come faster than the controller takes them, that queue is full.
+   Taking a call also visits all the unfinished handshakes, which may be 2,048.
 
 ## Fix
 
-None. After the check, the queries of a crowd that is cut off were made cheaper to drop, which may cure the second case.
+The first three are mended. At a controller with credentials, the connections of each right take turns of 1 ms at the thread (`net/src/turns.rs`). So do all handshakes together, among which the addresses alternate,
+and so does the taking of calls. Clients' reports are indexed by subscription (`controller/reports.rs`).
+
+The slowest order of a connected operator, in seconds, with the controller on one core beside ten busy loops. These are debug builds on a crowded machine, and each figure without a count is from one run.
+
+| flood | before | with the index | with turns as well |
+|---|--:|--:|--:|
+| `many_readers` | 2.2 to 7.4 (5 runs) | 1.6 to 1.9 (3 runs) | 0.5 to 0.6 (7 runs) |
+| `replayed_hellos` | 1.5 | 1.0 | 0.3 |
+| `huge_adoptions` | 0.6 | 0.9 | 0.2 |
+| `statuses` | 0.5 | 0.5 | 0.6 |
+
+Under `hellos_at_the_controller` and with no busy loops, a new caller's handshake took 0.2 s in the median, and 4.9 s before. With the loops, most such calls had no answer in 5 s, before and after.
+The nine clusters on three cores were not run again, and no run here stopped output for more than 1.4 s, before or after.
 
 ## Tests
 
-`test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output` in `tests/large/test_attacks.py` is marked as this bug, and runs only when named. The controller shares one core with ten busy loops.
-It was run once, on a busy machine, and failed narrowly: under `many_readers` an order took 2.6 s, against 0.2 s before. Output did not stop in that run.
+- `a_crowd_of_busy_connections_takes_turns_with_a_caller_of_another_right` and `a_crowd_of_new_calls_takes_turns_with_a_caller_that_has_shaken_hands` in `net/tests/main/quotas.rs`.
+- `a_crowd_in_one_lane_does_not_keep_another_lane_waiting` in `net/src/turns.rs`.
+- `the_readers_of_a_thousand_subscriptions_are_found_without_a_search` in `controller/tests.rs`.
+
+Each was seen to fail with its part of the fix switched off. Two more are in `tests/large/test_attacks.py`, and run only when named:
+
+- `test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output` failed five times of five before, and passed seven times of seven after. It is no longer marked.
+- `test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out` is marked as this bug. It failed four times of four: the order found no controller.
 
 ## Cost
 
-None.
+At a starved controller a crowd of honest callers connects about a quarter more slowly: 720 in 25 s against 1,000, and 938 against 1,228.
+With no busy loops, 1,000 and 2,000 callers that kept reporting took about the same processor time as before: 4.3 and 4.5 s in 25, against 3.9 and 4.6. Without credentials there are no turns.
 
 ## What was tried and failed
 
-Nothing more was tried, for want of time. The next step would be to shake hands on another thread, and to hand the machine the messages of whichever right has used least time.
+The index alone left the large test within 0.2 s of its limit in two runs of three. Turns do not help a call that is still in the kernel's queue.
+A cheaper way to take calls was not tried. It would only raise the rate that a flood needs, so a cure needs a limit for each address ahead of that queue, as a firewall has.

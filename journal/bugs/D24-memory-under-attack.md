@@ -13,7 +13,13 @@ The worst shapes were unread answers on many connections, slivers of old blocks,
 
 ## Cause
 
-Not traced. An answer that waits in encrypted form is in memory twice, and is counted once. What the heap keeps of standing requests is not counted either. Larger nodes were not measured.
+A node shares out its memory by what it can count. In one run of the test below, with the attempt that is described at the end, each node's memory was logged every few milliseconds while it was above 116 MiB. Two things were not counted in full:
+
+- **Gaps in the pool of buffers.** The pool gives memory back in chunks of 2 MiB, and one small buffer keeps a whole chunk. Buffers of 50 to 75 MiB typically kept 66 to 86 MiB resident, and the gaps reached 44 MiB.
+  So to drop a cached block often frees nothing.
+- **All that is outside the pool:** code, stacks and the heap. It grew from 32 to 40 MiB on the nodes with few connections, and to 58 MiB on the one with the crowds, whose connections were counted as 14 to 17 MiB. The heap was not broken down.
+
+This was a debug build. Larger nodes were not measured.
 
 ## Fix
 
@@ -22,7 +28,7 @@ None, beyond [D17](D17-unread-replies.md), [D18](D18-fetches.md), [D19](D19-ball
 ## Tests
 
 `test_nodes_keep_to_their_memory_under_all_rights_at_once` in `tests/large/test_attacks.py` is marked as this bug, and runs only when named.
-It was run once, and failed: a node of 128 MiB went from 59 to 140 MiB.
+It failed five times of five: a node of 128 MiB went from about 60 MiB to between 133 and 140.
 
 ## Cost
 
@@ -30,4 +36,12 @@ None.
 
 ## What was tried and failed
 
-Nothing more was tried, for want of time.
+While a node had clients, it measured its resident memory every 5 ms, and dropped idle buffers and cached blocks to stay a sixteenth below `--memory`, counting the gaps as used. Four runs of the test with it and four without, on a crowded machine:
+
+| | peak, MiB | longest gap of the honest reader, s |
+|---|--:|--:|
+| without | 133 to 138 | 0.6 to 1.1 |
+| with | 128 to 130 | 1.7 to 5.6 |
+
+It still failed twice, and the honest reader waited longer in every run, so it was left out. The likely reason is that the cache drops its youngest blocks first, which a live reader needs, while the attackers ask for old ones.
+The next step would be to keep small buffers in chunks of their own, and to drop first the blocks that only watchers have asked for.

@@ -20,8 +20,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry | 654e2a0f, e9ac94eb | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | Two causes are mended. Asking the reader before an answer is made again helped only in the simulator, and was left out |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
-| [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output |  | [test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output](../../tests/large/test_attacks.py) | Nothing beyond the fixes of D15 and D16 |
-| [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | Nothing beyond the fixes of D17 to D19 and D21 |
+| [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
+| [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [switches_do_not_stall_readers_that_are_apart_under_overload](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | Nothing since a789985. It needs work on speed, and hundreds of machines |

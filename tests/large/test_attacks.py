@@ -3,11 +3,12 @@
 import os
 import resource
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from testbed import require
+from testbed import Call, require
 
 sys.path.append(str(Path(__file__).parents[2] / "checks" / "rights"))
 
@@ -30,22 +31,46 @@ def victim(tmp_path):
     victim.bed.close()
 
 
-@pytest.mark.timed(anywhere=True)
-@pytest.mark.open_bug("D23", timing=True)
-def test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output(victim):
-    victim.start(f"{MEMORY_MIB}MiB")
-    measure(victim, [("read", shapes.many_names)], 10)
+def starve_the_controller(victim):
     core = max(os.sched_getaffinity(0))
     for thread in os.listdir(f"/proc/{victim.bed.processes['controller'].pid}/task"):
         os.sched_setaffinity(int(thread), [core])
     for index in range(LOOPS):
         victim.bed.spawn(f"loop{index}", ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
 
+
+@pytest.mark.timed(anywhere=True)
+def test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output(victim):
+    victim.start(f"{MEMORY_MIB}MiB")
+    measure(victim, [("read", shapes.many_names)], 10)
+    starve_the_controller(victim)
+
     calm, attacked = measure(victim, [], 10), measure(victim, [("read", shapes.many_readers)], 40)
     print(calm, attacked, sep="\n")
     assert attacked["wrong"] == 0
     for wait in ["order", "gap"]:
         assert attacked[wait] <= calm[wait] + SLACK_SECONDS, wait
+
+
+@pytest.mark.timed(anywhere=True)
+@pytest.mark.open_bug("D23", timing=True)
+def test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out(victim):
+    def seconds_for_a_new_callers_order():
+        began = time.monotonic()
+        victim.client("control").pause_tuner()
+        return time.monotonic() - began
+
+    victim.start(f"{MEMORY_MIB}MiB")
+    starve_the_controller(victim)
+    calm = seconds_for_a_new_callers_order()
+    flood = Call(measure, victim, [("none", shapes.hellos_at_the_controller)], 40)
+    time.sleep(20)
+    try:
+        attacked = seconds_for_a_new_callers_order()
+    finally:
+        flood.ends_within(60)
+    print(calm, attacked, flood.result(), sep="\n")
+    assert attacked <= calm + SLACK_SECONDS
 
 
 @pytest.mark.open_bug("D24", timing=True)
