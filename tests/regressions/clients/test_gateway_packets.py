@@ -1,4 +1,4 @@
-"""Heaps of several packets. One digitiser has all the antennas, so however late it sends, no other has passed it."""
+"""Heaps that a gateway must keep. Only one digitiser sends, so however late it is, no other has passed it."""
 
 import socket
 import struct
@@ -7,8 +7,8 @@ import time
 import numpy as np
 import pytest
 
-from edge_tools import CHANNELS, Gateway, chain, mark, stored, voltages
-from testbed import eventually
+from edge_tools import CHANNELS, Gateway, chain, heap, mark, stored, voltages
+from testbed import eventually, require
 
 HEAP, HEAPS, PACKET_BYTES = 256, 16, 1024
 """Samples in a heap, which takes four packets."""
@@ -24,9 +24,9 @@ def packets(number, payload):
 
 
 CASES = {
-    "a stall inside a heap": (lambda heap, packet: 0.5 * ((heap, packet) == (10, 1)), 0),
-    "packets that are paced over more than the wait": (lambda heap, packet: 0.1 * (heap < 4), 0),
-    "an origin inside a heap": (lambda heap, packet: 0, 2 * HEAP + CHANNELS),
+    "a stall inside a heap": (lambda number, packet: 0.5 * ((number, packet) == (10, 1)), 0),
+    "packets that are paced over more than the wait": (lambda number, packet: 0.1 * (number < 4), 0),
+    "an origin inside a heap": (lambda number, packet: 0, 2 * HEAP + CHANNELS),
 }
 
 
@@ -37,13 +37,33 @@ def test_a_heap_that_comes_whole_and_in_time_is_kept(bed, case):
     gateway, data = Gateway(bed, "gateway", "--heap-antennas", 8, "--origin", origin), voltages(HEAPS * HEAP)
 
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        for heap in range(HEAPS):
-            for index, packet in enumerate(packets(heap, data[heap * HEAP :][:HEAP].tobytes())):
+        for number in range(HEAPS):
+            for index, packet in enumerate(packets(number, data[number * HEAP :][:HEAP].tobytes())):
                 sender.sendto(packet, gateway.address)
-                time.sleep(pause_after(heap, index))
+                time.sleep(pause_after(number, index))
 
     end = HEAPS * HEAP - origin
     assert eventually(lambda: gateway.counts.get("real_samples") == 8 * end, 30), gateway.counts
     gateway.process.terminate()
     assert eventually(lambda: mark(bed, "ingested") >= end, 60)
     assert np.array_equal(stored(bed, "antennas", 0, end), data[origin:])
+
+
+@pytest.mark.parametrize("end", ["close", "SIGTERM"])
+def test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds(bed, end):
+    """The other of its two digitisers is dead. After SIGTERM, the doubt takes its minute."""
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 4, "--close"), voltages(140 * HEAP, antennas=4)
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for first in range(100 * HEAP, len(data), HEAP):
+            sender.sendto(heap(first, {0x1600: first}, data[first:][:HEAP].tobytes()), gateway.address)
+            time.sleep(0.005)
+        require(eventually(lambda: gateway.counts.get("heaps") == 40, 30), "all heaps to be heard")
+        if end == "close":
+            sender.sendto(heap(0, {6: 2}), gateway.address)
+        else:
+            gateway.process.terminate()
+
+    assert gateway.process.wait(180) == 0
+    assert eventually(lambda: gateway.counts["real_samples"] == 4 * 40 * HEAP, 10), gateway.counts
+    assert np.array_equal(stored(bed, "antennas", 100 * HEAP, len(data))[:, :4], data[100 * HEAP :])

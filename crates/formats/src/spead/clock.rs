@@ -15,7 +15,7 @@ const MAX_SKIPPED_HEAPS: u64 = 16;
 /// A jump that nobody contradicts is believed in the end, since the other digitisers may be dead. That takes so many
 /// waits if several have made it, and this long if only one has.
 const WAITS_FOR_QUORUM: u32 = 5;
-const LONE_JUMP_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const LONE_JUMP_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Clock {
     wait: Duration,
@@ -131,6 +131,19 @@ impl Clock {
             [Some(lone)] => self.position.max(lone.position()),
             _ => self.position,
         }
+    }
+
+    /// Whether a digitiser that was live when the last heap came has jumped beyond `position`, and is neither believed
+    /// nor contradicted yet.
+    pub fn doubts_beyond(&self, position: u64) -> bool {
+        let mut live = self.heard_at.into_iter().flat_map(|then| self.live(then));
+        live.any(|sender| sender.jump > 0 && sender.vote() + sender.jump > position)
+    }
+
+    /// Believes all jumps that nobody has contradicted.
+    pub fn believe_jumps(&mut self) {
+        self.senders.iter_mut().flatten().for_each(|sender| sender.jump = 0);
+        self.heard_at.into_iter().for_each(|then| self.read(then));
     }
 
     /// The position that the senders had passed `wait` ago.

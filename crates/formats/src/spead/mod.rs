@@ -137,8 +137,11 @@ impl Receiver {
 
     /// Settles nothing beyond the newest heap so far. Heaps before that still get their time to arrive, so a
     /// gateway that stops puts no zeros where its successor has samples.
-    pub fn cut_off(&mut self) {
-        self.window.cut_off();
+    ///
+    /// If it holds heaps beyond a jump that is in doubt, call it again until that is decided, which takes a minute at
+    /// most. At the end of the stream the jump is believed at once, since nobody can be made late any more.
+    pub fn cut_off(&mut self, now: Duration, is_end_of_stream: bool) {
+        self.window.cut_off(now, is_end_of_stream);
     }
 
     /// Whether it has been cut off, and no more heaps are to be expected before the cut.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use retune_buffer::Buffer;
 
 use super::Counts;
-use super::clock::Clock;
+use super::clock::{Clock, LONE_JUMP_TIMEOUT};
 use super::packet::Counter;
 use super::transpose::transpose;
 
@@ -78,6 +78,8 @@ pub(super) struct Window {
     used: Vec<Option<(Duration, u64)>>,
     longest_heap: u64,
     settled: u64,
+    /// When it was first told to end.
+    ending_since: Option<Duration>,
     /// Nothing from here on is ever settled.
     cut: Option<u64>,
 }
@@ -151,6 +153,7 @@ impl Window {
             used: vec![None; digitisers],
             longest_heap: 0,
             settled: first,
+            ending_since: None,
             cut: None,
             settings,
         }
@@ -323,8 +326,19 @@ impl Window {
         self.clock.raise(now, position - position % self.settings.stretch);
     }
 
-    pub fn cut_off(&mut self) {
-        self.cut = self.cut.or_else(|| Some(self.last_heard().max(self.clock.position)));
+    pub fn cut_off(&mut self, now: Duration, is_end_of_stream: bool) {
+        if self.cut.is_some() {
+            return;
+        }
+        self.clock.advance(now);
+        if self.clock.doubts_beyond(self.near_end()) {
+            // To believe it sooner than usual could make the other digitisers late for our successor.
+            if !is_end_of_stream && now - *self.ending_since.get_or_insert(now) < LONE_JUMP_TIMEOUT {
+                return;
+            }
+            self.clock.believe_jumps();
+        }
+        self.cut = Some(self.last_heard().max(self.clock.position));
     }
 
     pub fn has_reached_cut(&mut self, now: Duration) -> bool {

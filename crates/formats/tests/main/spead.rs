@@ -280,6 +280,47 @@ impl Array {
     }
 }
 
+/// One of two digitisers is heard, 1000 heaps ahead of the clock.
+fn doubting_array() -> Array {
+    let mut array = Array::new(2, 0);
+    array.run(100, |antenna| (antenna == 1).then_some(1000));
+    array
+}
+
+/// Tells the receiver to end, as a gateway does, until it has. Returns how many milliseconds that took.
+fn end(array: &mut Array, is_end_of_stream: bool, error: impl Fn(u64) -> Option<i64>) -> u64 {
+    let began = array.time;
+    while !array.receiver.has_reached_cut(array.now()) {
+        array.receiver.cut_off(array.now(), is_end_of_stream);
+        array.run(1, &error);
+    }
+    while let Some(settled) = array.receiver.settle(Duration::MAX) {
+        array.flags.extend(settled.flags);
+    }
+    array.time - began
+}
+
+#[test]
+fn a_receiver_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds() {
+    for (is_end_of_stream, error, milliseconds) in
+        [(true, None, 0..100), (false, None, 59_000..61_000), (false, Some(1000), 59_000..61_000)]
+    {
+        let mut array = doubting_array();
+        let took = end(&mut array, is_end_of_stream, |antenna| error.filter(|_| antenna == 1));
+        assert!(array.has_kept(1000..1100) && milliseconds.contains(&took), "{took}");
+    }
+}
+
+#[test]
+fn a_receiver_that_is_ending_still_lets_the_others_contradict_a_jump() {
+    let mut array = doubting_array();
+    assert!(end(&mut array, false, |antenna| Some(1000 * antenna as i64)) < 100);
+    assert!(
+        array.flags.len() as u64 <= 2 * (array.time + 16) * HEAP / STRETCH,
+        "its successor would be late"
+    );
+}
+
 #[test]
 fn a_wrong_clock_that_starts_first_costs_the_others_nothing() {
     for (antennas, error, head_start) in

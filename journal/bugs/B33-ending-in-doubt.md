@@ -1,0 +1,33 @@
+# B33: a gateway that ended while it doubted a jump dropped the samples beyond it
+
+## Status
+
+Fixed.
+
+## How it showed
+
+Found by an independent tester of the clients.
+One of a gateway's two digitisers was dead, and the other began 2 s after the origin. After 100 heaps came SIGTERM, or the end of the stream.
+The gateway exited with 0 and counted all 100 as used, but settled only 15.
+
+## Cause
+
+A gateway that ends settles nothing that is over 16 heaps ahead of its clock, since that may be a stray. The clock had not yet believed the jump, which takes a minute for one digitiser among several.
+
+## Fix
+
+`Window::cut_off` first has the doubt decided. At the end of the stream it believes a jump that nobody has contradicted, since nobody can be made late any more.
+After a signal it goes on listening until the jump is believed or contradicted, and believes it after a minute at most. To believe it at once could make the other digitisers late for its successor.
+
+## Tests
+
+`test_a_gateway_that_ends_while_it_doubts_a_jump_...` in `tests/regressions/clients/test_gateway_packets.py` failed before, for both ends.
+`a_receiver_that_ends_while_it_doubts_a_jump_...` and the test after it are in `crates/formats/tests/main/spead.rs`.
+
+## Cost
+
+Such a gateway takes up to a minute longer to stop. A second signal ends it at once, with an error. A standby still stays for only 10 s.
+
+## What was tried and failed
+
+Nothing.
