@@ -80,7 +80,7 @@ A probe's reply and a notice each have one more field, and the protocol's versio
 
 To pass the doubt on in notices, which the controller keeps only for 90 s, and a new leader not at all.
 
-To follow a jump wherever the readers are. The test with a burst then passed. But behind a reader that had stopped 12 s before, the silent slice followed a wrong clock and all its heaps were late, which they are not now.
+To follow a jump wherever the readers are, for the sake of those that come in bursts. Behind a reader that had stopped 12 s before, the silent slice followed a wrong clock and all its heaps were late, which they are not now.
 
 The program's `sample_rate` was weighed as the pace, where none is known. It is optional, and nothing holds a sender to it. If it is too high, a wait that loses nothing becomes a loss.
 
