@@ -52,6 +52,12 @@ impl Running {
     }
 }
 
+/// How much a process has read from files.
+pub fn read_bytes(pid: u32) -> Option<u64> {
+    let counts = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("rchar: "))?.parse().ok()
+}
+
 /// Those of `processes` that run, each by its index. A wrapper that has not replaced itself is found as well.
 pub fn find(processes: &[Process]) -> Vec<(usize, Running)> {
     let dirs = processes.iter().map(|process| process.dir.as_os_str().as_bytes());

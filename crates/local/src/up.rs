@@ -18,6 +18,8 @@ use crate::{Error, Lineup, Process, Result, Role, Running, at, etcd, running};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A process can fail at first because the one before it, killed a moment ago, still has its folder or port.
 const STARTS: u32 = 4;
+/// A node checks all its blocks before it joins. While it reads more than this within [`PATIENCE`], it gets readier.
+const CHECKING_BYTES: u64 = 16 << 20;
 
 /// A process that should be running.
 struct Charge {
@@ -25,6 +27,8 @@ struct Charge {
     life: Life,
     starts: u32,
     ready: bool,
+    /// As of the last [`Charge::has_read_on`].
+    read_bytes: u64,
 }
 
 enum Life {
@@ -63,7 +67,7 @@ impl Lineup {
         }
         let charge = |(index, process)| {
             let life = found.remove(&index).map_or(Life::Due(Instant::now()), Life::Found);
-            Charge { process, life, starts: 0, ready: false }
+            Charge { process, life, starts: 0, ready: false, read_bytes: 0 }
         };
         let mut charges: Vec<_> = processes.into_iter().enumerate().map(charge).collect();
 
@@ -92,11 +96,13 @@ impl Lineup {
             charges.iter_mut().try_for_each(Charge::keep_running)?;
             let joined = joined(client).await;
             charges.iter_mut().for_each(|charge| charge.ready = charge.is_ready(&joined));
-            let late: Vec<_> = charges.iter().filter(|charge| !charge.ready).collect();
+            let mut late: Vec<_> = charges.iter_mut().filter(|charge| !charge.ready).collect();
             if late.is_empty() {
                 return Ok(());
             } else if late.len() < fewest {
                 (fewest, since) = (late.len(), Instant::now());
+            } else if since.elapsed() > PATIENCE && late.iter_mut().any(|charge| charge.has_read_on()) {
+                since = Instant::now();
             } else if since.elapsed() > PATIENCE {
                 let mut names: Vec<_> =
                     late.iter().take(5).map(|charge| charge.process.name.clone()).collect();
@@ -158,12 +164,23 @@ impl Charge {
         Ok(())
     }
 
+    fn pid(&self) -> Option<u32> {
+        match &self.life {
+            Life::Found(running) if running.is_alive() => Some(running.pid()),
+            Life::Started(child) => Some(child.id()),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a node that has gone on checking its blocks since the last call.
+    fn has_read_on(&mut self) -> bool {
+        let pid = self.pid().filter(|_| self.process.role == Role::Node);
+        let read_bytes = pid.and_then(running::read_bytes).unwrap_or(0);
+        read_bytes > std::mem::replace(&mut self.read_bytes, read_bytes) + CHECKING_BYTES
+    }
+
     fn is_ready(&self, joined: &HashMap<String, u32>) -> bool {
-        let pid = match &self.life {
-            Life::Found(running) if running.is_alive() => running.pid(),
-            Life::Started(child) => child.id(),
-            _ => return false,
-        };
+        let Some(pid) = self.pid() else { return false };
         match self.process.role {
             // By its pid, as the controller may still be speaking of the process before.
             Role::Node => joined.get(&self.process.name) == Some(&pid),

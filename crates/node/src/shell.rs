@@ -35,6 +35,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     let (store, labels, memo) = recover(&settings, &memo_file)
         .map_err(|reason| Error::Store { dir: settings.dir.clone(), reason })?;
     let labels = labels.ok_or_else(|| Error::OtherVersion { dir: settings.dir.clone() })?;
+    let unreadable = read_back(&store, &labels);
     let listener = Listener::bind(&settings.listen, &security).await?;
     let profile = settings.profile(listener.address());
     tracing::info!(name = profile.name, address = profile.address, blocks = labels.len(), "started");
@@ -44,8 +45,9 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     let (answers, events) = unbounded_channel();
     let credentials = settings.cluster.credentials.as_ref();
     let receipt_key = credentials.map_or_else(ReceiptKey::default, |it| ReceiptKey(it.receipt_key()));
-    let mut node =
-        Node::new(profile, memo, labels, retune_shell::build, rand::random()).with_receipt_key(receipt_key);
+    let mut node = Node::new(profile, memo, labels, retune_shell::build, rand::random())
+        .with_receipt_key(receipt_key)
+        .with_unreadable(unreadable);
     node.check_programs_with(retune_shell::spawn_checker);
     let shell = Shell {
         node,
@@ -104,6 +106,20 @@ fn recover(
         other => other?.and_then(|bytes| postcard::from_bytes(&bytes).ok()),
     };
     Ok((store, labels, memo))
+}
+
+/// Returns the blocks that cannot be read. The folder may have been put back from a backup, so no block counts as a
+/// copy merely because the journal lists it.
+fn read_back(store: &Store, blocks: &Recovered) -> Vec<Label> {
+    if !blocks.is_empty() {
+        let bytes: usize = blocks.iter().map(|(_, len)| len).sum();
+        tracing::info!(blocks = blocks.len(), bytes, "checking the blocks on disk before joining");
+    }
+    let unreadable = store.reader().unreadable();
+    if !unreadable.is_empty() {
+        tracing::warn!(blocks = unreadable.len(), "some blocks are unreadable; keeping them and retrying");
+    }
+    unreadable.iter().filter_map(|label| Label::decode(label)).collect()
 }
 
 struct Shell {

@@ -11,6 +11,8 @@
 //! 4. An I/O error says nothing about the bytes. Opening retries, and then fails without changing the file.
 //!    A wrong checksum counts as such an error too, unless the disk can be shown to read well at that moment.
 //!
+//! They hold for a file that only the store has written. [`Reader::unreadable`] is for one that may be a copy.
+//!
 //! ```
 //! use retune_store::{Record, Store, checksum};
 //! # let dir = tempfile::tempdir()?;
@@ -65,9 +67,11 @@ pub struct Record {
     pub checksum: u32,
 }
 
+const ALGORITHM: crc_fast::CrcAlgorithm = crc_fast::CrcAlgorithm::Crc32Iscsi;
+
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
+    crc_fast::checksum(ALGORITHM, bytes) as u32
 }
 
 #[derive(Debug, thiserror::Error)]

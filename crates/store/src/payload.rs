@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, gather};
 use crate::space::Extent;
-use crate::{Error, Result, checksum};
+use crate::{ALGORITHM, Error, Result, checksum};
 
 /// Where a payload lies, and how to know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,22 @@ impl Place {
         let mut buffer = Buffer::new(self.len as usize);
         gather(disk, &self.extents, buffer.padded_mut())?;
         if checksum(&buffer) == self.checksum { Ok(buffer.freeze()) } else { Err(Error::Corrupt) }
+    }
+
+    /// Whether the payload reads well. It passes through `scratch`, which is whole pages, and may be far smaller.
+    pub fn is_readable(&self, disk: &dyn Disk, scratch: &mut [u8]) -> bool {
+        let (mut digest, mut left) = (crc_fast::Digest::new(ALGORITHM), self.len as usize);
+        for extent in &self.extents {
+            for page in extent.clone().step_by(scratch.len() / PAGE) {
+                let len = scratch.len().min((extent.end - page) as usize * PAGE);
+                if disk.read(page, &mut scratch[..len]).is_err() {
+                    return false;
+                }
+                digest.update(&scratch[..len.min(left)]);
+                left = left.saturating_sub(len);
+            }
+        }
+        digest.finalize() as u32 == self.checksum
     }
 }
 

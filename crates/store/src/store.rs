@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use retune_buffer::{Buffer, PAGE};
@@ -22,6 +23,9 @@ const PAGES_IN_USE_PER_LEAF: u64 = 512;
 const SHUNNED: usize = 64;
 /// A probe writes and reads so many pages at a time.
 const PROBE_PAGES: u64 = 256;
+/// [`Reader::unreadable`] keeps so many reads under way, of up to so many bytes each.
+const CHECK_THREADS: usize = 8;
+const CHECK_BYTES: usize = 512 << 10;
 
 /// The writing half of a store. Every call blocks.
 pub struct Store {
@@ -336,6 +340,28 @@ impl Reader {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Reads every record once, and returns the labels of those that fail. Call it before the store is written to.
+    ///
+    /// Nothing less shows that the records are there. A copy of the file that was made while it was in use can have
+    /// a sound journal, and any number of payloads from before or after it.
+    pub fn unreadable(&self) -> BTreeSet<Label> {
+        let places = self.places();
+        let mut in_order = Vec::from_iter(places.iter());
+        in_order.sort_by_key(|(_, place)| place.extents.first().map(|extent| extent.start));
+        let next = AtomicUsize::new(0);
+        let check = || {
+            let mut scratch = Buffer::new(CHECK_BYTES);
+            std::iter::from_fn(|| in_order.get(next.fetch_add(1, Ordering::Relaxed)))
+                .filter(|(_, place)| !place.is_readable(&*self.disk, &mut scratch))
+                .map(|&(label, _)| label.clone())
+                .collect::<Vec<_>>()
+        };
+        std::thread::scope(|scope| {
+            let threads = [(); CHECK_THREADS].map(|()| scope.spawn(check));
+            threads.into_iter().flat_map(|thread| thread.join().expect("a check panicked")).collect()
+        })
     }
 
     fn places(&self) -> MutexGuard<'_, BTreeMap<Label, Place>> {

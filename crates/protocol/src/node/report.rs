@@ -20,13 +20,15 @@ pub(crate) fn beat_interval(nodes: usize) -> Duration {
 pub(super) struct Chores {
     /// Found on disk, and not yet looked at.
     pub recovered: Vec<(Label, usize)>,
+    /// Those among them that could not be read.
+    pub unreadable: Vec<Label>,
     remembered: (Head, Time),
     next_join: Time,
 }
 
 impl Chores {
     pub fn new(head: Head, recovered: Vec<(Label, usize)>) -> Chores {
-        Chores { recovered, remembered: (head, Time::ZERO), next_join: Time::ZERO }
+        Chores { recovered, unreadable: Vec::new(), remembered: (head, Time::ZERO), next_join: Time::ZERO }
     }
 }
 

@@ -300,6 +300,20 @@ fn a_proven_group_is_kept_although_it_cannot_be_read() {
 }
 
 #[test]
+fn records_whose_pages_were_copied_before_they_were_written_are_unreadable() {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    let records = [0, 1, 4096, 3_000_001, 5000, 2_000_001, 70_000].map(|len| record(len, len as usize, len));
+    records.iter().for_each(|record| store.write(std::slice::from_ref(record)).unwrap());
+    let unreadable = || Vec::from_iter(Store::on(disk.clone(), 1 << 30).unwrap().0.reader().unreadable());
+    assert!(unreadable().is_empty());
+    for stale in [&records[4], &records[5]] {
+        let (cache, tail) = (&mut disk.state().cache, &stale.payload[stale.payload.len() / 4096 * 4096..]);
+        cache.chunks_mut(4096).find(|page| page.starts_with(tail)).unwrap().fill(0);
+    }
+    assert_eq!(unreadable(), [4, 5].map(|index| records[index].label.clone()));
+}
+
+#[test]
 fn a_probe_fails_on_a_bad_disk_and_not_for_a_used_allowance() {
     let (mut store, disk) = on_frail_disk(4 << 20);
     let kept = record(0, 100_000, 0);
