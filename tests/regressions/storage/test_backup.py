@@ -1,6 +1,6 @@
 """A node's folder is put back from a copy that was made while the node ran."""
 
-from durability_kit import allow, await_all_clear, await_state, kill, restart, start
+from durability_kit import await_all_clear, await_state, kill, restart, start
 from testbed import Reader, eventually, noise, require
 
 FRAME, FRAMES, LANES = 1024, 600, 1
@@ -9,7 +9,6 @@ FRAME, FRAMES, LANES = 1024, 600, 1
 def test_blocks_that_a_backup_lists_but_lacks_are_not_counted_as_copies(bed):
     """The copy passed some pages before their blocks were written, and reached the journal afterwards.
     They are the oldest blocks, which the scrub would meet only after a minute."""
-    allow(150)
     cluster, tokens = start(bed, 2), noise(FRAMES * FRAME, LANES)
     cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
     with cluster.source("x") as source:

@@ -30,6 +30,7 @@ impl Rejoin {
         let mut members = EtcdMembers::new(etcd.access()?).into_diagnostic()?;
         runtime(async {
             let peer_urls = members.find_stopped(&member).await.into_diagnostic()?;
+            members.check_no_other_learner(&peer_urls).await.into_diagnostic()?;
             say!("replacing {member}; if this is cut short, run it again for {peer_urls}");
             members.readmit(&peer_urls, &data_dir).await.into_diagnostic()?;
             say!("waiting for it to start, with --initial-cluster-state existing, and to catch up");

@@ -3,7 +3,7 @@
 //! Under its old identity such a member would vote as if it had never promised anything, or panic when the leader
 //! refers to entries that it has lost. So it is removed, added again as a learner, and promoted once it has caught up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -21,6 +21,8 @@ use super::etcd_messages::Member;
 /// etcd allows a change of members only after the voters have been in touch for some seconds.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Among a member's data, from just before it is removed in order to rejoin. It is set aside with them.
+const REPLACING: &str = "replacing";
 
 #[derive(Debug, thiserror::Error)]
 pub enum RejoinError {
@@ -32,6 +34,10 @@ pub enum RejoinError {
     Running(String),
     #[error("an etcd is running on {}; stop it first", .0.display())]
     InUse(PathBuf),
+    #[error("etcd allows one learner at a time, and {0} is one; let it catch up, or drop it if it is gone")]
+    OtherLearner(String),
+    #[error("this member has been dropped from etcd; stop it, or empty {} to add it again", .0.display())]
+    Dropped(PathBuf),
     #[error("cannot set aside {}: {reason}", path.display())]
     Data { path: PathBuf, reason: io::Error },
     #[error("etcd refuses or does not answer ({0}); most of its members must be up")]
@@ -49,18 +55,30 @@ impl EtcdMembers {
     }
 
     /// The state of every member, or `None` if the one that was asked for the list did not answer.
+    ///
+    /// A member that fails as it rejoins may be on no list. So if there are fewer members than we have addresses, those
+    /// that belong to none count as down.
     pub async fn survey(&mut self) -> Option<Vec<StoreMember>> {
         let members = self.client.members().await.ok()?;
         let answering = self.answering(&members).await;
         let describe = |member: &Member| StoreMember {
             name: member.label().into(),
-            state: match (answering.contains(&member.id), member.is_learner) {
+            state: match (answering.values().any(|&id| id == member.id), member.is_learner) {
                 (false, _) => StoreMemberState::Down,
                 (true, true) => StoreMemberState::Learner,
                 (true, false) => StoreMemberState::Up,
             },
         };
-        Some(members.iter().map(describe).collect())
+        let is_unlisted = |address: &&String| {
+            let mut advertised = members.iter().flat_map(|member| &member.client_urls);
+            members.len() < self.access.members.len()
+                && !answering.contains_key(*address)
+                && !advertised.any(|url| without_scheme(url) == without_scheme(address))
+        };
+        let unlisted = self.access.members.iter().filter(is_unlisted);
+        let unlisted =
+            unlisted.map(|address| StoreMember { name: address.clone(), state: StoreMemberState::Down });
+        Some(members.iter().map(describe).chain(unlisted).collect())
     }
 
     /// Whether the members that run have a leader. Only then does one of them answer a read.
@@ -77,7 +95,7 @@ impl EtcdMembers {
     pub async fn find_stopped(&mut self, name: &str) -> Result<String, RejoinError> {
         let members = self.retry(async |client| client.members().await).await?;
         match members.iter().find(|member| member.name == name || member.has_peer_url(name)) {
-            Some(member) if self.answering(&members).await.contains(&member.id) => {
+            Some(member) if self.answering(&members).await.values().any(|&id| id == member.id) => {
                 Err(RejoinError::Running(name.into()))
             }
             Some(member) => Ok(member.peer_urls.join(",")),
@@ -89,18 +107,47 @@ impl EtcdMembers {
         }
     }
 
+    /// Whether somebody has removed the member that `data_dir` belongs to, other than by [`Self::readmit`].
+    pub async fn was_dropped(&mut self, peer_urls: &str, data_dir: &Path) -> Result<bool, RejoinError> {
+        let data = data_dir.join("member");
+        let is_listed = self.retry(async |client| find(client, peer_urls).await).await?.is_some();
+        Ok(!is_listed && data.exists() && !data.join(REPLACING).exists())
+    }
+
+    /// Fails if another member is a learner. [`Self::readmit`] could then remove this one, but not add it again.
+    pub async fn check_no_other_learner(&mut self, peer_urls: &str) -> Result<(), RejoinError> {
+        let members = self.retry(async |client| client.members().await).await?;
+        let other = members.iter().find(|member| member.is_learner && !is_at(member, peer_urls));
+        other.map_or(Ok(()), |other| Err(RejoinError::OtherLearner(other.label().into())))
+    }
+
+    /// The `--initial-cluster` for the learner of this name, which etcd demands to be exactly its present members.
+    /// `None` if the member that was asked did not answer, or does not list the learner.
+    pub async fn initial_cluster(&mut self, name: &str, peer_urls: &str) -> Option<String> {
+        let members = self.client.members().await.ok()?;
+        let own = members.iter().find(|member| is_at(member, peer_urls))?;
+        // Only the learner's own name counts, and another member may have none yet.
+        let name =
+            |member: &Member| if member.id == own.id { name.into() } else { format!("{:x}", member.id) };
+        let entries =
+            members.iter().flat_map(|it| it.peer_urls.iter().map(|url| format!("{}={url}", name(it))));
+        Some(entries.collect::<Vec<_>>().join(","))
+    }
+
     /// Replaces a stopped member with a learner, which is then to be started with `--initial-cluster-state existing`.
     ///
     /// Its data is touched only once a majority has agreed to go on without it, and even then is only moved, to
     /// [`set_aside_in`]. `peer_urls` are separated by commas, as on etcd's command line.
     pub async fn readmit(&mut self, peer_urls: &str, data_dir: &Path) -> Result<(), RejoinError> {
         check_stopped(data_dir)?;
+        let at_data = |reason| RejoinError::Data { path: data_dir.join("member"), reason };
+        mark_replacing(data_dir).map_err(at_data)?;
         self.retry(async |client| match find(client, peer_urls).await? {
             Some(old) => client.remove_member(old.id).await,
             None => Ok(()),
         })
         .await?;
-        set_aside(data_dir).map_err(|reason| RejoinError::Data { path: data_dir.join("member"), reason })?;
+        set_aside(data_dir).map_err(at_data)?;
         self.retry(async |client| match find(client, peer_urls).await? {
             // An earlier try got through, although its answer did not.
             Some(new) if new.is_learner && new.name.is_empty() => Ok(()),
@@ -122,11 +169,13 @@ impl EtcdMembers {
     }
 
     /// Asks at the addresses that we were given and at those that members advertise. Either may be incomplete.
-    async fn answering(&self, members: &[Member]) -> BTreeSet<u64> {
+    /// Returns the member that answers at each.
+    async fn answering(&self, members: &[Member]) -> BTreeMap<String, u64> {
         let urls = members.iter().flat_map(|member| &member.client_urls).chain(&self.access.members);
         let probes = urls.collect::<BTreeSet<_>>().into_iter().map(|url| {
             let access = EtcdAccess { members: vec![url.clone()], tls: self.access.tls.clone() };
-            async move { EtcdClient::new(&access).ok()?.member_id().await.ok() }
+            let url = url.clone();
+            async move { Some((url, EtcdClient::new(&access).ok()?.member_id().await.ok()?)) }
         });
         probes.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
     }
@@ -161,6 +210,14 @@ pub fn set_aside_in(data_dir: &Path) -> PathBuf {
     data_dir.join("member.old")
 }
 
+fn mark_replacing(data_dir: &Path) -> io::Result<()> {
+    let data = data_dir.join("member");
+    match File::create(data.join(REPLACING)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        created => created.and_then(|_| File::open(data)?.sync_all()),
+    }
+}
+
 fn set_aside(data_dir: &Path) -> io::Result<()> {
     let (data, aside) = (data_dir.join("member"), set_aside_in(data_dir));
     if !data.try_exists()? {
@@ -174,5 +231,13 @@ fn set_aside(data_dir: &Path) -> io::Result<()> {
 
 async fn find(client: &mut EtcdClient, peer_urls: &str) -> Result<Option<Member>, Status> {
     let members = client.members().await?;
-    Ok(members.into_iter().find(|member| peer_urls.split(',').any(|url| member.has_peer_url(url))))
+    Ok(members.into_iter().find(|member| is_at(member, peer_urls)))
+}
+
+fn is_at(member: &Member, peer_urls: &str) -> bool {
+    peer_urls.split(',').any(|url| member.has_peer_url(url))
+}
+
+fn without_scheme(url: &str) -> &str {
+    url.split_once("://").map_or(url, |(_, address)| address)
 }

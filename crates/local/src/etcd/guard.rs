@@ -79,10 +79,13 @@ impl Guard {
         loop {
             let is_trusted = fs::remove_file(self.data_dir.join(TRUSTED)).is_ok();
             let obstacle = if members.has_majority().await {
-                tracing::info!("the other members have a majority, so this one rejoins as a learner");
-                match members.readmit(peer_url, &self.data_dir).await {
+                match self.rejoin(&mut members, peer_url).await {
                     Ok(()) => return self.learn(&mut members, peer_url).await,
-                    Err(error @ RejoinError::Refused(_)) => error.to_string(),
+                    Err(
+                        error @ (RejoinError::Refused(_)
+                        | RejoinError::OtherLearner(_)
+                        | RejoinError::Dropped(_)),
+                    ) => error.to_string(),
                     Err(error) => return Err(error.into()),
                 }
             } else if is_trusted {
@@ -91,11 +94,11 @@ impl Guard {
                 return if is_rejoining {
                     self.learn(&mut members, peer_url).await
                 } else {
-                    self.start("existing")
+                    self.start("existing", &self.list())
                 };
             } else {
                 match self.compare_logs().await {
-                    Ok(state) => return self.start(state),
+                    Ok(state) => return self.start(state, &self.list()),
                     Err(obstacle) => obstacle,
                 }
             };
@@ -107,15 +110,30 @@ impl Guard {
         }
     }
 
+    async fn rejoin(
+        &self,
+        members: &mut EtcdMembers,
+        peer_url: &str,
+    ) -> std::result::Result<(), RejoinError> {
+        // A member that is dropped exits, and its supervisor starts it again.
+        if members.was_dropped(peer_url, &self.data_dir).await? {
+            return Err(RejoinError::Dropped(self.data_dir.clone()));
+        }
+        members.check_no_other_learner(peer_url).await?;
+        members.readmit(peer_url, &self.data_dir).await?;
+        tracing::info!("the other members have a majority, so this one rejoins as a learner");
+        Ok(())
+    }
+
     async fn learn(&self, members: &mut EtcdMembers, peer_url: &str) -> Result<Child> {
         let marker = self.data_dir.join(REJOINING);
         File::create(&marker).and_then(|_| File::open(&self.data_dir)?.sync_all()).map_err(at(&marker))?;
-        let mut etcd = self.start("existing")?;
+        let mut etcd = self.start_learner(members, peer_url).await?;
         while members.promote(peer_url).await.is_err() {
             sleep(RETRY_INTERVAL).await;
             // It gives up if the member that it asks has yet to hear that it was added.
             if etcd.try_wait().map_err(at(&self.data_dir))?.is_some() {
-                etcd = self.start("existing")?;
+                etcd = self.start_learner(members, peer_url).await?;
             }
         }
         fs::remove_file(&marker)
@@ -152,14 +170,26 @@ impl Guard {
         Ok(if reports.iter().any(|it| it.log.has_seen_a_leader()) { "existing" } else { "new" })
     }
 
-    fn start(&self, state: &str) -> Result<Child> {
-        self.command(state).kill_on_drop(true).spawn().map_err(|_| Error::NoEtcd)
+    /// Goes by etcd's list of members, since ours is behind or ahead while they are being changed.
+    async fn start_learner(&self, members: &mut EtcdMembers, peer_url: &str) -> Result<Child> {
+        // One that has data takes the members from them, and may be needed before anybody can answer.
+        while !self.data_dir.join("member/wal").exists() {
+            match members.initial_cluster(&self.name, peer_url).await {
+                Some(cluster) => return self.start("existing", &cluster),
+                None => sleep(RETRY_INTERVAL).await,
+            }
+        }
+        self.start("existing", &self.list())
     }
 
-    fn command(&self, state: &str) -> Command {
+    fn start(&self, state: &str, cluster: &str) -> Result<Child> {
+        self.command(state, cluster).kill_on_drop(true).spawn().map_err(|_| Error::NoEtcd)
+    }
+
+    fn command(&self, state: &str, cluster: &str) -> Command {
         let own = self.cluster.iter().filter(|(name, _)| *name == self.name);
         let mut etcd = Command::new("etcd");
-        etcd.args(["--pre-vote", "--name", &self.name, "--initial-cluster", &self.list()]);
+        etcd.args(["--pre-vote", "--name", &self.name, "--initial-cluster", cluster]);
         etcd.args(own.flat_map(|(_, url)| ["--initial-advertise-peer-urls", url]));
         etcd.args(["--snapshot-count", &SNAPSHOT_COUNT.to_string()]);
         etcd.args(["--initial-cluster-state", state]).arg("--data-dir").arg(&self.data_dir);
@@ -254,7 +284,7 @@ mod tests {
             access: EtcdAccess { members: Vec::new(), tls: None },
             flags: vec!["--snapshot-count".into(), "7".into()],
         };
-        let command = guard.command("new");
+        let command = guard.command("new", "");
         let words = Vec::from_iter(command.as_std().get_args());
         let counts = words.windows(2).filter(|pair| pair[0] == "--snapshot-count").map(|pair| pair[1]);
         assert_eq!(Vec::from_iter(counts), ["1000", "7"], "etcd goes by the last");

@@ -1,0 +1,51 @@
+"""docs/operations.md, Members of etcd: adding and dropping one."""
+
+import pytest
+
+from etcd_kit import Members
+from testbed import eventually, require
+
+
+@pytest.fixture
+def members(bed):
+    with Members(bed) as members:
+        yield members
+
+
+def test_a_member_is_replaced_although_its_supervisor_starts_it_again(members):
+    members.start(3, lists=(0, 1, 2, 3))
+    require(members.come_to_vote(0, 1, 2, 3), "the new member to vote")
+    members.drop(2)
+    members.bed.processes["etcd2"].wait()
+    members.start(2)
+    assert members.says(2, "has been dropped")
+    members.kill_under_a_majority(0)
+    members.start(0, lists=(0, 1, 3))
+    assert members.says(0, "votes again") and members.come_to_vote(0, 1, 3)
+
+
+def test_a_member_rejoins_with_the_lists_from_before_another_was_added(members):
+    members.start(3, lists=(0, 1, 2, 3))
+    require(members.come_to_vote(0, 1, 2, 3), "the new member to vote")
+    members.kill_under_a_majority(0)
+    members.start(0)
+    assert members.says(0, "votes again")
+
+
+def test_a_member_keeps_its_place_and_its_data_while_another_is_a_learner(members):
+    members.etcdctl("member", "add", "etcd3", "--learner", f"--peer-urls=http://{members.peers[3]}")
+    members.kill_under_a_majority(0)
+    members.start(0)
+    assert members.says(0, "one learner at a time")
+    assert "etcd0" in members.etcdctl("member", "list") and (members.data / "etcd0/member").exists()
+    members.drop(3)
+    assert members.says(0, "votes again")
+
+
+def test_a_member_that_died_just_after_it_removed_itself_is_named_and_comes_back(members):
+    members.kill_under_a_majority(0)
+    (members.data / "etcd0/member/replacing").touch()
+    members.drop(0)
+    assert eventually(lambda: members.states().get(members.clients[0]) == "down", 30), members.states()
+    members.start(0)
+    assert members.come_to_vote(0, 1, 2)
