@@ -35,7 +35,7 @@ Considered on paper, and not built:
 - *Payloads first, then the index.* Simple, but two syncs lie between a block and its acknowledgement.
 
 Built: payloads on the lowest free pages of one file, and a journal in the same file, under one sync. The price is that
-opening reads the last group's payloads back. Journal pages are written twice over, in one call: otherwise one flipped bit
+opening reads the last group's payloads back. (A node then reads all the others too: see [B32](bugs/B32-backup-of-a-running-node.md).) Journal pages are written twice over, in one call: otherwise one flipped bit
 would cost a node dozens of records, or all of them.
 
 `cargo run --release -p retune-store --example ring -- FOLDER`, on ext4 on a virtual disk whose host evidently caches. The

@@ -1,0 +1,23 @@
+# C53: replacing a member of etcd left two voters for good
+
+**Status.** Fixed.
+
+**How it showed.** Found by an independent tester of the operator's procedures.
+A fourth member was added, one was dropped, and another was restarted with the new lists, all as documented. That one never came back, and `status` did not name it.
+
+**Cause.** The dropped member exited, its supervisor started it again, and `retune etcd` added it as a learner. Its list of members was out of date, so etcd refused to start,
+and it kept the only place for a learner. The next member to restart removed itself, and could not be added again. `status` showed only the members that etcd listed.
+
+**Fix.**
+
+- A member marks its data before it removes itself. One that is not listed, and has data without that mark, was dropped. It waits, and says so.
+- A learner starts with etcd's own list of members, and not with `--members`.
+- While another member is a learner, neither `retune etcd` nor `retune rejoin` removes anything.
+- If etcd lists fewer members than the controller has addresses, `status` names as down each address that belongs to none.
+
+**Tests.** `test_etcd_members.py` has one for each.
+
+**Cost.** A dropped member is added again only with an empty folder. `status` names its address until the controllers have the new lists.
+Of five members, one that restarts while another is dead stays out until that one returns or is dropped, since etcd adds nobody meanwhile. `status` now names both.
+
+**What was tried and failed.** Removing a member only while all the others answer was rejected by reading: two of five that restart together would wait for each other.
