@@ -18,6 +18,9 @@ use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 /// The origin of a table that no file holds.
 pub(crate) const FROM_THE_PROGRAM: &str = "the program";
 
+/// How often the controller hears that a submitter is still there.
+const SUBMITTING_EVERY: Duration = Duration::from_secs(1);
+
 // When to turn on those that are off: see crates/cli/src/commands/submit.rs.
 #[derive(Clone, Debug)]
 pub struct SubmitOptions {
@@ -83,15 +86,29 @@ impl Client {
         let stated = program.fill_timeouts().map_err(Box::new)?;
         let fill_after = stated.into_iter().map(|stated| fill_after.or(stated)).collect();
         let run = Run { id, program, lead, hedging, keep, dealing, fill_after };
-        let submission = Submission { run, tables: tables.clone(), subscriptions, first_plan, tune };
+        let submission = Submission { run, tables, subscriptions, first_plan, tune };
+        let stay_in_touch = async {
+            loop {
+                // Whatever is wrong, the submission meets it too.
+                _ = self.order(Request::Submitting { run: id }).await;
+                tokio::time::sleep(SUBMITTING_EVERY).await;
+            }
+        };
+        tokio::select! {
+            // So that the controller knows of us before it has the submission.
+            biased;
+            never = stay_in_touch => never,
+            started = self.start(submission, contents) => started.map(|()| id),
+        }
+    }
+
+    /// `contents` are those of the submission's tables.
+    async fn start(&self, submission: Submission, contents: Vec<Bytes>) -> Result<()> {
+        let (id, tables) = (submission.run.id, submission.tables.clone());
         self.order(Request::Submit(submission)).await?;
         for (entry, bytes) in tables.iter().zip(contents) {
             self.operator.act(|operator| operator.upload(id, entry.hash, bytes));
         }
-        self.until_running(id).await.map(|()| id)
-    }
-
-    async fn until_running(&self, id: RunId) -> Result<()> {
         let running = self.until(|operator| match &operator.outlook().view {
             view if view.run_id() != Some(id) => Err(Failure::Stopped.into()),
             view => match &view.marks.fault {

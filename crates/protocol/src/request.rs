@@ -170,6 +170,11 @@ pub enum Request {
     FollowTables {
         saved: u64,
     },
+    /// The caller is submitting this run, and says so again and again until it runs. If it stops before the tables
+    /// are on the nodes, the run lapses.
+    Submitting {
+        run: RunId,
+    },
 }
 
 /// What a new incarnation of a source concludes from its survey.
@@ -326,7 +331,8 @@ impl Request {
 
     /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a ledger.
     pub fn is_idempotent(&self) -> bool {
-        self.is_query() || matches!(self, Request::Mark { .. } | Request::Confirm { .. })
+        self.is_query()
+            || matches!(self, Request::Mark { .. } | Request::Confirm { .. } | Request::Submitting { .. })
     }
 
     /// About how much of the controller's memory it takes while it waits. Submissions have a limit of their own.

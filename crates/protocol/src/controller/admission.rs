@@ -44,7 +44,9 @@ pub(super) fn check_room(view: &View, request: &Request) -> Checked {
         StageTable { .. } | Switch(_) => Ok(()),
         // These are checked as they are committed.
         Add(_) | Remove { .. } => Ok(()),
-        Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => Ok(()),
+        Submitting { .. } | Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => {
+            Ok(())
+        }
         Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } | Probe { .. } => Ok(()),
     }

@@ -1,5 +1,7 @@
 //! Starts a run. An errand checks its program and makes its first plan, and only then does the view change.
 
+use std::time::Duration;
+
 use retune_compiler::NodeId;
 use retune_graph::{Position, Slice};
 
@@ -11,10 +13,14 @@ use super::planning::first_planner;
 use super::requests::{DONE, Outcome};
 use super::{Controller, Pending};
 use crate::bounds::{check_axes, check_packed_run};
+use crate::machine::ms;
 use crate::outlook::{Build, Running};
 use crate::request::Submission;
 use crate::revisions::Revisions;
 use crate::view::{Run, Subscription, TableEntry, View};
+
+/// A submitter that has been silent for this long has gone.
+const SUBMITTER_TIMEOUT: Duration = ms(8000);
 
 /// A submission that can run.
 pub(super) struct Accepted {
@@ -115,5 +121,31 @@ impl Controller {
         self.propose(first_plan);
         self.place(&nodes);
         DONE
+    }
+
+    /// Stops a run that can never start, because its submitter has gone with tables that nobody else has.
+    /// `pause` is how long this process has just stood still.
+    pub(super) fn drop_abandoned_run(&mut self, pause: Duration) {
+        let (now, view) = (self.now, &self.log.draft.view);
+        // A submitter waits for each answer, and so for the store.
+        let pause = if self.is_store_hung() { now } else { pause };
+        self.submitters.values_mut().for_each(|heard| *heard = now.min(*heard + pause));
+        let loading = view.run_id().filter(|_| view.plans.log.is_empty());
+        self.submitters.retain(|&run, heard| Some(run) == loading || now < *heard + SUBMITTER_TIMEOUT);
+        let heard = loading.and_then(|run| self.submitters.get(&run));
+        let is_stored = |entry: &TableEntry| {
+            view.roster
+                .serving()
+                .filter_map(|node| self.report(node))
+                .any(|it| it.tables.contains(&entry.hash))
+        };
+        // Clients open no source before a run has started. If one has, its input is not ours to discard.
+        if heard.is_some_and(|&heard| now >= heard + SUBMITTER_TIMEOUT)
+            && view.sources.iter().all(|source| source.incarnation == 0)
+            && !view.tables.iter().filter(|entry| entry.from.is_some()).all(is_stored)
+        {
+            tracing::warn!("the submitter has gone before the tables reached the nodes");
+            _ = self.stop();
+        }
     }
 }
