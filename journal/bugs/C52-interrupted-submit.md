@@ -1,0 +1,23 @@
+# C52: an interrupted `submit` left a run that took input and never made output
+
+**Status.** Fixed.
+
+**How it showed.** Found by an independent tester of the clients.
+`submit` was killed during the upload of its tables, or its HTTP caller hung up. The run stayed `loading` for good. `feed` was
+acknowledged, no output came, and only `stop --discard-unread` ended the run, which lost that input.
+
+**Cause.** The run is committed first, and its tables then come from the submitter's memory. Nothing noticed that the submitter had
+gone, and sources did not wait for the run to start.
+
+**Fix.** A client opens no source while the run is loading. The submitter tells the leader every second that it is still there. After 8 s of
+silence the leader drops a run that is loading, if some table is on no node and no source has been opened.
+
+If the leader changes too before it has dropped the run, the new one has never heard the submitter, and the run stays `loading`.
+It has taken no input, so a plain `stop` ends it.
+
+**Tests.** `tests/regressions/clients/test_interrupted_submit.py`.
+
+**Cost.** Protocol. A `submit` that is paused or cut off for 8 s during its upload fails, and must be repeated. A source that is opened
+during the upload waits for the first plan.
+
+**What was tried and failed.** Nothing.
