@@ -70,6 +70,20 @@ fn the_first_seeds_deliver_nothing_from_nodes_that_a_source_has_gone_on_without(
     assert!(tally.expulsions > 0, "no source went on without the holders");
 }
 
+/// `cargo xtask plant` runs this one. With a jury, the test above no longer shows it if the holders are let back in.
+#[test]
+fn the_first_seeds_deliver_nothing_from_nodes_that_a_member_has_gone_on_without() {
+    let ms = Duration::from_millis;
+    let deaf = Fault::OneWay { target: Target::Source(0), is_mute: false, duration: ms(100) };
+    let duration = AWAY + ms(1390);
+    let late = Fault::Crash { target: Target::Consumer(0), has_power: true, disk: Return::Intact, duration };
+    let tally = holds(0..24, |index| {
+        let faults = [(5000, deaf), (4500, late), (5100, forget_both(index, true)), (5101, OTHER_BYTES)];
+        Scenario { trusts_sources: true, ..script(index, 30, 1000, &faults) }
+    });
+    assert!(tally.expulsions > 0, "no source went on without the holders");
+}
+
 #[test]
 fn a_forgotten_node_may_return_on_an_old_disk() {
     let absence = Absence::Crashed(Return::Stale);
