@@ -4,9 +4,11 @@
 
 **How it showed.** Found by an independent tester of the operator's procedures.
 A fourth member was added, one was dropped, and another was restarted with the new lists, all as documented. That one never came back, and `status` did not name it.
+Likewise, two of five members that restarted together never came back, in 6 of 10 runs.
 
 **Cause.** The dropped member exited, its supervisor started it again, and `retune etcd` added it as a learner. Its list of members was out of date, so etcd refused to start,
 and it kept the only place for a learner. The next member to restart removed itself, and could not be added again. `status` showed only the members that etcd listed.
+Of the two that restarted together, both removed themselves, so the list was wrong for whichever became the learner.
 
 **Fix.**
 
@@ -15,7 +17,7 @@ and it kept the only place for a learner. The next member to restart removed its
 - While another member is a learner, neither `retune etcd` nor `retune rejoin` removes anything.
 - If etcd lists fewer members than the controller has addresses, `status` names as down each address that belongs to none.
 
-**Tests.** `test_etcd_members.py` has one for each.
+**Tests.** `test_etcd_members.py` has one for each, and one with five members.
 
 **Cost.** A dropped member is added again only with an empty folder. `status` names its address until the controllers have the new lists.
 Of five members, one that restarts while another is dead stays out until that one returns or is dropped, since etcd adds nobody meanwhile. `status` now names both.

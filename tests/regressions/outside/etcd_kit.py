@@ -18,22 +18,26 @@ UPDATES = [0, 10**9]
 
 
 class Members:
-    """Three members, started as deploy/systemd has it, under a cluster that runs a program with a table.
-    There are ports for a fourth."""
+    """Some members, started as deploy/systemd has it, under a cluster that runs a program with a table.
+    There are ports for one more."""
 
-    def __init__(self, bed):
+    def __init__(self, bed, count=3):
+        self.first = range(count)
         self.bed, self.data, self.running = bed, bed.folder / "data", set()
-        self.clients, self.peers, self.guards = ([f"127.0.0.1:{free_port()}" for _ in range(4)] for _ in range(3))
+        self.clients, self.peers, self.guards = (
+            [f"127.0.0.1:{free_port()}" for _ in range(count + 1)] for _ in range(3)
+        )
 
     def begin(self):
-        self.start(0, 1, 2)
-        self.bed._start_etcd = lambda: ",".join(self.clients[:3])
+        self.start(*self.first)
+        self.bed._start_etcd = lambda: ",".join(self.clients[:-1])
         self.cluster = self.bed.start(3, etcd=True)
         (self.bed.folder / "gain.toml").write_text(PROGRAM)
         self.cluster.submit(retune.Program.load(self.bed.folder / "gain.toml"))
         require(eventually(self.do_all_vote, 60), "all members to vote")
 
-    def start(self, *members, lists=(0, 1, 2)):
+    def start(self, *members, lists=None):
+        lists = lists or self.first
         for index in members:
             ours = {
                 "data-dir": self.data / f"etcd{index}",
@@ -82,7 +86,7 @@ class Members:
         return eventually(lambda: words in self.log(index), 60)
 
     def do_all_vote(self):
-        return [each["state"] for each in self.cluster.status()["store_members"]] == ["up"] * 3
+        return [each["state"] for each in self.cluster.status()["store_members"]] == ["up"] * len(self.first)
 
     def states(self):
         return {each["name"]: each["state"] for each in self.cluster.status()["store_members"]}
@@ -90,25 +94,31 @@ class Members:
     def come_to_vote(self, *members):
         return eventually(lambda: self.states() == {f"etcd{index}": "up" for index in members}, 60)
 
-    def etcdctl(self, *words):
-        """Asks etcd1, until it agrees."""
-        command, results = ["etcdctl", "--endpoints", self.clients[1], *words], []
+    def ask(self, *words):
+        return subprocess.run(["etcdctl", "--endpoints", self.clients[1], *words], capture_output=True, text=True)
 
-        def is_done():
-            results.append(subprocess.run(command, capture_output=True, text=True))
-            return results[-1].returncode == 0
+    def await_leader(self):
+        require(eventually(lambda: self.ask("get", "anything").returncode == 0, 60), "a leader")
 
-        require(eventually(is_done, 60), f"etcdctl {words} to succeed")
-        return results[-1].stdout
+    def number(self, index):
+        """By which etcd lists the member, if it does."""
+        while (listing := self.ask("member", "list")).returncode:
+            self.await_leader()
+        return next((it.split(",")[0] for it in listing.stdout.splitlines() if self.peers[index] + "," in it), None)
+
+    def add_learner(self, index):
+        words = ["member", "add", f"etcd{index}", "--learner", f"--peer-urls=http://{self.peers[index]}"]
+        require(eventually(lambda: self.ask(*words) and self.number(index), 60), "the learner to be listed")
+
+    def drop(self, index):
+        require(eventually(lambda: self.number(index), 60), "the member to be listed")
+        words = ["member", "remove", self.number(index)]
+        require(eventually(lambda: self.ask(*words) and not self.number(index), 60), "the member to be dropped")
 
     def kill_under_a_majority(self, index):
         """If it led, this waits for the others to elect another."""
         self.kill(index)
-        self.etcdctl("get", "anything")
-
-    def drop(self, index):
-        listed = self.etcdctl("member", "list").splitlines()
-        self.etcdctl("member", "remove", next(it.split(",")[0] for it in listed if self.peers[index] + "," in it))
+        self.await_leader()
 
     def update(self):
         self.cluster.set_table("gains", np.full(4, 2.0), at=UPDATES[1])

@@ -17,6 +17,7 @@ def test_a_member_is_replaced_although_its_supervisor_starts_it_again(members):
     require(members.come_to_vote(0, 1, 2, 3), "the new member to vote")
     members.drop(2)
     members.bed.processes["etcd2"].wait()
+    members.await_leader()
     members.start(2)
     assert members.says(2, "has been dropped")
     members.kill_under_a_majority(0)
@@ -33,11 +34,11 @@ def test_a_member_rejoins_with_the_lists_from_before_another_was_added(members):
 
 
 def test_a_member_keeps_its_place_and_its_data_while_another_is_a_learner(members):
-    members.etcdctl("member", "add", "etcd3", "--learner", f"--peer-urls=http://{members.peers[3]}")
+    members.add_learner(3)
     members.kill_under_a_majority(0)
     members.start(0)
     assert members.says(0, "one learner at a time")
-    assert "etcd0" in members.etcdctl("member", "list") and (members.data / "etcd0/member").exists()
+    assert members.number(0) and (members.data / "etcd0/member").exists()
     members.drop(3)
     assert members.says(0, "votes again")
 
@@ -49,3 +50,16 @@ def test_a_member_that_died_just_after_it_removed_itself_is_named_and_comes_back
     assert eventually(lambda: members.states().get(members.clients[0]) == "down", 30), members.states()
     members.start(0)
     assert members.come_to_vote(0, 1, 2)
+
+
+def test_two_of_five_members_that_restart_together_both_vote_again(bed):
+    with Members(bed, 5) as members:
+        members.kill(3)
+        members.kill_under_a_majority(4)
+        # It was the quicker, and has removed itself.
+        (members.data / "etcd3/member/replacing").touch()
+        members.drop(3)
+        members.start(4)
+        assert members.says(4, "votes again")
+        members.start(3)
+        assert members.come_to_vote(*range(5))
