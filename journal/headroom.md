@@ -33,7 +33,7 @@ room however unevenly its blocks fall.
 
 ## What remains
 
-A file system that something else has filled is not helped.
+On a file system that something else has filled, only snapshots have room kept for them: see [C54](bugs/C54-no-room-for-a-snapshot.md).
 
 Since 2027-01-05 far input also leaves room for the node's *share* of the input up to the next snapshot, which the fourth option
 above had overlooked. See [C30](bugs/C30-lagging-source-on-full-disks.md).

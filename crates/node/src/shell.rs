@@ -58,6 +58,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         writer: Writer::start(store, memo_file, answers),
         settings,
         run: None,
+        snapshot_bytes: None,
         refusal: None,
         disk_trouble: None,
         peak_client_bytes: 0,
@@ -125,6 +126,8 @@ fn read_back(store: &Store, blocks: &Recovered) -> Vec<Label> {
 struct Shell {
     settings: Settings,
     run: Option<RunId>,
+    /// What the writer was last told to keep for snapshots.
+    snapshot_bytes: Option<u64>,
     node: Node,
     links: Links,
     events: UnboundedReceiver<Event>,
@@ -157,6 +160,7 @@ impl Shell {
             while let Some(effect) = self.node.poll(self.links.now()) {
                 self.perform(effect);
             }
+            self.keep_headroom();
             if let Some(why) = changed(&mut self.refusal, self.node.refusal()) {
                 tracing::warn!("not following the controller: {why}");
             }
@@ -180,7 +184,10 @@ impl Shell {
     fn perform(&mut self, effect: Effect) {
         match effect {
             Effect::Net(net) => self.links.perform(net, &self.node),
-            Effect::Write(label, bytes) => self.writer.send(Change::Write(label, bytes)),
+            Effect::Write(label, bytes) => {
+                self.keep_headroom();
+                self.writer.send(Change::Write(label, bytes));
+            }
             Effect::Free(label) => self.writer.send(Change::Free(label)),
             Effect::Remember(memo) => self.writer.send(Change::Remember(memo)),
             Effect::ProbeDisk { bytes } => self.writer.send(Change::Probe(bytes)),
@@ -204,6 +211,15 @@ impl Shell {
         self.workers.reserve(memory);
         if std::mem::replace(&mut self.run, run) != run {
             self.writer.send(Change::Reserve(disk));
+        }
+    }
+
+    /// Only a snapshot can free the input of a program with state, so its room is taken before any block's.
+    fn keep_headroom(&mut self) {
+        if let Some(bytes) = self.node.snapshot_bytes()
+            && self.snapshot_bytes.replace(bytes) != Some(bytes)
+        {
+            self.writer.send(Change::KeepHeadroom(bytes));
         }
     }
 

@@ -24,6 +24,8 @@ pub trait Disk: Send + Sync {
     fn read(&self, page: u64, into: &mut [u8]) -> io::Result<()>;
     fn write(&self, page: u64, slices: &[&[u8]]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Has the file system set room aside for the pages, if it can. What they read as does not change.
+    fn allocate(&self, extent: Extent);
     /// Gives the pages back to the file system, if it can take them.
     fn discard(&self, extent: Extent);
     /// Cuts off all from this page on, if it can.
@@ -107,6 +109,11 @@ impl Disk for File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn allocate(&self, extent: Extent) {
+        let _ =
+            fallocate(self, FallocateFlags::empty(), offset(extent.start), offset(extent.end - extent.start));
     }
 
     fn discard(&self, extent: Extent) {

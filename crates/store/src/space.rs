@@ -53,28 +53,45 @@ impl Space {
         self.gaps.iter().map(|(&start, &end)| start..end)
     }
 
-    pub fn take(&mut self, pages: u64) -> Option<Vec<Extent>> {
-        let whole = self.gaps().find(|gap| gap.end - gap.start >= pages);
-        let gaps = whole.map_or_else(|| self.largest_gaps(), |gap| vec![gap]);
+    pub fn gaps_within(&self, range: Extent) -> impl Iterator<Item = Extent> {
+        let clip = move |gap: Extent| gap.start.max(range.start)..gap.end.min(range.end);
+        self.gaps().map(clip).filter(|gap| !gap.is_empty())
+    }
+
+    /// The page below which so many are free, or the limit.
+    pub fn end_of_lowest(&self, mut pages: u64) -> u64 {
+        for gap in self.gaps() {
+            if pages <= gap.end - gap.start {
+                return if pages == 0 { 0 } else { gap.start + pages };
+            }
+            pages -= gap.end - gap.start;
+        }
+        self.limit
+    }
+
+    pub fn take(&mut self, pages: u64, range: Extent) -> Option<Vec<Extent>> {
+        let whole = self.gaps_within(range.clone()).find(|gap| gap.end - gap.start >= pages);
+        let gaps = whole.map_or_else(|| self.largest_gaps(range), |gap| vec![gap]);
         let taken = window(&gaps, 0..pages);
         if self::pages(&taken) < pages {
             return None;
         }
         for extent in &taken {
-            let end = self.gaps.remove(&extent.start).expect("taken from the start of a gap");
+            let (&start, &end) = self.gaps.range(..=extent.start).next_back().expect("taken from a gap");
+            self.gaps.remove(&start);
+            self.give_back(start..extent.start);
             self.give_back(extent.end..end);
         }
         Some(taken)
     }
 
-    fn largest_gaps(&self) -> Vec<Extent> {
-        let mut gaps: Vec<_> = self.gaps().collect();
+    fn largest_gaps(&self, range: Extent) -> Vec<Extent> {
+        let mut gaps: Vec<_> = self.gaps_within(range).collect();
         gaps.sort_by_key(|gap| Reverse(gap.end - gap.start));
         gaps.truncate(MAX_EXTENTS);
         gaps
     }
 
-    /// Pages past the limit, left from a larger allowance, are not used again.
     pub fn give_back(&mut self, extent: Extent) {
         let (start, end) = (extent.start, extent.end.min(self.limit));
         if start >= end {

@@ -30,7 +30,10 @@ const CHECK_BYTES: usize = 512 << 10;
 /// The writing half of a store. Every call blocks.
 pub struct Store {
     reader: Reader,
+    /// It reaches beyond the allowance if the file does, having had a larger one.
     space: Space,
+    allowed_pages: u64,
+    headroom: Headroom,
     head: Head,
     /// The next leaf of the journal, or `None` if its tail is in doubt.
     next_leaf: Option<u64>,
@@ -45,6 +48,21 @@ pub struct Store {
     /// So many pages are never handed back.
     reserved: u64,
     _lock: Option<Lock>,
+}
+
+/// Room that is kept for the favoured records. What they do not fill of it is the lowest free pages of the file, so it
+/// is found again after a restart.
+struct Headroom {
+    is_favoured: fn(&[u8]) -> bool,
+    pages: u64,
+    /// The pages of the favoured records, until they can be used again.
+    used: u64,
+}
+
+impl Headroom {
+    fn share_of(&self, label: &[u8], extents: &[Extent]) -> u64 {
+        if (self.is_favoured)(label) { pages(extents) } else { 0 }
+    }
 }
 
 /// Reads records from any thread, while the store goes on writing.
@@ -77,14 +95,15 @@ impl Store {
         let head = head.unwrap_or(Head { generation: 0, nonce: 0, first_group: 1, extents: Vec::new() });
         let live: Vec<_> = places.values().flat_map(|place| place.extents.clone()).collect();
         let labels = places.iter().map(|(label, place)| (label.clone(), place.len)).collect();
+        let allowed_pages = allowance / PAGE as u64;
+        let limit = allowed_pages.max(disk.pages()?);
         let store = Store {
             is_proven: places.is_empty(),
             reader: Reader { disk, places: Arc::new(Mutex::new(places)) },
             live_pages: pages(&live),
-            space: Space::around(
-                [&live[..], &head.extents, &[FIRST_EXTENT]].concat(),
-                allowance / PAGE as u64,
-            ),
+            space: Space::around([&live[..], &head.extents, &[FIRST_EXTENT]].concat(), limit),
+            allowed_pages,
+            headroom: Headroom { is_favoured: |_| false, pages: 0, used: 0 },
             head,
             next_leaf: None,
             freed: Vec::new(),
@@ -142,7 +161,7 @@ impl Store {
     pub fn probe(&mut self, bytes: usize) -> Result<()> {
         self.write(&[])?;
         let wanted = bytes.div_ceil(PAGE).max(1) as u64;
-        let extents = self.space.take(wanted).or_else(|| self.space.take(1)).unwrap_or_default();
+        let extents = self.take(wanted).or_else(|| self.take(1)).unwrap_or_default();
         let (disk, pattern) = (&*self.reader.disk, Pattern::new(wanted.min(PROBE_PAGES)));
         let stretches = || {
             extents.iter().flat_map(|extent| {
@@ -176,10 +195,24 @@ impl Store {
         }
         self.write(&[])?;
         let end = self.reader.disk.pages()?;
-        for gap in self.space.gaps() {
-            self.reader.disk.warm(gap.start.max(end)..gap.end.min(self.reserved))?;
+        for gap in self.space.gaps_within(end..self.reserved) {
+            self.reader.disk.warm(gap)?;
         }
         Ok(self.reader.disk.sync()?)
+    }
+
+    /// Keeps room for `bytes` of the favoured records, and has the file system set it aside now. They can then be
+    /// written when the file system is full, or when the store is opened with less allowance than it holds.
+    ///
+    /// Other records take that room only when the allowance has no other. After a restart, call this before
+    /// [`Store::write`] or [`Store::shrink`].
+    pub fn keep_headroom(&mut self, bytes: u64, is_favoured: fn(&[u8]) -> bool) {
+        let headroom = Headroom { is_favoured, pages: bytes.div_ceil(PAGE as u64), used: 0 };
+        let live: u64 =
+            self.reader.places().iter().map(|(label, it)| headroom.share_of(label, &it.extents)).sum();
+        let freed: u64 = self.freed.iter().map(|(label, extents)| headroom.share_of(label, extents)).sum();
+        self.headroom = Headroom { used: live + freed, ..headroom };
+        self.allocate_headroom();
     }
 
     /// Hands free space that no write since the last call has come near back to the file system.
@@ -189,10 +222,30 @@ impl Store {
         if !self.freed.is_empty() || self.next_leaf.is_none() {
             self.write(&[])?;
         }
-        let (keep, end) = (self.reserved.max(2 * mem::take(&mut self.high_water)), self.reader.disk.pages()?);
-        let spare = self.space.gaps().map(|gap| gap.start.max(keep)..gap.end.min(end));
-        spare.filter(|extent| !extent.is_empty()).for_each(|extent| self.reader.disk.discard(extent));
+        // The file system may have had no room before.
+        self.allocate_headroom();
+        let in_use = self.reserved.max(2 * mem::take(&mut self.high_water)).min(self.allowed_pages);
+        let spare = self.space.gaps_within(in_use.max(self.headroom_end())..self.reader.disk.pages()?);
+        spare.for_each(|extent| self.reader.disk.discard(extent));
         Ok(())
+    }
+
+    /// The free pages below this one are the headroom.
+    fn headroom_end(&self) -> u64 {
+        self.space.end_of_lowest(self.headroom.pages.saturating_sub(self.headroom.used))
+    }
+
+    fn allocate_headroom(&self) {
+        self.space.gaps_within(0..self.headroom_end()).for_each(|gap| self.reader.disk.allocate(gap));
+    }
+
+    /// Takes pages within the allowance, from outside the headroom if it can.
+    fn take(&mut self, pages: u64) -> Option<Vec<Extent>> {
+        self.take_beside_headroom(pages).or_else(|| self.space.take(pages, 0..self.allowed_pages))
+    }
+
+    fn take_beside_headroom(&mut self, pages: u64) -> Option<Vec<Extent>> {
+        self.space.take(pages, self.headroom_end()..self.allowed_pages)
     }
 
     fn find_room(&mut self, group: &[&Record]) -> Result<Vec<Place>> {
@@ -208,9 +261,15 @@ impl Store {
 
     fn take_places(&mut self, group: &[&Record]) -> Option<Vec<Place>> {
         let mut places = Vec::<Place>::new();
-        for Record { payload, checksum, .. } in group {
-            let extents =
-                if payload.is_empty() { Some(Vec::new()) } else { self.space.take(pages_for(payload)) };
+        let headroom_end = self.headroom_end();
+        for Record { label, payload, checksum } in group {
+            let (pages, allowed) = (pages_for(payload), self.allowed_pages);
+            let first_choice =
+                if (self.headroom.is_favoured)(label) { 0..headroom_end } else { headroom_end..allowed };
+            let extents = match pages {
+                0 => Some(Vec::new()),
+                _ => self.space.take(pages, first_choice).or_else(|| self.space.take(pages, 0..allowed)),
+            };
             let Some(extents) = extents else {
                 places
                     .into_iter()
@@ -282,7 +341,9 @@ impl Store {
         if wanted <= capacity {
             return Ok(());
         }
-        let Some(extents) = self.space.take((wanted.max(2 * capacity) - capacity) * PAGES_PER_LEAF) else {
+        let more = (wanted.max(2 * capacity) - capacity) * PAGES_PER_LEAF;
+        let extents = if needed <= capacity { self.take_beside_headroom(more) } else { self.take(more) };
+        let Some(extents) = extents else {
             return if needed <= capacity { Ok(()) } else { Err(Error::OverAllowance) };
         };
         let result = self.extend_journal(extents.clone());
@@ -309,15 +370,22 @@ impl Store {
 
     fn synced(&mut self, next_leaf: u64) {
         self.next_leaf = Some(next_leaf);
-        self.freed.drain(..).flat_map(|(_, extents)| extents).for_each(|extent| self.space.give_back(extent));
+        mem::take(&mut self.freed).into_iter().for_each(|(label, extents)| self.release(&label, extents));
+    }
+
+    fn release(&mut self, label: &[u8], extents: Vec<Extent>) {
+        self.headroom.used -= self.headroom.share_of(label, &extents);
+        extents.into_iter().for_each(|extent| self.space.give_back(extent));
     }
 
     fn insert(&mut self, label: &Label, place: Place) {
         self.live_pages += pages(&place.extents);
         self.high_water = place.extents.iter().map(|extent| extent.end).fold(self.high_water, u64::max);
-        if let Some(replaced) = self.reader.places().insert(label.clone(), place) {
+        self.headroom.used += self.headroom.share_of(label, &place.extents);
+        let replaced = self.reader.places().insert(label.clone(), place);
+        if let Some(replaced) = replaced {
             self.live_pages -= pages(&replaced.extents);
-            replaced.extents.into_iter().for_each(|extent| self.space.give_back(extent));
+            self.release(label, replaced.extents);
         }
     }
 

@@ -43,7 +43,7 @@ pub(super) struct Headroom {
     footprint: Footprint,
     disk_bytes: u64,
     /// The most that snapshots take.
-    snapshot_bytes: u64,
+    pub snapshot_bytes: u64,
     /// What near input leaves free.
     spare_bytes: u64,
     near_frames: u64,

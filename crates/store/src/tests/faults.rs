@@ -359,6 +359,54 @@ fn a_full_file_system_is_survived_by_recycling() {
     }
 }
 
+/// Favours the records from 1000 on, and keeps room for two of `SNAPSHOT` bytes.
+fn keep_headroom(store: &mut Store) {
+    store.keep_headroom(2 * SNAPSHOT as u64, |label| label[..8] >= 1000_u64.to_be_bytes()[..]);
+}
+
+const SNAPSHOT: usize = 1 << 20;
+
+fn fill(store: &mut Store, from: u64) -> u64 {
+    (from..).find(|&label| store.write(&[record(label, 100_000, 0)]).is_err()).unwrap()
+}
+
+#[test]
+fn the_headroom_outlasts_a_full_file_system_and_restarts() {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    keep_headroom(&mut store);
+    disk.state().full_from = Some(2048);
+    let mut next = 0;
+    for label in 1000..1008 {
+        next = fill(&mut store, next);
+        if label % 3 == 0 {
+            store = Store::on(disk.clone(), 1 << 30).unwrap().0;
+            keep_headroom(&mut store);
+        }
+        store.write(&[record(label, SNAPSHOT, 0)]).unwrap();
+        store.free(&record(label - 1, 1, 0).label);
+    }
+}
+
+#[test]
+fn headroom_that_was_taken_behind_a_backlog_outlasts_a_lower_allowance() {
+    let (mut store, disk) = on_frail_disk(16 << 20);
+    store.write(&[record(0, 8 << 20, 0)]).unwrap();
+    keep_headroom(&mut store);
+    let (mut store, _) = Store::on(disk.clone(), 4 << 20).unwrap();
+    keep_headroom(&mut store);
+    let len = disk.state().cache.len();
+    assert!(matches!(store.write(&[record(1, 1, 0)]), Err(Error::OverAllowance)));
+    store.write(&[record(1000, SNAPSHOT, 0), record(1001, SNAPSHOT, 0)]).unwrap();
+    assert_eq!(disk.state().cache.len(), len);
+}
+
+#[test]
+fn other_records_take_the_headroom_when_the_allowance_has_nothing_else() {
+    let (mut store, _) = on_frail_disk(4 << 20);
+    keep_headroom(&mut store);
+    assert!(fill(&mut store, 0) >= 36);
+}
+
 #[test]
 fn records_that_live_for_ever_do_not_block_a_large_one() {
     let (mut store, _) = on_frail_disk(16 << 20);

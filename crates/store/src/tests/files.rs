@@ -52,6 +52,18 @@ fn the_file_follows_the_backlog() {
 }
 
 #[test]
+fn all_but_the_headroom_is_handed_back_also_beyond_a_lower_allowance() {
+    let dir = tempfile::tempdir().unwrap();
+    let mebibytes = || (fs::metadata(dir.path().join("blocks")).unwrap().blocks() * 512) >> 20;
+    Store::open(dir.path(), 1 << 30).unwrap().0.write(&[record(1, 32 << 20, 0)]).unwrap();
+    let (mut store, _) = Store::open(dir.path(), 8 << 20).unwrap();
+    store.keep_headroom(2 << 20, |_| false);
+    store.free(&record(1, 1, 0).label);
+    store.shrink().unwrap();
+    assert_eq!(mebibytes(), 2);
+}
+
+#[test]
 fn a_read_that_races_with_recycling_is_right_or_missing() {
     let dir = tempfile::tempdir().unwrap();
     let (mut store, _) = Store::open(dir.path(), 1 << 20).unwrap();

@@ -156,6 +156,12 @@ impl Disk for FrailDisk {
         state.dirty.retain(|&page| page < end as usize);
     }
 
+    fn allocate(&self, extent: Extent) {
+        let state = &mut *self.state();
+        let end = extent.end.min(state.full_from.unwrap_or(u64::MAX)) as usize * PAGE;
+        state.cache.resize(state.cache.len().max(end), 0);
+    }
+
     fn discard(&self, extent: Extent) {
         let state = &mut *self.state();
         for bytes in [&mut state.cache, &mut state.platter] {

@@ -1,0 +1,25 @@
+# C54: with state, no node had room for the snapshot that would free a backlog
+
+**Status.** Fixed.
+
+**How it showed.** Found by two independent testers, one of the core and one of operations.
+Behind a backlog, the nodes were restarted with less `--disk` than they held, or another file filled their file system.
+The reader then got and confirmed all output, but the floor stayed at 0 and no more input was taken. Nothing was lost.
+
+**Cause.** With state the floor rises only to a snapshot that is on two nodes. The [headroom](../headroom.md) for snapshots was only a sum, counted against the allowance.
+No pages stood behind it: input took the lowest ones, which are all that a lower allowance leaves, and the file system had promised nothing.
+
+**Fix.** The store keeps the lowest free pages of its file for two snapshots, and has the file system allocate them. Other blocks go there only when the allowance has
+nothing else. The same rule finds those pages again after a restart, even beyond a lower allowance, and a restarted node hands no space back until it knows its run.
+Free pages beyond a lower allowance are now handed back too. They used to stay in the file for good.
+
+**Tests.** `test_snapshot_room.py` has the lower `--disk`, and the full file system with and without a restart. The store has four tests with `headroom` in their names.
+
+**Cost.** Every node takes the disk for two snapshots from the start of a run, whether or not it is ever asked to save one. That was already counted against `--disk`.
+The format is unchanged.
+
+**What was tried and failed.** Nothing. To refuse a lower `--disk` would not have helped a full file system, and would keep a node's copies out of reach.
+
+**What it does not cover.** These follow from the design, and were not staged.
+A file system must have the room when the run starts, or at one of the tries that follow every 15 s. One without `fallocate`, or one that copies on write, promises nothing.
+Room for the oldest blocks of a source that lags is still only counted against `--disk`.
