@@ -170,6 +170,7 @@ pub struct NodeStatus {
     /// Whether it is in doubt and running again.
     pub catching_up: bool,
     /// Whether it is not down, and its figures below are old, or from before it knew of the latest loss of a node.
+    /// Or it is down after a second loss, and may have blocks that no other node has or counts.
     pub stale: bool,
     /// The most that can have passed since it made them, if that is known. It includes their wait at the controller.
     pub report_age_seconds: Option<f64>,

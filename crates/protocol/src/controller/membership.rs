@@ -186,17 +186,44 @@ impl Controller {
         nodes: impl Iterator<Item = NodeId> + Clone,
         is_enough: impl Fn(NodeId, NodeId) -> bool,
     ) -> u64 {
-        let view = self.view();
-        let is_scarce = |has: &dyn Fn(&NodeReport) -> bool| {
+        self.count_tables_and_snapshot(|has| {
             let mut holders = nodes.clone().filter(|&node| self.report(node).is_some_and(has));
             holders.next().is_none_or(|first| !holders.any(|node| is_enough(first, node)))
-        };
+        })
+    }
+
+    /// Whether a table in force, or the snapshot at the floor, is not known to be on any node that answers.
+    fn lacks_table_or_snapshot(&self) -> bool {
+        let heard = self.view().roster.alive().filter(|&node| !self.is_quiet(node));
+        let reports = heard.filter_map(|node| self.report(node));
+        // Before the first plan, the tables are still on their way to the nodes.
+        !self.view().plans.log.is_empty()
+            && self.count_tables_and_snapshot(|has| !reports.clone().any(has)) > 0
+    }
+
+    /// For each table in force, and the snapshot at the floor, `counts` is given a test of whether a node has it.
+    fn count_tables_and_snapshot(&self, counts: impl Fn(&dyn Fn(&NodeReport) -> bool) -> bool) -> u64 {
+        let view = self.view();
         let in_force = view.tables.iter().filter(|entry| entry.from.is_some() && !entry.expired);
-        let tables =
-            in_force.filter(|entry| is_scarce(&|report| report.tables.contains(&entry.hash))).count();
-        let snapshot = !view.marks.snapshot.is_empty()
-            && is_scarce(&|report| self.has_snapshot(report, view.marks.floor));
+        let tables = in_force.filter(|entry| counts(&|report| report.tables.contains(&entry.hash))).count();
+        let snapshot =
+            !view.marks.snapshot.is_empty() && counts(&|report| self.has_snapshot(report, view.marks.floor));
         tables as u64 + u64::from(snapshot)
+    }
+
+    /// After a second loss: the absent nodes that may have blocks which no other node has, and so none can count.
+    /// Those that the operator has given up are left out.
+    pub(super) fn last_holders(&self) -> BTreeSet<NodeId> {
+        let roster = &self.view().roster;
+        // The last two nodes are never marked down, however long they are silent.
+        let silent = roster.alive().filter(|&node| self.detector.is_overdue(self.now, node));
+        let mut lost = BTreeSet::from_iter(roster.in_doubt().chain(silent));
+        if lost.len() < 2 || !roster.0.iter().any(Member::is_awaited) {
+            return BTreeSet::new();
+        }
+        let is_absent = |node| !roster.is_alive(node) || self.detector.is_overdue(self.now, node);
+        lost.retain(|&node| is_absent(node) && roster[node].standing < Standing::WrittenOff);
+        lost
     }
 
     fn clear_doubts(&mut self) {
@@ -226,17 +253,41 @@ impl Controller {
             return Err(format!("{name} is not down; to take it out of service, drain it"));
         }
         let is_needed = member.is_awaited() && member.standing < Standing::WrittenOff;
-        if let Some(other) = roster.in_doubt().find(|&other| other != node && is_needed && !accept_loss) {
-            return Err(format!(
-                "{name} may have the last copy of acknowledged input, since {} also went down or restarted; \
-                 bring it back with its disk, or give that input up with --accept-loss",
-                roster.name(other)
-            ));
+        if !accept_loss && member.standing == Standing::Member {
+            self.check_dispensable(node)?;
         }
         let asked = if accept_loss && is_needed { Standing::WrittenOff } else { Standing::Forgotten };
         let standing = asked.max(member.standing);
         edit!(self, roster)[node].standing = standing;
         Ok(())
+    }
+
+    /// An operator may scrap the disk of a node that is forgotten, so it takes the others' word that they have all
+    /// its blocks twice. That no second loss is known is not enough: it may not have been noticed yet.
+    fn check_dispensable(&self, node: NodeId) -> Result<(), String> {
+        let roster = &self.view().roster;
+        let (what, why) = if roster[node].is_awaited() {
+            let is_unreadable = |&it: &NodeId| self.report(it).is_some_and(|it| it.unreadable_copies > 0);
+            let why = if let Some(other) = roster.in_doubt().find(|&other| other != node) {
+                format!("{} also went down or restarted", roster.name(other))
+            } else if let Some(other) = roster.alive().find(|&other| self.is_quiet(other)) {
+                format!("{} is silent too", roster.name(other))
+            } else if let Some(other) = roster.alive().find(is_unreadable) {
+                format!("{} has copies that cannot be read", roster.name(other))
+            } else {
+                "its blocks have yet to be copied again, which may only take a moment".into()
+            };
+            ("acknowledged input", why)
+        } else if self.lacks_table_or_snapshot() {
+            ("a table or a snapshot", "no other node reports one".into())
+        } else {
+            return Ok(());
+        };
+        Err(format!(
+            "{} may have the last copy of {what}, since {why}; bring it back with its disk, or give that up \
+             with --accept-loss",
+            roster.name(node)
+        ))
     }
 
     /// A source is about to write without having heard from the nodes that are written off.
@@ -444,6 +495,38 @@ mod tests {
     }
 
     #[test]
+    fn a_node_is_forgotten_only_once_every_other_has_made_its_blocks_safe() {
+        let mut cluster = Cluster::new(3).running();
+        cluster.0.mark_down(N0);
+        cluster.commit();
+        cluster.report(NodeId(2));
+        let forget = |cluster: &mut Cluster| {
+            cluster.0.clear_doubts();
+            cluster.0.forget(N0, false)
+        };
+        // N1 may have died just now.
+        assert!(forget(&mut cluster).is_err());
+        let run = cluster.0.view().run_id();
+        cluster.0.beat(N1, None, NodeReport { run, unreadable_copies: 1, ..NodeReport::default() });
+        assert!(forget(&mut cluster).unwrap_err().contains("n1 has copies that cannot be read"));
+        cluster.report(N1);
+        assert_eq!(forget(&mut cluster), Ok(()));
+    }
+
+    #[test]
+    fn a_node_is_not_forgotten_while_no_other_has_the_snapshot() {
+        let mut cluster = Cluster::new(3).running();
+        edit!(cluster.0, plans).log = crate::fixture::view().plans.log.clone();
+        edit!(cluster.0, marks).snapshot = vec![N0];
+        edit!(cluster.0, roster)[N0].state = State::Down;
+        cluster.report(N1);
+        assert!(cluster.0.forget(N0, false).unwrap_err().contains("a snapshot"));
+        let (run, snapshots) = (cluster.0.view().run_id(), vec![Position(0)]);
+        cluster.0.beat(N1, None, NodeReport { run, snapshots, ..NodeReport::default() });
+        assert_eq!(cluster.0.forget(N0, false), Ok(()));
+    }
+
+    #[test]
     fn a_full_roster_frees_the_numbers_of_forgotten_nodes_that_are_in_no_doubt() {
         let mut cluster = Cluster::new(4);
         let join = |cluster: &mut Cluster, number: u64| {
@@ -456,7 +539,8 @@ mod tests {
         [forgotten, down].into_iter().for_each(|node| cluster.0.mark_down(node));
         let mut cluster = cluster.running();
         cluster.0.mark_down(doubted);
-        [forgotten, doubted].into_iter().for_each(|node| cluster.0.forget(node, false).unwrap());
+        cluster.0.forget(forgotten, false).unwrap();
+        edit!(cluster.0, roster)[doubted].standing = Standing::Forgotten;
 
         assert_eq!([refused, refused + 1].map(|it| join(&mut cluster, it)), [Some(forgotten), None]);
         assert!(cluster.0.view().roster.serves(forgotten) && cluster.in_doubt() == [doubted]);

@@ -42,8 +42,11 @@ impl Controller {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
         let shares = self.dealer.as_ref().map(Dealer::shares).unwrap_or_default();
         let members = view.roster.iter().filter(|(_, member)| member.standing == Standing::Member);
-        let nodes = members
-            .map(|(node, member)| self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0)));
+        let last_holders = self.last_holders();
+        let nodes = members.map(|(node, member)| {
+            let status = self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0));
+            NodeStatus { stale: status.stale || last_holders.contains(&node), ..status }
+        });
         let mut nodes: Vec<NodeStatus> = nodes.collect();
         // The last two nodes are never marked down, so the one that is left still counts on the other's copies.
         let mut left = view.roster.alive().filter(|&node| !self.detector.is_overdue(self.now, node));

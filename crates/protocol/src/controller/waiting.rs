@@ -49,6 +49,12 @@ impl Controller {
         if lines.is_empty() && !run.has_ended() && lull > LATE {
             lines.push(format!("input: the sources have had nothing acknowledged for {} s", lull.as_secs()));
         }
+        if let names = self.names(self.last_holders())
+            && !names.is_empty()
+        {
+            lines
+                .push(format!("{names}, which may have the last copy of acknowledged input; keep each disk"));
+        }
         lines.extend(self.waiting_for_tasks(run));
         lines.extend(self.waiting_for_values());
         let late = self.view().holding_subscriptions().filter_map(|it| self.waiting_for_consumer(run, it));
