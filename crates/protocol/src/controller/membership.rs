@@ -24,7 +24,8 @@ impl Controller {
         Controller { is_roster_limited: false, ..self }
     }
 
-    pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64) -> Option<NodeId> {
+    /// `is_fresh` says that the process has had no view yet.
+    pub(super) fn join(&mut self, link: Link, profile: Profile, boot: u64, is_fresh: bool) -> Option<NodeId> {
         // The check reads the whole roster, and after a change of leader every node joins again.
         if self.is_roster_limited
             && self.view().roster.0.iter().all(|member| member.profile != profile)
@@ -40,11 +41,13 @@ impl Controller {
         let node = roster.number_for(&profile.name);
         let old = roster.get(node).cloned();
         let is_taken = self.detector.link(node).is_some_and(|other| other != link) && !self.is_quiet(node);
-        if is_taken
-            && old
-                .as_ref()
-                .is_some_and(|old| (&old.profile.host, &old.profile.dir) != (&profile.host, &profile.dir))
-        {
+        // A process that has just locked the same folder has outlived the old one. But two machines may give the
+        // same host and path, so one that has been displaced must not take the name back in that way.
+        let is_rival = |old: &Member| {
+            (&old.profile.host, &old.profile.dir) != (&profile.host, &profile.dir)
+                || (old.boot != boot && !is_fresh)
+        };
+        if is_taken && old.as_ref().is_some_and(is_rival) {
             tracing::warn!(name = profile.name, "a second node wants a name that is in use");
             return None;
         }
@@ -524,6 +527,21 @@ mod tests {
         let (run, snapshots) = (cluster.0.view().run_id(), vec![Position(0)]);
         cluster.0.beat(N1, None, NodeReport { run, snapshots, ..NodeReport::default() });
         assert_eq!(cluster.0.forget(N0, false), Ok(()));
+    }
+
+    #[test]
+    fn a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one() {
+        let mut cluster = Cluster::new(3).running();
+        let profile = cluster.0.view().roster[N0].profile.clone();
+        let have = cluster.0.log.committed.head();
+        cluster.join(7, profile.clone(), 2);
+        let join = Message::Join { profile, boot: 1, have, remembered: have };
+        cluster.0.receive(Time::ZERO, Link::Caller(8), join.clone(), Bytes::new());
+        assert_eq!(cluster.0.view().roster[N0].boot, 2);
+
+        cluster.0.lost(Time::ZERO, Link::Caller(7));
+        cluster.0.receive(Time::ZERO, Link::Caller(8), join, Bytes::new());
+        assert_eq!(cluster.0.view().roster[N0].boot, 1);
     }
 
     #[test]
