@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use super::{Effect, Memo, Node, snapshots};
+use super::{Node, snapshots};
 use crate::block::Label;
 use crate::machine::ms;
 use crate::report::{NodeReport, Usage};
-use crate::view::Head;
 use crate::{Message, Time};
-
-const REMEMBER_EVERY: Duration = ms(5000);
 
 /// The leader gets 1,000 beats a second from 200 nodes to 1,000, and 2,500 from 2,500 nodes on. Rarer beats mean that
 /// a death is noticed later.
@@ -22,13 +19,12 @@ pub(super) struct Chores {
     pub recovered: Vec<(Label, usize)>,
     /// Those among them that could not be read.
     pub unreadable: Vec<Label>,
-    remembered: (Head, Time),
     next_join: Time,
 }
 
 impl Chores {
-    pub fn new(head: Head, recovered: Vec<(Label, usize)>) -> Chores {
-        Chores { recovered, unreadable: Vec::new(), remembered: (head, Time::ZERO), next_join: Time::ZERO }
+    pub fn new(recovered: Vec<(Label, usize)>) -> Chores {
+        Chores { recovered, unreadable: Vec::new(), next_join: Time::ZERO }
     }
 }
 
@@ -44,7 +40,6 @@ impl Node {
         let report = Box::new(if self.receipt().is_some() { self.report() } else { NodeReport::default() });
         self.up.beat(Message::Beat { have, as_of: self.up.leader_time(), report }, interval);
         self.load.ask();
-        self.remember();
         self.cool();
     }
 
@@ -94,14 +89,6 @@ impl Node {
                 service: self.load.service(self.work.processor.service()),
                 meters: self.meters.clone(),
             },
-        }
-    }
-
-    fn remember(&mut self) {
-        let ((old, when), head) = (self.chores.remembered, self.up.head);
-        if head.term != old.term || (head != old && self.up.now >= when + REMEMBER_EVERY) {
-            self.chores.remembered = (head, self.up.now);
-            self.out.push_back(Effect::Remember(Memo { head }));
         }
     }
 }

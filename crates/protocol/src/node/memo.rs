@@ -1,0 +1,86 @@
+//! Decides when to save the head of the view, by which a restarted node knows a control store that has gone back.
+//!
+//! The marks move several times a second, and each save costs two syncs. So a view is saved at once only if output
+//! could change by its loss.
+
+use std::time::Duration;
+
+use retune_graph::Position;
+
+use super::Memo;
+use super::holdings::Holdings;
+use crate::Time;
+use crate::machine::ms;
+use crate::uplink::Uplink;
+use crate::view::Head;
+
+const SAVE_INTERVAL: Duration = ms(5000);
+
+pub(super) struct MemoSchedule {
+    /// Of the view that was last given to the disk.
+    head: Head,
+    horizon: Position,
+    saved_at: Time,
+    due: Option<Memo>,
+}
+
+impl MemoSchedule {
+    pub fn new(head: Head) -> MemoSchedule {
+        MemoSchedule { head, horizon: Position(0), saved_at: Time::ZERO, due: None }
+    }
+
+    pub fn review(&mut self, up: &Uplink, holdings: &Holdings) {
+        if up.head != self.head && (up.now >= self.saved_at + SAVE_INTERVAL || self.is_urgent(up, holdings)) {
+            let (head, horizon) = (up.head, up.view().marks.horizon);
+            *self = MemoSchedule { head, horizon, saved_at: up.now, due: Some(Memo { head }) };
+        }
+    }
+
+    fn is_urgent(&self, up: &Uplink, holdings: &Holdings) -> bool {
+        let view = up.view();
+        if up.head.term != self.head.term || view.run.changed > self.head.version {
+            return true;
+        }
+        let Some(run) = &up.outlook.run else { return false };
+        // Output may now pass the saved horizon, and a store that went back to that would let its tables be changed.
+        let input_end = || view.marks.ingested.0.max((holdings.newest_frame() + 1) * run.graph.frame);
+        view.routing() > self.head.version
+            || (view.marks.horizon > self.horizon && input_end() >= self.horizon.0)
+    }
+
+    pub fn take_due(&mut self) -> Option<Memo> {
+        self.due.take()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{build, view};
+    use crate::outlook::Outlook;
+    use crate::view::View;
+
+    #[test]
+    fn a_view_is_saved_at_once_if_output_may_depend_on_it_and_otherwise_in_a_while() {
+        let (mut up, mut schedule) = (Uplink::new(build, 1), MemoSchedule::new(Head::default()));
+        up.outlook = Outlook::new(view(), build);
+        let mut is_saved = |millis, change: &dyn Fn(&mut View, u64)| {
+            (up.now, up.head.version) = (ms(millis), up.head.version + 1);
+            change(&mut up.outlook.view, up.head.version);
+            schedule.review(&up, &Holdings::default());
+            schedule.take_due() == Some(Memo { head: up.head })
+        };
+        let marks = |ingested, horizon| {
+            move |view: &mut View, version| {
+                let marks = view.marks.edit(version);
+                (marks.ingested, marks.horizon) = (Position(ingested), Position(horizon));
+            }
+        };
+        assert!(is_saved(0, &marks(0, 100)));
+        assert!(!is_saved(0, &marks(50, 150)));
+        assert!(is_saved(0, &marks(101, 150)));
+        assert!(is_saved(0, &|view, version| _ = view.tables.edit(version)));
+        assert!(!is_saved(4999, &marks(200, 150)));
+        assert!(is_saved(5000, &marks(200, 150)));
+    }
+}

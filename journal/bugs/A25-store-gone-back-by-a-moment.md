@@ -1,0 +1,21 @@
+# A25: restarted nodes followed a control store that had gone back by up to 5 s
+
+**Status.** Fixed.
+
+**How it showed.** Found by an independent tester of operations.
+The controller's folder was copied, a table was set, and input was acknowledged. All processes were killed, and the copy was put back.
+The nodes joined without a word, and output was made with the old table.
+
+**Cause.** Within one term, a node saved its memo at most every 5 s, whatever had changed.
+
+**Fix.** A node saves it at once when the run, its sources, tables, amendments, plans, placements or roster change (`node/memo.rs`).
+It does so too when input reaches the saved horizon and there is a newer one, since a horizon that went back would let `set` change delivered output.
+The memo goes to the disk ahead of any later block. Other marks are still saved every 5 s.
+
+A node does not wait for the memo before it computes. So it can still forget a view that it got within one sync of a power cut, if it has acknowledged nothing since, or if its disk refuses the memo.
+
+**Tests.** `tests/regressions/storage/test_rolled_back.py`, and the one in `node/memo.rs`.
+
+**Cost.** Two more syncs on each node for each such change, which the next block waits for. With live tables there are two more for each lead's worth of input, and at most two for each commit.
+
+**What was tried and failed.** Nothing.
