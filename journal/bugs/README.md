@@ -57,6 +57,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A22](A22-two-faced-source.md) | A hostile source could give two contents to tokens that it wrote itself | 494e7531, 30dd7fb1 | [test_a_source_cannot_give_two_pairs_of_nodes_two_contents](../../tests/regressions/access/test_feed_right.py) | For sources that are no members, a round trip and a hash for each block, and a wait after two faults; protocol and format |
 | [A23](A23-dada-across-feeds.md) | A later feed doubled or skipped samples of a DADA observation | ca21799f | [test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation](../../tests/regressions/clients/test_feeding.py) | A longer note; files that do not continue each other need `--at` or `--again` |
 | [A24](A24-complex-arguments.md) | Python turned complex arguments into pairs of real numbers, and the reverse | 0bd1dc8b | [test_a_complex_number_is_not_taken_for_two_real_ones](../../tests/regressions/clients/test_python_arguments.py) | Two numbers given to `delayed` are always two tokens |
+| [A25](A25-store-gone-back-by-a-moment.md) | Restarted nodes followed a control store that had gone back by up to 5 s | f4a54dd1 | [test_a_store_that_has_gone_back_by_a_moment_is_refused](../../tests/regressions/storage/test_rolled_back.py) | Two more syncs on each node for each change that bears on output |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/regressions/clients/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/regressions/flow/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/regressions/outside/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -88,6 +89,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B31](B31-fill-of-a-source-in-step.md) | With `fill_after`, a source that was in step with a sparse input was replaced by zeros | 71577551 | [test_sources_that_rest_in_step_are_not_filled](../../tests/regressions/clients/test_sparse_inputs.py) | Beside only a sparse source, zeros come a period at a time |
 | [B32](B32-backup-of-a-running-node.md) | A node that was restored from a backup counted blocks that it did not have | 98fda4cf | [test_blocks_that_a_backup_lists_but_lacks_are_not_counted_as_copies](../../tests/regressions/storage/test_backup.py) | A node reads its whole backlog before it joins |
 | [B33](B33-ending-in-doubt.md) | A gateway that ended while it doubted a jump dropped the samples beyond it | 57cd416c | [test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds](../../tests/regressions/clients/test_gateway_packets.py) | Such a gateway takes up to a minute longer to stop |
+| [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` is refused until the repair has ended; `status` stays unclear after two losses |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
@@ -183,6 +185,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead | 91bc3e05 | [the_lead_outlasts_a_pause_with_a_few_tokens_in_it](../../crates/protocol/src/controller/trail.rs) | In a trickle the lead keeps the earlier pace for a while |
 | [F12](F12-cargo-run.md) | `cargo run --release -- demo`, the README's first command, did not run | d6e943e4 | [a_bare_cargo_run_means_the_command](../../xtask/src/tidy.rs) | None |
 | [F13](F13-missed-before-a-fault.md) | A best-effort reader of a guest that had failed was not told what it missed | cdeb5f88 | [test_a_late_reader_of_a_guest_that_has_failed_is_told_what_it_missed](../../tests/regressions/clients/test_missed.py) | None |
+| [F14](F14-two-nodes-with-one-name.md) | Two live nodes with one name, host and path displaced each other for ever | 9af0d118 | [a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one](../../crates/protocol/src/controller/membership.rs) | None |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/regressions/outside/test_starved_loop.py) | That of C43 |
