@@ -19,6 +19,8 @@ const SLOWDOWN_IN_A_PAUSE: u128 = 4;
 #[derive(Default)]
 pub(super) struct Trail {
     steps: VecDeque<(Time, u64)>,
+    /// The steps of the last `keep`, by a clock on which no gap is longer than [`MIN_PAUSE`].
+    kept: VecDeque<(Duration, u64)>,
     /// The first step of the present spell of movement. How long that one took is not known.
     spell_began: Option<Time>,
     /// The lead from before this spell, or from the last leader. It holds until the spell has a pace of its own.
@@ -41,11 +43,10 @@ impl Trail {
             }
             Some(_) => _ = self.spell_began.get_or_insert(now),
         }
-        self.steps.push_back((now, marks.ingested.0));
-        let span = keep.max(pace_over(lead));
-        while self.steps.get(1).is_some_and(|&(then, _)| now - then >= span) {
-            self.steps.pop_front();
-        }
+        let gap = self.steps.back().map_or(Duration::ZERO, |&(then, _)| now - then);
+        let flowed = self.kept.back().map_or(Duration::ZERO, |&(flowed, _)| flowed + gap.min(MIN_PAUSE));
+        push_step(&mut self.kept, (flowed, marks.ingested.0), keep);
+        push_step(&mut self.steps, (now, marks.ingested.0), pace_over(lead));
     }
 
     /// The last step that is so much older than the newest, unless that was before this leader's time.
@@ -56,7 +57,10 @@ impl Trail {
 
     /// The position from which input is still to be kept.
     pub fn kept_from(&self, keep: Duration) -> u64 {
-        self.before(keep).map_or(0, |(_, position)| position)
+        match (self.kept.front(), self.kept.back()) {
+            (Some(&(oldest, position)), Some(&(newest, _))) if newest - oldest >= keep => position,
+            _ => 0,
+        }
     }
 
     /// The lead in positions. It builds up as the stream keeps moving, so that a short burst does not push
@@ -96,6 +100,14 @@ impl Trail {
         let pause = length(from, to);
         let is_alone = (0..from).chain(to..last).all(|step| length(step, step + 1).0 * 2 <= pause.0);
         (length(longest, longest + 1).0 >= MIN_PAUSE && is_alone).then_some(pause)
+    }
+}
+
+/// Adds a step, and forgets those before the last one that is `span` older.
+fn push_step(steps: &mut VecDeque<(Time, u64)>, step: (Time, u64), span: Duration) {
+    steps.push_back(step);
+    while steps.get(1).is_some_and(|&(then, _)| step.0 - then >= span) {
+        steps.pop_front();
     }
 }
 
@@ -207,5 +219,17 @@ mod tests {
         let trail = &mut Trail::default();
         follow(trail, 0, steady(0..10_001).chain([(60_000, 10_000)]));
         assert_eq!(trail.kept_from(KEEP), 7000);
+    }
+
+    #[test]
+    fn what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace() {
+        for pause in [1000, 2900, 60_000] {
+            let trail = &mut Trail::default();
+            let after = |times| steady(times).map(|(time, at)| (time + pause, at));
+            follow(trail, 0, steady(0..10_001).chain(after(10_050..10_501)));
+            assert_eq!(trail.kept_from(KEEP), 7700);
+            follow(trail, 0, after(10_550..14_001));
+            assert_eq!(trail.kept_from(KEEP), 11_000);
+        }
     }
 }
