@@ -377,6 +377,11 @@ impl Controller {
             };
             return Err(format!("output {from} is gone: {why}"));
         }
+        // A start confirms all that lies before it, so a mistaken one would release output that nobody has read.
+        let length = run.length(stream);
+        if from > length.max(confirmed) {
+            return Err(format!("cannot start at token {from}: the output has only {length}"));
+        }
         let since = self.log.next();
         let confirmed = if old.is_some() { confirmed.min(from) } else { from };
         let subscription = Subscription { name, output, slice, since, confirmed, is_best_effort };
