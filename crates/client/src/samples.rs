@@ -15,7 +15,7 @@ use crate::endpoint::check_slice;
 /// How many stretches of a file, and how much of each, go into its digest.
 const PROBES: u64 = 256;
 const PROBE_BYTES: usize = 16 << 10;
-/// Up to this size, the stretches are so long that they cover the file.
+/// Up to this size of the slice, the stretches are so long that they cover it.
 const MAX_FULLY_HASHED_BYTES: u64 = 64 << 20;
 /// One core makes the sky more slowly than one link carries it, so it is made in stretches of this length.
 const SKY_TOKENS: usize = 4096;
@@ -84,6 +84,11 @@ impl Samples {
         matches!(&self.origin, Origin::File { reader, .. } if reader.begins_inside_sample())
     }
 
+    /// Whether the files' headers say that the spectrum is mirrored.
+    pub fn is_lower_sideband(&self) -> bool {
+        matches!(&self.origin, Origin::File { reader: Reader::Dada(reader), .. } if reader.is_lower_sideband())
+    }
+
     /// How many there are, if they end.
     pub(crate) fn tokens(&self) -> Option<u64> {
         match &self.origin {
@@ -100,9 +105,9 @@ impl Samples {
 
     /// The digest that a file of only the first `tokens` would have.
     pub(crate) fn digest_of_first(&self, tokens: u64) -> Result<String> {
-        let stretch = match tokens.saturating_mul(self.whole.bytes() as u64) {
+        let stretch = match tokens.saturating_mul(self.token_bytes() as u64) {
             ..=MAX_FULLY_HASHED_BYTES => tokens.div_ceil(PROBES),
-            _ => PROBE_BYTES.div_ceil(self.whole.bytes()) as u64,
+            _ => PROBE_BYTES.div_ceil(self.token_bytes()) as u64,
         };
         let mut hasher = blake3::Hasher::new();
         for probe in 0..=PROBES {
@@ -112,9 +117,14 @@ impl Samples {
         Ok(format!("{tokens}:{}", &hasher.finalize().to_hex()[..12]))
     }
 
+    /// Of the slice.
+    fn token_bytes(&self) -> usize {
+        self.region.elements() * self.whole.elem.bytes()
+    }
+
     pub(crate) fn read(&self, tokens: Range<u64>) -> Result<Bytes> {
         let count = (tokens.end - tokens.start) as usize;
-        let token_bytes = self.region.elements() * self.whole.elem.bytes();
+        let token_bytes = self.token_bytes();
         let mut buffer = Buffer::new(count * token_bytes);
         match &self.origin {
             Origin::File { reader, holds_more: false } => reader.read_into(tokens.start, &mut buffer)?,
@@ -136,5 +146,27 @@ impl Samples {
             Origin::Noise { noise, .. } => noise.fill(&self.whole, tokens.start, &self.region, &mut buffer),
         }
         Ok(buffer.freeze())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_formats::npy::Writer;
+
+    use super::*;
+
+    #[test]
+    fn small_files_of_a_slice_of_a_large_token_are_told_apart() {
+        let (dir, whole) = (tempfile::tempdir().unwrap(), Shape::new(Elem::I8, &[("lane", 1 << 16)]));
+        let slice = Slice([("lane".into(), 0..1)].into());
+        let digests = [0, 1].map(|value| {
+            let (path, mut tokens) = (dir.path().join("slice.npy"), [0; 2048]);
+            tokens[3] = value;
+            let mut file = Writer::create(&path, &whole.sliced(&slice)).unwrap();
+            file.append(&tokens).unwrap();
+            file.finish().unwrap();
+            Samples::files(&[path], &whole, &slice).unwrap().digest().unwrap()
+        });
+        assert_ne!(digests[0], digests[1]);
     }
 }

@@ -213,3 +213,18 @@ def test_an_observation_goes_on_from_where_it_was_last_placed(bed):
     assert not any(it.returncode for it in fed), fed
     parts = [SAMPLES[: 2 * FILE], -SAMPLES[:FILE], SAMPLES[FILE : 3 * FILE], SAMPLES[4 * FILE : 6 * FILE]]
     assert np.array_equal(all_stored(bed), np.concatenate(parts))
+
+
+def test_a_lower_sideband_is_not_taken_for_an_upper_one(bed):
+    bed.start(2).submit(chain(bed))
+    path = bed.folder / "sky.dada"
+
+    def feed_with(width):
+        header = f"HDR_SIZE 4096\nNBIT 8\nNDIM 2\nNANT 8\nTSAMP 1\nFREQ 300\nBW {width}\n"
+        path.write_bytes(header.encode().ljust(4096, b"\0") + SAMPLES[:1000].tobytes())
+        return bed.run("feed", "antennas", "--from", path)
+
+    refused = feed_with(-1)
+
+    assert refused.returncode and "negative BW" in refused.stderr, refused.stderr
+    assert feed_with(1).returncode == 0

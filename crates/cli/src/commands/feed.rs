@@ -96,6 +96,12 @@ impl Feed {
                 (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
             };
             let samples = samples.into_diagnostic()?;
+            if samples.is_lower_sideband() && client.stated().into_diagnostic()?.frequency.is_some() {
+                bail!(
+                    help = "mirror the spectrum, and make BW positive",
+                    "these files have a negative BW, but the program's `frequency` is of an upper sideband"
+                );
+            }
             let (headers, is_cut) = (samples.observation(), samples.begins_inside_sample());
             let source = waiting(&client, client.source(&self.input, options)).await;
             let source = source.into_diagnostic()?;

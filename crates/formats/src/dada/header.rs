@@ -58,6 +58,10 @@ impl Header {
         if !is_by_time || self.text("INSTRUMENT") == Some("MKBF") {
             return Err(Problem::Unfit("time is not its slowest axis; rewrite it, with baseband say".into()));
         }
+        let order = self.text("ENDIAN").filter(|order| !order.eq_ignore_ascii_case("LITTLE"));
+        if let Some(order) = order.filter(|_| shape.elem.real().bytes() > 1) {
+            return Err(Problem::Unfit(format!("its ENDIAN is {order}; rewrite it as LITTLE")));
+        }
         let count = |key| Ok::<u64, Problem>(self.get(key)?.unwrap_or(1));
         let (nbit, ndim) = (self.get::<i64>("NBIT")?.unwrap_or(8), count("NDIM")?);
         let values = count("NANT")?.saturating_mul(count("NPOL")?).saturating_mul(count("NCHAN")?);

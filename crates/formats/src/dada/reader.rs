@@ -30,6 +30,7 @@ struct Segment {
     /// Counted from the start of the observation.
     bytes: Range<u64>,
     observation: Option<Observation>,
+    is_lower_sideband: bool,
 }
 
 impl Reader {
@@ -75,6 +76,11 @@ impl Reader {
     /// Whether the first file begins with the rest of a sample that began in an earlier one.
     pub fn begins_inside_sample(&self) -> bool {
         self.segments.first().is_some_and(|first| !first.bytes.start.is_multiple_of(self.token_bytes))
+    }
+
+    /// Whether a header has a negative `BW`, which says that the spectrum is mirrored.
+    pub fn is_lower_sideband(&self) -> bool {
+        self.segments.iter().any(|segment| segment.is_lower_sideband)
     }
 
     pub fn tokens(&self) -> u64 {
@@ -125,7 +131,9 @@ fn find_segments(path: &Path, shape: &Shape, segments: &mut Vec<Segment>) -> Res
         let start = header.get::<i64>("OBS_OFFSET")?.unwrap_or(0).max(0) as u64;
         if len > 0 {
             let observation = observation(&header);
-            segments.push(Segment { path: path.into(), offset, bytes: start..start + len, observation });
+            let is_lower_sideband = header.text("BW").is_some_and(|width| width.starts_with('-'));
+            let bytes = start..start + len;
+            segments.push(Segment { path: path.into(), offset, bytes, observation, is_lower_sideband });
         }
         offset += len;
         if offset == file_bytes {

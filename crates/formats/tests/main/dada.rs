@@ -17,3 +17,20 @@ fn a_file_that_lies_within_another_does_not_cut_it_short() {
         assert_eq!(reader.read(0..reader.tokens()).unwrap(), (0..end).collect::<Vec<u8>>());
     }
 }
+
+#[test]
+fn values_in_another_byte_order_are_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = |elem: Elem, order| {
+        let mut bytes = format!("HDR_SIZE 4096\nNBIT {}\nENDIAN {order}\n", 8 * elem.bytes()).into_bytes();
+        bytes.resize(4100, 0);
+        let path = dir.path().join("sky.dada");
+        std::fs::write(&path, bytes).unwrap();
+        Reader::open(&[path], &Shape::new(elem, &[("antenna", 1)]))
+    };
+    for elem in [Elem::I16, Elem::F32] {
+        assert!(open(elem, "BIG").is_err_and(|error| error.to_string().contains("ENDIAN is BIG")));
+        assert!(open(elem, "LITTLE").is_ok());
+    }
+    assert!(open(Elem::I8, "BIG").is_ok());
+}
