@@ -134,8 +134,15 @@ impl Output {
 fn replay(folder: &Folder, loaded: &Loaded, inputs: &[Reader]) -> Result<Vec<Vec<TableVersion>>> {
     let (graph, history) = (&loaded.graph, folder.history().into_diagnostic()?);
     let ends: Vec<u64> = inputs.iter().map(Reader::tokens).collect();
-    let needed = graph.tables_needed(&graph.front(Position(1 << 56), &ends));
-    if let Some(Position(horizon)) = history.horizon.filter(|&horizon| horizon < needed) {
+    let mut front = graph.front(Position(1 << 56), &ends);
+    let needed = graph.tables_needed(&front);
+    // The horizon does not go on for a stage that was removed, although the replay does.
+    for (stage, firings) in graph.stages.iter().zip(&mut front.firings) {
+        if stage.tables.iter().all(|&table| history.removed.contains(&graph[table].name)) {
+            *firings = 0;
+        }
+    }
+    if let Some(Position(horizon)) = history.horizon.filter(|&it| it < graph.tables_needed(&front)) {
         bail!(
             help = "save it again",
             "the history is complete only up to position {horizon}, and the input is longer"

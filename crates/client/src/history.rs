@@ -3,10 +3,11 @@
 //! The controller remembers each version's position and hash, but nodes keep its contents only while they are
 //! needed. So contents are sought in the folder, then in the file that they came from, and then on the nodes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use retune_formats::history::{Folder, History, Version};
-use retune_graph::{Graph, Position, TableId};
+use retune_graph::{Graph, Position, Stage, StageId, TableId};
 use retune_protocol::Failure;
 use retune_protocol::request::Request;
 use retune_protocol::view::{TableEntry, View};
@@ -107,7 +108,7 @@ fn is_final(graph: &Graph, view: &View) -> bool {
     if ends.contains(&u64::MAX) {
         return false;
     }
-    let [ingested, whole] = [view.marks.ingested, Position(1 << 56)].map(|it| graph.front(it, &ends));
+    let (ingested, whole) = (view.ingested_front(graph), graph.front(Position(1 << 56), &ends));
     let is_fixed = view.run.as_ref().is_some_and(|run| run.lead.is_none());
     ingested.firings == whole.firings && (is_fixed || view.marks.horizon >= graph.tables_needed(&whole))
 }
@@ -119,8 +120,22 @@ fn history(graph: &Graph, view: &View) -> History {
         program: run.program.file.clone(),
         defines: run.program.defines.clone(),
         horizon: run.lead.map(|_| view.marks.horizon),
+        removed: removed_tables(graph, view.marks.horizon),
         versions: versions(graph, view).into_iter().map(|(_, version)| version).collect(),
     }
+}
+
+/// The tables that no firing from `horizon` on will use, however long the input is.
+fn removed_tables(graph: &Graph, horizon: Position) -> Vec<String> {
+    let is_over = |index, stage: &Stage| match stage.life.max_count() {
+        0 => true,
+        u64::MAX => false,
+        firings => graph.table_positions(StageId(index), &(0..firings)).end <= horizon,
+    };
+    let stages = graph.stages.iter().enumerate().filter(|&(index, stage)| !is_over(index, stage));
+    let used = BTreeSet::from_iter(stages.flat_map(|(_, stage)| &stage.tables).map(|table| table.0));
+    let removed = graph.tables.iter().enumerate().filter(|(index, _)| !used.contains(index));
+    removed.map(|(_, table)| table.name.clone()).collect()
 }
 
 fn versions<'a>(graph: &Graph, view: &'a View) -> Vec<(&'a TableEntry, Version)> {

@@ -169,7 +169,11 @@ impl Client {
 pub(crate) fn first_versions(loaded: &Loaded) -> Result<Vec<(TableEntry, Bytes)>> {
     let versions = loaded.tables().map_err(Box::new)?.into_iter().enumerate().map(|(table, bytes)| {
         let file = loaded.table_file(TableId(table)).and_then(|file| std::path::absolute(file).ok());
-        let origin = file.map_or(FROM_THE_PROGRAM.into(), |file| file.display().to_string());
+        let origin = match file {
+            Some(file) => file.display().to_string(),
+            None if loaded.is_replaced(TableId(table)) => "an array".into(),
+            None => FROM_THE_PROGRAM.into(),
+        };
         (entry(table, &bytes, origin), bytes)
     });
     Ok(versions.collect())

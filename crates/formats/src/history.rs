@@ -24,6 +24,9 @@ pub struct History {
     pub defines: BTreeMap<String, String>,
     /// A later update cannot act before this position. `None` if there can be no update.
     pub horizon: Option<Position>,
+    /// The tables of stages that were removed before the horizon. No update can bear on the run's output any more.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed: Vec<String>,
     /// By rising position.
     #[serde(rename = "version", default)]
     pub versions: Vec<Version>,

@@ -1,5 +1,6 @@
 //! Reads a program, the stages that it includes and its tables. The only I/O in this crate.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
@@ -17,6 +18,8 @@ pub struct Loaded {
     pub program: Program,
     pub graph: Graph,
     contents: Vec<Contents>,
+    /// The tables that [`Loaded::set_table`] has given other contents.
+    replaced: BTreeSet<usize>,
 }
 
 /// Reads and checks a program file. `defines` are the `-D` settings.
@@ -49,7 +52,7 @@ pub fn load_program(mut program: Program) -> Result<Loaded, Diagnostic> {
 /// Checks a program that must include all its stages. It opens no file, so the program may be a stranger's.
 pub fn load_complete(program: Program) -> Result<Loaded, Diagnostic> {
     let Checked { graph, contents } = program.check(&define)?;
-    Ok(Loaded { program, graph, contents })
+    Ok(Loaded { program, graph, contents, replaced: BTreeSet::new() })
 }
 
 impl Loaded {
@@ -67,7 +70,13 @@ impl Loaded {
     pub fn set_table(&mut self, table: TableId, bytes: Bytes) -> Result<(), Diagnostic> {
         check_table(&bytes, &self.graph[table].shape)?;
         self.contents[table.0] = Contents::Generated(std::sync::Arc::new(move || bytes.to_vec()));
+        self.replaced.insert(table.0);
         Ok(())
+    }
+
+    /// Whether a table's contents came by [`Loaded::set_table`], so that loading the program will not give them again.
+    pub fn is_replaced(&self, table: TableId) -> bool {
+        self.replaced.contains(&table.0)
     }
 
     /// The file that a table comes from, if any.

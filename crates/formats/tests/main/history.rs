@@ -14,6 +14,7 @@ fn history(horizon: u64, froms: &[u64]) -> History {
         program,
         defines,
         horizon: Some(Position(horizon)),
+        removed: Vec::new(),
         versions: froms.iter().map(version).collect(),
     }
 }

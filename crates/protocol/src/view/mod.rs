@@ -21,11 +21,12 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use retune_compiler::NodeId;
-use retune_graph::Position;
+use retune_graph::{Front, Graph, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
 use crate::block::Key;
+use crate::limits::MAX_TOKEN;
 
 pub use adoptions::*;
 pub use amendments::*;
@@ -198,6 +199,17 @@ impl View {
     pub fn input_end(&self, input: usize) -> u64 {
         let sources = self.sources.iter().filter(|source| source.input == input);
         sources.filter_map(|source| source.end).min().unwrap_or(u64::MAX)
+    }
+
+    /// All that can be made of the acknowledged input.
+    ///
+    /// Once that is the whole input, this reaches beyond the mark, which stays at the end. What a guest that starts
+    /// there makes of its initial tokens lies just after it.
+    pub fn ingested_front(&self, graph: &Graph) -> Front {
+        let (ingested, inputs) = (self.marks.ingested, 0..graph.inputs.len());
+        let ends = Vec::from_iter(inputs.clone().map(|input| self.input_end(input)));
+        let is_whole = inputs.into_iter().all(|input| graph.input_before(input, ingested) >= ends[input]);
+        graph.front(if is_whole { Position(MAX_TOKEN) } else { ingested }, &ends)
     }
 
     /// The subscriptions for which input is held until they confirm its output.
