@@ -1,0 +1,16 @@
+# A26: A reopened Python source said that nothing was acknowledged
+
+**Status.** Fixed.
+
+**How it showed.** Found by an independent tester of the clients.
+After 5,000 tokens were fed, a new source had `position` 5000 but `acknowledged` 0, and `wait(5000)` blocked. A producer that resumed from `acknowledged` would have appended everything again.
+
+**Cause.** A source counts from where its caller begins, and that was settled only by the first send or flush.
+
+**Fix.** A Python source, which never seeks, begins as soon as it is opened.
+
+**Tests.** `test_a_reopened_source_knows_what_is_acknowledged` in `tests/regressions/clients/test_python_edges.py`.
+
+**Cost.** None.
+
+**What was tried and failed.** Nothing.

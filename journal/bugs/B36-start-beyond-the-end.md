@@ -1,0 +1,16 @@
+# B36: A `start` beyond the end of an output confirmed all of it
+
+**Status.** Fixed.
+
+**How it showed.** Found by an independent tester, as a suspicion that a test then confirmed.
+`read(start=5001)` on an unread output of 5,000 tokens was granted, and the consumer said that 5,001 tokens had been read before.
+
+**Cause.** A start confirms what lies before it, and was checked only against what had been released.
+
+**Fix.** The controller refuses a start beyond a known end. On a stream that is still open, a start may lie ahead as before, and the documents now say that it confirms.
+
+**Tests.** `test_a_start_beyond_the_end_is_refused_and_confirms_nothing` in `tests/regressions/clients/test_python_edges.py`.
+
+**Cost.** None.
+
+**What was tried and failed.** Nothing.
