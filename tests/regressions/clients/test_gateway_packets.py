@@ -25,7 +25,7 @@ def packets(number, payload):
 
 CASES = {
     "a stall inside a heap": (lambda number, packet: 0.5 * ((number, packet) == (10, 1)), 0),
-    "packets that are paced over more than the wait": (lambda number, packet: 0.1 * (number < 4), 0),
+    "packets that are paced over more than the wait": (lambda number, packet: 0.1 * (0 < number <= 4), 0),
     "an origin inside a heap": (lambda number, packet: 0, 2 * HEAP + CHANNELS),
 }
 

@@ -154,9 +154,14 @@ impl Clock {
 
     /// How far every sender had got that was live when the last heap came. Zero, unless they were a quorum.
     pub fn reached_by_all(&self) -> u64 {
-        let live = || self.heard_at.into_iter().flat_map(|then| self.live(then));
-        let reached = live().map(|sender| sender.ends[0].max(sender.ends[1])).min();
-        reached.filter(|_| self.is_quorum(live().count())).unwrap_or(0)
+        let live = self.heard_at.into_iter().flat_map(|then| self.live(then));
+        let reached = live.map(|sender| sender.ends[0].max(sender.ends[1])).min();
+        reached.filter(|_| self.has_quorum()).unwrap_or(0)
+    }
+
+    /// Whether a quorum was live when the last heap came.
+    pub fn has_quorum(&self) -> bool {
+        self.heard_at.is_some_and(|then| self.is_quorum(self.live(then).count()))
     }
 
     /// Half of the digitisers, but never one alone among several.

@@ -2,8 +2,9 @@
 //!
 //! A heap is awaited while its packets keep coming, and in a pause while its place is open. It is not kept for longer,
 //! since it takes memory, and a sender that starts again uses the same numbers for other samples.
+//! Such a sender shows itself by a packet that contradicts what has come, or by going back to a lower number.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::{Deref, Range};
 use std::time::Duration;
@@ -20,6 +21,8 @@ const MOST_HEAPS: usize = 1 << 16;
 const MOST_ITEMS: usize = 1 << 10;
 /// Even a heap whose place is open is given up after so many waits with no packet. It may be a stray from the future.
 const MOST_IDLE_WAITS: u32 = 32;
+/// Senders count from this, or from zero. Before such a heap, one that has started again shows no lower number.
+const FIRST_NUMBER: u64 = 1;
 
 pub(super) struct Heap<'a> {
     pub items: Items,
@@ -52,11 +55,17 @@ pub(super) struct Heaps {
     young: VecDeque<(Duration, Key)>,
     /// The rest, by when they were last found to be worth keeping. They are the first to give way.
     old: VecDeque<(Duration, Key)>,
+    /// The old ones, less those whose senders have begun a lower number since they were last looked at.
+    undoubted: BTreeSet<Key>,
 }
 
 struct Partial {
     /// When its last new piece came.
     heard_at: Duration,
+    /// Whether it was ever without a packet for a whole wait.
+    has_paused: bool,
+    /// Whether its sender may have started again in that pause. It then takes only packets that have its timestamp.
+    is_doubted: bool,
     items: Items,
     /// Rubbish where no piece has come.
     payload: Buffer,
@@ -74,6 +83,7 @@ impl Heaps {
             begun: HashMap::new(),
             young: VecDeque::new(),
             old: VecDeque::new(),
+            undoubted: BTreeSet::new(),
         }
     }
 
@@ -86,10 +96,14 @@ impl Heaps {
         counts: &mut Counts,
     ) -> Option<Heap<'a>> {
         let (key, len) = ((sender, packet.heap), packet.heap_bytes);
+        let is_new = !self.begun.contains_key(&key);
+        if is_new || self.begin_anew(now, key, &packet, counts) {
+            self.doubt_beyond(now, key);
+        }
         if packet.payload.len() == len {
             return Some(Heap { items: packet.items, payload: Payload::OnePacket(packet.payload) });
         }
-        if !self.begun.contains_key(&key) {
+        if is_new {
             if len > self.most_bytes / 4 {
                 counts.malformed_packets += 1;
                 return None;
@@ -110,16 +124,34 @@ impl Heaps {
             self.bytes += len;
         }
         let slot = self.begun.get_mut(&key)?;
-        let partial = slot.as_mut()?;
-        if partial.idle(now) >= self.wait && partial.contradicts(&packet) {
-            // Its number has been used again, and pieces of two heaps must not pass for one.
-            *partial = Partial::new(now, partial.payload.len());
-            counts.incomplete += 1;
-        }
-        partial.add(now, packet);
+        slot.as_mut()?.add(now, packet);
         let Partial { items, payload, .. } = slot.take_if(|partial| partial.lacking == 0)?;
         self.bytes -= payload.len();
         Some(Heap { items, payload: Payload::Assembled(payload) })
+    }
+
+    /// Does so if the heap's number may have been used again, since pieces of two heaps must not pass for one.
+    fn begin_anew(&mut self, now: Duration, key: Key, packet: &Packet, counts: &mut Counts) -> bool {
+        let Some(Some(partial)) = self.begun.get_mut(&key) else { return false };
+        partial.has_paused |= partial.idle(now) >= self.wait;
+        partial.is_doubted |= partial.has_paused && packet.heap <= FIRST_NUMBER;
+        let is_other = (partial.has_paused || partial.is_doubted) && !partial.may_own(packet);
+        if is_other {
+            *partial = Partial::new(now, partial.payload.len());
+            counts.incomplete += 1;
+        }
+        is_other
+    }
+
+    /// A sender that has only stalled goes on where it was. So if it begins this heap, its later ones that have paused
+    /// may be from before it started again.
+    fn doubt_beyond(&mut self, now: Duration, (sender, number): Key) {
+        while let Some(&key) = self.undoubted.range((sender, number)..=(sender, u64::MAX)).next() {
+            self.undoubted.remove(&key);
+            if let Some(Some(partial)) = self.begun.get_mut(&key) {
+                partial.is_doubted |= partial.idle(now) >= self.wait;
+            }
+        }
     }
 
     /// `is_open` says whether a heap with that timestamp, and of so many bytes, would still be in time.
@@ -133,6 +165,7 @@ impl Heaps {
         while let Some((_, key)) = self.old.pop_front_if(is_due).or_else(|| self.young.pop_front_if(is_due)) {
             if self.begun[&key].as_ref().is_some_and(is_awaited) {
                 self.old.push_back((now, key));
+                self.undoubted.insert(key);
             } else {
                 self.forget(key, counts);
             }
@@ -140,6 +173,7 @@ impl Heaps {
     }
 
     fn forget(&mut self, key: Key, counts: &mut Counts) {
+        self.undoubted.remove(&key);
         if let Some(partial) = self.begun.remove(&key).flatten() {
             self.bytes -= partial.payload.len();
             counts.incomplete += 1;
@@ -151,6 +185,8 @@ impl Partial {
     fn new(now: Duration, len: usize) -> Partial {
         Partial {
             heard_at: now,
+            has_paused: false,
+            is_doubted: false,
             items: Items::default(),
             payload: Buffer::new(len),
             lacking: len,
@@ -168,11 +204,14 @@ impl Partial {
         self.items.counter(TIMESTAMP, &self.payload[..known])
     }
 
-    /// Whether the packet is of some other heap.
-    fn contradicts(&self, packet: &Packet) -> bool {
+    /// Whether the packet can be taken for one of this heap.
+    fn may_own(&self, packet: &Packet) -> bool {
         let piece = packet.offset..packet.offset + packet.payload.len();
         let is_repeat = || self.pieces.contains(&piece) && self.payload[piece.clone()] == *packet.payload;
-        packet.heap_bytes != self.payload.len() || (self.place_for(&piece).is_none() && !is_repeat())
+        let timestamps = packet.items.counter(TIMESTAMP, &[]).zip(self.timestamp());
+        timestamps.map_or(!self.is_doubted, |(theirs, ours)| theirs == ours)
+            && packet.heap_bytes == self.payload.len()
+            && (self.place_for(&piece).is_some() || is_repeat())
     }
 
     /// Where it belongs among the pieces, unless it overlaps one.

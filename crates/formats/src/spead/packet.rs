@@ -16,7 +16,7 @@ pub(super) struct Pointer {
 }
 
 /// A number that was sent in so many bits, and so may have wrapped.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Counter {
     value: u64,
     bits: u8,

@@ -338,7 +338,15 @@ impl Window {
             }
             self.clock.believe_jumps();
         }
-        self.cut = Some(self.last_heard().max(self.clock.position));
+        let mut end = self.last_heard().max(self.clock.position);
+        // The clock trails the survivors by all that they sent while the dead still counted.
+        while !self.clock.has_quorum()
+            && let next = self.last_heard_by(end + LAST_HEAPS * self.longest_heap)
+            && next > end
+        {
+            end = next;
+        }
+        self.cut = Some(end);
     }
 
     pub fn has_reached_cut(&mut self, now: Duration) -> bool {
@@ -357,8 +365,11 @@ impl Window {
 
     /// Where the last heaps end, now that no more are coming.
     fn last_heard(&self) -> u64 {
+        self.last_heard_by(self.near_end())
+    }
+
+    fn last_heard_by(&self, near: u64) -> u64 {
         let Settings { frame, stretch, antennas, .. } = &self.settings;
-        let near = self.near_end();
         let mut stretches = self.frames.range(..near.div_ceil(*frame)).rev().flat_map(|(number, open)| {
             let rows = open.flags.chunks(antennas.len()).enumerate().rev();
             rows.filter(|(_, row)| row.contains(&1))

@@ -174,6 +174,33 @@ fn a_heap_is_not_made_of_pieces_from_before_and_after_its_sender_started_again()
 }
 
 #[test]
+fn a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again() {
+    const RESTART: u64 = 20;
+    for (last, has_timestamps, halves) in [0, 5].into_iter().flat_map(|last| {
+        [(last, false, &[1][..]), (last, false, &[1, 0]), (last, true, &[1]), (last, true, &[1, 0])]
+    }) {
+        let numbered = |number, heap, half| {
+            let mut packet = [&packet(number, 0, half)[..16], &packet(heap, 0, half)[16..]].concat();
+            if half == 1 && !has_timestamps {
+                // Makes the timestamp an item of no meaning.
+                packet[41] = 1;
+            }
+            packet
+        };
+        let whole = |time, first| {
+            (0..last)
+                .flat_map(move |number| [0, 1].map(|half| (time, numbered(number, first + number, half))))
+        };
+        let mut packets = Vec::from_iter(whole(0, 0).chain([(0, numbered(last, last, 0))]));
+        packets.extend(whole(3 * WAIT, RESTART));
+        packets.extend(halves.iter().map(|&half| (3 * WAIT, numbered(last, RESTART + last, half))));
+        let (samples, _) = play(&mut Receiver::new(Settings { antennas: 0..1, ..settings() }, 0), packets);
+        let is_true = |(sample, &found): (u64, &u8)| found == 0 || found == value(sample, 0);
+        assert!((0..).zip(&samples).all(is_true), "{last} {has_timestamps} {halves:?}");
+    }
+}
+
+#[test]
 fn what_a_heap_has_after_the_origin_is_kept() {
     for origin in (HEAP..=2 * HEAP).step_by(STRETCH as usize) {
         let packets = everything().map(|(heap, antenna, half)| (heap, packet(heap, antenna, half)));
@@ -308,6 +335,19 @@ fn a_receiver_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds() {
         let mut array = doubting_array();
         let took = end(&mut array, is_end_of_stream, |antenna| error.filter(|_| antenna == 1));
         assert!(array.has_kept(1000..1100) && milliseconds.contains(&took), "{took}");
+    }
+}
+
+#[test]
+fn a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor() {
+    for is_end_of_stream in [false, true] {
+        let mut array = Array::new(2, 0);
+        array.receiver =
+            Receiver::new(Settings { wait: Duration::from_millis(50), ..array.settings.clone() }, 0);
+        array.run(100, |_| Some(0));
+        array.run(200, |antenna| (antenna == 1).then_some(0));
+        end(&mut array, is_end_of_stream, |_| None);
+        assert!(array.has_kept(0..300));
     }
 }
 
