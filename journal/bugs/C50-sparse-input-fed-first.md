@@ -24,7 +24,8 @@ A block that follows an empty frame goes by the ring if it has not been dealt (`
 
 ## Cost
 
-Where a sparse input runs ahead of the dealer, the frames before its newest token are placed by the ring, and not by the nodes' queues. That was not timed.
+Where a sparse input runs ahead of the dealer, the frames before its newest token are placed by the ring, and not by the nodes' queues. A sparse token that is sent at the start of each period has that effect all the time.
+With one slow node of five, the median delay was then 93 to 205 ms, against 3 to 8 ms before. Send such a token when its position is due.
 
 ## What was tried and failed
 

@@ -6,15 +6,16 @@ import numpy as np
 import pytest
 
 import retune
-from testbed import Call, Reader, eventually
+from testbed import Call, Reader, eventually, require
 
 FRAME = 4096
 
 
-def submit(bed, every, **options):
-    cluster, path = bed.start(3), bed.folder / "two.toml"
+def submit(bed, every, lanes=None, disk="256MiB", **options):
+    cluster, path = bed.start(3, disk=disk), bed.folder / "two.toml"
+    token = f"u8[lane={lanes}]" if lanes else "u8"
     path.write_text(
-        f'frame = {FRAME}\n[inputs]\nx = "u8"\nz = {{ token = "u8", every = {every} }}\n'
+        f'frame = {FRAME}\n[inputs]\nx = "{token}"\nz = {{ token = "u8", every = {every} }}\n'
         '[stages]\np = { kind = "copy", from = "x" }\nq = { kind = "copy", from = "z" }\n'
         '[outputs]\nof_x = "p"\nof_z = "q"\n'
     )
@@ -59,6 +60,18 @@ def test_an_absent_source_is_filled_as_far_as_a_sparse_one_has_got_and_no_furthe
     assert eventually(lambda: reader.tokens >= 2 * every, 60)
     time.sleep(2)
     assert cluster.source("x").position == 2 * every
+
+
+@pytest.mark.parametrize("fill_after", [None, 1], ids=["by the operator", "after a time"])
+def test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold(bed, fill_after):
+    every = 512 * FRAME
+    cluster = submit(bed, every, lanes=64, disk="32MiB", fill_after=fill_after)
+    _of_x, of_z, _idle, z = Reader(cluster, "of_x"), Reader(cluster, "of_z"), cluster.source("x"), cluster.source("z")
+    require(eventually(lambda: 0 < cluster.status()["run"]["limit"] < every, 20), "a limit within the first period")
+    if not fill_after:
+        require(bed.run("fill", "x").returncode == 0, "the fill to be accepted")
+    Call(lambda: (z.send(ones(1)), z.flush()))
+    assert eventually(lambda: of_z.tokens == 1, 120), bed.waiting_for()
 
 
 @pytest.mark.parametrize("frames", [256, 16, pytest.param(1, id="control")])

@@ -6,7 +6,7 @@
 //! A source's silence makes it only a suspect, since it may have lost nothing but its link to this leader. It is
 //! absent once a [census](crate::census) shows that it has stored no more, and is not waiting for the nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub(super) struct Absences {
     excused_until: BTreeMap<SourceId, Time>,
     /// When each was last known to be waiting for the cluster.
     waited: BTreeMap<SourceId, Time>,
+    /// Those that said so in their latest reports.
+    busy: BTreeSet<SourceId>,
     /// How many tokens of each the nodes have shown, be it only on one of them.
     stored: BTreeMap<SourceId, u64>,
     /// No time before this is held against any source.
@@ -65,7 +67,16 @@ impl Absences {
         self.excused_until.insert(source, now);
     }
 
-    pub fn note_waiting(&mut self, now: Time, source: SourceId) {
+    pub fn hear(&mut self, now: Time, source: SourceId, is_busy: bool) {
+        if is_busy {
+            self.busy.insert(source);
+            self.note_waiting(now, source);
+        } else {
+            self.busy.remove(&source);
+        }
+    }
+
+    fn note_waiting(&mut self, now: Time, source: SourceId) {
         self.waited.insert(source, now);
     }
 
@@ -92,9 +103,16 @@ impl Controller {
         shown.div_ceil(run.graph.frame).max(owed / run.graph.frame)
     }
 
-    /// How far the acknowledged tokens of the sources that are present show the stream to have got.
+    /// How far the tokens of the sources that are present show the stream to have got.
     fn furthest_shown(&self, run: &Running) -> u64 {
-        self.present_sources().map(|source| self.owed_and_shown(run, source).1).max().unwrap_or(0)
+        let shown = |source| {
+            let (owed, shown) = self.owed_and_shown(run, source);
+            // The next token of a sparse input may find room only once the others have been filled nearly up to it.
+            let is_out_of_reach =
+                owed >= self.view().marks.limit.0 && owed.saturating_sub(shown) >= run.graph.frame;
+            if is_out_of_reach && self.flow.absences.busy.contains(&source) { owed } else { shown }
+        };
+        self.present_sources().map(shown).max().unwrap_or(0)
     }
 
     fn is_finished(&self, run: &Running, source: SourceId) -> bool {

@@ -102,9 +102,7 @@ impl Controller {
             {
                 let believed = source.acknowledged.min(self.credible(source.source));
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
-                if source.is_busy {
-                    self.flow.absences.note_waiting(self.now, source.source);
-                }
+                self.flow.absences.hear(self.now, source.source, source.is_busy);
                 if believed > *acknowledged {
                     self.flow.absences.excuse(self.now, source.source);
                 }

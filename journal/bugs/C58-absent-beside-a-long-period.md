@@ -1,0 +1,31 @@
+# C58: an absent source was never filled beside a sparse one whose period exceeds the disks
+
+## Status
+
+Fixed. It came with the fix of [B31](B31-fill-of-a-source-in-step.md), and was in no release.
+
+## How it showed
+
+Found by an independent tester, in an attack on the fix of B31.
+
+One input had a token every 512 frames, and the disks held about 100 frames of the other, whose source stopped. Neither `retune fill` nor `fill_after` wrote a zero, against P71. Nothing was lost.
+
+## Cause
+
+Zeros went only as far as another source's acknowledged tokens. The sparse token waited for room, and room waited for the zeros.
+
+## Fix
+
+A sparse source that says it is waiting, and whose next token lies beyond the limit of ingress, counts as having got to that token (`controller/absence.rs`). One that rests does not.
+
+## Tests
+
+`test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold` (`tests/regressions/clients/test_sparse_inputs.py`). Both cases failed without the fix.
+
+## Cost
+
+None.
+
+## What was tried and failed
+
+Nothing.
