@@ -139,12 +139,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/repair.rs) | Repair may be slower on small nodes; not timed |
 | [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory | 3528da98 | [test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory](../../tests/regressions/flow/test_compiling_memory.py) | A very large stage may be refused on a small node, and threads take turns to compile |
 | [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` | aff5a211 | [test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away](../../tests/regressions/clients/test_juries.py) | Such a source waits where it raised an error |
-| [C50](C50-sparse-input-fed-first.md) | A sparse input could not be fed ahead of the others | 76cbdae7 | [test_a_sparse_input_can_be_fed_before_the_other](../../tests/regressions/clients/test_sparse_inputs.py) | Frames before such tokens go by the ring |
+| [C50](C50-sparse-input-fed-first.md) | A sparse input could not be fed ahead of the others | 76cbdae7 | [test_a_sparse_input_can_be_fed_before_the_other](../../tests/regressions/clients/test_sparse_inputs.py) | Frames before an early sparse token go by the ring, so a slow node is not passed over |
 | [C51](C51-drain-among-switches.md) | `drain` did not return while switches went on beside a trailing reader of state | 253fbb7a | [test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails](../../tests/regressions/control/test_drained.py) | None |
 | [C52](C52-interrupted-submit.md) | An interrupted `submit` left a run that took input and never made output | 4fad09f1 | [test_a_submit_that_is_killed_during_its_upload_lapses](../../tests/regressions/clients/test_interrupted_submit.py) | A `submit` that is silent for 8 s during its upload fails; protocol |
 | [C53](C53-replacing-a-member-of-etcd.md) | Replacing a member of etcd left two voters for good | e9f0fab8 | [test_a_member_is_replaced_although_its_supervisor_starts_it_again](../../tests/regressions/outside/test_etcd_members.py) | A dropped member returns only with an empty folder |
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a | [test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system](../../tests/regressions/storage/test_snapshot_room.py) | Every node takes the disk for two snapshots when a run starts |
 | [C55](C55-guest-at-the-end-again.md) | With a guest that started at the very end, the reader of a slice and `tables --follow` waited for ever | 633a895d | [test_the_reader_of_a_slice_of_it_finishes](../../tests/regressions/flow/test_guest_at_the_end.py) | None |
+| [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/regressions/clients/test_sparse_inputs.py) | None |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/regressions/access/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/regressions/access/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/regressions/access/test_watch_right.py) | One more copy of some answers |
