@@ -9,8 +9,8 @@ A program built in Python is the TOML document, held as a dictionary, and it is 
 file. There is no second builder whose rules could drift. A decorated function travels as its source, with the
 functions and constants that it names, kept at their own line numbers so that errors point into the user's script.
 
-The `retune` command is the Rust one, linked into the same module. A node that it starts is `python -m retune`,
-which costs an import of NumPy; for a real cluster the binary is leaner.
+The `retune` command is the Rust one, linked into the same module. It runs in an interpreter that has not imported
+the package, since NumPy would [fill a small node](bugs/C56-numpy-in-a-node.md). The binary is still some 4 MiB leaner.
 
 ## Feeding copies once
 

@@ -1,17 +1,15 @@
-"""The `retune` command, which is the same code as the Rust binary."""
+"""Hands the process over to the `retune` command, and so sheds all that the package has loaded."""
 
-import signal
+import os
 import sys
+from typing import NoReturn
 
-from retune import _native
-from retune.cluster import COMMAND
+from retune._command import COMMAND
 
 
-def main() -> int:
-    # Python's own handler would only set a flag, which the command never looks at.
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
-    return _native.main(COMMAND, ["retune", *sys.argv[1:]])
+def main() -> NoReturn:
+    os.execv(COMMAND[0], [*COMMAND, *sys.argv[1:]])
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

@@ -7,7 +7,6 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import weakref
 from collections.abc import Mapping, Sequence
@@ -19,14 +18,12 @@ from typing import Any, Self
 from numpy.typing import ArrayLike
 
 from retune import _native
+from retune._command import COMMAND
 from retune.errors import ClusterError
 from retune.labels import Labels, from_native
 from retune.program import Program
 from retune.streams import Consumer, Source
 from retune.tokens import as_bytes, conform, find, tokens_by_name
-
-COMMAND = [sys.executable, "-P", "-m", "retune"]
-"""Runs the `retune` command, whatever the PATH and the working directory."""
 
 
 @dataclass(frozen=True)

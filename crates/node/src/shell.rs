@@ -63,6 +63,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         disk_trouble: None,
         peak_client_bytes: 0,
     };
+    retune_buffer::trim_code();
     Ok(shell.run().await)
 }
 

@@ -1,0 +1,30 @@
+# C57: in plain use at full speed, a small node goes beyond its memory
+
+**Status.** Open, and mended in part by the fix of [C56](C56-numpy-in-a-node.md).
+
+**How it showed.** Found by an independent tester of the core.
+Three nodes ran a loop of four stages, which was fed at full speed for 20 s and read at once, with no fault.
+Nodes of 48 MiB peaked at 53 to 57 MiB, of 128 MiB at up to 148 MiB, and of 256 MiB once at 278 MiB.
+Since C56, nodes of 48 MiB peak at up to 53 MiB, and in one run stayed within 48. Those that the Python package starts peak at 59 MiB, and at 138 MiB of 128.
+All of these were development builds, on cores that other work shared.
+
+**Cause.** The mappings of the nodes were read at their peaks, before C56 was fixed. In MiB:
+
+| `--memory` | code | heap and stacks | buffers | budget for buffers |
+|--:|--:|--:|--:|--:|
+| 48 | 22 | 6.5 | 26 to 28 | 21 |
+| 128 | 22 | 16 | 90 to 92 | 81 |
+
+- Code, heap and stacks take 28 to 38 MiB, where `PROCESS_BYTES` allows 20. The rest comes out of the quarter in reserve, which is only 7 MiB on the smallest node.
+- Buffers need that quarter too. The pool can give back only huge pages of which nothing is lent, so it stayed above its limit.
+  How much of that is bytes on their way, and how much is gaps between buffers, was not measured.
+- Idle buffers may fill all that the last reading left free, so whatever the heap gains until the next reading is too much.
+
+**Fix.** None of these three. A larger `PROCESS_BYTES` would raise the least memory of a node and of every program.
+
+**Tests.** `test_a_loop_that_is_fed_at_full_speed_stays_within_memory` in `tests/large/test_small_nodes.py` is marked as this bug, and runs only when named.
+
+**Cost.** None.
+
+**What was tried and failed.** Idle buffers were made to leave 8 MiB free. In one run each, nodes of 128 MiB then peaked at 120 to 125 MiB instead of 127 to 132, and took a quarter less input.
+Nodes of 48 MiB gained nothing, since their buffers are in use. It was not kept.
