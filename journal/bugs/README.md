@@ -19,7 +19,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |  | [test_a_source_goes_on_after_one_crash_while_another_node_restarted](../../tests/regressions/storage/test_doubt.py) | No fix was built: its file shows that none can be complete, and weighs four ways to narrow it |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry | 654e2a0f, e9ac94eb | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | Two causes are mended. Asking the reader before an answer is made again helped only in the simulator, and was left out |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
-| [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | COMMIT | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
+| [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
@@ -146,7 +146,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C53](C53-replacing-a-member-of-etcd.md) | Replacing a member of etcd left two voters for good | e9f0fab8 | [test_a_member_is_replaced_although_its_supervisor_starts_it_again](../../tests/regressions/outside/test_etcd_members.py) | A dropped member returns only with an empty folder |
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a | [test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system](../../tests/regressions/storage/test_snapshot_room.py) | Every node takes the disk for two snapshots when a run starts |
 | [C55](C55-guest-at-the-end-again.md) | With a guest that started at the very end, the reader of a slice and `tables --follow` waited for ever | 633a895d | [test_the_reader_of_a_slice_of_it_finishes](../../tests/regressions/flow/test_guest_at_the_end.py) | None |
-| [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | COMMIT | [test_no_node_holds_numpy_however_it_was_started](../../tests/python/test_node_memory.py) | Pip's command starts Python twice |
+| [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87 | [test_no_node_holds_numpy_however_it_was_started](../../tests/python/test_node_memory.py) | Pip's command starts Python twice |
 | [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/regressions/clients/test_sparse_inputs.py) | None |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/regressions/access/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/regressions/access/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
