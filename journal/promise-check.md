@@ -556,3 +556,79 @@ The first two rows had 34 GB of input, 655 faults and 272 switches, and compared
 
 **Not done.** Most scenes ran once, so this says little of the open bugs that show only now and then. `--spoil` was not run.
 Those two rows did not exercise P14, P16, P19, P22, P23, P32, P33, P35, P61, P62, P67, P78, P83, P85 to P87, or P89 to P98.
+
+## With files, HTTP and further mixes of faults
+
+2027-01-06. On 96a15e68, on fresh seeds, with neither check changed, by someone who wrote none of the code. The runs had seven cores of a machine under a load of up to 710, and all but the first row below shared them with each other.
+**No token was wrong, no acknowledged input was lost, and no process died by itself. One new bug was found: a `drain` that does not return, [C51](bugs/C51-drain-among-switches.md).** Six open bugs showed again: B24, B25, C27, C34, C38 and D24.
+
+`checks/outside` made 64 runs, through every scene: 51 GB of input, 1,113 faults, 439 switches, 1,002 table updates, 227 guests and 151 dumps. It compared 5.9 million tokens and 69,000 heaps.
+The worst node took 84% of its memory, and 99% of its disk. One switch and six guests were refused. A seed's scene is the one at the seed's remainder in the row's list.
+
+| seeds | scenes | broken |
+|---|---|---|
+| 2406800 to 2406803 | `calm overload guests burst`, one at a time | none; the longest stall was 0.18 s. `--spoil` caught all 12 spoiled forms of the first |
+| 5560100 to 5560134 | `storm tight archive hoard members crowd tuner jury spill second_loss full_store both_copies array pooling doubt slow_link late rights least shrunk signals clocks deposed etcd_disk deaf_leader rolling lasting bad_disk dead_start laggard fill leaderless hasty hosts blackout` | none |
+| 412800 | `skewed` | none |
+| 2864400, 2864401 | `doubt`, with `how=killed` | both: P12, P37 (C34) |
+| 7396200 to 7396205 | `storm hoard archive`, with `credentials=true hosts=2 nodes=6 fill_after=2 disk=128 lanes=32` | none |
+| 4283100 to 4283103 | `array pooling slow_link slow_link`, with `credentials=true victim=plain` | 4283103: P37, P39. No frame came in 59 s. It is counted as C38 by likeness, and was not traced |
+| 3456600 to 3456611 | `storm tight spill jury members blackout` | none |
+
+`checks/promises` ran in full once, with seed 891000, and compared 65,067 tokens. It kept every promise that it tested, with its forms of P16 and P32.
+
+### Mixes that the scenes lack
+
+These were staged on a copy of `checks/outside`, with its judge, and are not in the repository. The first two groups of seeds, 8841200 on and 6620400 on, had 290 faults, and compared 1.6 million tokens and 56,000 heaps. A first start failed on a wrong import, before any run.
+
+| seeds | what happens | broken |
+|---|---|---|
+| 8841200, 8841204 | Behind a backlog, nodes return with disks from an earlier run of the same program, while a source or the leader is dead | none |
+| 8841201, 8841205 | A drain meets a fault, among switches and guests. Then that node and another lose their disks, and a new one joins | **both: P48, P57** |
+| 8841202, 8841206 | Power cuts inside switches and `add`s, after which clocks are wrong and a disk may be empty | none |
+| 8841203, 8841207 | Two or more disks misread or fail at once behind a backlog, perhaps as their nodes restart | none |
+| 6620400, 6620402, 6620405, 6620407 | Gateways outlive a power cut or a lost disk, while one of a pair fails too | none |
+| 6620401, 6620403, 6620406, 6620408 | The power is cut just after a member of etcd has returned with an old or empty disk | none |
+| 6620404, 6620409 | An unforced switch to a plan that cannot carry the load | none: it was refused (P33) |
+| 993101 to 993104 | A drain with no fault: beside a trailing reader with switches and guests; with switches; with neither; and with both but no such reader | **993102: P48, P57.** The others took 34, 4 and 7 s |
+
+**The drain.** It waits until only one plan is in force, even if no plan names the node. In a program with state, a reader that trails keeps each old plan for a while, so with frequent switches that never happens.
+With a reader 6 s behind and a switch 2 s after the last, three drains of three had no answer in 60 s. The one that was timed further returned 4 s after the switches ceased.
+Without the switches (two runs), without the trailing (one) or with 10 s between switches (two), it took under 4 s. Without state it took at most 11 s, in seven runs. The results of five more runs were lost to a mistake in a filter.
+
+### The promises that both checks leave out
+
+A third checker, also not in the repository, ran the standard chain with state and a long firing through commands and HTTP, each client with only its own right. One `feed` took a `.npy` file, and one DADA files that were cut at random bytes and shuffled.
+Readers wrote `.npy`, `.fil`, `.dada` and SPEAD, and `tables --follow` kept a history, with the files on the disk whose power was cut. Guests failed or hung, updates were interrupted, and callers tried what their rights forbid.
+Meanwhile clocks stepped, whole hosts lost their disks, disks misread, and links failed. The voltages were compared with the reference under each version of the table in turn, and the rest with a replay of the history.
+
+Its 18 runs had 587 faults, 70 of them power cuts, 1,954 kills of clients, 397 updates and 113 guests. They compared 4.3 million tokens and 62,000 heaps.
+
+| seeds | broken |
+|---|---|
+| 731001; 731002, with no faults | P86, by a mistake of the judge: it sought the fraction of a second outside `UTC_START`, where it stood and was right |
+| 731003 to 731010; 731013 to 731018 | none. A race in the checker ended the faults of 731005 after nine |
+| 731011 | One bit was flipped on purpose in each of four files, and all four were caught |
+| 731012, with no faults | none. The longest gap beside updates and guests was 0.14 s |
+
+So it exercised P16, P19, P22, P23, P35, P61, P62, P67, P78, P83 to P87, P90, P91, P95, P96 and P98. P19, P22 and P23 were judged only by the output that followed.
+
+Single trials with no faults covered P89 and P91 to P95, with the README's commands for a cluster and for files, and the Python of the tutorial, `python.md` and `written-stages.md`. 50 of 53 passed. The other three were mistakes of the trial:
+
+- **P78.** `retune run` took 70 MiB for 64 MiB of input, and 136 for 512. But the first was about one frame, and it took 136 for 2 and 8 GiB too.
+- **P35.** A program that was to be refused for memory was refused for its disks first. With larger disks the reason was memory.
+- **P91.** Nodes used a tenth of a core for 6 s after a hanging run was stopped. They do the same after a run that does not hang.
+
+### The open bugs
+
+| bug | tried by | result |
+|---|---|---|
+| B24 | its marked test | **broken:** P11, P79. 96 stretches were zeros |
+| B25 | its marked test | **broken:** P79 |
+| C27 | its marked test | **broken:** P41 |
+| C34 | its marked test, and `doubt` above | **broken:** P12, P37 |
+| C38 | its marked test, and `slow_link` above | The test passed. One run of the scene broke P37 and P39 |
+| D24 | `checks/rights all --seconds 12 --warm 30` | **broken:** P75, P97. In 26 of 27 mixes a node went beyond its 128 MiB, at worst to 154. No token was wrong, the longest gap was 2.3 s, and the controller reached 523 MiB |
+| E11, G8 | their marked tests | Both passed, once |
+
+**Not done.** P14 needs hundreds of machines. Nothing staged C26, C29, C46, D13, D23, E13, G1 or G13 on purpose, nor C25 beyond the scene `spill`. P33 was tried only for load, P90 with no hostile stage, and P94 without another version of the protocol.
