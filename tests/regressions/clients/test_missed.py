@@ -28,12 +28,13 @@ def test_a_late_reader_of_a_guest_that_has_failed_is_told_what_it_missed(bed):
     cluster.add(retune.Program.load(bed.folder / "g.toml"), "g", at=0, subscriptions=["cli", "py"], best_effort=True)
     data = np.ones((400_000, 4), np.float32)
     data[BAD] = -1
-    Reader(cluster)
     with cluster.source("x") as source:
         source.send(data[:60_000])
         source.flush()
         with pytest.raises(retune.StageFault):
             cluster.read("g.out", subscription="other", best_effort=True, start=BAD - 10).all()
+        # Until now the host's subscription has held the floor, so that `other` could not miss the bad token.
+        Reader(cluster)
         source.send(data[60_000:])
     require(eventually(lambda: cluster.status()["run"]["floor"] > 2 * BAD, 60), "the floor to pass the guest's end")
 
